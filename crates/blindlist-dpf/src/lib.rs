@@ -1,0 +1,1 @@
+//! Distributed point function keys and their reference evaluation.

@@ -1,0 +1,1 @@
+//! Fixed-rate encrypted links and their bulk-data lanes.

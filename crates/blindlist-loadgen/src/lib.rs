@@ -1,0 +1,1 @@
+//! Workload generator, replay and history checker.

@@ -1,0 +1,1 @@
+//! Messages, manifests, certificates and configuration.

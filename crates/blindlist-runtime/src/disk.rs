@@ -1,0 +1,44 @@
+//! A node's data directory.
+
+use std::io;
+use std::sync::Arc;
+
+/// Immutable shared bytes.
+pub type Bytes = Arc<dyn AsRef<[u8]> + Send + Sync>;
+
+/// One flat directory. Calls block, so they belong in jobs or in a node's constructor.
+pub trait Disk: Send + Sync {
+    /// Returns the file names in ascending order.
+    fn list_files(&self) -> io::Result<Vec<String>>;
+
+    /// Returns the contents of the file `name`.
+    fn read_file(&self, name: &str) -> io::Result<Vec<u8>>;
+
+    /// Creates or truncates the file `name` and writes the concatenation of `parts`, without syncing.
+    fn write_file(&self, name: &str, parts: &[&[u8]]) -> io::Result<()>;
+
+    /// Makes the contents of the file `name` durable.
+    fn sync_file(&self, name: &str) -> io::Result<()>;
+
+    /// Renames `from` to `to`, replacing it.
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes the file `name`.
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+
+    /// Makes creations, renames and removals durable.
+    fn sync_directory(&self) -> io::Result<()>;
+
+    /// Replaces the file `name` atomically and durably with the concatenation of `parts`.
+    fn save_file(&self, name: &str, parts: &[&[u8]]) -> io::Result<()> {
+        let temporary_name = format!("{name}.tmp");
+        let result = self.write_file(&temporary_name, parts).and_then(|()| self.sync_file(&temporary_name));
+        if result.is_err() {
+            // Frees the space of a partial file on a full disk. The first error is the one to report.
+            let _ = self.remove_file(&temporary_name);
+            return result;
+        }
+        self.rename_file(&temporary_name, name)?;
+        self.sync_directory()
+    }
+}

@@ -1,0 +1,39 @@
+//! The interface between a state machine and its driver.
+
+use std::net::SocketAddr;
+
+use crate::{Now, Time};
+
+/// Index into the list of addresses that a node is bound to.
+pub type SocketIndex = usize;
+
+/// Collects outgoing datagrams.
+pub trait Transmit {
+    /// Returns a zeroed buffer for `datagram_count` consecutive datagrams of `datagram_size` bytes each.
+    ///
+    /// The driver sends them at the next call or when the node's handler returns.
+    fn allocate_datagrams(
+        &mut self,
+        socket: SocketIndex,
+        destination: SocketAddr,
+        datagram_size: usize,
+        datagram_count: usize,
+    ) -> &mut [u8];
+}
+
+/// A sans-I/O state machine. Handlers never block: slow work goes to an [`Executor`](crate::Executor).
+pub trait Node {
+    /// Processes one datagram, which may be decrypted in place. A node never sends in reaction to a datagram.
+    fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]);
+
+    /// Sends what is due at `now` and collects the results of finished jobs.
+    fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit);
+
+    /// Returns the time of the next call of [`handle_timeout`](Self::handle_timeout).
+    fn get_next_deadline(&self) -> Time;
+
+    /// Returns why the process must exit, if it must.
+    fn get_exit_reason(&self) -> Option<String> {
+        None
+    }
+}

@@ -1,0 +1,1 @@
+//! Batched DPF evaluation over erasure-coded table slices.

@@ -1,0 +1,1 @@
+//! Frontend, worker, store and publisher state machines.

@@ -1,0 +1,1 @@
+//! Deterministic simulator with one checker per promise.

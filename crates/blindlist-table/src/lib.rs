@@ -1,0 +1,1 @@
+//! Cuckoo table, Merkle proofs, deltas and prefilter.
