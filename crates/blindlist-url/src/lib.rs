@@ -1,1 +1,155 @@
-//! Safe Browsing URL canonicalisation and expressions.
+//! URL canonicalisation and expressions, following Safe Browsing v4 ("URLs and Hashing").
+//!
+//! A URL is split into components the way a browser splits it, and only then percent-decoded, so the canonical host is
+//! always the host that a browser would open.
+//!
+//! ```
+//! use blindlist_url::CanonicalUrl;
+//!
+//! let url = CanonicalUrl::parse(b"HTTPS://user@WWW.Shop.example:8443/a/../%62#top")?;
+//! assert_eq!(url.as_str(), "https://www.shop.example/b");
+//! assert_eq!(url.get_expressions(), ["www.shop.example/b", "www.shop.example/", "shop.example/b", "shop.example/"]);
+//! # Ok::<(), blindlist_url::UrlError>(())
+//! ```
+
+#![forbid(unsafe_code)]
+
+mod components;
+mod host;
+mod path;
+mod percent;
+
+use std::fmt;
+
+use sha2::{Digest, Sha256};
+
+use components::Components;
+use host::HostKind;
+
+/// Maximum input length in bytes. Chromium opens no longer URL, so padding cannot hide a link from a check.
+pub const MAX_URL_BYTES: usize = 2 * 1024 * 1024;
+
+/// Maximum number of expressions of one URL: 5 hosts times 6 paths.
+pub const MAX_EXPRESSION_COUNT: usize = MAX_SUFFIX_LABEL_COUNT * (MAX_DIRECTORY_DEPTH + 3);
+
+const MAX_SUFFIX_LABEL_COUNT: usize = 5;
+const MAX_DIRECTORY_DEPTH: usize = 3;
+
+/// The reason why an input has no canonical form. No variant contains the input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UrlError {
+    /// The input names no host (`mailto:`, `data:`, `http://`). It has no expressions and cannot be listed.
+    #[error("URL has no host")]
+    NoHost,
+    /// The input is longer than [`MAX_URL_BYTES`].
+    #[error("URL length {length} exceeds the limit of {MAX_URL_BYTES} bytes")]
+    TooLong {
+        /// Input length in bytes.
+        length: usize,
+    },
+}
+
+/// A URL in canonical form: printable ASCII, with a scheme, a host and a path. `Debug` omits the text.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct CanonicalUrl {
+    text: String,
+    host_start: usize,
+    path_start: usize,
+    /// Offset of the `?`, or the length of `text` if there is no query.
+    path_end: usize,
+    host_kind: HostKind,
+}
+
+impl CanonicalUrl {
+    /// Canonicalises `input`, which need not be UTF-8 or have a scheme, in time linear in its length.
+    pub fn parse(input: &[u8]) -> Result<Self, UrlError> {
+        if input.len() > MAX_URL_BYTES {
+            return Err(UrlError::TooLong { length: input.len() });
+        }
+        let input = components::remove_ignored_bytes(input);
+        let components = Components::split(&input).ok_or(UrlError::NoHost)?;
+
+        let mut text = String::with_capacity(input.len() + "http:///".len());
+        text.extend(components.scheme.iter().map(|byte| char::from(byte.to_ascii_lowercase())));
+        text.push_str("://");
+        let host_start = text.len();
+        let host_kind = host::append_host(&mut text, components.host).ok_or(UrlError::NoHost)?;
+        let path_start = text.len();
+        let path_end = path::append_path_and_query(&mut text, components.path_and_query);
+        Ok(Self { text, host_start, path_start, path_end, host_kind })
+    }
+
+    /// Returns the canonical form, scheme included.
+    pub fn as_str(&self) -> &str {
+        &self.text
+    }
+
+    /// Returns the canonical host. An IPv6 address is in brackets.
+    pub fn host(&self) -> &str {
+        &self.text[self.host_start..self.path_start]
+    }
+
+    /// Returns the path, which starts with `/`, followed by the query if there is one.
+    pub fn path_and_query(&self) -> &str {
+        &self.text[self.path_start..]
+    }
+
+    /// Returns whether the host is an IPv4 or IPv6 address.
+    pub fn has_ip_host(&self) -> bool {
+        self.host_kind == HostKind::IpAddress
+    }
+
+    /// Returns the most specific expression without allocating.
+    pub fn as_entry_expression(&self) -> &str {
+        &self.text[self.host_start..]
+    }
+
+    /// Returns the most specific expression, which is the one that a list entry for this URL stores.
+    pub fn get_entry_expression(&self) -> String {
+        self.as_entry_expression().to_owned()
+    }
+
+    /// Returns the distinct expressions, at most [`MAX_EXPRESSION_COUNT`], ordered by descending host length and then
+    /// by descending path length. The URL is listed if any of them is a list entry.
+    pub fn get_expressions(&self) -> Vec<String> {
+        let (hosts, paths) = (self.get_host_suffixes(), self.get_path_prefixes());
+        let mut expressions = Vec::with_capacity(hosts.len() * paths.len());
+        for host in hosts {
+            expressions.extend(paths.iter().map(|path| [host, path].concat()));
+        }
+        expressions
+    }
+
+    fn get_host_suffixes(&self) -> Vec<&str> {
+        let host = self.host();
+        let mut suffixes = Vec::with_capacity(MAX_SUFFIX_LABEL_COUNT);
+        if !self.has_ip_host() {
+            let separators = host.rmatch_indices('.').take(MAX_SUFFIX_LABEL_COUNT).skip(1);
+            suffixes.extend(separators.map(|(index, _)| &host[index + 1..]));
+        }
+        suffixes.push(host);
+        suffixes.reverse();
+        suffixes
+    }
+
+    fn get_path_prefixes(&self) -> Vec<&str> {
+        let path = &self.text[self.path_start..self.path_end];
+        let mut prefixes = Vec::with_capacity(MAX_DIRECTORY_DEPTH + 3);
+        prefixes.extend(path.match_indices('/').take(MAX_DIRECTORY_DEPTH + 1).map(|(index, _)| &path[..=index]));
+        prefixes.extend([path, self.path_and_query()]);
+        prefixes.dedup();
+        prefixes.reverse();
+        prefixes
+    }
+}
+
+impl fmt::Debug for CanonicalUrl {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("CanonicalUrl").finish_non_exhaustive()
+    }
+}
+
+/// Returns the SHA-256 of `expression`, which is the key of its record.
+pub fn hash_expression(expression: &str) -> [u8; 32] {
+    Sha256::digest(expression).into()
+}
