@@ -1,0 +1,122 @@
+//! Table dimensions, Merkle tree indexing and the mapping from a hash to its candidate rows.
+
+use serde::{Deserialize, Serialize};
+
+use crate::record::RECORD_SIZE;
+
+/// Number of record cells in a row.
+pub const CELLS_PER_ROW: usize = 4;
+/// Size of a row in bytes.
+pub const ROW_SIZE: usize = CELLS_PER_ROW * RECORD_SIZE;
+/// Size of a Merkle node in bytes.
+pub const NODE_SIZE: usize = 32;
+/// Number of Merkle levels inside a leaf.
+pub const LEAF_LEVELS: u32 = 10;
+/// Number of rows that one DPF leaf selects from.
+pub const LEAF_ROWS: usize = 1 << LEAF_LEVELS;
+/// Number of cuckoo sub-tables.
+pub const SUBTABLE_COUNT: usize = 2;
+/// Largest supported `max_records`. It keeps every cell index below 2^31.
+pub const MAX_RECORDS: u64 = 1 << 28;
+
+/// Maximum load factor in thousandths. 954 is the value that gives both 2^17 rows for 1,000,000 records and 2^21 rows
+/// for 16,000,000. Insertions start to fail near 980.
+const MAX_LOAD_PER_MILLE: u64 = 954;
+
+/// The key of the hash function that selects candidate rows.
+pub type Seed = [u8; 32];
+
+/// An unsupported `max_records`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("max_records is {max_records}, expected 1 to {MAX_RECORDS}")]
+pub struct GeometryError {
+    /// The rejected value.
+    pub max_records: u64,
+}
+
+/// The dimensions of a table, all derived from `max_records`. Serialized as `max_records`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "u64", into = "u64")]
+pub struct Geometry {
+    max_records: u64,
+    leaf_count: u32,
+}
+
+impl Geometry {
+    /// Returns the smallest geometry whose load factor at `max_records` is at most 95.4%.
+    pub fn new(max_records: u64) -> Result<Self, GeometryError> {
+        if !(1..=MAX_RECORDS).contains(&max_records) {
+            return Err(GeometryError { max_records });
+        }
+        let cells_per_leaf_pair = (SUBTABLE_COUNT * LEAF_ROWS * CELLS_PER_ROW) as u64;
+        let leaf_count = (max_records * 1000).div_ceil(cells_per_leaf_pair * MAX_LOAD_PER_MILLE) as u32;
+        Ok(Self { max_records, leaf_count })
+    }
+
+    /// Returns the maximum number of records.
+    pub fn max_records(self) -> u64 {
+        self.max_records
+    }
+
+    /// Returns the number of rows in one sub-table, a multiple of [`LEAF_ROWS`].
+    pub fn row_count(self) -> u32 {
+        self.leaf_count << LEAF_LEVELS
+    }
+
+    /// Returns the number of leaves in one sub-table.
+    pub fn leaf_count(self) -> u32 {
+        self.leaf_count
+    }
+
+    /// Returns the level of the Merkle root, which is also the number of bits in a row index.
+    pub fn depth(self) -> u32 {
+        LEAF_LEVELS + self.leaf_count.next_power_of_two().ilog2()
+    }
+
+    /// Returns the size in bytes of one row and its authentication path.
+    pub fn subtable_answer_size(self) -> usize {
+        ROW_SIZE + NODE_SIZE * self.depth() as usize
+    }
+
+    /// Returns the size in bytes of the answer for both sub-tables.
+    pub fn answer_size(self) -> usize {
+        SUBTABLE_COUNT * self.subtable_answer_size()
+    }
+
+    /// Returns the number of Merkle nodes at `level` (0 to `depth`) of one sub-table.
+    pub fn get_node_count(self, level: u32) -> u32 {
+        self.row_count().div_ceil(1 << level)
+    }
+
+    /// Returns the index of the ancestor of `row` at `level` (0 to `depth`).
+    pub fn get_ancestor_index(self, row: u32, level: u32) -> u32 {
+        if level >= LEAF_LEVELS {
+            return row >> level;
+        }
+        let nodes_per_leaf = 1 << (LEAF_LEVELS - level);
+        (row >> LEAF_LEVELS) * nodes_per_leaf + (row & (nodes_per_leaf - 1))
+    }
+}
+
+impl TryFrom<u64> for Geometry {
+    type Error = GeometryError;
+
+    fn try_from(max_records: u64) -> Result<Self, GeometryError> {
+        Self::new(max_records)
+    }
+}
+
+impl From<Geometry> for u64 {
+    fn from(geometry: Geometry) -> Self {
+        geometry.max_records
+    }
+}
+
+/// Returns, for each sub-table, the only row that can hold the record with `hash`.
+pub fn get_candidate_rows(geometry: Geometry, seed: &Seed, hash: &[u8; 32]) -> [u32; SUBTABLE_COUNT] {
+    let digest = blake3::keyed_hash(seed, hash);
+    let (words, _) = digest.as_bytes().as_chunks::<8>();
+    std::array::from_fn(|subtable| {
+        ((u128::from(u64::from_le_bytes(words[subtable])) * u128::from(geometry.row_count())) >> 64) as u32
+    })
+}
