@@ -1,0 +1,129 @@
+//! The layout of a datagram: header, encrypted frames, tag, and an optional handshake trailer.
+
+use std::ops::Range;
+
+/// Flags (1), the receiver's connection ID (4) and the counter (8).
+pub(crate) const HEADER_SIZE: usize = 13;
+pub(crate) const TAG_SIZE: usize = 16;
+pub(crate) const DATAGRAM_OVERHEAD: usize = HEADER_SIZE + TAG_SIZE;
+pub(crate) const MAX_TRAILER_SIZE: usize = TrailerKind::Response.get_size();
+
+/// The size of the largest credential in an [`Identity`](crate::Identity).
+pub const MAX_CREDENTIAL_SIZE: usize = 200;
+/// Connection ID (4), incarnation (8), credential length (1) and the padded credential.
+pub(crate) const PAYLOAD_SIZE: usize = 13 + MAX_CREDENTIAL_SIZE;
+pub(crate) const KEY_SIZE: usize = 32;
+/// The prefix of the initiator's ephemeral key that a reply repeats, so that a blind forgery costs no Diffie-Hellman.
+pub(crate) const ECHO_SIZE: usize = 8;
+pub(crate) const COOKIE_SIZE: usize = 16;
+
+const FLAG_SEALED: u8 = 1;
+const FLAG_KEY_PHASE: u8 = 2;
+const TRAILER_SHIFT: u8 = 2;
+/// The format version, in the top three bits of the flags.
+const VERSION: u8 = 1 << 5;
+const VERSION_MASK: u8 = 7 << 5;
+
+/// The handshake message at the end of a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum TrailerKind {
+    None,
+    /// Sender's peer ID, then Noise IX message 1.
+    PeerHello,
+    /// Sender's peer ID and incarnation, from a responder without a session.
+    PeerInvitation,
+    /// Cookie, then Noise NX message 1 with the route as its payload.
+    ClientHello,
+    /// Echo, the initiator's connection ID, then Noise message 2.
+    Response,
+    /// Echo and cookie.
+    Cookie,
+}
+
+impl TrailerKind {
+    const ALL: [Self; 6] =
+        [Self::None, Self::PeerHello, Self::PeerInvitation, Self::ClientHello, Self::Response, Self::Cookie];
+
+    pub(crate) const fn get_size(self) -> usize {
+        match self {
+            Self::None => 0,
+            Self::PeerHello => 8 + 2 * KEY_SIZE + PAYLOAD_SIZE,
+            Self::PeerInvitation => 16,
+            Self::ClientHello => COOKIE_SIZE + KEY_SIZE + 4,
+            Self::Response => ECHO_SIZE + 4 + 2 * KEY_SIZE + PAYLOAD_SIZE + 2 * TAG_SIZE,
+            Self::Cookie => ECHO_SIZE + COOKIE_SIZE,
+        }
+    }
+}
+
+/// A handshake message to send.
+#[derive(Clone, Copy)]
+pub(crate) struct Trailer<'a> {
+    pub kind: TrailerKind,
+    pub bytes: &'a [u8],
+}
+
+impl Trailer<'_> {
+    pub(crate) const NONE: Trailer<'static> = Trailer { kind: TrailerKind::None, bytes: &[] };
+}
+
+/// The cleartext start of a datagram.
+#[derive(Clone, Copy)]
+pub(crate) struct Header {
+    /// Whether the datagram carries encrypted frames. Otherwise zeros take their room.
+    pub is_sealed: bool,
+    /// Alternates with each rekey of a client link.
+    pub key_phase: bool,
+    pub trailer_kind: TrailerKind,
+    pub connection_id: u32,
+    pub counter: u64,
+}
+
+impl Header {
+    /// Returns the header of a datagram without frames.
+    pub(crate) fn new_unsealed(connection_id: u32) -> Self {
+        Self { is_sealed: false, key_phase: false, trailer_kind: TrailerKind::None, connection_id, counter: 0 }
+    }
+
+    /// Returns the header if `datagram` has this format's version and room for its tag and trailer.
+    pub(crate) fn parse(datagram: &[u8]) -> Option<Self> {
+        let (&flags, rest) = datagram.split_first()?;
+        let (connection_id, rest) = rest.split_first_chunk()?;
+        let header = Self {
+            is_sealed: flags & FLAG_SEALED != 0,
+            key_phase: flags & FLAG_KEY_PHASE != 0,
+            trailer_kind: *TrailerKind::ALL.get(usize::from((flags & !VERSION_MASK) >> TRAILER_SHIFT))?,
+            connection_id: u32::from_le_bytes(*connection_id),
+            counter: u64::from_le_bytes(*rest.first_chunk()?),
+        };
+        let min_size = DATAGRAM_OVERHEAD + header.trailer_kind.get_size();
+        (flags & VERSION_MASK == VERSION && datagram.len() >= min_size).then_some(header)
+    }
+
+    /// Writes this header and `trailer` to `datagram`.
+    pub(crate) fn write(self, datagram: &mut [u8], trailer: Trailer) {
+        datagram[0] = VERSION
+            | ((trailer.kind as u8) << TRAILER_SHIFT)
+            | (u8::from(self.key_phase) * FLAG_KEY_PHASE)
+            | (u8::from(self.is_sealed) * FLAG_SEALED);
+        datagram[1..5].copy_from_slice(&self.connection_id.to_le_bytes());
+        datagram[5..HEADER_SIZE].copy_from_slice(&self.counter.to_le_bytes());
+        let trailer_start = datagram.len() - trailer.kind.get_size();
+        datagram[trailer_start..].copy_from_slice(trailer.bytes);
+    }
+
+    /// Returns the position of the frames in a datagram of `datagram_size` bytes.
+    pub(crate) fn get_frame_range(&self, datagram_size: usize) -> Range<usize> {
+        HEADER_SIZE..datagram_size - self.trailer_kind.get_size() - TAG_SIZE
+    }
+
+    /// Returns the trailer of `datagram`.
+    pub(crate) fn get_trailer<'a>(&self, datagram: &'a [u8]) -> &'a [u8] {
+        &datagram[datagram.len() - self.trailer_kind.get_size()..]
+    }
+}
+
+/// Returns the `route` of the [`ClientLink`](crate::ClientLink) that `datagram` is addressed to. It is not authenticated.
+pub fn get_route(datagram: &[u8]) -> Option<u32> {
+    Header::parse(datagram).map(|header| header.connection_id)
+}

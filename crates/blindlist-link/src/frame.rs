@@ -1,0 +1,122 @@
+//! The plaintext of a datagram: frames, then zero padding.
+
+use crate::Shape;
+use crate::datagram::{DATAGRAM_OVERHEAD, HEADER_SIZE};
+
+/// Bytes in front of a frame's body: the kind and a little-endian 16-bit length.
+pub const FRAME_HEADER_SIZE: usize = 3;
+/// The kind of a frame for [`LaneSender::handle_request`](crate::LaneSender::handle_request).
+pub const FRAME_LANE_REQUEST: u8 = 1;
+/// The kind of a frame for [`Download::handle_chunk`](crate::Download::handle_chunk).
+pub const FRAME_LANE_CHUNK: u8 = 2;
+/// The lowest frame kind that callers may define.
+pub const FIRST_CALLER_FRAME: u8 = 16;
+const FRAME_PADDING: u8 = 0;
+
+/// Packs frames into the datagrams of one tick, in place.
+///
+/// Until a datagram is sealed, the first two bytes of its header hold the size of its frames.
+pub struct FrameWriter<'a> {
+    buffer: &'a mut [u8],
+    shape: Shape,
+    /// Bytes that a handshake message takes from the first datagram.
+    trailer_size: usize,
+    datagram_index: usize,
+}
+
+impl<'a> FrameWriter<'a> {
+    /// `buffer` is zeroed and holds the datagrams of `shape`.
+    pub(crate) fn new(buffer: &'a mut [u8], shape: Shape, trailer_size: usize) -> Self {
+        Self { buffer, shape, trailer_size, datagram_index: 0 }
+    }
+
+    /// Appends a frame and returns its zeroed body of `size` bytes, or `None` if it does not fit.
+    ///
+    /// Panics if `kind` is 0, which marks padding.
+    pub fn push(&mut self, kind: u8, size: usize) -> Option<&mut [u8]> {
+        let frame_size = size.checked_add(FRAME_HEADER_SIZE)?;
+        // Every datagram after the current one has the same capacity, unless the lane has filled it.
+        let end = self.shape.datagram_count.min(self.datagram_index + 2);
+        self.datagram_index = (self.datagram_index..end).find(|&index| self.get_free_size(index) >= frame_size)?;
+        Some(self.push_into(self.datagram_index, kind, size))
+    }
+
+    /// Appends a frame with a copy of `body`. Returns whether it fitted.
+    pub fn push_bytes(&mut self, kind: u8, body: &[u8]) -> bool {
+        self.push(kind, body.len()).map(|destination| destination.copy_from_slice(body)).is_some()
+    }
+
+    /// Returns the shape of the tick.
+    pub fn get_shape(&self) -> Shape {
+        self.shape
+    }
+
+    /// Returns the unused plaintext bytes of the datagram at `index`.
+    pub(crate) fn get_free_size(&self, index: usize) -> usize {
+        let trailer_size = if index == 0 { self.trailer_size } else { 0 };
+        self.shape.datagram_size - DATAGRAM_OVERHEAD - trailer_size - self.get_used_size(index)
+    }
+
+    /// Appends a frame to the datagram at `index`, which has room for it.
+    pub(crate) fn push_into(&mut self, index: usize, kind: u8, size: usize) -> &mut [u8] {
+        assert_ne!(kind, FRAME_PADDING, "frame kind 0 is reserved for padding");
+        let used_size = self.get_used_size(index);
+        let datagram = &mut self.buffer[index * self.shape.datagram_size..];
+        datagram[..2].copy_from_slice(&((used_size + FRAME_HEADER_SIZE + size) as u16).to_le_bytes());
+        let frame = &mut datagram[HEADER_SIZE + used_size..];
+        frame[0] = kind;
+        frame[1..FRAME_HEADER_SIZE].copy_from_slice(&(size as u16).to_le_bytes());
+        &mut frame[FRAME_HEADER_SIZE..][..size]
+    }
+
+    fn get_used_size(&self, index: usize) -> usize {
+        let start = index * self.shape.datagram_size;
+        usize::from(u16::from_le_bytes([self.buffer[start], self.buffer[start + 1]]))
+    }
+}
+
+/// The frames of one authenticated datagram, as (kind, body). Iteration ends at padding or at a truncated frame.
+#[derive(Clone, Default)]
+pub struct Frames<'a>(&'a [u8]);
+
+impl<'a> Frames<'a> {
+    /// Returns the frames in `plaintext`.
+    pub fn new(plaintext: &'a [u8]) -> Self {
+        Self(plaintext)
+    }
+}
+
+impl<'a> Iterator for Frames<'a> {
+    type Item = (u8, &'a [u8]);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let (&[kind, low, high], rest) = self.0.split_first_chunk()?;
+        if kind == FRAME_PADDING {
+            return None;
+        }
+        let (body, rest) = rest.split_at_checked(usize::from(u16::from_le_bytes([low, high])))?;
+        self.0 = rest;
+        Some((kind, body))
+    }
+}
+
+/// The unencrypted datagrams of one tick, for testing code that writes frames without a link.
+pub struct PlaintextTick {
+    buffer: Vec<u8>,
+    shape: Shape,
+}
+
+impl PlaintextTick {
+    /// Returns the datagrams that `write` fills.
+    pub fn new(shape: Shape, write: impl FnOnce(&mut FrameWriter)) -> Self {
+        shape.assert_valid();
+        let mut buffer = vec![0; shape.get_total_size()];
+        write(&mut FrameWriter::new(&mut buffer, shape, 0));
+        Self { buffer, shape }
+    }
+
+    /// Returns the frames of each datagram.
+    pub fn iter_datagrams(&self) -> impl Iterator<Item = Frames<'_>> {
+        self.buffer.chunks_exact(self.shape.datagram_size).map(|datagram| Frames(&datagram[HEADER_SIZE..]))
+    }
+}
