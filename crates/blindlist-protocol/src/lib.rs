@@ -1,1 +1,31 @@
 //! Messages, manifests, certificates and configuration.
+//!
+//! `docs/protocol.md` describes the formats.
+
+mod config;
+mod deployment;
+mod encoding;
+mod generation;
+mod keys;
+pub mod messages;
+mod node_id;
+mod profile;
+mod signed;
+mod topology;
+mod trust;
+mod version;
+
+pub use config::{ClientConfig, ConfigError, NodeConfig, Replication};
+pub use deployment::{Deployment, SocketPurpose};
+pub use encoding::{ByteArray, DecodeError, Digest, decode, decode_prefix, encode};
+pub use generation::{CLIENT_DATAGRAM_SIZE, Generation};
+pub use keys::{Delegation, NodeSecret, PublicKey, SecretKey};
+pub use node_id::{NodeId, Operator, Party, Role};
+pub use profile::{DeploymentSpec, Profile};
+pub use signed::{Signable, Signed};
+pub use topology::{Cell, Directory, DirectoryGroup, FrontendAddresses, OperatorSettings, Topology};
+pub use trust::{Roots, Trust, TrustAnchors, TrustError};
+pub use version::{
+    Certificate, CertifiedManifest, Delegated, FilterDigests, FilterFile, FilterFileKind, MAX_LIVE_VERSIONS, Manifest,
+    Receipt, STORE_COUNT, STORE_QUORUM, SavedVersion, VersionId, VersionKey,
+};

@@ -1,0 +1,162 @@
+//! The complete configuration of a client and of a node.
+
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+
+use blindlist_link::derive_public_key;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Cell, Directory, NodeId, NodeSecret, Operator, Role, STORE_COUNT, Signed, Topology, Trust, TrustAnchors, TrustError,
+};
+
+/// Why a configuration is not usable.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    /// A value is out of range or contradicts another.
+    #[error("invalid configuration: {0}")]
+    Invalid(String),
+    /// A signed part is not accepted.
+    #[error("invalid configuration: {0}")]
+    Trust(#[from] TrustError),
+}
+
+impl ConfigError {
+    /// Wraps the message of a lower-level `error`.
+    pub fn from_cause(error: impl Display) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}
+
+pub(crate) fn check_range<T: PartialOrd + Display>(
+    name: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<(), ConfigError> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(ConfigError::Invalid(format!("{name} is {value}; expected {} to {}", range.start(), range.end())))
+}
+
+/// Everything that a client needs. All of it is public.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    /// The root keys and the generation.
+    pub trust: TrustAnchors,
+    /// The frontends of operator A and of operator B.
+    pub directories: [Signed<Directory>; 2],
+}
+
+/// The links among the publisher and the six stores, which all three parties share.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Replication {
+    /// The tick of these links.
+    pub interval_ms: u32,
+    /// The lane room in each tick of each link.
+    pub lane_bytes: usize,
+    /// The largest UDP payload. Keep it within the path MTU.
+    pub datagram_size: usize,
+    /// How long stores keep a saved version after a newer one exists.
+    pub retention_seconds: u64,
+    /// The addresses at which a publisher may run. The one that started last fences the others.
+    pub publishers: Vec<SocketAddr>,
+    /// The stores' replication sockets, indexed by operator.
+    pub stores: [[SocketAddr; STORE_COUNT]; 2],
+}
+
+/// Everything that a server process needs other than its [`NodeSecret`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The process that this configuration is for.
+    pub node: NodeId,
+    /// The root keys and the generation.
+    pub trust: TrustAnchors,
+    /// Required by publishers and stores.
+    pub replication: Option<Replication>,
+    /// Required by stores, workers and frontends.
+    pub topology: Option<Topology>,
+    /// Required by frontends, which pass it on to clients.
+    pub directory: Option<Signed<Directory>>,
+}
+
+impl NodeConfig {
+    /// Checks the configuration and that `secret` is valid for the node at `unix_seconds`.
+    pub fn validate(&self, role: Role, secret: &NodeSecret, unix_seconds: u64) -> Result<Trust, ConfigError> {
+        let trust = Trust::new(&self.trust)?;
+        if self.node.role != role {
+            return Err(ConfigError::Invalid(format!("the configuration is for {}; expected a {role}", self.node)));
+        }
+        let delegation = trust.verify_delegation(&secret.delegation, unix_seconds)?;
+        let has_delegated_keys = delegation.verifying_key == secret.signing_key.derive_verifying_key()
+            && delegation.link_key.0 == derive_public_key(secret.link_key.expose_bytes());
+        if delegation.node != self.node || !has_delegated_keys {
+            return Err(ConfigError::Invalid(format!("the secret keys are not delegated to {}", self.node)));
+        }
+        if let Some(topology) = &self.topology {
+            topology.validate(trust.generation())?;
+        }
+        if let Some(replication) = &self.replication {
+            check_range("interval_ms", replication.interval_ms, 1..=trust.generation().freshness_ms / 4)?;
+            check_range("lane_bytes", replication.lane_bytes, 256..=1 << 26)?;
+            check_range("datagram_size", replication.datagram_size, 1200..=65_000)?;
+            check_range("the number of publishers", replication.publishers.len(), 1..=4)?;
+        }
+        self.get_addresses()?;
+        Ok(trust)
+    }
+
+    /// Returns the node's operator.
+    pub fn get_operator(&self) -> Result<Operator, ConfigError> {
+        self.node.party.operator().ok_or_else(|| self.report_missing("an operator"))
+    }
+
+    /// Returns the `replication` section.
+    pub fn get_replication(&self) -> Result<&Replication, ConfigError> {
+        self.replication.as_ref().ok_or_else(|| self.report_missing("the replication section"))
+    }
+
+    /// Returns the `topology` section.
+    pub fn get_topology(&self) -> Result<&Topology, ConfigError> {
+        self.topology.as_ref().ok_or_else(|| self.report_missing("the topology section"))
+    }
+
+    /// Returns the cell of a worker or frontend, and the node's index among the cell's nodes of that role.
+    pub fn get_cell(&self) -> Result<(&Cell, usize), ConfigError> {
+        let index = self.node.index as usize;
+        let position = self.get_topology()?.cells.iter().find_map(|cell| {
+            let count = if self.node.role == Role::Worker { cell.workers.len() } else { cell.frontends.len() };
+            (index.checked_div(count) == Some(cell.index)).then(|| (cell, index % count))
+        });
+        position.ok_or_else(|| self.report_missing("an address in a cell"))
+    }
+
+    /// Returns the addresses of the node's sockets, by socket index.
+    ///
+    /// A store has its internal socket, then its replication socket. A frontend has its internal socket, then its
+    /// public socket. Workers and publishers have one socket.
+    pub fn get_addresses(&self) -> Result<Vec<SocketAddr>, ConfigError> {
+        let select = |addresses: &[SocketAddr]| {
+            addresses.get(self.node.index as usize).copied().ok_or_else(|| self.report_missing("an address"))
+        };
+        Ok(match self.node.role {
+            Role::Publisher => vec![select(&self.get_replication()?.publishers)?],
+            Role::Store => vec![
+                select(&self.get_topology()?.stores)?,
+                select(&self.get_replication()?.stores[self.get_operator()?.index()])?,
+            ],
+            Role::Worker => self.get_cell().map(|(cell, index)| vec![cell.workers[index]])?,
+            Role::Frontend => self
+                .get_cell()
+                .map(|(cell, index)| vec![cell.frontends[index].internal, cell.frontends[index].public])?,
+        })
+    }
+
+    fn report_missing(&self, part: &str) -> ConfigError {
+        ConfigError::Invalid(format!("{} lacks {part}", self.node))
+    }
+}

@@ -1,0 +1,128 @@
+//! Keys and configuration for all three parties at once, for local clusters, tests and benchmarks.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use blindlist_runtime::Random;
+
+use crate::{
+    Cell, ClientConfig, ConfigError, DeploymentSpec, Directory, FrontendAddresses, NodeConfig, NodeId, NodeSecret,
+    Operator, Party, Replication, Role, Roots, SecretKey, Signable, Signed, Topology, TrustAnchors,
+};
+
+/// Which of a node's sockets an address is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SocketPurpose {
+    /// Links within one operator.
+    Internal,
+    /// Links among stores and publishers.
+    Replication,
+    /// Client links.
+    Public,
+}
+
+/// A whole deployment. Whoever holds it holds every key, so it gives no privacy against that person.
+#[derive(Clone, Debug)]
+pub struct Deployment {
+    /// The root secrets, indexed by [`Party`].
+    pub root_secrets: [SecretKey; 3],
+    /// The root keys and the generation.
+    pub trust: TrustAnchors,
+    /// The links among publishers and stores.
+    pub replication: Replication,
+    /// Indexed by operator.
+    pub topologies: [Topology; 2],
+    /// Indexed by operator.
+    pub directories: [Signed<Directory>; 2],
+    /// The secret of every node.
+    pub secrets: BTreeMap<NodeId, NodeSecret>,
+}
+
+impl Deployment {
+    /// Generates all keys, valid until the Unix time `not_after`, and takes each address from `allocate_address`.
+    pub fn generate(
+        spec: &DeploymentSpec,
+        not_after: u64,
+        random: &mut dyn Random,
+        mut allocate_address: impl FnMut(NodeId, SocketPurpose) -> SocketAddr,
+    ) -> Result<Self, ConfigError> {
+        spec.validate()?;
+        let root_secrets = Party::ALL.map(|_| SecretKey::generate(random));
+        let ticket_keys = Operator::BOTH.map(|_| SecretKey::generate(random));
+        let mut secrets = BTreeMap::new();
+        let mut allocate = |node: NodeId, purpose| {
+            secrets.entry(node).or_insert_with(|| {
+                let ticket_key = (node.role == Role::Frontend).then(|| ticket_keys[node.party as usize].clone());
+                NodeSecret::generate(node, &root_secrets[node.party as usize], not_after, ticket_key, random)
+            });
+            allocate_address(node, purpose)
+        };
+        let replication = Replication {
+            interval_ms: spec.replication_interval_ms,
+            lane_bytes: spec.replication_lane_bytes,
+            datagram_size: spec.settings.datagram_size,
+            retention_seconds: spec.retention_seconds,
+            publishers: (0..spec.publisher_count)
+                .map(|index| allocate(NodeId::new_publisher(index), SocketPurpose::Replication))
+                .collect(),
+            stores: Operator::BOTH.map(|operator| {
+                std::array::from_fn(|index| {
+                    allocate(NodeId::new(operator, Role::Store, index), SocketPurpose::Replication)
+                })
+            }),
+        };
+        let topologies = Operator::BOTH.map(|operator| {
+            create_topology(spec, &mut |role, index, purpose| allocate(NodeId::new(operator, role, index), purpose))
+        });
+        let directories = Operator::BOTH.map(|operator| {
+            let directory =
+                topologies[operator.index()].create_directory(spec.generation.compute_digest(), 1, not_after);
+            Signed::sign(directory, &root_secrets[operator.index()])
+        });
+        let [a, b, publisher] = root_secrets.each_ref().map(SecretKey::derive_verifying_key);
+        let generation = Signed::sign(spec.generation.clone(), &root_secrets[Party::Publisher as usize]);
+        let trust = TrustAnchors { roots: Roots { publisher, a, b }, generation };
+        Ok(Self { root_secrets, trust, replication, topologies, directories, secrets })
+    }
+
+    /// Returns the configuration of `node`, with only the sections that its role needs.
+    pub fn get_node_config(&self, node: NodeId) -> NodeConfig {
+        let operator = node.party.operator();
+        NodeConfig {
+            node,
+            trust: self.trust.clone(),
+            replication: matches!(node.role, Role::Publisher | Role::Store).then(|| self.replication.clone()),
+            topology: operator.map(|operator| self.topologies[operator.index()].clone()),
+            directory: operator
+                .filter(|_| node.role == Role::Frontend)
+                .map(|operator| self.directories[operator.index()].clone()),
+        }
+    }
+
+    /// Returns the configuration of every client.
+    pub fn get_client_config(&self) -> ClientConfig {
+        ClientConfig { trust: self.trust.clone(), directories: self.directories.clone() }
+    }
+}
+
+fn create_topology(
+    spec: &DeploymentSpec,
+    allocate: &mut dyn FnMut(Role, usize, SocketPurpose) -> SocketAddr,
+) -> Topology {
+    let worker_count = spec.settings.get_worker_count();
+    let frontend_count = spec.settings.groups_per_cell * usize::from(spec.generation.frontends_per_client);
+    let stores = std::array::from_fn(|index| allocate(Role::Store, index, SocketPurpose::Internal));
+    let cells = (0..spec.cell_count).map(|index| Cell {
+        index,
+        workers: (index * worker_count..(index + 1) * worker_count)
+            .map(|node_index| allocate(Role::Worker, node_index, SocketPurpose::Internal))
+            .collect(),
+        frontends: (index * frontend_count..(index + 1) * frontend_count)
+            .map(|node_index| FrontendAddresses {
+                internal: allocate(Role::Frontend, node_index, SocketPurpose::Internal),
+                public: allocate(Role::Frontend, node_index, SocketPurpose::Public),
+            })
+            .collect(),
+    });
+    Topology { settings: spec.settings.clone(), stores, cells: cells.collect() }
+}

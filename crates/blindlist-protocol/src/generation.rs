@@ -1,0 +1,90 @@
+//! The parameters that clients and both operators must share.
+
+use std::time::Duration;
+
+use blindlist_table::Geometry;
+use serde::{Deserialize, Serialize};
+
+use crate::config::check_range;
+use crate::{ConfigError, Signable};
+
+/// The largest UDP payload on a client link.
+pub const CLIENT_DATAGRAM_SIZE: usize = 1200;
+
+/// A configuration generation. Its values change only by serving a second generation beside the first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Generation {
+    /// Counts the generations of one publisher from 1.
+    pub number: u32,
+    /// Identifies the row width, DPF variant and message layouts. See [`Generation::SUITE`].
+    pub suite: u8,
+    /// Fixes the table geometry, and so every message size.
+    pub max_records: u64,
+    /// The tick of a client link: one request to each frontend, and one response from it.
+    pub request_interval_ms: u32,
+    /// The slots, real or dummy, in every request.
+    pub slots_per_request: u16,
+    /// A slot is on time if the client has verified it this long after sending it.
+    pub deadline_ms: u32,
+    /// The size of a frontend group. A client sends every request to all members of its group.
+    pub frontends_per_client: u8,
+    /// The room for manifests, prefilter deltas and directories in every response.
+    pub client_lane_bytes: u32,
+    /// The width of the prefilter's hash prefixes, if the publisher maintains a prefilter.
+    pub prefilter_bits: Option<u8>,
+    /// How long a version may still be used after a newer one has been saved.
+    pub freshness_ms: u32,
+    /// The publisher issues a version at this interval even if nothing changed.
+    pub publish_interval_ms: u32,
+    /// The least time between two versions, so that every client can follow.
+    pub min_version_interval_ms: u32,
+}
+
+impl Signable for Generation {
+    const CONTEXT: &'static str = "blindlist generation v1";
+}
+
+impl Generation {
+    /// The only suite: rows of four 256-byte records and DPF leaves of 1,024 rows.
+    pub const SUITE: u8 = 1;
+
+    /// Returns `request_interval_ms` as a duration.
+    pub fn request_interval(&self) -> Duration {
+        Duration::from_millis(self.request_interval_ms.into())
+    }
+
+    /// Returns `deadline_ms` as a duration.
+    pub fn deadline(&self) -> Duration {
+        Duration::from_millis(self.deadline_ms.into())
+    }
+
+    /// Returns `freshness_ms` as a duration.
+    pub fn freshness(&self) -> Duration {
+        Duration::from_millis(self.freshness_ms.into())
+    }
+
+    /// Returns how long a slot lease outlives the last request of its client.
+    pub fn get_lease_timeout(&self) -> Duration {
+        (4 * self.request_interval()).max(Duration::from_secs(10))
+    }
+
+    /// Returns a remaining validity as the receiver may count it: at most `freshness_ms`, less 0.4% for clock drift.
+    pub fn discount_validity(&self, validity_ms: u32) -> Duration {
+        Duration::from_millis(validity_ms.min(self.freshness_ms).into()) * 255 / 256
+    }
+
+    /// Checks every value and returns the table geometry.
+    pub fn validate(&self) -> Result<Geometry, ConfigError> {
+        check_range("suite", self.suite, Self::SUITE..=Self::SUITE)?;
+        check_range("request_interval_ms", self.request_interval_ms, 1..=600_000)?;
+        check_range("slots_per_request", self.slots_per_request, 1..=4096)?;
+        check_range("deadline_ms", self.deadline_ms, 1..=600_000)?;
+        check_range("frontends_per_client", self.frontends_per_client, 1..=2)?;
+        check_range("client_lane_bytes", self.client_lane_bytes, 128..=1 << 20)?;
+        check_range("prefilter_bits", self.prefilter_bits.unwrap_or(40), 16..=56)?;
+        check_range("freshness_ms", self.freshness_ms, 2 * self.request_interval_ms + self.deadline_ms..=u32::MAX)?;
+        check_range("publish_interval_ms", self.publish_interval_ms, self.min_version_interval_ms.max(1)..=u32::MAX)?;
+        Geometry::new(self.max_records).map_err(ConfigError::from_cause)
+    }
+}

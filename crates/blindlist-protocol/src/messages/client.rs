@@ -1,0 +1,175 @@
+//! Frames between a client and a frontend.
+
+use blindlist_dpf::get_key_size;
+use blindlist_link::{Shape, get_max_body_size};
+use blindlist_table::SUBTABLE_COUNT;
+use serde::{Deserialize, Serialize};
+use zerocopy::little_endian::{U16, U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use super::{Message, ObjectName};
+use crate::{ByteArray, CLIENT_DATAGRAM_SIZE, ConfigError, Trust};
+
+/// A frontend group's statement that a client holds a slot lease. Only frontends can check it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    /// Random. It stays the same when the ticket is renewed.
+    pub id: [u8; 8],
+    /// The lease's index within its group.
+    pub lease_index: u32,
+    /// The last Unix second at which the ticket is valid.
+    pub not_after: u64,
+    /// Covers the other fields and the group.
+    pub mac: ByteArray<16>,
+}
+
+/// What a client wants from a frontend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Intent {
+    /// A lease and one status in reply. A client with a long tick sends this, at a faster pace, until it is admitted.
+    Join,
+    /// A lease and a response in every tick.
+    Query,
+    /// The end of its lease.
+    Release,
+}
+
+/// The first frame of every request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestHeader {
+    /// Counts the client's requests.
+    pub sequence: u32,
+    /// What the client wants.
+    pub intent: Intent,
+    /// The client's most recent ticket for this group.
+    pub ticket: Option<Ticket>,
+}
+
+impl Message for RequestHeader {
+    const KIND: u8 = 16;
+    const MAX_SIZE: usize = 46;
+}
+
+/// The start of a slot frame. One DPF key for each sub-table follows.
+#[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub struct SlotHeader {
+    /// The request's sequence number.
+    pub sequence: U32,
+    /// The slot's index within the request.
+    pub slot_index: U16,
+    /// The number of the version to answer from, or 0 while the client knows none.
+    pub version: U64,
+}
+
+impl SlotHeader {
+    /// The frame kind.
+    pub const KIND: u8 = 17;
+}
+
+/// A frontend's decision about a client's lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Admission {
+    /// The client holds the lease of this ticket.
+    Admitted(Ticket),
+    /// Every lease of the group is taken.
+    Full,
+}
+
+/// A version that a frontend serves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedVersion {
+    /// The version number.
+    pub number: u64,
+    /// How long the version stays fresh, counted from when the client sent the acknowledged request.
+    pub validity_ms: u32,
+}
+
+/// The frame that follows the answers in every response.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResponseStatus {
+    /// The sequence number of the newest request that the frontend has received.
+    pub acknowledged_sequence: u32,
+    /// The state of the lease after that request.
+    pub admission: Admission,
+    /// The serial of the operator's current directory.
+    pub directory_serial: u32,
+    /// At most [`MAX_LIVE_VERSIONS`](crate::MAX_LIVE_VERSIONS) versions, in ascending order.
+    pub versions: Vec<ListedVersion>,
+}
+
+impl Message for ResponseStatus {
+    const KIND: u8 = 18;
+    const MAX_SIZE: usize = 97;
+}
+
+/// The start of an answer frame. One fragment of the operator's share follows, or nothing if the slot is refused.
+#[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub struct FragmentHeader {
+    /// The request's sequence number.
+    pub sequence: U32,
+    /// The slot's index within the request.
+    pub slot_index: U16,
+    /// The fragment's index within the share.
+    pub fragment_index: u8,
+}
+
+impl FragmentHeader {
+    /// The frame kind.
+    pub const KIND: u8 = 19;
+}
+
+/// The sizes on a client link, which follow from the generation alone.
+#[derive(Clone, Copy, Debug)]
+pub struct ClientLayout {
+    /// The size of one DPF key.
+    pub key_size: usize,
+    /// The size of one operator's share of a slot's answer.
+    pub answer_size: usize,
+    /// The size of every fragment of a share but the last, which may be shorter.
+    pub fragment_size: usize,
+    /// The fragments of a share.
+    pub fragment_count: usize,
+    /// What a client sends in every tick.
+    pub request_shape: Shape,
+    /// What a frontend sends to an admitted client in every tick.
+    pub response_shape: Shape,
+    /// What a frontend sends in reply to a request that joins or is refused.
+    pub status_shape: Shape,
+}
+
+impl ClientLayout {
+    /// The lane room in a reply to a joining client.
+    pub const JOIN_LANE_BYTES: usize = 900;
+
+    /// Computes the sizes for the generation of `trust`.
+    pub fn new(trust: &Trust) -> Result<Self, ConfigError> {
+        let slot_count = usize::from(trust.generation().slots_per_request);
+        let key_size = get_key_size(trust.geometry().row_count());
+        let answer_size = trust.geometry().answer_size();
+        let fragment_count =
+            answer_size.div_ceil(get_max_body_size(CLIENT_DATAGRAM_SIZE) - size_of::<FragmentHeader>());
+        let fragment_size = answer_size.div_ceil(fragment_count);
+        let fit_frames = |frames: &[(usize, usize)], lane_bytes| {
+            Shape::fit_frames(CLIENT_DATAGRAM_SIZE, frames, lane_bytes).map_err(ConfigError::from_cause)
+        };
+        let request_frames = [
+            (RequestHeader::MAX_SIZE, 1),
+            (size_of::<SlotHeader>() + SUBTABLE_COUNT * key_size, slot_count),
+            (ObjectName::get_short_request_size(), 1),
+        ];
+        let response_frames =
+            [(size_of::<FragmentHeader>() + fragment_size, fragment_count * slot_count), (ResponseStatus::MAX_SIZE, 1)];
+        Ok(Self {
+            key_size,
+            answer_size,
+            fragment_size,
+            fragment_count,
+            request_shape: Shape::fit_client_frames(CLIENT_DATAGRAM_SIZE, &request_frames)
+                .map_err(ConfigError::from_cause)?,
+            response_shape: fit_frames(&response_frames, trust.generation().client_lane_bytes as usize)?,
+            status_shape: fit_frames(&[(ResponseStatus::MAX_SIZE, 1)], Self::JOIN_LANE_BYTES)?,
+        })
+    }
+}

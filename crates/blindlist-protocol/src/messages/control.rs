@@ -1,0 +1,103 @@
+//! Frames between a store and the workers and frontends of its operator.
+
+use blindlist_link::Shape;
+use serde::{Deserialize, Serialize};
+
+use super::{Message, ObjectName};
+use crate::{ConfigError, OperatorSettings, VersionId, VersionKey};
+
+/// The versions that a worker should hold. Only a store that has caught up sends it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SliceAssignment {
+    /// The newest saved versions, at most [`MAX_LIVE_VERSIONS`](crate::MAX_LIVE_VERSIONS), in ascending order.
+    pub live: Vec<VersionId>,
+    /// A version that is not saved yet.
+    pub staged: Option<VersionId>,
+    /// The store serves [`ObjectName::SlicePatches`] between any versions whose numbers are at least this.
+    pub patch_floor: u64,
+    /// The store serves [`ObjectName::Slice`] for every listed version whose number is at least this.
+    pub slice_floor: u64,
+}
+
+impl Message for SliceAssignment {
+    const KIND: u8 = 48;
+    const MAX_SIZE: usize = 190;
+}
+
+/// The versions that a worker holds completely. It goes to the stores and to the frontends of the worker's cell.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    /// At most one more than [`MAX_LIVE_VERSIONS`](crate::MAX_LIVE_VERSIONS).
+    pub held: Vec<VersionKey>,
+}
+
+impl Message for WorkerStatus {
+    const KIND: u8 = 49;
+    const MAX_SIZE: usize = 33;
+}
+
+/// A frontend's request for a freshness lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FreshnessRequest {
+    /// Identifies the run of the frontend, whose clock `send_time` was read from.
+    pub incarnation: u64,
+    /// The frontend's monotonic time in nanoseconds.
+    pub send_time: u64,
+}
+
+impl Message for FreshnessRequest {
+    const KIND: u8 = 50;
+    const MAX_SIZE: usize = 20;
+}
+
+/// A store's statement that a saved version stays within the freshness bound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vouch {
+    /// The saved version.
+    pub version: VersionId,
+    /// The remaining validity when the store sent the grant.
+    pub validity_ms: u32,
+}
+
+/// A store's answer to the newest [`FreshnessRequest`]. Only a store that has caught up sends it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FreshnessGrant {
+    /// The frontend counts each validity from the `send_time` of this request.
+    pub request: FreshnessRequest,
+    /// At most [`MAX_LIVE_VERSIONS`](crate::MAX_LIVE_VERSIONS) versions, in ascending order.
+    pub vouches: Vec<Vouch>,
+}
+
+impl Message for FreshnessGrant {
+    const KIND: u8 = 51;
+    const MAX_SIZE: usize = 162;
+}
+
+/// What each control link carries in every control interval.
+#[derive(Clone, Copy, Debug)]
+pub struct ControlShapes {
+    /// A [`SliceAssignment`] and the lane.
+    pub store_to_worker: Shape,
+    /// A [`WorkerStatus`] and a lane request.
+    pub worker_to_store: Shape,
+    /// A [`FreshnessGrant`] and the lane.
+    pub store_to_frontend: Shape,
+    /// A [`FreshnessRequest`] and a lane request.
+    pub frontend_to_store: Shape,
+}
+
+impl ControlShapes {
+    /// Computes the shapes for `settings`.
+    pub fn new(settings: &OperatorSettings) -> Result<Self, ConfigError> {
+        let fit_frames = |sizes: &[usize], lane_bytes| {
+            let frames: Vec<_> = sizes.iter().map(|&size| (size, 1)).collect();
+            Shape::fit_frames(settings.datagram_size, &frames, lane_bytes).map_err(ConfigError::from_cause)
+        };
+        Ok(Self {
+            store_to_worker: fit_frames(&[SliceAssignment::MAX_SIZE], settings.worker_lane_bytes)?,
+            worker_to_store: fit_frames(&[WorkerStatus::MAX_SIZE, ObjectName::get_long_request_size()], 0)?,
+            store_to_frontend: fit_frames(&[FreshnessGrant::MAX_SIZE], settings.frontend_lane_bytes)?,
+            frontend_to_store: fit_frames(&[FreshnessRequest::MAX_SIZE, ObjectName::get_short_request_size()], 0)?,
+        })
+    }
+}

@@ -1,0 +1,66 @@
+//! The frames that links carry, and the fixed shape of each link.
+//!
+//! Frame kinds are grouped by link: 16 to 31 on client links, 32 to 47 between frontends and workers, 48 to 63
+//! between stores and the other nodes of their operator, and from 64 among stores and publishers.
+
+pub mod batch;
+pub mod client;
+pub mod control;
+
+use blindlist_link::{FrameWriter, get_lane_request_size};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{DecodeError, VersionId, decode, encode};
+
+/// A control message that is one postcard-encoded frame.
+pub trait Message: Serialize + DeserializeOwned {
+    /// The frame kind.
+    const KIND: u8;
+    /// An upper bound of the encoded size, which link shapes reserve.
+    const MAX_SIZE: usize;
+
+    /// Appends the message to the tick, and returns whether it had room.
+    fn write_frame(&self, writer: &mut FrameWriter<'_>) -> bool {
+        let body = encode(self);
+        debug_assert!(body.len() <= Self::MAX_SIZE, "frame kind {} has {} bytes", Self::KIND, body.len());
+        writer.push_bytes(Self::KIND, &body)
+    }
+
+    /// Decodes the body of a frame.
+    fn decode_frame(body: &[u8]) -> Result<Self, DecodeError> {
+        decode(body)
+    }
+}
+
+/// The name of an object that a client, frontend or worker pulls through its lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ObjectName {
+    /// The encoded [`CertifiedManifest`](crate::CertifiedManifest) of the saved version with this number.
+    CertifiedManifest(u64),
+    /// The encoded prefilter delta that leads to the saved version with this number.
+    FilterDelta(u64),
+    /// The encoded, signed [`Directory`](crate::Directory) with this serial.
+    Directory(u32),
+    /// The requesting worker's slice of a version.
+    Slice(VersionId),
+    /// An encoded `Vec<Vec<u8>>` of XOR patches that turn the requesting worker's slice of `base` into that of `target`.
+    SlicePatches {
+        /// The number of a saved version, which may be newer than `target`.
+        base: u64,
+        /// A saved or staged version.
+        target: VersionId,
+    },
+}
+
+impl ObjectName {
+    /// Returns the size of a lane request for the longest name on a client or frontend link.
+    pub fn get_short_request_size() -> usize {
+        get_lane_request_size(11)
+    }
+
+    /// Returns the size of a lane request for the longest name on a worker link.
+    pub fn get_long_request_size() -> usize {
+        get_lane_request_size(53)
+    }
+}

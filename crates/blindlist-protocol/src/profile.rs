@@ -1,0 +1,167 @@
+//! The standard sets of parameters.
+
+use blindlist_table::RECORD_SIZE;
+use serde::{Deserialize, Serialize};
+
+use crate::config::check_range;
+use crate::{ConfigError, Generation, OperatorSettings};
+
+/// A named set of parameters.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Profile {
+    /// Runs both operators on two cores.
+    #[default]
+    Small,
+    /// A 200 ms tick of 4,096 slots over 32 shards per operator.
+    Reference,
+    /// A 30 s tick with one slot per client, and a prefilter.
+    Fleet,
+}
+
+impl Profile {
+    /// Returns the profile's tick in milliseconds, its client count and its total slots per tick.
+    pub fn get_default_load(self) -> (u32, u32, u32) {
+        match self {
+            Self::Small => (200, 4, 512),
+            Self::Reference => (200, 16, 4096),
+            Self::Fleet => (30_000, 30_000, 30_000),
+        }
+    }
+}
+
+/// The parameters of a whole deployment, without keys and addresses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeploymentSpec {
+    /// The configuration generation.
+    pub generation: Generation,
+    /// The settings of both operators.
+    pub settings: OperatorSettings,
+    /// The cells of each operator.
+    pub cell_count: usize,
+    /// The addresses at which a publisher may run.
+    pub publisher_count: usize,
+    /// See [`Replication::interval_ms`](crate::Replication::interval_ms).
+    pub replication_interval_ms: u32,
+    /// See [`Replication::lane_bytes`](crate::Replication::lane_bytes).
+    pub replication_lane_bytes: usize,
+    /// See [`Replication::retention_seconds`](crate::Replication::retention_seconds).
+    pub retention_seconds: u64,
+}
+
+impl DeploymentSpec {
+    /// Returns the parameters of `profile` for its default load.
+    pub fn new(profile: Profile, max_records: u64) -> Result<Self, ConfigError> {
+        let (tick_ms, client_count, slots_per_tick) = profile.get_default_load();
+        Self::with_load(profile, max_records, tick_ms, client_count, slots_per_tick)
+    }
+
+    /// Returns the topology of `profile` for `client_count` clients that share `slots_per_tick` slots equally.
+    ///
+    /// A client with many slots spreads them over several requests per tick.
+    pub fn with_load(
+        profile: Profile,
+        max_records: u64,
+        tick_ms: u32,
+        client_count: u32,
+        slots_per_tick: u32,
+    ) -> Result<Self, ConfigError> {
+        check_range("tick_ms", tick_ms, 10..=120_000)?;
+        check_range("client_count", client_count, 1..=1 << 24)?;
+        check_range("slots_per_tick", slots_per_tick, client_count..=client_count.saturating_mul(4096))?;
+        let (data_shards, parity_shards, max_group_count, max_batch_ms, reply_delay_ms, reply_timeout_ms, deadline_ms) =
+            match profile {
+                Profile::Small => (2, 1, 1, 50, 150, 700, 1000),
+                Profile::Reference => (13, 3, 4, 25, 150, 250, 400),
+                Profile::Fleet => (8, 2, 2, 100, 700, 700, 1000),
+            };
+        let slots_per_client = slots_per_tick / client_count;
+        let request_count =
+            find_divisor(tick_ms, tick_ms.div_ceil(max_batch_ms), |count| slots_per_client.is_multiple_of(count));
+        let request_interval_ms = tick_ms / request_count;
+        let batch_interval_ms = find_divisor(request_interval_ms, max_batch_ms, |_| true);
+        let is_fleet = profile == Profile::Fleet;
+        // A fleet client moves to another group when its only frontend dies, so there must be another, with room.
+        let (groups_per_cell, leases_per_group) = if is_fleet {
+            (max_group_count, client_count)
+        } else {
+            let group_count = find_divisor(client_count, max_group_count, |_| true);
+            (group_count, client_count / group_count)
+        };
+        let generation = Generation {
+            number: 1,
+            suite: Generation::SUITE,
+            max_records,
+            request_interval_ms,
+            slots_per_request: (slots_per_client / request_count) as u16,
+            deadline_ms,
+            frontends_per_client: if is_fleet { 1 } else { 2 },
+            client_lane_bytes: 2000,
+            prefilter_bits: is_fleet.then_some(40),
+            freshness_ms: 600_000,
+            publish_interval_ms: 300_000,
+            min_version_interval_ms: if is_fleet { (4 * tick_ms).min(300_000) } else { tick_ms.max(500) },
+        };
+        let settings = OperatorSettings {
+            data_shards,
+            parity_shards,
+            row_ranges: 1,
+            groups_per_cell: groups_per_cell as usize,
+            leases_per_group,
+            batch_interval_ms,
+            reply_delay_ms,
+            reply_timeout_ms,
+            control_interval_ms: 100,
+            worker_lane_bytes: 0,
+            frontend_lane_bytes: if is_fleet { 8000 } else { 4000 },
+            datagram_size: 1400,
+        };
+        let mut spec = Self {
+            generation,
+            settings,
+            cell_count: 1,
+            publisher_count: 1,
+            replication_interval_ms: 50,
+            replication_lane_bytes: 0,
+            retention_seconds: 7 * 24 * 3600,
+        };
+        match profile {
+            Profile::Small => spec.set_recovery_targets(30, 120),
+            Profile::Reference | Profile::Fleet => spec.set_recovery_targets(120, 900),
+        }
+        spec.validate().map(|()| spec)
+    }
+
+    /// Sizes the lanes so that an empty worker and an empty store recover in the given times at `max_records`.
+    pub fn set_recovery_targets(&mut self, worker_seconds: u64, store_seconds: u64) {
+        let table_bytes = self.generation.max_records.saturating_mul(RECORD_SIZE as u64);
+        // A slice is 1/k of a sub-table; empty cells, Merkle nodes and rounded columns add about an eighth.
+        let slice_bytes = table_bytes / (2 * self.settings.row_ranges * self.settings.data_shards) as u64 / 8 * 9;
+        self.settings.worker_lane_bytes =
+            compute_lane_bytes(slice_bytes, worker_seconds, self.settings.control_interval_ms);
+        self.replication_lane_bytes = compute_lane_bytes(table_bytes, store_seconds, self.replication_interval_ms);
+    }
+
+    /// Checks every value.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        self.generation.validate()?;
+        check_range("cell_count", self.cell_count, 1..=1024)?;
+        check_range("publisher_count", self.publisher_count, 1..=4)?;
+        self.settings.validate(&self.generation)
+    }
+}
+
+/// Returns the largest divisor of `value` up to `limit` that `is_suitable` accepts, or 1.
+fn find_divisor(value: u32, limit: u32, is_suitable: impl Fn(u32) -> bool) -> u32 {
+    (1..=limit).rev().find(|&divisor| value.is_multiple_of(divisor) && is_suitable(divisor)).unwrap_or(1)
+}
+
+/// Returns the lane room per tick that moves `size` bytes over two links in 60% of `target_seconds`.
+///
+/// The rest of the time is for building, verifying and loading the object. The floor keeps ordinary updates quick.
+fn compute_lane_bytes(size: u64, target_seconds: u64, interval_ms: u32) -> usize {
+    const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
+    let bytes_per_second = (size / 6 * 5 / target_seconds.max(1)).max(MIN_BYTES_PER_SECOND);
+    (bytes_per_second.saturating_mul(interval_ms.into()) / 1000) as usize
+}

@@ -1,0 +1,219 @@
+//! One operator's processes, and the public directory of its frontends.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::config::check_range;
+use crate::{ConfigError, Digest, Generation, STORE_COUNT, Signable};
+
+/// The settings that all nodes of one operator share. Operators choose them independently.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorSettings {
+    /// `k`: the workers of a partition whose answers suffice.
+    pub data_shards: usize,
+    /// `m`: the workers of a partition that may be slow or dead.
+    pub parity_shards: usize,
+    /// The row ranges of each sub-table. A cell has `2 * row_ranges` partitions.
+    pub row_ranges: usize,
+    /// The frontend groups of each cell.
+    pub groups_per_cell: usize,
+    /// The clients that one group admits.
+    pub leases_per_group: u32,
+    /// The tick of the links between frontends and workers. It divides `request_interval_ms`.
+    pub batch_interval_ms: u32,
+    /// The least time from forwarding a request to its response.
+    pub reply_delay_ms: u32,
+    /// A slot that cannot be decoded this long after it was forwarded is refused.
+    pub reply_timeout_ms: u32,
+    /// The tick of the links between stores and the operator's workers and frontends.
+    pub control_interval_ms: u32,
+    /// The lane room in each tick of a link from a store to a worker.
+    pub worker_lane_bytes: usize,
+    /// The lane room in each tick of a link from a store to a frontend.
+    pub frontend_lane_bytes: usize,
+    /// The largest UDP payload on the operator's own links. Keep it within the path MTU.
+    pub datagram_size: usize,
+}
+
+impl OperatorSettings {
+    /// Returns the workers of one cell.
+    pub fn get_worker_count(&self) -> usize {
+        2 * self.row_ranges * (self.data_shards + self.parity_shards)
+    }
+
+    /// Returns `batch_interval_ms` as a duration.
+    pub fn batch_interval(&self) -> Duration {
+        Duration::from_millis(self.batch_interval_ms.into())
+    }
+
+    /// Returns `control_interval_ms` as a duration.
+    pub fn control_interval(&self) -> Duration {
+        Duration::from_millis(self.control_interval_ms.into())
+    }
+
+    /// Returns `reply_timeout_ms` as a duration.
+    pub fn reply_timeout(&self) -> Duration {
+        Duration::from_millis(self.reply_timeout_ms.into())
+    }
+
+    /// Returns the batches in one tick of a client link.
+    pub fn get_phase_count(&self, generation: &Generation) -> usize {
+        (generation.request_interval_ms / self.batch_interval_ms) as usize
+    }
+
+    /// Returns the clients of one group that share a batch.
+    pub fn get_leases_per_batch(&self, generation: &Generation) -> usize {
+        (self.leases_per_group as usize).div_ceil(self.get_phase_count(generation))
+    }
+
+    /// Returns the slots that a link between a frontend and a worker carries in each tick.
+    ///
+    /// It is a quarter more than the leased slots, so that the backlog after a late tick drains.
+    pub fn get_link_slot_count(&self, generation: &Generation) -> usize {
+        (self.get_leases_per_batch(generation) * usize::from(generation.slots_per_request) * 5).div_ceil(4)
+    }
+
+    /// Checks every value, also against `generation`.
+    pub fn validate(&self, generation: &Generation) -> Result<(), ConfigError> {
+        check_range("data_shards", self.data_shards, 1..=32)?;
+        check_range("parity_shards", self.parity_shards, 0..=16)?;
+        check_range("row_ranges", self.row_ranges, 1..=64)?;
+        check_range("groups_per_cell", self.groups_per_cell, 1..=256)?;
+        check_range("leases_per_group", self.leases_per_group, 1..=1 << 24)?;
+        check_range("batch_interval_ms", self.batch_interval_ms, 1..=generation.request_interval_ms)?;
+        check_range("reply_timeout_ms", self.reply_timeout_ms, 2 * self.batch_interval_ms..=generation.deadline_ms)?;
+        check_range("reply_delay_ms", self.reply_delay_ms, self.batch_interval_ms..=self.reply_timeout_ms)?;
+        check_range("control_interval_ms", self.control_interval_ms, 1..=generation.freshness_ms / 4)?;
+        check_range("worker_lane_bytes", self.worker_lane_bytes, 256..=1 << 26)?;
+        check_range("frontend_lane_bytes", self.frontend_lane_bytes, 256..=1 << 26)?;
+        check_range("datagram_size", self.datagram_size, 1200..=65_000)?;
+        if !generation.request_interval_ms.is_multiple_of(self.batch_interval_ms) {
+            return Err(ConfigError::Invalid(format!(
+                "batch_interval_ms {} does not divide request_interval_ms {}",
+                self.batch_interval_ms, generation.request_interval_ms
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// The two sockets of a frontend. They are separate so that a client flood cannot displace worker answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FrontendAddresses {
+    /// Reached by the operator's workers and stores.
+    pub internal: SocketAddr,
+    /// Reached by clients.
+    pub public: SocketAddr,
+}
+
+/// One erasure-coded copy of the table and the frontends that use it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cell {
+    /// Stays the same when other cells are added or removed. Node and group indices derive from it.
+    pub index: usize,
+    /// Ordered by partition, then by shard.
+    pub workers: Vec<SocketAddr>,
+    /// Ordered by group, then by member.
+    pub frontends: Vec<FrontendAddresses>,
+}
+
+impl Cell {
+    /// Returns the node index and address of each worker.
+    pub fn iter_workers(&self) -> impl Iterator<Item = (usize, SocketAddr)> + '_ {
+        (self.index * self.workers.len()..).zip(self.workers.iter().copied())
+    }
+
+    /// Returns the node index and addresses of each frontend.
+    pub fn iter_frontends(&self) -> impl Iterator<Item = (usize, FrontendAddresses)> + '_ {
+        (self.index * self.frontends.len()..).zip(self.frontends.iter().copied())
+    }
+}
+
+/// One operator's settings and processes. Only that operator needs it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Topology {
+    /// The settings that the nodes share.
+    pub settings: OperatorSettings,
+    /// The stores' sockets for the operator's own workers and frontends.
+    pub stores: [SocketAddr; STORE_COUNT],
+    /// The cells.
+    pub cells: Vec<Cell>,
+}
+
+impl Topology {
+    /// Returns the cell with `cell_index`.
+    pub fn find_cell(&self, cell_index: usize) -> Option<&Cell> {
+        self.cells.iter().find(|cell| cell.index == cell_index)
+    }
+
+    /// Returns the directory that lists every group.
+    pub fn create_directory(&self, generation: Digest, serial: u32, not_after: u64) -> Directory {
+        let groups_per_cell = self.settings.groups_per_cell;
+        let groups = self.cells.iter().flat_map(|cell| {
+            let members = cell.frontends.chunks(cell.frontends.len() / groups_per_cell);
+            (cell.index * groups_per_cell..).zip(members).map(|(index, members)| DirectoryGroup {
+                index: index as u32,
+                frontends: members.iter().map(|member| member.public).collect(),
+            })
+        });
+        Directory { generation, serial, not_after, groups: groups.collect() }
+    }
+
+    /// Checks the settings and the size of every cell.
+    pub fn validate(&self, generation: &Generation) -> Result<(), ConfigError> {
+        self.settings.validate(generation)?;
+        let worker_count = self.settings.get_worker_count();
+        let frontend_count = self.settings.groups_per_cell * usize::from(generation.frontends_per_client);
+        let mut indices = BTreeSet::new();
+        check_range("the number of cells", self.cells.len(), 1..=1024)?;
+        for cell in &self.cells {
+            check_range("a cell's index", cell.index, 0..=4095)?;
+            check_range("the number of a cell's workers", cell.workers.len(), worker_count..=worker_count)?;
+            check_range("the number of a cell's frontends", cell.frontends.len(), frontend_count..=frontend_count)?;
+            if !indices.insert(cell.index) {
+                return Err(ConfigError::Invalid(format!("two cells have index {}", cell.index)));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The frontends that serve one range of slot leases.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DirectoryGroup {
+    /// Member `j` is the frontend with node index `index * frontends_per_client + j`.
+    pub index: u32,
+    /// The members' public addresses.
+    pub frontends: Vec<SocketAddr>,
+}
+
+/// An operator's frontend addresses, signed by its root. Clients fetch a newer one through their lane.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Directory {
+    /// The digest of the generation that the frontends serve.
+    pub generation: Digest,
+    /// A directory replaces every directory with a lower serial.
+    pub serial: u32,
+    /// The last Unix second at which the directory is valid.
+    pub not_after: u64,
+    /// The groups that admit clients. Clients leave a group that is no longer listed.
+    pub groups: Vec<DirectoryGroup>,
+}
+
+impl Directory {
+    /// An upper bound of the encoded size with its signature.
+    pub const MAX_SIZE: usize = 1 << 18;
+}
+
+impl Signable for Directory {
+    const CONTEXT: &'static str = "blindlist directory v1";
+}

@@ -1,0 +1,234 @@
+//! Manifests, receipts and the certificate that makes a version saved.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ByteArray, DecodeError, Delegation, Digest, NodeId, NodeSecret, Operator, Role, Signable, Signed, Trust,
+    TrustError, decode_prefix, encode,
+};
+
+/// The stores of each operator.
+pub const STORE_COUNT: usize = 3;
+/// The stores of one operator whose receipts confirm a version, and whose grants form a freshness lease.
+pub const STORE_QUORUM: usize = 2;
+/// The most saved versions that an operator serves at once.
+pub const MAX_LIVE_VERSIONS: usize = 3;
+
+/// Names one manifest. Two unsaved manifests may share a number; two saved ones never do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct VersionId {
+    /// The version number, from 1. The default value, with number 0, is the parent of the first version.
+    pub number: u64,
+    /// The manifest's digest.
+    pub digest: Digest,
+}
+
+/// The first 8 bytes of a manifest digest, which name a version between an operator's own nodes.
+pub type VersionKey = [u8; 8];
+
+impl VersionId {
+    /// Returns the short name of the version.
+    pub fn get_key(&self) -> VersionKey {
+        std::array::from_fn(|index| self.digest.0[index])
+    }
+}
+
+/// The digests that bind a version's prefilter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FilterDigests {
+    /// The digest of the whole prefilter.
+    pub filter: Digest,
+    /// The digest of the encoded difference from the parent's prefilter.
+    pub delta: Digest,
+}
+
+/// The publisher's description of one version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The digest of the configuration generation, which fixes the geometry.
+    pub generation: Digest,
+    /// The version number.
+    pub number: u64,
+    /// Unique to the publisher process that wrote the version.
+    pub epoch: u64,
+    /// The version that the delta applies to.
+    pub parent: VersionId,
+    /// Unix seconds on the publisher's clock.
+    pub issue_time: u64,
+    /// The cuckoo hash seed.
+    pub seed: ByteArray<32>,
+    /// The Merkle root of each sub-table.
+    pub roots: [Digest; 2],
+    /// The records in the list.
+    pub record_count: u64,
+    /// The digest of the encoded changes since `parent`.
+    pub delta: Digest,
+    /// Present if the generation has a prefilter.
+    pub filter: Option<FilterDigests>,
+}
+
+impl Signable for Manifest {
+    const CONTEXT: &'static str = "blindlist manifest v1";
+}
+
+impl Manifest {
+    /// Returns the name of this manifest.
+    pub fn compute_id(&self) -> VersionId {
+        VersionId { number: self.number, digest: self.compute_digest() }
+    }
+}
+
+/// A store's statement that it and the other operator hold a version durably.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The stored version.
+    pub version: VersionId,
+    /// Identifies the run of the store that signed, so that peers can discard receipts from before a disk loss.
+    pub incarnation: u64,
+}
+
+impl Signable for Receipt {
+    const CONTEXT: &'static str = "blindlist receipt v1";
+}
+
+/// A value signed by a node's online key, with the delegation of that key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delegated<T> {
+    delegation: Signed<Delegation>,
+    signed: Signed<T>,
+}
+
+impl<T: Signable> Delegated<T> {
+    /// Signs `value` as the node of `secret`.
+    pub fn sign(value: T, secret: &NodeSecret) -> Self {
+        Self { delegation: secret.delegation.clone(), signed: Signed::sign(value, &secret.signing_key) }
+    }
+
+    /// Returns the value if a node of `role` signed it under a delegation that is valid at `unix_seconds`.
+    pub fn verify(&self, trust: &Trust, role: Role, unix_seconds: u64) -> Result<&T, TrustError> {
+        let delegation = trust.verify_delegation(&self.delegation, unix_seconds)?;
+        if delegation.node.role != role {
+            return Err(TrustError::WrongSigner { expected: role, actual: delegation.node });
+        }
+        self.signed.verify(&delegation.verifying_key)
+    }
+
+    /// Returns the claimed signer.
+    pub fn get_signer(&self) -> NodeId {
+        self.delegation.get_unverified().node
+    }
+
+    /// Returns the value without checking any signature.
+    pub fn get_unverified(&self) -> &T {
+        self.signed.get_unverified()
+    }
+}
+
+impl Delegated<Manifest> {
+    /// Returns the manifest if a publisher signed it for the generation of `trust`.
+    pub fn verify_manifest(&self, trust: &Trust, unix_seconds: u64) -> Result<&Manifest, TrustError> {
+        let manifest = self.verify(trust, Role::Publisher, unix_seconds)?;
+        trust.check_generation(manifest.generation)?;
+        Ok(manifest)
+    }
+}
+
+/// Receipts from a quorum of stores of each operator, indexed by operator.
+pub type Certificate = [[Delegated<Receipt>; STORE_QUORUM]; 2];
+
+/// A manifest with its certificate, not yet verified.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertifiedManifest {
+    /// The signed manifest.
+    pub manifest: Delegated<Manifest>,
+    /// Both operators' confirmations.
+    pub certificate: Certificate,
+}
+
+impl CertifiedManifest {
+    /// An upper bound of the encoded size.
+    pub const MAX_SIZE: usize = 2048;
+
+    /// Checks the manifest and all receipts, with delegations that are valid at `unix_seconds`.
+    pub fn verify(&self, trust: &Trust, unix_seconds: u64) -> Result<SavedVersion, TrustError> {
+        let manifest = self.manifest.verify_manifest(trust, unix_seconds)?;
+        let id = manifest.compute_id();
+        for (operator, receipts) in Operator::BOTH.into_iter().zip(&self.certificate) {
+            let mut store_indices = BTreeSet::new();
+            for receipt in receipts {
+                let signer = receipt.get_signer();
+                if receipt.verify(trust, Role::Store, unix_seconds)?.version == id && signer.party == operator.into() {
+                    store_indices.insert(signer.index);
+                }
+            }
+            if store_indices.len() < STORE_QUORUM {
+                return Err(TrustError::MissingReceipts { operator, count: store_indices.len() });
+            }
+        }
+        Ok(SavedVersion { id, manifest: manifest.clone() })
+    }
+}
+
+/// A version that both operators have confirmed. Only [`CertifiedManifest::verify`] constructs it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SavedVersion {
+    id: VersionId,
+    manifest: Manifest,
+}
+
+impl SavedVersion {
+    /// Returns the name of the version.
+    pub fn id(&self) -> VersionId {
+        self.id
+    }
+
+    /// Returns the verified manifest.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+}
+
+/// What the payload of a [`FilterFile`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FilterFileKind {
+    /// The whole prefilter of the version.
+    Snapshot,
+    /// The difference from the prefilter of the version's parent.
+    Delta,
+}
+
+/// A static prefilter file. It authenticates itself, so any web server may host it.
+#[derive(Clone, Debug)]
+pub struct FilterFile<'a> {
+    /// What `payload` is.
+    pub kind: FilterFileKind,
+    /// The version that the file leads to.
+    pub version: CertifiedManifest,
+    /// The encoded prefilter or prefilter delta.
+    pub payload: &'a [u8],
+}
+
+impl<'a> FilterFile<'a> {
+    /// The name of the file with the most recent snapshot.
+    pub const SNAPSHOT_NAME: &'static str = "filter.snapshot";
+    const HEADER: &'static str = "blindlist filter file 1\n";
+
+    /// Returns the name of the file with the delta from the version `parent_number` to its successor.
+    pub fn get_delta_name(parent_number: u64) -> String {
+        format!("filter-{parent_number}.delta")
+    }
+
+    /// Returns the contents of the file.
+    pub fn encode(&self) -> Vec<u8> {
+        [Self::HEADER.as_bytes(), &encode(&(self.kind, &self.version)), self.payload].concat()
+    }
+
+    /// Splits the contents of a file into its parts, without verifying them.
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let body = bytes.strip_prefix(Self::HEADER.as_bytes()).ok_or(DecodeError::WrongHeader(Self::HEADER))?;
+        let ((kind, version), payload) = decode_prefix(body)?;
+        Ok(Self { kind, version, payload })
+    }
+}
