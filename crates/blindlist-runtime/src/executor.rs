@@ -11,6 +11,16 @@ pub trait Executor: Send + Sync {
     fn submit_job(&self, job: Job);
 }
 
+/// Runs each job inside [`submit_job`](Executor::submit_job), for tests and offline commands.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct InlineExecutor;
+
+impl Executor for InlineExecutor {
+    fn submit_job(&self, job: Job) {
+        job();
+    }
+}
+
 /// The pending result of a job.
 pub struct Task<T>(Arc<Mutex<Option<T>>>);
 

@@ -1,0 +1,242 @@
+//! Runs a [`Node`] on UDP sockets, on one thread.
+
+mod receive;
+mod send;
+mod socket;
+
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZeroU64;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use rustix::buffer::spare_capacity;
+use rustix::event::epoll;
+use rustix::io::Errno;
+use rustix::time::{ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+
+use self::receive::{MESSAGES_PER_RECEIVE, ReceiveBuffers};
+use self::send::{SendBatch, Sender};
+use self::socket::Socket;
+use crate::clock::{read_time, to_timespec};
+use crate::{Node, Time, read_clock};
+
+/// Largest datagram that the driver sends or receives, in bytes.
+pub const MAX_DATAGRAM_SIZE: usize = 65_000;
+
+const DEFAULT_MAX_WAIT: Duration = Duration::from_millis(50);
+/// Datagrams that arrive within this interval after a receive share one wake-up.
+const COALESCING_INTERVAL: Duration = Duration::from_micros(500);
+/// A smaller receive buffer could overflow during [`COALESCING_INTERVAL`].
+const MIN_COALESCING_BUFFER_SIZE: usize = 4 << 20;
+/// How long a due timeout waits for queued datagrams. It is also the most that a flood delays a deadline.
+const DRAIN_ALLOWANCE: Duration = Duration::from_micros(500);
+/// A thread that was descheduled has a longer queue, so it drains for as long as it was late, up to this limit.
+const MAX_EXTRA_DRAIN_ALLOWANCE: Duration = Duration::from_millis(20);
+const TIMER_TOKEN: u64 = u64::MAX;
+const MAX_EVENT_COUNT: usize = 256;
+
+/// Totals since [`Driver::bind`], readable from any thread.
+#[derive(Debug, Default)]
+pub struct DriverCounters {
+    /// Datagrams that the kernel accepted.
+    pub sent_datagrams: AtomicU64,
+    /// Payload bytes of `sent_datagrams`.
+    pub sent_bytes: AtomicU64,
+    /// Datagrams passed to the node.
+    pub received_datagrams: AtomicU64,
+    /// Payload bytes of `received_datagrams`.
+    pub received_bytes: AtomicU64,
+    /// Datagrams that the kernel refused, for example because the send buffer was full or no route exists.
+    pub send_errors: AtomicU64,
+    /// Packets that the kernel dropped because a receive buffer was full. One packet may hold several datagrams.
+    pub socket_drops: AtomicU64,
+    /// Largest delay from a deadline to its timeout call. A reader may reset it with `swap(0, ..)`.
+    pub max_lateness_nanoseconds: AtomicU64,
+}
+
+/// Makes a driver discard all datagrams in both directions, to inject a network partition without privileges.
+#[derive(Clone, Debug, Default)]
+pub struct PartitionSwitch(Arc<AtomicBool>);
+
+impl PartitionSwitch {
+    /// Starts or ends the partition.
+    pub fn set_partitioned(&self, is_partitioned: bool) {
+        self.0.store(is_partitioned, Relaxed);
+    }
+
+    /// Returns whether datagrams are being discarded.
+    pub fn is_partitioned(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+}
+
+/// Owns a node's sockets and calls its handlers.
+pub struct Driver {
+    sockets: Vec<Socket>,
+    epoll: OwnedFd,
+    events: Vec<epoll::Event>,
+    /// An absolute `CLOCK_BOOTTIME` timer has no slack, and expires at once after a suspend.
+    timer: OwnedFd,
+    timer_expiry: Time,
+    receive_buffers: ReceiveBuffers,
+    send_batch: SendBatch,
+    coalescing_interval: Duration,
+    coalescing_end: Time,
+    max_wait: Duration,
+    last_timeout_time: Time,
+    counters: Arc<DriverCounters>,
+    partition: PartitionSwitch,
+}
+
+impl Driver {
+    /// Binds one socket to each of `addresses`. Port 0 selects a free port.
+    pub fn bind(addresses: &[SocketAddr]) -> io::Result<Self> {
+        let sockets = addresses.iter().map(|&address| Socket::bind(address)).collect::<io::Result<Vec<_>>>()?;
+        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        let timer = rustix::time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
+        epoll::add(&epoll, &timer, epoll::EventData::new_u64(TIMER_TOKEN), epoll::EventFlags::IN)?;
+        for (index, socket) in sockets.iter().enumerate() {
+            epoll::add(&epoll, &socket.udp, epoll::EventData::new_u64(index as u64), epoll::EventFlags::IN)?;
+        }
+        let can_coalesce = sockets.iter().all(|socket| socket.receive_buffer_size >= MIN_COALESCING_BUFFER_SIZE);
+        Ok(Self {
+            sockets,
+            epoll,
+            events: Vec::with_capacity(MAX_EVENT_COUNT),
+            timer,
+            timer_expiry: Time(0),
+            receive_buffers: ReceiveBuffers::new(),
+            send_batch: SendBatch::default(),
+            coalescing_interval: if can_coalesce { COALESCING_INTERVAL } else { Duration::ZERO },
+            coalescing_end: Time(0),
+            max_wait: DEFAULT_MAX_WAIT,
+            last_timeout_time: Time::MAX,
+            counters: Arc::default(),
+            partition: PartitionSwitch::default(),
+        })
+    }
+
+    /// Returns the bound addresses, by socket index.
+    pub fn local_addresses(&self) -> Vec<SocketAddr> {
+        self.sockets.iter().map(|socket| socket.address).collect()
+    }
+
+    /// Returns the smallest receive buffer in bytes. Without `CAP_NET_ADMIN`, `net.core.rmem_max` limits it.
+    pub fn get_receive_buffer_size(&self) -> usize {
+        self.sockets.iter().map(|socket| socket.receive_buffer_size).min().unwrap_or(0)
+    }
+
+    /// Returns the counters.
+    pub fn get_counters(&self) -> Arc<DriverCounters> {
+        Arc::clone(&self.counters)
+    }
+
+    /// Returns the switch that discards this driver's traffic.
+    pub fn get_partition_switch(&self) -> PartitionSwitch {
+        self.partition.clone()
+    }
+
+    /// Sets how long [`run_once`](Self::run_once) waits if no datagram arrives and no deadline passes (default 50 ms).
+    pub fn set_max_wait(&mut self, max_wait: Duration) {
+        self.max_wait = max_wait;
+    }
+
+    /// Runs `node` until `stop` is set. An [exit reason](Node::get_exit_reason) is returned as an error.
+    pub fn run(&mut self, node: &mut (impl Node + ?Sized), stop: &AtomicBool) -> io::Result<()> {
+        while !stop.load(Relaxed) {
+            self.run_once(node)?;
+            if let Some(reason) = node.get_exit_reason() {
+                return Err(io::Error::other(reason));
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for a datagram or the node's deadline, delivers what has arrived, and calls the timeout if it is due.
+    pub fn run_once(&mut self, node: &mut (impl Node + ?Sized)) -> io::Result<()> {
+        self.wait_for_events(node.get_next_deadline())?;
+        let start = read_time();
+        let lateness = start - node.get_next_deadline();
+        self.receive_until(node, start + DRAIN_ALLOWANCE + lateness.min(MAX_EXTRA_DRAIN_ALLOWANCE))?;
+
+        let deadline = node.get_next_deadline();
+        // A fresh reading: the process may have been stopped during any of the calls above.
+        let now = read_clock();
+        if now.time >= deadline {
+            // A deadline before the previous call means "as soon as possible" and is not a schedule.
+            if deadline > self.last_timeout_time {
+                self.counters.max_lateness_nanoseconds.fetch_max(now.time.0 - deadline.0, Relaxed);
+            }
+            self.last_timeout_time = now.time;
+            let mut sender = Sender {
+                batch: &mut self.send_batch,
+                sockets: &mut self.sockets,
+                counters: &self.counters,
+                partition: &self.partition,
+            };
+            node.handle_timeout(now, &mut sender);
+            sender.flush_batch();
+        }
+        Ok(())
+    }
+
+    fn wait_for_events(&mut self, deadline: Time) -> io::Result<()> {
+        let now = read_time();
+        let latest_wake_time = deadline.min(now + self.max_wait);
+        let coalescing_end = self.coalescing_end.min(latest_wake_time);
+        if now < coalescing_end {
+            // Both calls may fail without harm: the result is 50 µs of timer slack, or an early wake-up.
+            let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(1));
+            let _ = rustix::thread::clock_nanosleep_absolute(ClockId::Boottime, &to_timespec(coalescing_end));
+        }
+        if latest_wake_time <= now.max(coalescing_end) {
+            return self.poll_events(Some(&Timespec::default()));
+        }
+        if self.timer_expiry <= now || self.timer_expiry > latest_wake_time {
+            // Arming the timer also clears its previous expiration.
+            let setting = Itimerspec { it_interval: Timespec::default(), it_value: to_timespec(latest_wake_time) };
+            rustix::time::timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &setting)?;
+            self.timer_expiry = latest_wake_time;
+        }
+        self.poll_events(None)
+    }
+
+    fn poll_events(&mut self, timeout: Option<&Timespec>) -> io::Result<()> {
+        self.events.clear();
+        match epoll::wait(&self.epoll, spare_capacity(&mut self.events), timeout) {
+            Ok(_) => Ok(()),
+            // SIGCONT interrupts the wait, and the datagrams of the pause are queued by then.
+            Err(Errno::INTR) => self.poll_events(Some(&Timespec::default())),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Receives one batch from each ready socket in turn, until all are empty or `end` has passed.
+    fn receive_until(&mut self, node: &mut (impl Node + ?Sized), end: Time) -> io::Result<()> {
+        loop {
+            let mut has_backlog = self.events.len() == MAX_EVENT_COUNT;
+            let mut has_received = false;
+            for token in self.events.iter().map(|event| event.data.u64()).filter(|&token| token != TIMER_TOKEN) {
+                let index = token as usize;
+                let message_count = self.receive_buffers.receive_batch(&mut self.sockets[index], &self.counters);
+                if !self.partition.is_partitioned() {
+                    self.receive_buffers.deliver_batch(node, index, &self.counters);
+                }
+                has_backlog |= message_count == MESSAGES_PER_RECEIVE;
+                has_received |= message_count > 0;
+            }
+            let now = read_time();
+            if has_received && !has_backlog {
+                self.coalescing_end = now + self.coalescing_interval;
+            }
+            if !has_backlog || now >= end {
+                return Ok(());
+            }
+            self.poll_events(Some(&Timespec::default()))?;
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Batched receives: `recvmmsg` with generic receive offload.
+
+use std::io::IoSliceMut;
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::sync::atomic::Ordering::Relaxed;
+
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg};
+
+use super::DriverCounters;
+use super::socket::Socket;
+use crate::{Node, SocketIndex, read_clock};
+
+pub(super) const MESSAGES_PER_RECEIVE: usize = 16;
+/// Holds any UDP payload, so no message is truncated.
+const MESSAGE_CAPACITY: usize = 1 << 16;
+
+/// One or more datagrams from one source. All but the last have `segment_size` bytes.
+struct Message {
+    buffer_index: usize,
+    source: SocketAddr,
+    size: usize,
+    segment_size: usize,
+}
+
+pub(super) struct ReceiveBuffers {
+    bytes: Vec<u8>,
+    messages: Vec<Message>,
+}
+
+impl ReceiveBuffers {
+    pub fn new() -> Self {
+        Self { bytes: vec![0; MESSAGES_PER_RECEIVE * MESSAGE_CAPACITY], messages: Vec::new() }
+    }
+
+    /// Replaces the buffered messages with those queued on `socket`, and returns their count.
+    pub fn receive_batch(&mut self, socket: &mut Socket, counters: &DriverCounters) -> usize {
+        self.messages.clear();
+        // The kernel overwrites the lengths in the headers, so they are built for each call.
+        let control_buffer = Some(nix::cmsg_space!(i32, u32));
+        let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(MESSAGES_PER_RECEIVE, control_buffer);
+        let mut slices: Vec<_> =
+            self.bytes.chunks_mut(MESSAGE_CAPACITY).map(|chunk| [IoSliceMut::new(chunk)]).collect();
+        // No error of an unconnected UDP socket persists, so each one counts as an empty queue.
+        let Ok(results) = recvmmsg(socket.udp.as_raw_fd(), &mut headers, &mut slices, MsgFlags::empty(), None) else {
+            return 0;
+        };
+        for (buffer_index, result) in results.enumerate() {
+            let mut segment_size = result.bytes;
+            for control_message in result.cmsgs().into_iter().flatten() {
+                match control_message {
+                    ControlMessageOwned::UdpGroSegments(size) => segment_size = size as usize,
+                    ControlMessageOwned::RxqOvfl(drop_count) => {
+                        counters.socket_drops.fetch_add(drop_count.wrapping_sub(socket.drop_count).into(), Relaxed);
+                        socket.drop_count = drop_count;
+                    }
+                    _ => {}
+                }
+            }
+            if let Some(source) = result.address.as_ref().and_then(convert_address) {
+                self.messages.push(Message { buffer_index, source, size: result.bytes, segment_size });
+            }
+        }
+        self.messages.len()
+    }
+
+    /// Passes each buffered datagram to `node`.
+    pub fn deliver_batch(&mut self, node: &mut (impl Node + ?Sized), socket: SocketIndex, counters: &DriverCounters) {
+        let (mut datagram_count, mut byte_count) = (0, 0);
+        for message in &self.messages {
+            let now = read_clock();
+            let bytes = &mut self.bytes[message.buffer_index * MESSAGE_CAPACITY..][..message.size];
+            for datagram in bytes.chunks_mut(message.segment_size.max(1)) {
+                node.handle_datagram(now, socket, message.source, datagram);
+                datagram_count += 1;
+            }
+            byte_count += message.size as u64;
+        }
+        counters.received_datagrams.fetch_add(datagram_count, Relaxed);
+        counters.received_bytes.fetch_add(byte_count, Relaxed);
+    }
+}
+
+/// Reports an IPv4 peer of a dual-stack socket by its IPv4 address, which is the form that configuration uses.
+fn convert_address(address: &SockaddrStorage) -> Option<SocketAddr> {
+    if let Some(&address) = address.as_sockaddr_in() {
+        return Some(address.into());
+    }
+    let address = address.as_sockaddr_in6()?;
+    Some(address.ip().to_ipv4_mapped().map_or((*address).into(), |ip| (ip, address.port()).into()))
+}

@@ -1,0 +1,57 @@
+//! Creation and options of one UDP socket.
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+
+use nix::sys::socket::{setsockopt, sockopt};
+use rustix::net::sockopt::{self as options, Ipv4PathMtuDiscovery};
+
+/// Holds about 200 ms of a frontend's traffic at 16M records. The kernel allocates only what is queued.
+const BUFFER_SIZE: usize = 64 << 20;
+
+pub(super) struct Socket {
+    /// Unconnected and without `IP_RECVERR`, so the kernel reports no ICMP error to it.
+    pub udp: UdpSocket,
+    pub address: SocketAddr,
+    pub receive_buffer_size: usize,
+    /// The kernel's cumulative drop count at the last receive.
+    pub drop_count: u32,
+    /// Datagrams of at least this size are sent without segmentation offload, because it has failed for them.
+    pub min_unsegmented_size: usize,
+    segment_size: usize,
+}
+
+impl Socket {
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let udp = UdpSocket::bind(address)
+            .map_err(|error| io::Error::new(error.kind(), format!("cannot bind UDP address {address}: {error}")))?;
+        udp.set_nonblocking(true)?;
+        options::set_socket_recv_buffer_size_force(&udp, BUFFER_SIZE)
+            .or_else(|_| options::set_socket_recv_buffer_size(&udp, BUFFER_SIZE))?;
+        options::set_socket_send_buffer_size_force(&udp, BUFFER_SIZE)
+            .or_else(|_| options::set_socket_send_buffer_size(&udp, BUFFER_SIZE))?;
+        // The remaining options are optional. `OMIT` clears the don't-fragment bit and ignores ICMP, so a datagram
+        // over the path MTU is fragmented and not dropped. IPv6 fragments at the sender by default.
+        let _ = options::set_ip_mtu_discover(&udp, Ipv4PathMtuDiscovery::OMIT);
+        let _ = setsockopt(&udp, sockopt::UdpGroSegment, &true);
+        let _ = setsockopt(&udp, sockopt::RxqOvfl, &1);
+        let has_segmentation = setsockopt(&udp, sockopt::UdpGsoSegment, &0).is_ok();
+        Ok(Self {
+            address: udp.local_addr()?,
+            receive_buffer_size: options::socket_recv_buffer_size(&udp)?,
+            udp,
+            drop_count: 0,
+            min_unsegmented_size: if has_segmentation { usize::MAX } else { 0 },
+            segment_size: 0,
+        })
+    }
+
+    /// Makes the kernel split each following message into datagrams of `segment_size` bytes, or not at all if it is 0.
+    pub fn set_segment_size(&mut self, segment_size: usize) -> io::Result<()> {
+        if segment_size != self.segment_size {
+            setsockopt(&self.udp, sockopt::UdpGsoSegment, &(segment_size as i32))?;
+            self.segment_size = segment_size;
+        }
+        Ok(())
+    }
+}

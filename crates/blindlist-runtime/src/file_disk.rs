@@ -1,0 +1,104 @@
+//! A data directory on the real file system.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use crate::Disk;
+
+/// A directory that this process holds exclusively until the value is dropped or the process ends.
+#[derive(Debug)]
+pub struct FileDisk {
+    path: PathBuf,
+    /// Holds the `flock`. Locking the directory itself leaves no lock file that a wipe could remove.
+    directory: File,
+}
+
+impl FileDisk {
+    /// Opens `directory`, creating it and its ancestors durably.
+    ///
+    /// Fails with [`ErrorKind::WouldBlock`] if another `FileDisk`, in any process, holds it.
+    pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
+        let path = std::path::absolute(directory)?;
+        let directory = add_path(&path, open_locked_directory(&path))?;
+        Ok(Self { path, directory })
+    }
+
+    fn access_file<T>(&self, name: &str, operation: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+        if matches!(name, "" | "." | "..") || name.contains('/') {
+            return Err(io::Error::new(ErrorKind::InvalidInput, format!("name {name:?} is not a plain file name")));
+        }
+        let path = self.path.join(name);
+        add_path(&path, operation(&path))
+    }
+}
+
+fn add_path<T>(path: &Path, result: io::Result<T>) -> io::Result<T> {
+    result.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+}
+
+fn open_locked_directory(path: &Path) -> io::Result<File> {
+    fs::create_dir_all(path)?;
+    // An earlier process may have created these entries and crashed before it synced them, so all are synced.
+    // An ancestor that is unreadable or on a file system without `fsync` was not created by this program.
+    for ancestor in path.ancestors() {
+        let result = File::open(ancestor).and_then(|directory| directory.sync_all());
+        if let Err(error) = result {
+            use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+            if !matches!(error.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem) {
+                return Err(error);
+            }
+        }
+    }
+    let directory = File::open(path)?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(TryLockError::WouldBlock) => {
+            Err(io::Error::new(ErrorKind::WouldBlock, "data directory is locked by another process"))
+        }
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
+
+impl Disk for FileDisk {
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in add_path(&self.path, fs::read_dir(&self.path))? {
+            let entry = entry?;
+            // A mount point has a `lost+found` directory, which is not the node's.
+            if !entry.file_type()?.is_dir() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
+        self.access_file(name, |path| fs::read(path))
+    }
+
+    fn write_file(&self, name: &str, parts: &[&[u8]]) -> io::Result<()> {
+        self.access_file(name, |path| {
+            let mut file = File::create(path)?;
+            parts.iter().try_for_each(|part| file.write_all(part))
+        })
+    }
+
+    fn sync_file(&self, name: &str) -> io::Result<()> {
+        self.access_file(name, |path| File::open(path)?.sync_all())
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        let destination = self.access_file(to, |path| Ok(path.to_owned()))?;
+        self.access_file(from, |source| fs::rename(source, destination))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.access_file(name, |path| fs::remove_file(path))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        add_path(&self.path, self.directory.sync_all())
+    }
+}

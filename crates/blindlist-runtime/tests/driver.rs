@@ -1,0 +1,172 @@
+//! The driver on loopback sockets.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use blindlist_runtime::{Driver, MAX_DATAGRAM_SIZE, Node, Now, SocketIndex, Time, Transmit, read_clock};
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Sends `pending` (destination, size, count) at `deadline`. Each datagram is filled with its sequence number.
+#[derive(Default)]
+struct TestNode {
+    deadline: Time,
+    pending: Vec<(SocketAddr, usize, usize)>,
+    sent_count: u8,
+    received: Vec<(SocketIndex, SocketAddr, Vec<u8>)>,
+    /// Time and number of received datagrams at each timeout.
+    timeouts: Vec<(Time, usize)>,
+    /// Refills socket 0 for each datagram that it delivers, so that its queue is never empty.
+    flood: Option<UdpSocket>,
+    exit_reason: Option<String>,
+}
+
+impl Node for TestNode {
+    fn handle_datagram(&mut self, _: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
+        match &self.flood {
+            Some(flood) if socket == 0 => drop(flood.send(datagram)),
+            _ => self.received.push((socket, source, datagram.to_vec())),
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
+        self.timeouts.push((now.time, self.received.len()));
+        self.deadline = Time::MAX;
+        for (destination, size, count) in self.pending.drain(..) {
+            for datagram in output.allocate_datagrams(0, destination, size, count).chunks_mut(size) {
+                assert!(datagram.iter().all(|&byte| byte == 0));
+                datagram.fill(self.sent_count);
+                self.sent_count = self.sent_count.wrapping_add(1);
+            }
+        }
+    }
+
+    fn get_next_deadline(&self) -> Time {
+        self.deadline
+    }
+
+    fn get_exit_reason(&self) -> Option<String> {
+        self.exit_reason.clone()
+    }
+}
+
+fn bind_driver(socket_count: usize) -> (Driver, Vec<SocketAddr>) {
+    let driver = Driver::bind(&vec!["127.0.0.1:0".parse().unwrap(); socket_count]).unwrap();
+    let addresses = driver.local_addresses();
+    (driver, addresses)
+}
+
+fn connect_socket(destination: SocketAddr) -> UdpSocket {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.connect(destination).unwrap();
+    socket
+}
+
+fn run_until(driver: &mut Driver, node: &mut TestNode, condition: impl Fn(&TestNode) -> bool) {
+    let end = read_clock().time + TEST_TIMEOUT;
+    while !condition(node) {
+        assert!(read_clock().time < end, "timed out with {} datagrams received", node.received.len());
+        driver.run_once(node).unwrap();
+    }
+}
+
+#[test]
+fn datagrams_keep_boundaries_and_order() {
+    for (size, count) in [(1, 200), (1200, 1), (1200, 55), (1200, 130), (9000, 15), (40_000, 3), (MAX_DATAGRAM_SIZE, 2)]
+    {
+        let (mut driver, addresses) = bind_driver(3);
+        let pending = vec![(addresses[1], size, count), (addresses[2], size, 2), (addresses[2], 7, 1)];
+        let mut node = TestNode { pending, ..TestNode::default() };
+        run_until(&mut driver, &mut node, |node| node.received.len() == count + 3);
+        node.received.sort_by_key(|(socket, ..)| *socket);
+        let expected: Vec<_> = (0..count + 3)
+            .map(|index| {
+                let size = if index == count + 2 { 7 } else { size };
+                (1 + usize::from(index >= count), addresses[0], vec![index as u8; size])
+            })
+            .collect();
+        assert!(node.received == expected, "size={size} count={count}");
+        let counters = driver.get_counters();
+        assert_eq!(counters.sent_datagrams.load(Relaxed), count as u64 + 3);
+        assert_eq!(counters.received_bytes.load(Relaxed), counters.sent_bytes.load(Relaxed));
+    }
+}
+
+#[test]
+fn failed_destinations_do_not_affect_others() {
+    let (mut driver, addresses) = bind_driver(2);
+    // A connected socket accepts only its peer, so the port stays reserved and answers with an ICMP error.
+    let unreachable = connect_socket(addresses[1]);
+    let pending = vec![
+        (unreachable.local_addr().unwrap(), 100, 3),
+        ("127.0.0.1:0".parse().unwrap(), 100, 2),
+        (addresses[1], 70_000, 1),
+        (addresses[1], 100, 4),
+    ];
+    let mut node = TestNode { pending, ..TestNode::default() };
+    run_until(&mut driver, &mut node, |node| node.received.len() == 4);
+    assert_eq!(driver.get_counters().send_errors.load(Relaxed), 3);
+    assert_eq!(driver.get_counters().sent_datagrams.load(Relaxed), 7);
+}
+
+#[test]
+fn timeout_is_never_early_and_follows_queued_datagrams() {
+    let (mut driver, addresses) = bind_driver(1);
+    let peer = connect_socket(addresses[0]);
+    (0..10).for_each(|_| drop(peer.send(&[1])));
+    let mut node = TestNode::default();
+    run_until(&mut driver, &mut node, |node| node.timeouts.len() == 1);
+    assert_eq!(node.timeouts[0].1, 10);
+    let deadline = read_clock().time + Duration::from_millis(70);
+    node.deadline = deadline;
+    run_until(&mut driver, &mut node, |node| node.timeouts.len() == 2);
+    assert!(node.timeouts[1].0 >= deadline);
+}
+
+#[test]
+fn flood_blocks_neither_deadline_nor_other_socket() {
+    let (mut driver, addresses) = bind_driver(2);
+    let flood = connect_socket(addresses[0]);
+    (0..100).for_each(|_| drop(flood.send(&[0])));
+    connect_socket(addresses[1]).send(&[1]).unwrap();
+    let deadline = read_clock().time + Duration::from_millis(20);
+    let mut node = TestNode { deadline, flood: Some(flood), ..TestNode::default() };
+    run_until(&mut driver, &mut node, |node| !node.timeouts.is_empty());
+    assert_eq!(node.timeouts[0].1, 1);
+}
+
+#[test]
+fn receive_buffer_overflow_is_counted() {
+    let (mut driver, addresses) = bind_driver(1);
+    let peer = connect_socket(addresses[0]);
+    let datagram = vec![0; MAX_DATAGRAM_SIZE];
+    (0..driver.get_receive_buffer_size() / MAX_DATAGRAM_SIZE + 10).for_each(|_| drop(peer.send(&datagram)));
+    let counters = driver.get_counters();
+    // The kernel reports drops with the next datagram that it queues.
+    let mut node = TestNode { flood: Some(peer), ..TestNode::default() };
+    run_until(&mut driver, &mut node, |_| counters.socket_drops.load(Relaxed) > 0);
+}
+
+#[test]
+fn partition_discards_both_directions() {
+    let (mut driver, addresses) = bind_driver(1);
+    let peer = connect_socket(addresses[0]);
+    let peer_address = peer.local_addr().unwrap();
+    let mut node = TestNode::default();
+    for (is_partitioned, size) in [(true, 1), (false, 2)] {
+        driver.get_partition_switch().set_partitioned(is_partitioned);
+        peer.send(&vec![9; size]).unwrap();
+        (node.deadline, node.pending) = (read_clock().time + Duration::from_millis(20), vec![(peer_address, size, 1)]);
+        run_until(&mut driver, &mut node, |node| node.pending.is_empty());
+    }
+    assert_eq!(node.received, [(0, peer_address, vec![9; 2])]);
+    assert_eq!(peer.recv(&mut [0; 8]).unwrap(), 2);
+}
+
+#[test]
+fn run_returns_exit_reason() {
+    let mut node = TestNode { exit_reason: Some("fenced".to_owned()), ..TestNode::default() };
+    assert_eq!(bind_driver(1).0.run(&mut node, &AtomicBool::new(false)).unwrap_err().to_string(), "fenced");
+}
