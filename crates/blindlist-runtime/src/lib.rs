@@ -10,6 +10,8 @@ mod executor;
 mod file_disk;
 mod node;
 mod random;
+#[cfg(feature = "simulation")]
+pub mod simulation;
 mod thread_executor;
 mod time;
 

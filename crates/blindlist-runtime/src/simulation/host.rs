@@ -1,0 +1,130 @@
+//! One simulated machine, which runs one process.
+
+use std::any::Any;
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use super::clock::HostClock;
+use super::network::Datagram;
+use super::{Crash, SimulatedDisk};
+use crate::{Disk, Executor, Job, Node, Now, Random, Time};
+
+/// Index of a host, in the order of [`World::add_host`](super::World::add_host).
+pub type HostId = usize;
+
+/// What a host's process is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HostState {
+    /// Handlers and jobs run.
+    Running,
+    /// Stopped as by `SIGSTOP`: the sockets queue datagrams.
+    Paused,
+    /// The machine sleeps: datagrams are lost, and the clocks keep running.
+    Suspended,
+    /// No process exists.
+    Down,
+}
+
+/// What a factory needs to start a node.
+pub struct HostContext {
+    /// The host's data directory, which outlives the process.
+    pub disk: Arc<dyn Disk>,
+    /// A generator that differs at every start.
+    pub random: Box<dyn Random>,
+    /// The host's clocks.
+    pub now: Now,
+    /// Number of earlier starts of this host.
+    pub start_index: u64,
+    pub(super) jobs: Arc<JobQueues>,
+}
+
+impl HostContext {
+    /// Returns a new executor. A crash drops its queued jobs.
+    pub fn create_executor(&self) -> Arc<dyn Executor> {
+        let mut queues = self.jobs.lock_queues();
+        queues.push(JobQueue::default());
+        Arc::new(SimulatedExecutor { jobs: Arc::clone(&self.jobs), index: queues.len() - 1 })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct JobQueue {
+    pub jobs: VecDeque<Job>,
+    /// Whether an event exists for the first job.
+    pub is_scheduled: bool,
+}
+
+/// The queues of one process's executors.
+#[derive(Default)]
+pub(super) struct JobQueues {
+    queues: Mutex<Vec<JobQueue>>,
+    pub needs_scheduling: AtomicBool,
+}
+
+impl JobQueues {
+    pub fn lock_queues(&self) -> MutexGuard<'_, Vec<JobQueue>> {
+        self.queues.lock().expect("no code panics while it holds the job lock")
+    }
+}
+
+struct SimulatedExecutor {
+    jobs: Arc<JobQueues>,
+    index: usize,
+}
+
+impl Executor for SimulatedExecutor {
+    fn submit_job(&self, job: Job) {
+        if let Some(queue) = self.jobs.lock_queues().get_mut(self.index) {
+            queue.jobs.push_back(job);
+            self.jobs.needs_scheduling.store(true, Relaxed);
+        }
+    }
+}
+
+pub(super) trait AnyNode: Node + Any {}
+
+impl<N: Node + Any> AnyNode for N {}
+
+pub(super) type Factory = Box<dyn FnMut(HostContext) -> Result<Box<dyn AnyNode>, String>>;
+
+pub(super) struct Process {
+    pub node: Box<dyn AnyNode>,
+    pub jobs: Arc<JobQueues>,
+    /// Simulation time of the one timeout event that is valid.
+    pub timeout_time: Time,
+    pub earliest_timeout_time: Time,
+    /// Datagrams that arrived during a pause.
+    pub queued_datagrams: Vec<Datagram>,
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        // A queued job may own its executor, which would be a reference cycle.
+        let queues = std::mem::take(&mut *self.jobs.lock_queues());
+        drop(queues);
+    }
+}
+
+pub(super) struct Host {
+    pub addresses: Vec<SocketAddr>,
+    pub factory: Factory,
+    pub state: HostState,
+    pub process: Option<Process>,
+    pub start_count: u64,
+    /// Increases whenever the process stops running, which invalidates its timeout and job events.
+    pub generation: u64,
+    pub exit_reason: Option<String>,
+    pub clock: HostClock,
+    pub disk: Arc<SimulatedDisk>,
+    /// What happens when the disk reaches its injected failure.
+    pub pending_crash: Option<Crash>,
+    pub job_duration: RangeInclusive<Duration>,
+    pub node_random: Box<dyn Random>,
+    pub job_random: Box<dyn Random>,
+    pub fault_random: Box<dyn Random>,
+}
