@@ -74,6 +74,13 @@ impl Generation {
         Duration::from_millis(validity_ms.min(self.freshness_ms).into()) * 255 / 256
     }
 
+    /// Returns the size of the largest prefilter delta that clients fetch through their lanes.
+    ///
+    /// It is what the lanes of both operators carry in half the freshness bound, and at most 1 MiB.
+    pub fn get_max_lane_delta_size(&self) -> u64 {
+        (u64::from(self.client_lane_bytes) * u64::from(self.freshness_ms / self.request_interval_ms)).min(1 << 20)
+    }
+
     /// Checks every value and returns the table geometry.
     pub fn validate(&self) -> Result<Geometry, ConfigError> {
         check_range("suite", self.suite, Self::SUITE..=Self::SUITE)?;

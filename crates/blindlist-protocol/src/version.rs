@@ -42,6 +42,8 @@ pub struct FilterDigests {
     pub filter: Digest,
     /// The digest of the encoded difference from the parent's prefilter.
     pub delta: Digest,
+    /// The size of that difference, which decides whether clients fetch it through the lane or as a static file.
+    pub delta_size: u64,
 }
 
 /// The publisher's description of one version.

@@ -6,6 +6,9 @@
 pub mod batch;
 pub mod client;
 pub mod control;
+mod fetcher;
+
+pub use fetcher::Fetcher;
 
 use blindlist_link::{FrameWriter, get_lane_request_size};
 use serde::de::DeserializeOwned;

@@ -1,0 +1,51 @@
+//! The receiving end of a lane, for a node that pulls one object at a time.
+
+use blindlist_link::{Download, FrameWriter, UnverifiedObject};
+
+use super::ObjectName;
+use crate::encode;
+
+/// The download of the object that its owner currently needs most.
+#[derive(Default)]
+pub struct Fetcher(Option<Box<(ObjectName, Download)>>);
+
+impl Fetcher {
+    /// Selects the object and its largest acceptable size. Progress is kept if the name stays the same.
+    pub fn set_target(&mut self, target: Option<(ObjectName, usize)>) {
+        if target.map(|(name, _)| name) != self.get_name() {
+            self.0 = target.map(|(name, max_size)| Box::new((name, Download::new(encode(&name), max_size))));
+        }
+    }
+
+    /// Returns the name of the selected object.
+    pub fn get_name(&self) -> Option<ObjectName> {
+        self.0.as_ref().map(|target| target.0)
+    }
+
+    /// Asks the link `source_index`, whose lane carries `lane_bytes` per tick, for missing chunks.
+    pub fn write_request(&mut self, writer: &mut FrameWriter<'_>, source_index: usize, lane_bytes: usize) {
+        if let Some(target) = &mut self.0 {
+            target.1.write_request(writer, source_index, lane_bytes);
+        }
+    }
+
+    /// Stores the body of a chunk frame.
+    pub fn handle_chunk(&mut self, source_index: usize, body: &[u8]) {
+        if let Some(target) = &mut self.0 {
+            target.1.handle_chunk(source_index, body);
+        }
+    }
+
+    /// Returns the object once all chunks have arrived.
+    pub fn take_complete(&mut self) -> Option<(ObjectName, UnverifiedObject)> {
+        let target = self.0.as_mut()?;
+        Some((target.0, target.1.take_complete()?))
+    }
+
+    /// Downloads the object again after it failed a check.
+    pub fn restart(&mut self) {
+        if let Some(target) = &mut self.0 {
+            target.1.restart();
+        }
+    }
+}
