@@ -26,6 +26,8 @@ const MAX_LOAD_PER_MILLE: u64 = 954;
 /// The key of the hash function that selects candidate rows.
 pub type Seed = [u8; 32];
 
+pub(crate) type Row = [u8; ROW_SIZE];
+
 /// An unsupported `max_records`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("max_records is {max_records}, expected 1 to {MAX_RECORDS}")]
@@ -96,6 +98,11 @@ impl Geometry {
         let nodes_per_leaf = 1 << (LEAF_LEVELS - level);
         (row >> LEAF_LEVELS) * nodes_per_leaf + (row & (nodes_per_leaf - 1))
     }
+
+    /// Returns the number of rows in both sub-tables together.
+    pub(crate) fn total_row_count(self) -> usize {
+        SUBTABLE_COUNT * self.row_count() as usize
+    }
 }
 
 impl TryFrom<u64> for Geometry {
@@ -119,4 +126,25 @@ pub fn get_candidate_rows(geometry: Geometry, seed: &Seed, hash: &[u8; 32]) -> [
     std::array::from_fn(|subtable| {
         ((u128::from(u64::from_le_bytes(words[subtable])) * u128::from(geometry.row_count())) >> 64) as u32
     })
+}
+
+/// Returns the candidate rows of `hash` as row IDs, which number the rows of both sub-tables consecutively.
+pub(crate) fn get_candidate_row_ids(geometry: Geometry, seed: &Seed, hash: &[u8; 32]) -> [u32; SUBTABLE_COUNT] {
+    let [first, second] = get_candidate_rows(geometry, seed, hash);
+    [first, geometry.row_count() + second]
+}
+
+/// Returns the indices at `level - 1` of the left and right child of node `index` at `level` (at least 1).
+pub(crate) fn get_child_indices(level: u32, index: u32) -> [u32; 2] {
+    // Inside a leaf the children lie half a level apart, so that the scan folds selection bits as whole vectors.
+    let stride = 1 << LEAF_LEVELS.saturating_sub(level);
+    let left = 2 * index - (index & (stride - 1));
+    [left, left + stride]
+}
+
+/// Returns the index at `level` (at least 1) of the parent of node `child_index`, and whether that is its right child.
+pub(crate) fn get_parent_index(level: u32, child_index: u32) -> (u32, bool) {
+    let side_bit = LEAF_LEVELS.saturating_sub(level);
+    let index = (child_index >> (side_bit + 1) << side_bit) | (child_index & ((1 << side_bit) - 1));
+    (index, (child_index >> side_bit) & 1 == 1)
 }

@@ -1,12 +1,29 @@
-//! Cuckoo table, Merkle proofs, deltas and prefilter.
+//! Cuckoo table, Merkle proofs, deltas and prefilter. `docs/table.md` specifies the formats and algorithms.
 
 #![forbid(unsafe_code)]
 
+mod buffer;
+mod delta;
+mod encoding;
 mod geometry;
+mod merkle;
+mod parallel;
+mod placement;
+mod proof;
 mod record;
+mod snapshot;
+mod table;
+mod update;
 
+pub use delta::{ChangeCounts, Delta, get_max_delta_size};
+pub use encoding::DecodeError;
 pub use geometry::{
     CELLS_PER_ROW, Geometry, GeometryError, LEAF_LEVELS, LEAF_ROWS, MAX_RECORDS, NODE_SIZE, ROW_SIZE, SUBTABLE_COUNT,
     Seed, get_candidate_rows,
 };
+pub use merkle::{Node, Roots};
+pub use proof::{VerifiedRows, VerifyError, verify_answer};
 pub use record::{Change, MAX_DETAIL_SIZE, RECORD_SIZE, Record, RecordError, ThreatType};
+pub use snapshot::get_max_snapshot_size;
+pub use table::{Table, TableError};
+pub use update::{Applied, NodeDiff, RowDiff, TableDiff};

@@ -5,6 +5,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::{DecodeError, Reader};
+
 /// Size of a record, and of the table cell that holds it, in bytes.
 pub const RECORD_SIZE: usize = 256;
 /// Maximum size of a record's detail in bytes.
@@ -13,7 +15,12 @@ pub const MAX_DETAIL_SIZE: usize = 200;
 const THREAT_CODE_OFFSET: usize = 32;
 const DETAIL_SIZE_OFFSET: usize = 33;
 /// Size of the fields that precede the detail: hash, threat code and detail size.
-pub(crate) const RECORD_HEADER_SIZE: usize = 34;
+const RECORD_HEADER_SIZE: usize = 34;
+/// Maximum size of a [`CompactRecord`].
+pub(crate) const MAX_COMPACT_SIZE: usize = RECORD_HEADER_SIZE + MAX_DETAIL_SIZE;
+
+/// The bytes of one record in a row, or all zeros.
+pub(crate) type Cell = [u8; RECORD_SIZE];
 
 /// An invalid record field.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -97,7 +104,7 @@ impl Record {
 
     /// Returns the SHA-256 of the listed expression.
     pub fn hash(&self) -> [u8; 32] {
-        *self.0.first_chunk().expect("a cell starts with a 32-byte hash")
+        *self.to_compact().hash()
     }
 
     /// Returns the threat type.
@@ -107,13 +114,70 @@ impl Record {
 
     /// Returns the free-text detail.
     pub fn detail(&self) -> &str {
-        let detail = &self.0[RECORD_HEADER_SIZE..][..usize::from(self.0[DETAIL_SIZE_OFFSET])];
-        str::from_utf8(detail).expect("constructors validate the detail")
+        str::from_utf8(&self.to_compact().0[RECORD_HEADER_SIZE..]).expect("constructors validate the detail")
     }
 
     /// Returns the record as it is stored in a table cell.
     pub fn as_bytes(&self) -> &[u8; RECORD_SIZE] {
         &self.0
+    }
+
+    pub(crate) fn to_compact(&self) -> CompactRecord<'_> {
+        CompactRecord::from_validated(&self.0)
+    }
+
+    /// Returns the record in `cell`, or `None` if the cell is empty.
+    pub(crate) fn decode_cell(cell: &Cell) -> Result<Option<Self>, DecodeError> {
+        if *cell == [0; RECORD_SIZE] {
+            return Ok(None);
+        }
+        let record = CompactRecord::read(&mut Reader(cell))?.to_record();
+        if record.0 == *cell { Ok(Some(record)) } else { Err(DecodeError::Invalid("cell padding is not zero")) }
+    }
+}
+
+/// A valid record without its zero padding, as deltas and snapshots store it.
+#[derive(Clone, Copy)]
+pub(crate) struct CompactRecord<'a>(&'a [u8]);
+
+impl<'a> CompactRecord<'a> {
+    /// Reads and validates one record.
+    pub(crate) fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let header: &[u8; RECORD_HEADER_SIZE] = reader.0.first_chunk().ok_or(DecodeError::Truncated)?;
+        let detail_size = usize::from(header[DETAIL_SIZE_OFFSET]);
+        if ThreatType::from_code(header[THREAT_CODE_OFFSET]).is_none() {
+            return Err(DecodeError::Invalid("unknown threat code"));
+        }
+        if detail_size > MAX_DETAIL_SIZE {
+            return Err(DecodeError::Invalid("detail exceeds 200 bytes"));
+        }
+        let bytes = reader.read_bytes(RECORD_HEADER_SIZE + detail_size)?;
+        str::from_utf8(&bytes[RECORD_HEADER_SIZE..]).map_err(|_| DecodeError::Invalid("detail is not UTF-8"))?;
+        Ok(Self(bytes))
+    }
+
+    /// Returns the record at the start of `bytes`, which has already been validated.
+    pub(crate) fn from_validated(bytes: &'a [u8]) -> Self {
+        Self(&bytes[..RECORD_HEADER_SIZE + usize::from(bytes[DETAIL_SIZE_OFFSET])])
+    }
+
+    pub(crate) fn as_bytes(self) -> &'a [u8] {
+        self.0
+    }
+
+    pub(crate) fn hash(self) -> &'a [u8; 32] {
+        self.0.first_chunk().expect("a record starts with a 32-byte hash")
+    }
+
+    /// Writes the record into `cell`, which must be empty.
+    pub(crate) fn write_cell(self, cell: &mut Cell) {
+        cell[..self.0.len()].copy_from_slice(self.0);
+    }
+
+    pub(crate) fn to_record(self) -> Record {
+        let mut cell = [0; RECORD_SIZE];
+        self.write_cell(&mut cell);
+        Record(cell)
     }
 }
 
@@ -137,9 +201,13 @@ pub enum Change {
 impl Change {
     /// Returns the hash of the record that this change affects.
     pub fn hash(&self) -> [u8; 32] {
+        *self.as_hash()
+    }
+
+    pub(crate) fn as_hash(&self) -> &[u8; 32] {
         match self {
-            Self::Upsert(record) => record.hash(),
-            Self::Delete(hash) => *hash,
+            Self::Upsert(record) => record.to_compact().hash(),
+            Self::Delete(hash) => hash,
         }
     }
 }

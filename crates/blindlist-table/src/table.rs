@@ -1,0 +1,177 @@
+//! The table of one list version and its read operations.
+
+use std::fmt;
+
+use crate::buffer::Buffer;
+use crate::geometry::{CELLS_PER_ROW, Geometry, Row, SUBTABLE_COUNT, Seed, get_candidate_row_ids};
+use crate::merkle::{MerkleTree, Node, Roots};
+use crate::placement::{CellId, Placement, create_placement, find_cells};
+use crate::record::{Change, CompactRecord, RECORD_SIZE, Record};
+
+/// A rejected modification. The table is unchanged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TableError {
+    /// The resulting list exceeds the geometry.
+    #[error("the list would have {record_count} records, max_records is {max_records}")]
+    TooManyRecords {
+        /// Number of records after the modification.
+        record_count: u64,
+        /// The geometry's limit.
+        max_records: u64,
+    },
+    /// A record has no cell under this seed. Another seed almost always succeeds.
+    #[error("cuckoo insertion failed; the table needs another seed")]
+    InsertionFailed,
+    /// The delta adds a record that is present, or replaces or removes one that is absent.
+    #[error("delta entry {entry_index} does not apply: the delta was computed from another list")]
+    DeltaMismatch {
+        /// Index of the first entry that does not apply.
+        entry_index: usize,
+    },
+}
+
+/// Two cuckoo sub-tables and their Merkle trees.
+#[derive(Clone)]
+pub struct Table {
+    pub(crate) geometry: Geometry,
+    pub(crate) seed: Seed,
+    pub(crate) record_count: u64,
+    pub(crate) placement: Placement,
+    /// Indexed by row ID: sub-table 0, then sub-table 1.
+    pub(crate) rows: Buffer<Row>,
+    pub(crate) trees: [MerkleTree; SUBTABLE_COUNT],
+}
+
+impl Table {
+    /// Returns an empty table. It computes no hash, and a large one takes memory only as it fills.
+    pub fn new(geometry: Geometry, seed: Seed) -> Self {
+        Self {
+            geometry,
+            seed,
+            record_count: 0,
+            placement: create_placement(geometry),
+            rows: Buffer::new_zeroed(geometry.total_row_count()),
+            trees: std::array::from_fn(|subtable| MerkleTree::new(geometry, subtable)),
+        }
+    }
+
+    /// Returns the table that results from applying `records` as one delta to an empty table. Of several records with
+    /// one hash the last is kept; otherwise their order has no effect.
+    pub fn build(
+        geometry: Geometry,
+        seed: Seed,
+        records: impl IntoIterator<Item = Record>,
+    ) -> Result<Self, TableError> {
+        let mut table = Self::new(geometry, seed);
+        let (delta, _) = table.compute_delta(records.into_iter().map(Change::Upsert).collect(), false)?;
+        table.apply_delta(&delta, &seed)?;
+        Ok(table)
+    }
+
+    /// Returns the dimensions.
+    pub fn geometry(&self) -> Geometry {
+        self.geometry
+    }
+
+    /// Returns the seed that selects candidate rows.
+    pub fn seed(&self) -> Seed {
+        self.seed
+    }
+
+    /// Returns the Merkle root of each sub-table.
+    pub fn roots(&self) -> Roots {
+        self.trees.each_ref().map(MerkleTree::root)
+    }
+
+    /// Returns the number of records.
+    pub fn record_count(&self) -> u64 {
+        self.record_count
+    }
+
+    /// Returns the record with `hash`.
+    pub fn get_record(&self, hash: &[u8; 32]) -> Option<Record> {
+        self.find_cell(hash).map(|cell| self.get_cell_record(cell).to_record())
+    }
+
+    /// Returns all records in cell order.
+    pub fn iter_records(&self) -> impl Iterator<Item = Record> + '_ {
+        self.iter_occupied_cells().map(|cell| self.get_cell_record(cell).to_record())
+    }
+
+    /// Returns the `row_count * ROW_SIZE` bytes of `subtable` (0 or 1).
+    pub fn get_rows(&self, subtable: usize) -> &[u8] {
+        get_subtable_rows(&self.rows, subtable).as_flattened()
+    }
+
+    /// Returns the stored value, `left_hash XOR right_hash`, of node `index` at `level` (1 to `depth`). It is zero for
+    /// an `index` in the padding beyond [`Geometry::get_node_count`]. `level` 0 gives the hash of row `index`.
+    pub fn get_node(&self, subtable: usize, level: u32, index: u32) -> Node {
+        self.trees[subtable].get_stored_value(level, index)
+    }
+
+    /// Returns what the XOR of both operators' shares equals for `rows`, which must be below `row_count`.
+    pub fn read_answer(&self, rows: [u32; SUBTABLE_COUNT]) -> Vec<u8> {
+        let mut answer = Vec::with_capacity(self.geometry.answer_size());
+        for (subtable, row) in rows.into_iter().enumerate() {
+            answer.extend_from_slice(&get_subtable_rows(&self.rows, subtable)[row as usize]);
+            for level in 1..=self.geometry.depth() {
+                answer.extend(self.get_node(subtable, level, self.geometry.get_ancestor_index(row, level)));
+            }
+        }
+        answer
+    }
+
+    pub(crate) fn get_row_ids(&self, hash: &[u8; 32]) -> [u32; SUBTABLE_COUNT] {
+        get_candidate_row_ids(self.geometry, &self.seed, hash)
+    }
+
+    pub(crate) fn find_cell(&self, hash: &[u8; 32]) -> Option<CellId> {
+        if self.record_count == 0 { None } else { self.find_cell_in_rows(hash, self.get_row_ids(hash)) }
+    }
+
+    /// Returns the lowest cell that holds `hash`, whose candidate rows are `row_ids`.
+    pub(crate) fn find_cell_in_rows(&self, hash: &[u8; 32], row_ids: [u32; SUBTABLE_COUNT]) -> Option<CellId> {
+        find_cells(&self.placement, row_ids).find(|&cell| self.get_cell_record(cell).hash() == hash)
+    }
+
+    /// Returns the record in `cell`, which must be occupied.
+    pub(crate) fn get_cell_record(&self, cell: CellId) -> CompactRecord<'_> {
+        let (cells, _) = self.rows.as_flattened().as_chunks::<RECORD_SIZE>();
+        CompactRecord::from_validated(&cells[cell as usize])
+    }
+
+    pub(crate) fn iter_occupied_cells(&self) -> impl Iterator<Item = CellId> + '_ {
+        self.iter_occupied_cells_in(0..if self.record_count == 0 { 0 } else { self.placement.len() })
+    }
+
+    pub(crate) fn iter_occupied_cells_in(&self, row_ids: std::ops::Range<usize>) -> impl Iterator<Item = CellId> + '_ {
+        let placement = &self.placement[..];
+        (row_ids.start * CELLS_PER_ROW..row_ids.end * CELLS_PER_ROW)
+            .filter(move |cell| placement[cell / CELLS_PER_ROW].get_alternate(cell % CELLS_PER_ROW).is_some())
+            .map(|cell| cell as CellId)
+    }
+
+    /// Fails if `record_count` exceeds the geometry.
+    pub(crate) fn check_record_count(&self, record_count: u64) -> Result<(), TableError> {
+        let max_records = self.geometry.max_records();
+        if record_count > max_records { Err(TableError::TooManyRecords { record_count, max_records }) } else { Ok(()) }
+    }
+
+    pub(crate) fn hash_all_rows(&mut self) {
+        for (subtable, tree) in self.trees.iter_mut().enumerate() {
+            tree.hash_all_rows(get_subtable_rows(&self.rows, subtable));
+        }
+    }
+}
+
+impl fmt::Debug for Table {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = formatter.debug_struct("Table");
+        fields.field("geometry", &self.geometry).field("record_count", &self.record_count).finish_non_exhaustive()
+    }
+}
+
+pub(crate) fn get_subtable_rows(rows: &[Row], subtable: usize) -> &[Row] {
+    let row_count = rows.len() / SUBTABLE_COUNT;
+    &rows[subtable * row_count..][..row_count]
+}

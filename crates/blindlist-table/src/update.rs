@@ -1,0 +1,248 @@
+//! Applying a delta to a table, and undoing it.
+
+use std::fmt;
+
+use crate::delta::{Delta, Operation, sort_by_hash};
+use crate::encoding::{xor_arrays, xor_into};
+use crate::geometry::{CELLS_PER_ROW, LEAF_ROWS, ROW_SIZE, Row, SUBTABLE_COUNT, Seed};
+use crate::merkle::{Node, Roots};
+use crate::parallel;
+use crate::placement::{CellId, PlacementEdit, RowSummary, Source, UndoLog, get_cell_id};
+use crate::record::{CompactRecord, RECORD_SIZE};
+use crate::table::{Table, TableError, get_subtable_rows};
+
+/// A delta with more than one entry per this many rows is written to a new table instead of producing a diff. With
+/// cuckoo moves, a diff then stays below about a third of the table.
+const MIN_ROWS_PER_DIFF_ENTRY: usize = 8;
+
+/// The change of one row.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RowDiff {
+    /// The sub-table, 0 or 1.
+    pub subtable: usize,
+    /// Index of the row in its sub-table.
+    pub index: u32,
+    /// Old row XOR new row.
+    pub difference: [u8; ROW_SIZE],
+}
+
+/// The change of one stored Merkle value.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeDiff {
+    /// The sub-table, 0 or 1.
+    pub subtable: usize,
+    /// The level, 1 to `depth`.
+    pub level: u32,
+    /// Index of the node in its level.
+    pub index: u32,
+    /// Old stored value XOR new stored value.
+    pub difference: Node,
+}
+
+/// The XOR of everything that the scan reads in two consecutive tables.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TableDiff {
+    /// Sorted by sub-table and index.
+    pub rows: Vec<RowDiff>,
+    /// Sorted by sub-table, level and index.
+    pub nodes: Vec<NodeDiff>,
+}
+
+/// The result of [`Table::apply_delta`]. Without a diff it holds the whole previous table, so drop it when done.
+pub struct Applied {
+    new_roots: Roots,
+    undo: Undo,
+}
+
+enum Undo {
+    Patch { diff: TableDiff, undo_log: UndoLog, record_count: u64 },
+    Replace(Box<Table>),
+}
+
+impl Applied {
+    /// Returns the changed rows and nodes, or `None` after a reseed or a delta that changes much of the table.
+    pub fn diff(&self) -> Option<&TableDiff> {
+        match &self.undo {
+            Undo::Patch { diff, .. } => Some(diff),
+            Undo::Replace(_) => None,
+        }
+    }
+
+    /// Returns the same as [`Applied::diff`] and releases the undo state.
+    pub fn into_diff(self) -> Option<TableDiff> {
+        match self.undo {
+            Undo::Patch { diff, .. } => Some(diff),
+            Undo::Replace(_) => None,
+        }
+    }
+}
+
+impl fmt::Debug for Applied {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let diff_row_count = self.diff().map(|diff| diff.rows.len());
+        formatter.debug_struct("Applied").field("diff_row_count", &diff_row_count).finish_non_exhaustive()
+    }
+}
+
+/// A delta entry, located in the table before the delta.
+#[derive(Clone, Copy)]
+enum Edit {
+    Add([u32; SUBTABLE_COUNT]),
+    Replace(CellId),
+    Remove(CellId),
+}
+
+impl Table {
+    /// Applies `delta`, and places every record again if `seed` differs from the table's. The result depends only on
+    /// the table, `delta` and `seed`. On error the table is unchanged.
+    pub fn apply_delta(&mut self, delta: &Delta, seed: &Seed) -> Result<Applied, TableError> {
+        let edits = self.locate_entries(delta)?;
+        let record_count = self.record_count + delta.counts().added - delta.counts().removed;
+        self.check_record_count(record_count)?;
+        let undo = if *seed == self.seed && delta.len() <= self.rows.len() / MIN_ROWS_PER_DIFF_ENTRY {
+            self.patch_in_place(delta, &edits)?
+        } else {
+            let successor = self.build_successor(delta, &edits, seed)?;
+            Undo::Replace(Box::new(std::mem::replace(self, successor)))
+        };
+        self.record_count = record_count;
+        Ok(Applied { new_roots: self.roots(), undo })
+    }
+
+    /// Restores the table to its state before the [`Table::apply_delta`] that returned `applied`.
+    ///
+    /// # Panics
+    /// If the table is not in the state that that call left. Undo several deltas in reverse order.
+    pub fn undo(&mut self, applied: Applied) {
+        assert!(self.roots() == applied.new_roots, "applied is not the last delta of this table");
+        match applied.undo {
+            Undo::Replace(previous) => *self = *previous,
+            Undo::Patch { diff, undo_log, record_count } => {
+                undo_log.roll_back(&mut self.placement);
+                self.xor_rows(&diff.rows);
+                self.record_count = record_count;
+            }
+        }
+    }
+
+    fn locate_entries(&self, delta: &Delta) -> Result<Vec<Edit>, TableError> {
+        let edits = parallel::map_indices(delta.len(), parallel::is_large(delta.len()), |index| {
+            let (operation, hash) = delta.get_entry(index);
+            let row_ids = self.get_row_ids(hash);
+            match (operation, if self.record_count == 0 { None } else { self.find_cell_in_rows(hash, row_ids) }) {
+                (Operation::Add, None) => Some(Edit::Add(row_ids)),
+                (Operation::Replace, Some(cell)) => Some(Edit::Replace(cell)),
+                (Operation::Remove, Some(cell)) => Some(Edit::Remove(cell)),
+                _ => None,
+            }
+        });
+        let edits = edits.into_iter().enumerate();
+        edits.map(|(entry_index, edit)| edit.ok_or(TableError::DeltaMismatch { entry_index })).collect()
+    }
+
+    fn patch_in_place(&mut self, delta: &Delta, edits: &[Edit]) -> Result<Undo, TableError> {
+        let undo_log = place_edits(&mut self.placement, edits)?;
+        let row_count = self.geometry.row_count();
+        let mut rows = parallel::map_items(&undo_log.get_sorted_row_ids(), |&row_id| {
+            let mut row = [0; ROW_SIZE];
+            self.write_row(delta, row_id, &self.placement[row_id as usize], &mut row);
+            let difference = xor_arrays(&row, &self.rows[row_id as usize]);
+            RowDiff { subtable: (row_id / row_count) as usize, index: row_id % row_count, difference }
+        });
+        rows.retain(|row| row.difference != [0; ROW_SIZE]);
+        undo_log.commit(&mut self.placement);
+        let nodes = self.xor_rows(&rows);
+        Ok(Undo::Patch { diff: TableDiff { rows, nodes }, undo_log, record_count: self.record_count })
+    }
+
+    /// XORs `row_diffs` into the rows and updates the trees.
+    fn xor_rows(&mut self, row_diffs: &[RowDiff]) -> Vec<NodeDiff> {
+        let row_count = self.geometry.row_count() as usize;
+        let mut row_indices: [Vec<u32>; SUBTABLE_COUNT] = Default::default();
+        for diff in row_diffs {
+            xor_into(&mut self.rows[diff.subtable * row_count + diff.index as usize], &diff.difference);
+            row_indices[diff.subtable].push(diff.index);
+        }
+        let mut node_diffs = Vec::new();
+        for (subtable, indices) in row_indices.into_iter().enumerate() {
+            node_diffs.append(&mut self.trees[subtable].rehash_rows(get_subtable_rows(&self.rows, subtable), indices));
+        }
+        node_diffs
+    }
+
+    /// Returns a new table with the result of `delta`, except for its `record_count`.
+    fn build_successor(&self, delta: &Delta, edits: &[Edit], seed: &Seed) -> Result<Self, TableError> {
+        let mut successor = Self::new(self.geometry, *seed);
+        let undo_log = if *seed == self.seed {
+            successor.placement = self.placement.clone();
+            place_edits(&mut successor.placement, edits)?
+        } else {
+            let sources = self.list_final_sources(edits);
+            let get_hash = |index: usize| self.get_source_record(delta, sources[index]).hash();
+            let insertions = parallel::map_items(&sort_by_hash(sources.len(), get_hash), |&(_, index)| {
+                (successor.get_row_ids(get_hash(index as usize)), sources[index as usize])
+            });
+            PlacementEdit::new(&mut successor.placement)
+                .insert_records(insertions)
+                .ok_or(TableError::InsertionFailed)?
+        };
+        let placement = &successor.placement[..];
+        parallel::map_chunks(&mut successor.rows, 2 * LEAF_ROWS, parallel::is_large(placement.len()), |first, rows| {
+            for (row_id, row) in (first..).zip(rows) {
+                self.write_row(delta, row_id as u32, &placement[row_id], row);
+            }
+        });
+        undo_log.commit(&mut successor.placement);
+        successor.hash_all_rows();
+        Ok(successor)
+    }
+
+    /// Returns the source of every record that the table holds after `edits`.
+    fn list_final_sources(&self, edits: &[Edit]) -> Vec<Source> {
+        let mut sources = Vec::new();
+        let mut is_obsolete = vec![false; self.rows.len() * CELLS_PER_ROW];
+        for (index, edit) in (0..).zip(edits) {
+            if let Edit::Replace(cell) | Edit::Remove(cell) = *edit {
+                is_obsolete[cell as usize] = true;
+            }
+            if let Edit::Add(_) | Edit::Replace(_) = edit {
+                sources.push(Source::Entry(index));
+            }
+        }
+        sources.extend(self.iter_occupied_cells().filter(|&cell| !is_obsolete[cell as usize]).map(Source::Cell));
+        sources
+    }
+
+    fn get_source_record<'a>(&'a self, delta: &'a Delta, source: Source) -> CompactRecord<'a> {
+        match source {
+            Source::Cell(cell) => self.get_cell_record(cell),
+            Source::Entry(index) => delta.get_record(index as usize),
+        }
+    }
+
+    /// Writes the records that `summary` assigns to row `row_id` into `row`, which must be zero.
+    fn write_row(&self, delta: &Delta, row_id: u32, summary: &RowSummary, row: &mut Row) {
+        for (column, cell) in row.as_chunks_mut::<RECORD_SIZE>().0.iter_mut().enumerate() {
+            if let Some(source) = summary.get_source(get_cell_id(row_id, column)) {
+                self.get_source_record(delta, source).write_cell(cell);
+            }
+        }
+    }
+}
+
+/// Applies removals and replacements, and then additions in hash order. On error `placement` is unchanged.
+fn place_edits(placement: &mut [RowSummary], edits: &[Edit]) -> Result<UndoLog, TableError> {
+    let mut placement_edit = PlacementEdit::new(placement);
+    for (index, edit) in (0..).zip(edits) {
+        match *edit {
+            Edit::Add(_) => {}
+            Edit::Replace(cell) => placement_edit.replace_cell(cell, Source::Entry(index)),
+            Edit::Remove(cell) => placement_edit.clear_cell(cell),
+        }
+    }
+    let insertions = (0..).zip(edits).filter_map(|(index, edit)| match *edit {
+        Edit::Add(row_ids) => Some((row_ids, Source::Entry(index))),
+        _ => None,
+    });
+    placement_edit.insert_records(insertions).ok_or(TableError::InsertionFailed)
+}
