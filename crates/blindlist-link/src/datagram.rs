@@ -1,6 +1,9 @@
 //! The layout of a datagram: header, encrypted frames, tag, and an optional handshake trailer.
 
+use std::net::SocketAddr;
 use std::ops::Range;
+
+use crate::Frames;
 
 /// Flags (1), the receiver's connection ID (4) and the counter (8).
 pub(crate) const HEADER_SIZE: usize = 13;
@@ -80,11 +83,6 @@ pub(crate) struct Header {
 }
 
 impl Header {
-    /// Returns the header of a datagram without frames.
-    pub(crate) fn new_unsealed(connection_id: u32) -> Self {
-        Self { is_sealed: false, key_phase: false, trailer_kind: TrailerKind::None, connection_id, counter: 0 }
-    }
-
     /// Returns the header if `datagram` has this format's version and room for its tag and trailer.
     pub(crate) fn parse(datagram: &[u8]) -> Option<Self> {
         let (&flags, rest) = datagram.split_first()?;
@@ -101,20 +99,25 @@ impl Header {
     }
 
     /// Writes this header and `trailer` to `datagram`.
-    pub(crate) fn write(self, datagram: &mut [u8], trailer: Trailer) {
+    pub(crate) fn write(self, datagram: &mut [u8], trailer: &[u8]) {
         datagram[0] = VERSION
-            | ((trailer.kind as u8) << TRAILER_SHIFT)
+            | ((self.trailer_kind as u8) << TRAILER_SHIFT)
             | (u8::from(self.key_phase) * FLAG_KEY_PHASE)
             | (u8::from(self.is_sealed) * FLAG_SEALED);
         datagram[1..5].copy_from_slice(&self.connection_id.to_le_bytes());
         datagram[5..HEADER_SIZE].copy_from_slice(&self.counter.to_le_bytes());
-        let trailer_start = datagram.len() - trailer.kind.get_size();
-        datagram[trailer_start..].copy_from_slice(trailer.bytes);
+        let trailer_start = datagram.len() - self.trailer_kind.get_size();
+        datagram[trailer_start..].copy_from_slice(trailer);
     }
 
     /// Returns the position of the frames in a datagram of `datagram_size` bytes.
     pub(crate) fn get_frame_range(&self, datagram_size: usize) -> Range<usize> {
         HEADER_SIZE..datagram_size - self.trailer_kind.get_size() - TAG_SIZE
+    }
+
+    /// Returns the frames of the decrypted `datagram`.
+    pub(crate) fn get_frames<'a>(&self, datagram: &'a [u8]) -> Frames<'a> {
+        Frames::new(&datagram[self.get_frame_range(datagram.len())])
     }
 
     /// Returns the trailer of `datagram`.
@@ -126,4 +129,9 @@ impl Header {
 /// Returns the `route` of the [`ClientLink`](crate::ClientLink) that `datagram` is addressed to. It is not authenticated.
 pub fn get_route(datagram: &[u8]) -> Option<u32> {
     Header::parse(datagram).map(|header| header.connection_id)
+}
+
+/// Compares two addresses, treating an IPv4-mapped IPv6 address as its IPv4 address.
+pub(crate) fn is_same_address(left: SocketAddr, right: SocketAddr) -> bool {
+    left.port() == right.port() && left.ip().to_canonical() == right.ip().to_canonical()
 }

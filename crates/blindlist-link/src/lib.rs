@@ -1,15 +1,34 @@
-//! Fixed-rate encrypted links and their bulk-data lanes.
-#![allow(dead_code)]
+//! Fixed-rate encrypted links and their bulk-data lanes, without I/O.
+//!
+//! A link sends the same [`Shape`] in every tick, whatever the other end does. [`PeerLinks`] joins servers;
+//! [`ClientLink`] and [`Listener`] join anonymous clients to a frontend. Callers exchange frames, and transfer large
+//! objects with [`Download`] and [`LaneSender`]. docs/links.md describes the wire format.
 
+mod channel;
+mod client;
+mod counters;
 mod datagram;
 mod frame;
+mod handshake;
+mod identity;
 mod lane;
+mod listener;
+mod peer;
+mod replay;
 mod schedule;
 mod shape;
+mod x25519;
 
+pub use channel::RekeyPolicy;
+pub use client::ClientLink;
+pub use counters::LinkCounters;
 pub use datagram::{MAX_CREDENTIAL_SIZE, get_route};
 pub use frame::{
     FIRST_CALLER_FRAME, FRAME_HEADER_SIZE, FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, FrameWriter, Frames, PlaintextTick,
 };
+pub use identity::{Authorizer, Identity, PeerId, derive_public_key};
+pub use lane::{ChecksumError, Download, LaneSender, MAX_NAME_SIZE, Object, UnverifiedObject, get_lane_request_size};
+pub use listener::{Listener, ListenerLimits, SessionId};
+pub use peer::{PeerConfig, PeerLinks};
 pub use schedule::Schedule;
 pub use shape::{MAX_DATAGRAM_SIZE, MIN_DATAGRAM_SIZE, Shape, ShapeError, get_max_body_size};

@@ -1,0 +1,199 @@
+//! The anonymous end of a client link.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindlist_runtime::{Now, Random, SocketIndex, Transmit};
+
+use crate::channel::{ClientChannel, write_unsealed};
+use crate::counters::DropCause;
+use crate::datagram::{COOKIE_SIZE, ECHO_SIZE, Header, Trailer, TrailerKind, is_same_address};
+use crate::handshake::{Ephemeral, ExpectedPeer, Handshake, Prologue, hash_prologue, is_reply_to};
+use crate::{Authorizer, FrameWriter, Frames, LinkCounters, PeerId, RekeyPolicy, Shape};
+
+/// How long the keys before a rekey still open reordered datagrams.
+pub(crate) const PREVIOUS_KEY_LIFETIME: Duration = Duration::from_secs(120);
+/// Responses for which Diffie-Hellman is computed between two ticks.
+const RESPONSES_PER_TICK: u8 = 2;
+const HELLO_SIZE: usize = TrailerKind::ClientHello.get_size();
+
+/// A handshake that awaits its response.
+struct Hello {
+    ephemeral: Ephemeral,
+    trailer: [u8; HELLO_SIZE],
+    response_budget: u8,
+}
+
+/// A link from a client to one [`Listener`](crate::Listener).
+pub struct ClientLink {
+    address: SocketAddr,
+    expected: PeerId,
+    shape: Shape,
+    route: u32,
+    prologue: Prologue,
+    authorizer: Arc<dyn Authorizer>,
+    rekey_policy: RekeyPolicy,
+    channel: Option<ClientChannel>,
+    previous_channel: Option<Box<ClientChannel>>,
+    hello: Option<Box<Hello>>,
+    counters: LinkCounters,
+}
+
+impl ClientLink {
+    /// Returns a link to the server `expected` at `address`, which sends `shape` in every tick.
+    ///
+    /// [`get_route`](crate::get_route) returns `route` for every datagram addressed to this link.
+    pub fn new(
+        address: SocketAddr,
+        expected: PeerId,
+        shape: Shape,
+        route: u32,
+        prologue: impl AsRef<[u8]>,
+        authorizer: Arc<dyn Authorizer>,
+    ) -> Self {
+        shape.assert_valid();
+        Self {
+            address,
+            expected,
+            shape,
+            route,
+            prologue: hash_prologue(&[prologue.as_ref()]),
+            authorizer,
+            rekey_policy: RekeyPolicy::CLIENT,
+            channel: None,
+            previous_channel: None,
+            hello: None,
+            counters: LinkCounters::default(),
+        }
+    }
+
+    /// Replaces [`RekeyPolicy::CLIENT`].
+    pub fn set_rekey_policy(&mut self, policy: RekeyPolicy) {
+        self.rekey_policy = policy;
+    }
+
+    /// Returns whether the link has a session, so that the next tick carries frames.
+    pub fn is_connected(&self) -> bool {
+        self.channel.is_some()
+    }
+
+    /// Drops the session and starts a new handshake in the next tick.
+    pub fn reconnect(&mut self) {
+        (self.channel, self.previous_channel, self.hello) = (None, None, None);
+    }
+
+    /// Returns the server's address.
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Returns the drop and handshake counts.
+    pub fn get_counters(&self) -> &LinkCounters {
+        &self.counters
+    }
+
+    /// Decrypts `datagram` in place and returns its frames if it is authentic and new.
+    pub fn handle_datagram<'a>(&mut self, now: Now, source: SocketAddr, datagram: &'a mut [u8]) -> Option<Frames<'a>> {
+        let header = self.open_datagram(source, datagram);
+        let header = self.counters.record(header)?;
+        let handled = self.handle_trailer(now, &header, header.get_trailer(datagram));
+        self.counters.record(handled);
+        header.is_sealed.then(|| header.get_frames(datagram))
+    }
+
+    /// Sends exactly the link's shape. `write` is not called without a session.
+    pub fn send_tick(
+        &mut self,
+        now: Now,
+        random: &mut dyn Random,
+        socket: SocketIndex,
+        output: &mut dyn Transmit,
+        write: impl FnOnce(&mut FrameWriter),
+    ) {
+        if let Some(channel) = &self.channel {
+            if channel.is_expired(now.time, &self.rekey_policy) {
+                self.reconnect();
+            } else if now.time - channel.creation_time >= PREVIOUS_KEY_LIFETIME {
+                self.previous_channel = None;
+            }
+        }
+        let needs_handshake =
+            self.channel.as_ref().is_none_or(|channel| channel.needs_rekey(now.time, &self.rekey_policy));
+        if needs_handshake && self.hello.is_none() {
+            self.hello = Some(self.create_hello(random));
+        }
+        let trailer = self.hello.as_mut().map_or(Trailer::NONE, |hello| {
+            hello.response_budget = RESPONSES_PER_TICK;
+            Trailer { kind: TrailerKind::ClientHello, bytes: &hello.trailer }
+        });
+        let buffer =
+            output.allocate_datagrams(socket, self.address, self.shape.datagram_size, self.shape.datagram_count);
+        match &mut self.channel {
+            Some(channel) => channel.seal_tick(buffer, self.shape, trailer, write),
+            None => write_unsealed(buffer, self.shape.datagram_size, 0, trailer),
+        }
+    }
+
+    fn create_hello(&self, random: &mut dyn Random) -> Box<Hello> {
+        let ephemeral = Ephemeral::generate(random);
+        let mut trailer = [0; HELLO_SIZE];
+        Handshake {
+            prologue: &self.prologue,
+            identity: None,
+            ephemeral: &ephemeral,
+            payload: &self.route.to_le_bytes(),
+        }
+        .write_hello(&mut trailer[COOKIE_SIZE..]);
+        Box::new(Hello { ephemeral, trailer, response_budget: 0 })
+    }
+
+    fn open_datagram(&mut self, source: SocketAddr, datagram: &mut [u8]) -> Result<Header, DropCause> {
+        let header = Header::parse(datagram).ok_or(DropCause::Malformed)?;
+        if header.connection_id != self.route {
+            return Err(DropCause::UnknownSession);
+        }
+        if !is_same_address(source, self.address) {
+            return Err(DropCause::WrongAddress);
+        }
+        if header.is_sealed {
+            let mut channels = self.channel.iter_mut().chain(self.previous_channel.as_deref_mut());
+            let channel = channels.find(|channel| channel.key_phase == header.key_phase);
+            channel.ok_or(DropCause::UnknownSession)?.open_datagram(&header, datagram)?;
+        }
+        Ok(header)
+    }
+
+    fn handle_trailer(&mut self, now: Now, header: &Header, trailer: &[u8]) -> Result<(), DropCause> {
+        match header.trailer_kind {
+            TrailerKind::None if header.is_sealed => return Ok(()),
+            TrailerKind::Response | TrailerKind::Cookie => {}
+            _ => return Err(DropCause::Malformed),
+        }
+        // A rekey is answered inside the session, so nobody else can replace a working session.
+        let is_expected = |hello: &&mut Box<Hello>| {
+            header.is_sealed == self.channel.is_some() && is_reply_to(trailer, &hello.trailer[COOKIE_SIZE..])
+        };
+        let Some(hello) = self.hello.as_mut().filter(is_expected) else {
+            return if header.is_sealed { Ok(()) } else { Err(DropCause::UnknownSession) };
+        };
+        if header.trailer_kind == TrailerKind::Cookie {
+            hello.trailer[..COOKIE_SIZE].copy_from_slice(&trailer[ECHO_SIZE..]);
+            return Ok(());
+        }
+        hello.response_budget = hello.response_budget.checked_sub(1).ok_or(DropCause::RateLimited)?;
+        self.counters.handshakes_computed += 1;
+        let payload = &self.route.to_le_bytes();
+        let expected = ExpectedPeer { id: self.expected, authorizer: &*self.authorizer, now };
+        let established = Handshake { prologue: &self.prologue, identity: None, ephemeral: &hello.ephemeral, payload }
+            .read_response::<{ HELLO_SIZE - COOKIE_SIZE }>(trailer, &expected)?;
+        let channel = match &self.channel {
+            Some(channel) => channel.create_successor(established.keys, now.time),
+            None => ClientChannel::new(established.keys, established.remote_id, now.time),
+        };
+        self.previous_channel = self.channel.replace(channel).map(Box::new);
+        self.hello = None;
+        self.counters.handshakes_completed += 1;
+        Ok(())
+    }
+}

@@ -1,0 +1,42 @@
+//! Who a node is, and who it accepts.
+
+use std::sync::Arc;
+
+use blindlist_runtime::Now;
+
+use crate::MAX_CREDENTIAL_SIZE;
+use crate::x25519::KeyPair;
+
+/// The name of a node, as an [`Authorizer`] derives it from a credential.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PeerId(pub u64);
+
+/// Checks the credentials that handshakes present.
+pub trait Authorizer: Send + Sync {
+    /// Returns the node to which `credential` delegates the X25519 `public_key` at `now`, if it is valid.
+    fn authorize_peer(&self, now: Now, public_key: &[u8; 32], credential: &[u8]) -> Option<PeerId>;
+}
+
+/// A node's static X25519 key and the public credential that certifies it.
+#[derive(Clone)]
+pub struct Identity {
+    pub(crate) key_pair: Arc<KeyPair>,
+    pub(crate) credential: Vec<u8>,
+}
+
+impl Identity {
+    /// Returns the identity with the private key `secret`. Panics if `credential` exceeds [`MAX_CREDENTIAL_SIZE`].
+    pub fn new(secret: [u8; 32], credential: Vec<u8>) -> Self {
+        assert!(
+            credential.len() <= MAX_CREDENTIAL_SIZE,
+            "credential size {} exceeds {MAX_CREDENTIAL_SIZE}",
+            credential.len()
+        );
+        Self { key_pair: Arc::new(KeyPair::new(&secret)), credential }
+    }
+}
+
+/// Returns the X25519 public key of `secret`.
+pub fn derive_public_key(secret: &[u8; 32]) -> [u8; 32] {
+    KeyPair::new(secret).public_key
+}

@@ -1,0 +1,97 @@
+//! The bodies of lane requests and chunks.
+
+use std::ops::Range;
+
+use crate::frame::FRAME_HEADER_SIZE;
+
+/// The size of the longest object name.
+pub const MAX_NAME_SIZE: usize = 96;
+/// Bytes of a chunk frame that are not stream data.
+pub(crate) const CHUNK_OVERHEAD: usize = FRAME_HEADER_SIZE + ChunkHeader::SIZE;
+/// Offsets and sizes have 40 bits.
+pub(super) const MAX_STREAM_SIZE: u64 = (1 << 40) - 1;
+const OFFSET_SIZE: usize = 5;
+const LENGTH_SIZE: usize = 3;
+const RANGE_SIZE: usize = OFFSET_SIZE + LENGTH_SIZE;
+pub(super) const MAX_RANGE_LENGTH: u64 = (1 << 24) - 1;
+pub(super) const MAX_REQUEST_RANGES: usize = 8;
+
+/// Returns the body size of the largest lane request for a name of `name_size` bytes.
+pub const fn get_lane_request_size(name_size: usize) -> usize {
+    1 + name_size + MAX_REQUEST_RANGES * RANGE_SIZE
+}
+
+/// Returns the tag by which a chunk names its object.
+pub(super) fn compute_name_tag(name: &[u8]) -> [u8; 4] {
+    *blake3::hash(name).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+fn write_integer(destination: &mut [u8], value: u64) {
+    destination.copy_from_slice(&value.to_le_bytes()[..destination.len()]);
+}
+
+fn read_integer(bytes: &[u8]) -> u64 {
+    bytes.iter().rev().fold(0, |value, &byte| value << 8 | u64::from(byte))
+}
+
+/// Writes a request to `body`, which has `get_lane_request_size` zeroed bytes. Unused ranges stay empty.
+pub(super) fn encode_request(body: &mut [u8], name: &[u8], ranges: &[Range<u64>]) {
+    body[0] = name.len() as u8;
+    body[1..][..name.len()].copy_from_slice(name);
+    for (entry, range) in body[1 + name.len()..].chunks_exact_mut(RANGE_SIZE).zip(ranges) {
+        write_integer(&mut entry[..OFFSET_SIZE], range.start);
+        write_integer(&mut entry[OFFSET_SIZE..], range.end - range.start);
+    }
+}
+
+/// Returns the name and the nonempty ranges of a request.
+pub(super) fn decode_request(body: &[u8]) -> Option<(&[u8], impl Iterator<Item = Range<u64>>)> {
+    let name_size = usize::from(*body.first()?);
+    if name_size > MAX_NAME_SIZE || body.len() != get_lane_request_size(name_size) {
+        return None;
+    }
+    let (name, entries) = body[1..].split_at(name_size);
+    let ranges = entries.chunks_exact(RANGE_SIZE).map(|entry| {
+        let start = read_integer(&entry[..OFFSET_SIZE]);
+        start..start + read_integer(&entry[OFFSET_SIZE..])
+    });
+    Some((name, ranges.filter(|range| !range.is_empty())))
+}
+
+/// Distinguishes different contents under one name before the download is complete.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Variant {
+    pub checksum_prefix: [u8; 4],
+    pub stream_size: u64,
+}
+
+pub(super) struct ChunkHeader {
+    pub name_tag: [u8; 4],
+    pub variant: Variant,
+    pub offset: u64,
+}
+
+impl ChunkHeader {
+    pub(super) const SIZE: usize = 8 + 2 * OFFSET_SIZE;
+
+    /// Writes the header to the start of `body` and returns the rest.
+    pub(super) fn encode<'a>(&self, body: &'a mut [u8]) -> &'a mut [u8] {
+        let (header, data) = body.split_at_mut(Self::SIZE);
+        header[..4].copy_from_slice(&self.name_tag);
+        header[4..8].copy_from_slice(&self.variant.checksum_prefix);
+        write_integer(&mut header[8..8 + OFFSET_SIZE], self.variant.stream_size);
+        write_integer(&mut header[8 + OFFSET_SIZE..], self.offset);
+        data
+    }
+
+    /// Returns the header and the data of a chunk that is not empty and lies within its stream.
+    pub(super) fn decode(body: &[u8]) -> Option<(Self, &[u8])> {
+        let (&name_tag, rest) = body.split_first_chunk()?;
+        let (&checksum_prefix, rest) = rest.split_first_chunk()?;
+        let (stream_size, rest) = rest.split_first_chunk::<OFFSET_SIZE>()?;
+        let (offset, data) = rest.split_first_chunk::<OFFSET_SIZE>()?;
+        let (stream_size, offset) = (read_integer(stream_size), read_integer(offset));
+        let header = Self { name_tag, variant: Variant { checksum_prefix, stream_size }, offset };
+        (!data.is_empty() && offset + data.len() as u64 <= stream_size).then_some((header, data))
+    }
+}

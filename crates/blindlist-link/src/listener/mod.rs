@@ -1,0 +1,366 @@
+//! The frontend's end of client links.
+
+mod admission;
+mod session;
+
+use std::collections::{HashMap, VecDeque};
+use std::hash::{BuildHasherDefault, DefaultHasher};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindlist_runtime::{Now, Random, SocketIndex, Time, Transmit};
+
+use self::admission::{AddressGroup, Admission};
+use self::session::Session;
+use crate::channel::{ClientChannel, SessionKeys, write_unsealed};
+use crate::counters::DropCause;
+use crate::datagram::{COOKIE_SIZE, DATAGRAM_OVERHEAD, ECHO_SIZE, Header, KEY_SIZE, Trailer, TrailerKind};
+use crate::handshake::{Ephemeral, Handshake, Payload, Prologue, Response, hash_prologue, read_array};
+use crate::{FrameWriter, Frames, Identity, LinkCounters, MIN_DATAGRAM_SIZE, Shape};
+
+/// How long a handshake awaits its first datagram: two 30 s client ticks and some slack.
+const PENDING_TIMEOUT: Duration = Duration::from_secs(75);
+/// Cookie replies per tick. Beyond it, each hello has the same chance of a reply.
+const MAX_COOKIE_REPLIES: usize = 1 << 14;
+const HELLO_DIGEST_DOMAIN: u64 = u64::MAX - 1;
+
+/// Keyed by connection IDs that the listener derives from its secret, and never iterated.
+type ConnectionMap<T> = HashMap<u32, T, BuildHasherDefault<DefaultHasher>>;
+
+/// Bounds on a listener's memory and CPU time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ListenerLimits {
+    /// Open sessions. Every [`SessionId::index`] is below it.
+    pub max_sessions: usize,
+    /// The sustained rate of Diffie-Hellman handshakes, rekeys included.
+    pub handshakes_per_second: u32,
+    /// Handshakes that await their first datagram, which takes one client tick. One address can use half of it.
+    pub pending_capacity: usize,
+}
+
+/// Names a session until it is closed. It survives rekeys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SessionId {
+    /// A dense index, which is reused after [`Listener::close_session`].
+    pub index: u32,
+    /// Distinguishes the sessions that have used `index`.
+    pub generation: u32,
+}
+
+struct Slot {
+    generation: u32,
+    session: Option<Session>,
+}
+
+struct PendingSession {
+    session: Session,
+    response: Response,
+    group: AddressGroup,
+    deadline: Time,
+    is_reply_queued: bool,
+}
+
+struct CookieReply {
+    destination: SocketAddr,
+    route: u32,
+    trailer: [u8; TrailerKind::Cookie.get_size()],
+}
+
+/// Accepts [`ClientLink`](crate::ClientLink)s on one socket. The owner closes the sessions that it no longer serves.
+pub struct Listener {
+    identity: Identity,
+    prologue: Prologue,
+    random: Box<dyn Random>,
+    socket: SocketIndex,
+    limits: ListenerLimits,
+    admission: Admission,
+    slots: Vec<Slot>,
+    free_indices: Vec<u32>,
+    session_indices: ConnectionMap<u32>,
+    pending: ConnectionMap<Box<PendingSession>>,
+    /// Deadlines and connection IDs of pending sessions, oldest first. The handshake rate bounds its length.
+    pending_deadlines: VecDeque<(Time, u32)>,
+    queued_responses: Vec<u32>,
+    cookie_replies: Vec<CookieReply>,
+    cookie_demand_count: u64,
+    counters: LinkCounters,
+}
+
+impl Listener {
+    /// Returns a listener without sessions. Clients need the same `prologue`.
+    pub fn new(
+        identity: Identity,
+        prologue: impl AsRef<[u8]>,
+        mut random: Box<dyn Random>,
+        socket: SocketIndex,
+        limits: ListenerLimits,
+    ) -> Self {
+        // A rehash of a million entries would delay a tick. At half load, removals leave almost no tombstones either.
+        let map_capacity = limits.max_sessions.min(1 << 24) * 3 / 2;
+        Self {
+            identity,
+            prologue: hash_prologue(&[prologue.as_ref()]),
+            admission: Admission::new(limits, &mut *random),
+            random,
+            socket,
+            limits,
+            slots: Vec::new(),
+            free_indices: Vec::new(),
+            session_indices: ConnectionMap::with_capacity_and_hasher(map_capacity, Default::default()),
+            pending: ConnectionMap::default(),
+            pending_deadlines: VecDeque::new(),
+            queued_responses: Vec::new(),
+            cookie_replies: Vec::new(),
+            cookie_demand_count: 0,
+            counters: LinkCounters::default(),
+        }
+    }
+
+    /// Decrypts `datagram` in place and returns its session and its frames if it is authentic and new.
+    ///
+    /// A session appears with its first such datagram, which proves that the client receives at its IP address.
+    pub fn handle_datagram<'a>(
+        &mut self,
+        now: Now,
+        source: SocketAddr,
+        datagram: &'a mut [u8],
+    ) -> Option<(SessionId, Frames<'a>)> {
+        let header = self.counters.record(Header::parse(datagram).ok_or(DropCause::Malformed))?;
+        let has_hello = header.trailer_kind == TrailerKind::ClientHello;
+        if !header.is_sealed {
+            if has_hello {
+                let handled = self.handle_hello(now.time, source, header.get_trailer(datagram), datagram.len());
+                self.counters.record(handled);
+            }
+            return None;
+        }
+        let opened = self.open_datagram(now.time, source, &header, datagram);
+        let id = self.counters.record(opened)?;
+        if has_hello {
+            let handled = self.handle_rekey(now.time, id, &header, &header.get_trailer(datagram)[COOKIE_SIZE..]);
+            self.counters.record(handled);
+        }
+        Some((id, header.get_frames(datagram)))
+    }
+
+    /// Answers the hellos since the last call, each with at most one datagram that is no larger. Call it once per tick.
+    pub fn send_handshake_replies(&mut self, now: Now, output: &mut dyn Transmit) {
+        let mut send_reply = |destination, route, trailer: Trailer| {
+            let size = DATAGRAM_OVERHEAD + trailer.kind.get_size();
+            write_unsealed(output.allocate_datagrams(self.socket, destination, size, 1), size, route, trailer);
+        };
+        for connection_id in self.queued_responses.drain(..) {
+            if let Some(pending) = self.pending.get_mut(&connection_id).filter(|pending| pending.is_reply_queued) {
+                pending.is_reply_queued = false;
+                let trailer = Trailer { kind: TrailerKind::Response, bytes: &pending.response };
+                send_reply(pending.session.address, pending.session.get_route(), trailer);
+            }
+        }
+        for reply in self.cookie_replies.drain(..) {
+            send_reply(reply.destination, reply.route, Trailer { kind: TrailerKind::Cookie, bytes: &reply.trailer });
+        }
+        self.cookie_demand_count = 0;
+        while let Some((deadline, connection_id)) = self.pending_deadlines.pop_front_if(|entry| entry.0 <= now.time) {
+            if self.pending.get(&connection_id).is_some_and(|pending| pending.deadline == deadline) {
+                self.remove_pending(connection_id);
+            }
+        }
+    }
+
+    /// Sends exactly `shape` and returns true, unless the session is closed or its client has left the validated IP
+    /// address. In those cases `write` is not called.
+    pub fn send_tick(
+        &mut self,
+        now: Now,
+        session: SessionId,
+        shape: Shape,
+        output: &mut dyn Transmit,
+        write: impl FnOnce(&mut FrameWriter),
+    ) -> bool {
+        shape.assert_valid();
+        let socket = self.socket;
+        let Some(session) = self.get_session_mut(session).filter(|session| session.can_send()) else {
+            return false;
+        };
+        let buffer = output.allocate_datagrams(socket, session.address, shape.datagram_size, shape.datagram_count);
+        session.write_tick(now.time, buffer, shape, write);
+        true
+    }
+
+    /// Erases a session. A stale ID has no effect.
+    pub fn close_session(&mut self, session: SessionId) {
+        if let Some(connection_id) = self.get_session(session).map(|session| session.connection_id) {
+            self.session_indices.remove(&connection_id);
+            self.slots[session.index as usize] = Slot { generation: session.generation.wrapping_add(1), session: None };
+            self.free_indices.push(session.index);
+        }
+    }
+
+    /// Returns the validated address of an open session.
+    pub fn get_address(&self, session: SessionId) -> Option<SocketAddr> {
+        self.get_session(session).map(|session| session.address)
+    }
+
+    /// Returns the time since a session's last delivered datagram, or `Duration::MAX` if it is closed.
+    pub fn get_silence(&self, session: SessionId, now: Now) -> Duration {
+        self.get_session(session).map_or(Duration::MAX, |session| now.time - session.receive_time)
+    }
+
+    /// Returns the number of open sessions.
+    pub fn get_session_count(&self) -> usize {
+        self.session_indices.len()
+    }
+
+    /// Returns the drop and handshake counts.
+    pub fn get_counters(&self) -> &LinkCounters {
+        &self.counters
+    }
+
+    fn get_session(&self, id: SessionId) -> Option<&Session> {
+        self.slots.get(id.index as usize).filter(|slot| slot.generation == id.generation)?.session.as_ref()
+    }
+
+    fn get_session_mut(&mut self, id: SessionId) -> Option<&mut Session> {
+        self.slots.get_mut(id.index as usize).filter(|slot| slot.generation == id.generation)?.session.as_mut()
+    }
+
+    fn open_datagram(
+        &mut self,
+        now: Time,
+        source: SocketAddr,
+        header: &Header,
+        datagram: &mut [u8],
+    ) -> Result<SessionId, DropCause> {
+        if let Some(&index) = self.session_indices.get(&header.connection_id) {
+            let slot = &mut self.slots[index as usize];
+            let session = slot.session.as_mut().ok_or(DropCause::UnknownSession)?;
+            self.counters.handshakes_completed += u64::from(session.open_datagram(now, source, header, datagram)?);
+            return Ok(SessionId { index, generation: slot.generation });
+        }
+        let is_full = self.get_session_count() >= self.limits.max_sessions;
+        let pending = self.pending.get_mut(&header.connection_id).ok_or(DropCause::UnknownSession)?;
+        if is_full {
+            return Err(DropCause::CapacityExceeded);
+        }
+        pending.session.open_datagram(now, source, header, datagram)?;
+        let session = self.remove_pending(header.connection_id);
+        let index = self.free_indices.pop().unwrap_or_else(|| {
+            self.slots.push(Slot { generation: 0, session: None });
+            self.slots.len() as u32 - 1
+        });
+        self.session_indices.insert(header.connection_id, index);
+        self.counters.handshakes_completed += 1;
+        let slot = &mut self.slots[index as usize];
+        slot.session = session;
+        Ok(SessionId { index, generation: slot.generation })
+    }
+
+    fn remove_pending(&mut self, connection_id: u32) -> Option<Session> {
+        let pending = self.pending.remove(&connection_id)?;
+        self.admission.remove_pending(pending.group);
+        Some(pending.session)
+    }
+
+    fn handle_hello(
+        &mut self,
+        now: Time,
+        source: SocketAddr,
+        trailer: &[u8],
+        datagram_size: usize,
+    ) -> Result<(), DropCause> {
+        // The response must not be larger than the datagram of an unvalidated address.
+        if datagram_size < MIN_DATAGRAM_SIZE {
+            return Err(DropCause::Malformed);
+        }
+        let (cookie, message) = trailer.split_at(COOKIE_SIZE);
+        let route = u32::from_le_bytes(read_array(&message[KEY_SIZE..]));
+        let (connection_id, hello_digest) = self.assign_connection_id(source, message)?;
+        if !self.pending.contains_key(&connection_id) {
+            if let Some(cookie) = self.admission.demand_cookie(now, source.ip(), cookie, message) {
+                let mut trailer = [0; ECHO_SIZE + COOKIE_SIZE];
+                trailer[..ECHO_SIZE].copy_from_slice(&message[..ECHO_SIZE]);
+                trailer[ECHO_SIZE..].copy_from_slice(&cookie);
+                return self.queue_cookie_reply(CookieReply { destination: source, route, trailer });
+            }
+            let group = self.admission.get_group(source.ip());
+            self.admission.check_pending_room(group)?;
+            let (response, keys) = self.answer_hello(now, group, connection_id, route, message)?;
+            let session = Session::new(ClientChannel::new(keys, route, now), source, connection_id, hello_digest);
+            let deadline = now + PENDING_TIMEOUT;
+            let pending = PendingSession { session, response, group, deadline, is_reply_queued: false };
+            self.pending.insert(connection_id, Box::new(pending));
+            self.pending_deadlines.push_back((deadline, connection_id));
+            self.admission.add_pending(group);
+        }
+        if let Some(pending) = self.pending.get_mut(&connection_id).filter(|pending| !pending.is_reply_queued) {
+            pending.is_reply_queued = true;
+            pending.session.address = source;
+            self.queued_responses.push(connection_id);
+        }
+        Ok(())
+    }
+
+    /// Returns the connection ID and the digest of a hello. A repeated hello finds its pending session by this ID.
+    fn assign_connection_id(&self, source: SocketAddr, message: &[u8]) -> Result<(u32, u64), DropCause> {
+        let hash = self.admission.hash_hello(HELLO_DIGEST_DOMAIN, source.ip(), message);
+        let hello_digest = u64::from_le_bytes(read_array(&hash));
+        for &candidate in hash[8..].as_chunks().0 {
+            let connection_id = u32::from_le_bytes(candidate);
+            if let Some(&index) = self.session_indices.get(&connection_id) {
+                let session = self.slots[index as usize].session.as_ref();
+                if session.is_some_and(|session| session.hello_digest == hello_digest) {
+                    return Err(DropCause::Replayed);
+                }
+            } else if self
+                .pending
+                .get(&connection_id)
+                .is_none_or(|pending| pending.session.hello_digest == hello_digest)
+            {
+                return Ok((connection_id, hello_digest));
+            }
+        }
+        Err(DropCause::CapacityExceeded)
+    }
+
+    /// Keeps a uniform sample of this tick's replies, so that a flood at the start of a tick displaces no later client.
+    fn queue_cookie_reply(&mut self, reply: CookieReply) -> Result<(), DropCause> {
+        self.cookie_demand_count += 1;
+        if self.cookie_replies.len() < MAX_COOKIE_REPLIES {
+            self.cookie_replies.push(reply);
+            return Ok(());
+        }
+        if let Some(queued) = self.cookie_replies.get_mut(self.random.next_below(self.cookie_demand_count) as usize) {
+            *queued = reply;
+        }
+        Err(DropCause::CapacityExceeded)
+    }
+
+    fn handle_rekey(&mut self, now: Time, id: SessionId, header: &Header, message: &[u8]) -> Result<(), DropCause> {
+        let Some(session) = self.get_session(id).filter(|session| session.accepts_rekey(now, header, message)) else {
+            return Ok(());
+        };
+        let group = self.admission.get_group(session.address.ip());
+        let (response, keys) = self.answer_hello(now, group, session.connection_id, session.get_route(), message)?;
+        self.get_session_mut(id).ok_or(DropCause::UnknownSession)?.start_rekey(now, response, keys);
+        Ok(())
+    }
+
+    fn answer_hello(
+        &mut self,
+        now: Time,
+        group: AddressGroup,
+        connection_id: u32,
+        route: u32,
+        message: &[u8],
+    ) -> Result<(Response, SessionKeys), DropCause> {
+        self.admission.admit_handshake(now, group)?;
+        self.counters.handshakes_computed += 1;
+        let ephemeral = &Ephemeral::generate(&mut *self.random);
+        let payload = &Payload { connection_id, incarnation: 0, credential: &self.identity.credential }.encode();
+        Handshake { prologue: &self.prologue, identity: Some(&self.identity), ephemeral, payload }.answer_hello(
+            TrailerKind::ClientHello,
+            message,
+            route,
+        )
+    }
+}

@@ -1,0 +1,118 @@
+//! A frontend's state for one client.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindlist_runtime::Time;
+
+use crate::channel::{ClientChannel, SessionKeys};
+use crate::client::PREVIOUS_KEY_LIFETIME;
+use crate::counters::DropCause;
+use crate::datagram::{Header, Trailer, TrailerKind};
+use crate::handshake::{Response, is_reply_to};
+use crate::{FrameWriter, Shape};
+
+/// The minimum time between two Diffie-Hellman computations for one session.
+const MIN_REKEY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The keys of the other key phase. They are on the heap because an idle session has none.
+struct OtherPhase {
+    channel: ClientChannel,
+    /// Present until the client uses `channel`, which then changes places with the current one.
+    response: Option<Box<Response>>,
+}
+
+pub(super) struct Session {
+    pub address: SocketAddr,
+    pub connection_id: u32,
+    /// Identifies the hello that created the session.
+    pub hello_digest: u64,
+    pub receive_time: Time,
+    /// Whether the newest datagram came from an IP address other than the validated one.
+    is_suspended: bool,
+    channel: ClientChannel,
+    other_phase: Option<Box<OtherPhase>>,
+}
+
+impl Session {
+    pub(super) fn new(channel: ClientChannel, address: SocketAddr, connection_id: u32, hello_digest: u64) -> Self {
+        let receive_time = channel.creation_time;
+        Self { address, connection_id, hello_digest, receive_time, is_suspended: false, channel, other_phase: None }
+    }
+
+    pub(super) fn get_route(&self) -> u32 {
+        self.channel.remote_id
+    }
+
+    pub(super) fn is_from_validated_ip(&self, source: SocketAddr) -> bool {
+        source.ip().to_canonical() == self.address.ip().to_canonical()
+    }
+
+    /// Decrypts `datagram` in place and returns whether it completed a rekey.
+    pub(super) fn open_datagram(
+        &mut self,
+        now: Time,
+        source: SocketAddr,
+        header: &Header,
+        datagram: &mut [u8],
+    ) -> Result<bool, DropCause> {
+        let mut is_rekeyed = false;
+        let is_newest = if header.key_phase == self.channel.key_phase {
+            self.channel.open_datagram(header, datagram)?
+        } else {
+            let other = self.other_phase.as_mut().ok_or(DropCause::UnknownSession)?;
+            other.channel.open_datagram(header, datagram)?;
+            is_rekeyed = other.response.take().is_some();
+            if is_rekeyed {
+                std::mem::swap(&mut self.channel, &mut other.channel);
+            }
+            is_rekeyed
+        };
+        let is_validated = self.is_from_validated_ip(source);
+        self.is_suspended = if is_newest { !is_validated } else { self.is_suspended };
+        if !is_validated {
+            return Err(DropCause::WrongAddress);
+        }
+        if is_newest {
+            self.address = source;
+        }
+        self.receive_time = now;
+        Ok(is_rekeyed)
+    }
+
+    /// Returns whether the hello `message` in an authenticated datagram needs a new response.
+    pub(super) fn accepts_rekey(&self, now: Time, header: &Header, message: &[u8]) -> bool {
+        let mut latest_time = self.channel.creation_time;
+        if let Some(OtherPhase { channel, response: Some(response) }) = self.other_phase.as_deref() {
+            if is_reply_to(&**response, message) {
+                return false;
+            }
+            latest_time = channel.creation_time;
+        }
+        header.key_phase == self.channel.key_phase && now - latest_time >= MIN_REKEY_INTERVAL
+    }
+
+    pub(super) fn start_rekey(&mut self, now: Time, response: Response, keys: SessionKeys) {
+        let channel = self.channel.create_successor(keys, now);
+        self.other_phase = Some(Box::new(OtherPhase { channel, response: Some(Box::new(response)) }));
+    }
+
+    pub(super) fn can_send(&self) -> bool {
+        !self.is_suspended && !self.channel.is_exhausted()
+    }
+
+    /// Fills the zeroed `buffer` with the datagrams of one tick.
+    pub(super) fn write_tick(
+        &mut self,
+        now: Time,
+        buffer: &mut [u8],
+        shape: Shape,
+        write: impl FnOnce(&mut FrameWriter),
+    ) {
+        self.other_phase
+            .take_if(|other| other.response.is_none() && now - self.channel.creation_time >= PREVIOUS_KEY_LIFETIME);
+        let response = self.other_phase.as_ref().and_then(|other| other.response.as_deref());
+        let trailer = response.map_or(Trailer::NONE, |bytes| Trailer { kind: TrailerKind::Response, bytes });
+        self.channel.seal_tick(buffer, shape, trailer, write);
+    }
+}
