@@ -1,0 +1,196 @@
+//! The TOML files of nodes and agents. A relative path in a file is relative to that file's directory.
+
+use std::fs::{self, OpenOptions};
+use std::io::{Read, Write};
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use blindlist_protocol::{NodeConfig, NodeSecret};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::ClusterError;
+use crate::error::wrap_file_error;
+
+const MAX_FILE_SIZE: u64 = 16 << 20;
+
+/// The configuration file of a publisher, store, worker or frontend. The secret file determines which node it is.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeFile {
+    /// A [`NodeSecret`], inaccessible to group and others.
+    pub secret_file: PathBuf,
+    /// The [`TrustAnchors`](blindlist_protocol::TrustAnchors).
+    pub trust_file: PathBuf,
+    /// The [`Replication`](blindlist_protocol::Replication) settings, for publishers and stores.
+    pub replication_file: Option<PathBuf>,
+    /// The operator's [`Topology`](blindlist_protocol::Topology), for stores, workers and frontends.
+    pub topology_file: Option<PathBuf>,
+    /// The operator's signed [`Directory`](blindlist_protocol::Directory), for frontends.
+    pub directory_file: Option<PathBuf>,
+    /// The node's own data directory.
+    pub data_directory: PathBuf,
+    /// Replaces the IP address of every UDP socket, for example with `0.0.0.0` behind NAT.
+    pub bind_ip: Option<IpAddr>,
+    /// The management HTTP endpoint. The default is a free loopback port.
+    pub management_address: Option<SocketAddr>,
+    /// For fault tests: the node discards all datagrams while this file exists.
+    pub partition_file: Option<PathBuf>,
+    /// Read by workers only.
+    pub worker: Option<WorkerSection>,
+    /// Required by publishers.
+    pub publisher: Option<PublisherSection>,
+}
+
+/// The `[worker]` section.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WorkerSection {
+    /// The scan threads. The default is one per available CPU.
+    pub threads: Option<NonZeroUsize>,
+    /// The scan kernel. The default is the fastest that the CPU supports.
+    pub backend: Option<String>,
+}
+
+/// The `[publisher]` section.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PublisherSection {
+    /// The Unix socket that takes publications.
+    pub api_socket: PathBuf,
+    /// If set, the union of the files in this directory replaces the list whenever they have changed.
+    pub feed_directory: Option<PathBuf>,
+    /// Accepts entries of `feed_directory` that block a whole public suffix.
+    #[serde(default)]
+    pub allow_public_suffixes: bool,
+    /// Receives the static prefilter files, for a web server to host.
+    pub filter_directory: Option<PathBuf>,
+}
+
+/// A node's configuration with every referenced file read.
+#[derive(Clone, Debug)]
+pub struct LoadedNode {
+    /// The node's own file, with resolved paths.
+    pub file: NodeFile,
+    /// The contents of the public files.
+    pub config: NodeConfig,
+    /// The contents of the secret file.
+    pub secret: NodeSecret,
+}
+
+impl NodeFile {
+    /// Reads the file at `path` and resolves its paths.
+    pub fn read(path: &Path) -> Result<Self, ClusterError> {
+        let mut file: Self = read_toml(path)?;
+        let mut paths = vec![&mut file.secret_file, &mut file.trust_file, &mut file.data_directory];
+        let optional_paths =
+            [&mut file.replication_file, &mut file.topology_file, &mut file.directory_file, &mut file.partition_file];
+        paths.extend(optional_paths.into_iter().flatten());
+        if let Some(publisher) = &mut file.publisher {
+            paths.push(&mut publisher.api_socket);
+            paths.extend([&mut publisher.feed_directory, &mut publisher.filter_directory].into_iter().flatten());
+        }
+        paths.into_iter().for_each(|relative| *relative = resolve_path(path, relative));
+        Ok(file)
+    }
+
+    /// Reads the file at `path` and the files that it refers to.
+    pub fn load(path: &Path) -> Result<LoadedNode, ClusterError> {
+        let file = Self::read(path)?;
+        let secret: NodeSecret = read_secret_toml(&file.secret_file)?;
+        let config = NodeConfig {
+            node: secret.get_node(),
+            trust: read_toml(&file.trust_file)?,
+            replication: file.replication_file.as_deref().map(read_toml).transpose()?,
+            topology: file.topology_file.as_deref().map(read_toml).transpose()?,
+            directory: file.directory_file.as_deref().map(read_toml).transpose()?,
+        };
+        Ok(LoadedNode { file, config, secret })
+    }
+}
+
+/// The configuration file of an agent.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AgentFile {
+    /// The [`ClientConfig`](blindlist_protocol::ClientConfig).
+    pub client_file: PathBuf,
+    /// The Unix socket that takes checks.
+    pub api_socket: PathBuf,
+    /// The UDP socket of the client links. The default is a free port on all interfaces.
+    pub bind_address: Option<SocketAddr>,
+    /// The management HTTP endpoint. The default is a free loopback port.
+    pub management_address: Option<SocketAddr>,
+    /// The directory or `http(s)` URL with the static prefilter files. Required if the generation has a prefilter.
+    pub filter_source: Option<String>,
+    /// For fault tests: the agent discards all datagrams while this file exists.
+    pub partition_file: Option<PathBuf>,
+}
+
+impl AgentFile {
+    /// Reads the file at `path` and resolves its paths.
+    pub fn read(path: &Path) -> Result<Self, ClusterError> {
+        let mut file: Self = read_toml(path)?;
+        for relative in [&mut file.client_file, &mut file.api_socket].into_iter().chain(&mut file.partition_file) {
+            *relative = resolve_path(path, relative);
+        }
+        Ok(file)
+    }
+}
+
+/// Returns the location of `path`, as written in the file at `file_path`.
+pub fn resolve_path(file_path: &Path, path: &Path) -> PathBuf {
+    file_path.parent().unwrap_or(Path::new("")).join(path)
+}
+
+fn read_text(path: &Path) -> Result<Zeroizing<String>, ClusterError> {
+    let mut text = Zeroizing::new(String::new());
+    let result = fs::File::open(path).and_then(|file| file.take(MAX_FILE_SIZE + 1).read_to_string(&mut text));
+    if result.map_err(wrap_file_error("read", path))? as u64 > MAX_FILE_SIZE {
+        return Err(report_invalid_file(path, format!("it exceeds {MAX_FILE_SIZE} bytes")));
+    }
+    Ok(text)
+}
+
+pub(crate) fn report_invalid_file(path: &Path, message: impl ToString) -> ClusterError {
+    ClusterError::InvalidFile { path: path.to_owned(), message: message.to_string().trim_end().to_owned() }
+}
+
+/// Parses the TOML file at `path`.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ClusterError> {
+    toml::from_str(&read_text(path)?).map_err(|error| report_invalid_file(path, error))
+}
+
+/// Parses a TOML file that only its owner can access. Errors do not quote the contents.
+pub fn read_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ClusterError> {
+    let mode = fs::metadata(path).map_err(wrap_file_error("read", path))?.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        return Err(report_invalid_file(path, format!("a secret file has mode {mode:04o}; expected 0600")));
+    }
+    toml::from_str(&read_text(path)?).map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        report_invalid_file(path, format!("malformed secret at byte {offset}"))
+    })
+}
+
+/// Writes `value` to the new file `path`, creating its directory.
+pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), ClusterError> {
+    write_toml_with_mode(path, value, 0o644)
+}
+
+/// Writes `value` to the new file `path` with mode 0600, creating its directory.
+pub fn write_secret_toml(path: &Path, value: &impl Serialize) -> Result<(), ClusterError> {
+    write_toml_with_mode(path, value, 0o600)
+}
+
+fn write_toml_with_mode(path: &Path, value: &impl Serialize, mode: u32) -> Result<(), ClusterError> {
+    let text = Zeroizing::new(toml::to_string_pretty(value).map_err(|error| report_invalid_file(path, error))?);
+    let write = || {
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?.write_all(text.as_bytes())
+    };
+    write().map_err(wrap_file_error("write", path))
+}

@@ -1,0 +1,95 @@
+//! The files of a cluster directory.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::ProcessName;
+
+pub(crate) const FORMAT_VERSION: u32 = 1;
+/// The path from a process's configuration file to the cluster directory.
+const ROOT_FROM_CONFIG: &str = "../..";
+
+/// The contents of `cluster.toml`. It is written last, so its presence marks a complete directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ClusterFile {
+    pub format_version: u32,
+    /// The Unix time of creation, which is also the issue time of the first version.
+    pub creation_time: u64,
+    /// Set if each host derives the seed file from this count.
+    pub synthetic_count: Option<u64>,
+    pub processes: Vec<ProcessEntry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ProcessEntry {
+    pub name: ProcessName,
+    /// Absent in a cluster on loopback.
+    pub host: Option<String>,
+    /// The UDP sockets; a frontend's public socket is first.
+    pub addresses: Vec<SocketAddr>,
+    pub management_address: SocketAddr,
+}
+
+/// Maps each file of a cluster directory to its path.
+#[derive(Clone, Debug)]
+pub(crate) struct Layout {
+    pub root: PathBuf,
+}
+
+impl Layout {
+    /// Returns the layout whose paths are those to write into a process's configuration file.
+    pub fn new_relative() -> Self {
+        Self { root: ROOT_FROM_CONFIG.into() }
+    }
+
+    /// Undoes a failed creation as far as possible. The caller reports the error of the creation.
+    pub fn remove_files(&self, keep_root: bool) {
+        for name in ["public", "nodes", "roots", "seed"] {
+            let _ = std::fs::remove_dir_all(self.root.join(name));
+        }
+        let _ = std::fs::remove_file(self.get_cluster_file());
+        if !keep_root {
+            let _ = std::fs::remove_dir(&self.root);
+        }
+    }
+
+    pub fn get_cluster_file(&self) -> PathBuf {
+        self.root.join("cluster.toml")
+    }
+
+    pub fn get_public_file(&self, stem: &str) -> PathBuf {
+        self.root.join(format!("public/{stem}.toml"))
+    }
+
+    pub fn get_config_file(&self, name: ProcessName) -> PathBuf {
+        self.root.join(format!("nodes/{name}/config.toml"))
+    }
+
+    pub fn get_data_root(&self) -> PathBuf {
+        self.root.join("data")
+    }
+
+    pub fn get_data_directory(&self, name: ProcessName) -> PathBuf {
+        self.get_data_root().join(name.to_string())
+    }
+
+    pub fn get_filter_directory(&self) -> PathBuf {
+        self.root.join("filters")
+    }
+
+    pub fn get_log_file(&self, name: ProcessName) -> PathBuf {
+        self.root.join(format!("logs/{name}.log"))
+    }
+
+    pub fn get_run_directory(&self) -> PathBuf {
+        self.root.join("run")
+    }
+
+    pub fn get_run_file(&self, name: ProcessName, extension: &str) -> PathBuf {
+        self.get_run_directory().join(Path::new(&name.to_string()).with_extension(extension))
+    }
+}

@@ -1,0 +1,26 @@
+//! Configuration files, the cluster launcher and clients of the local APIs.
+//!
+//! `docs/configuration.md` describes the files and the APIs.
+
+mod cluster;
+pub mod config;
+mod error;
+mod generate;
+mod layout;
+pub mod local_socket;
+pub mod management;
+mod placement;
+mod ports;
+mod process;
+mod process_name;
+pub mod publisher_api;
+mod status;
+pub mod synthetic;
+
+pub use cluster::LocalCluster;
+pub use error::ClusterError;
+pub use generate::{ClusterOptions, InitialList, LOOPBACK_DATAGRAM_SIZE};
+pub use placement::{Host, Placement};
+pub use process::{OWNER_VARIABLE, ProcessIdentity, ProcessState};
+pub use process_name::ProcessName;
+pub use status::{ClusterStatus, ProcessStatus};

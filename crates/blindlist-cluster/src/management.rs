@@ -1,0 +1,65 @@
+//! The document that a process serves at `/status`, and its client.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterError, ProcessName};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The status of one process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StatusReport {
+    /// The process.
+    pub name: ProcessName,
+    /// Its process ID.
+    pub pid: u32,
+    /// The part that every role reports.
+    #[serde(flatten)]
+    pub health: Health,
+    /// Whether the process discards its datagrams for a fault test.
+    pub is_partitioned: bool,
+    /// The counters of its UDP sockets.
+    pub traffic: Traffic,
+    /// The role's own status.
+    pub details: serde_json::Value,
+}
+
+/// Whether a process does its job, and for which version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// The process has caught up and serves.
+    pub is_ready: bool,
+    /// The newest saved version that the process holds or serves.
+    pub version: Option<u64>,
+}
+
+/// Totals since the start of a process. See [`DriverCounters`](blindlist_runtime::DriverCounters).
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of DriverCounters")]
+pub struct Traffic {
+    /// The time over which the totals accumulated.
+    pub uptime_ms: u64,
+    pub sent_datagrams: u64,
+    pub sent_bytes: u64,
+    pub received_datagrams: u64,
+    pub received_bytes: u64,
+    pub send_errors: u64,
+    pub socket_drops: u64,
+    pub max_lateness_microseconds: u64,
+}
+
+/// Requests `/status` from the management endpoint at `address`.
+pub fn fetch_status(address: SocketAddr) -> Result<StatusReport, ClusterError> {
+    let fetch = || -> Result<StatusReport, Box<dyn std::error::Error>> {
+        let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(REQUEST_TIMEOUT)).build();
+        let mut response = config.new_agent().get(format!("http://{address}/status")).call()?;
+        Ok(serde_json::from_slice(&response.body_mut().read_to_vec()?)?)
+    };
+    fetch().map_err(|error| ClusterError::Unavailable {
+        service: "management endpoint",
+        cause: format!("{address}: {error}"),
+    })
+}

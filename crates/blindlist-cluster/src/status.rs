@@ -1,0 +1,111 @@
+//! The status of a cluster's processes, and waiting for it.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use blindlist_protocol::{Operator, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::layout::ProcessEntry;
+use crate::management::{StatusReport, fetch_status};
+use crate::{ClusterError, LocalCluster, ProcessName, ProcessState};
+
+/// The output of `cluster status --json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// The newest saved version that a responding publisher or store reports.
+    pub saved_version: Option<u64>,
+    /// Every process.
+    pub nodes: Vec<ProcessStatus>,
+}
+
+/// One process in a [`ClusterStatus`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProcessStatus {
+    /// The process.
+    pub name: ProcessName,
+    /// `None` for publishers and the agent.
+    pub operator: Option<Operator>,
+    /// The role's subcommand.
+    pub role: String,
+    /// The index among the processes of one operator and role.
+    pub index: u32,
+    /// `None` if the process is stopped.
+    pub pid: Option<u32>,
+    /// The state on this machine.
+    pub state: ProcessState,
+    /// The host of the placement, if there is one.
+    pub host: Option<String>,
+    /// The first of `addresses`.
+    pub address: Option<SocketAddr>,
+    /// The UDP sockets. A frontend's public socket is first.
+    pub addresses: Vec<SocketAddr>,
+    /// The management HTTP endpoint.
+    pub management_address: SocketAddr,
+    /// The data directory.
+    pub data_directory: PathBuf,
+    /// The response of the management endpoint, if there was one.
+    pub report: Option<StatusReport>,
+}
+
+impl LocalCluster {
+    /// Queries every selected process.
+    pub fn get_status(&self) -> ClusterStatus {
+        // In parallel, so that unresponsive processes cost one request timeout in total.
+        let nodes: Vec<_> = std::thread::scope(|scope| {
+            let threads: Vec<_> = self.iter_entries().map(|entry| scope.spawn(|| self.query_process(entry))).collect();
+            threads.into_iter().map(|thread| thread.join().expect("a status query does not panic")).collect()
+        });
+        let replicas =
+            nodes.iter().filter(|node| node.name.has_role(Role::Store) || node.name.has_role(Role::Publisher));
+        let saved_version = replicas.filter_map(|node| node.report.as_ref()?.health.version).max();
+        ClusterStatus { saved_version, nodes }
+    }
+
+    /// Queries one process.
+    pub fn get_process_status(&self, name: impl Into<ProcessName>) -> Result<ProcessStatus, ClusterError> {
+        Ok(self.query_process(self.find_entry(name.into())?))
+    }
+
+    /// Waits until every process that [`start_all`](Self::start_all) starts is ready. Fails if one has exited.
+    pub fn wait_until_ready(&self, timeout: Duration) -> Result<(), ClusterError> {
+        let mut pending = self.get_default_processes();
+        let all = pending.clone();
+        self.wait_until(timeout, || {
+            all.iter().try_for_each(|&name| self.check_running(name))?;
+            // Stopping at the first process that is not ready keeps the polling cheap.
+            while let Some(&name) = pending.last() {
+                if !self.get_process_status(name)?.report.is_some_and(|report| report.health.is_ready) {
+                    return Ok(Some(format!("{name} to be ready (log: {})", self.get_log_path(name).display())));
+                }
+                pending.pop();
+            }
+            Ok(None)
+        })
+    }
+
+    fn query_process(&self, entry: &ProcessEntry) -> ProcessStatus {
+        let (name, node) = (entry.name, entry.name.get_node());
+        let state = self.get_state(name);
+        let is_remote = state == ProcessState::Stopped && !entry.management_address.ip().is_loopback();
+        let report = (state == ProcessState::Running || is_remote).then(|| fetch_status(entry.management_address).ok());
+        let pid = self.find_process(name).filter(|_| state != ProcessState::Stopped).map(|process| process.pid);
+        // If the port was taken, the response comes from a process of another cluster.
+        let report = report.flatten().filter(|report| report.name == name && (is_remote || Some(report.pid) == pid));
+        ProcessStatus {
+            name,
+            operator: node.and_then(|node| node.party.operator()),
+            role: name.get_role_name(),
+            index: node.map_or(0, |node| node.index),
+            pid,
+            state,
+            host: entry.host.clone(),
+            address: entry.addresses.first().copied(),
+            addresses: entry.addresses.clone(),
+            management_address: entry.management_address,
+            data_directory: self.get_data_directory(name),
+            report,
+        }
+    }
+}
