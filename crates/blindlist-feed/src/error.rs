@@ -1,0 +1,102 @@
+//! Reasons for refusing a whole import.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use crate::{MAX_LINE_BYTES, SkipReason};
+
+/// A refused import. Nothing of it may be published.
+#[derive(Debug, thiserror::Error)]
+#[error("{}{reason}", file.as_ref().map(|file| format!("{}: ", file.display())).unwrap_or_default())]
+pub struct ImportError {
+    /// The file that was being read, or `None` if the reason concerns all files together.
+    pub file: Option<PathBuf>,
+    /// Why the import was refused.
+    pub reason: RefusalReason,
+}
+
+impl ImportError {
+    pub(crate) fn new(file: &Path, reason: RefusalReason) -> Self {
+        Self { file: Some(file.to_owned()), reason }
+    }
+}
+
+/// Why an import was refused. Line numbers start at 1.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum RefusalReason {
+    /// The list of files is empty.
+    #[error("no input file was given")]
+    NoFiles,
+    /// Opening, reading or decompressing failed.
+    #[error("read failed: {0}")]
+    Io(io::Error),
+    /// The content is not text.
+    #[error("content is not UTF-8, UTF-16 with a byte order mark, or gzip; extract archives and save as UTF-8 text")]
+    NotText,
+    /// The content is a web page, typically an error page.
+    #[error("content is an HTML or XML page, not a feed")]
+    Html,
+    /// The file has only blank lines, comments or a header.
+    #[error("file has no entries")]
+    Empty,
+    /// Every entry of the file was skipped.
+    #[error("file has no valid entry: {skipped_count} skipped, the first at line {line}: {reason}")]
+    NoValidEntry {
+        /// Number of skipped entries.
+        skipped_count: u64,
+        /// Line of the first skipped entry.
+        line: u64,
+        /// Reason of the first skipped entry.
+        reason: SkipReason,
+    },
+    /// The file ends inside a JSON value or a CSV record.
+    #[error("file is truncated: it ends inside the JSON value or CSV record at line {line}")]
+    Truncated {
+        /// Line of the incomplete value or record.
+        line: u64,
+    },
+    /// The file ends inside a gzip stream.
+    #[error("file is truncated: it ends inside a gzip stream")]
+    TruncatedGzip,
+    /// A JSON array has a syntax error, after which its elements cannot be delimited.
+    #[error("invalid JSON array: {0}")]
+    InvalidJson(serde_json::Error),
+    /// An update file was given as a replacement, which would have deleted every other record.
+    #[error("line {line} has an `op` field, so this is an update file; publish it with --update")]
+    UpdateAsReplacement {
+        /// Line of the first entry with an `op` field.
+        line: u64,
+    },
+    /// There are more distinct upserts, or more distinct deletes, than `max_records`.
+    #[error("input has at least {entry_count} distinct entries, which exceeds max_records = {max_records}")]
+    TooManyRecords {
+        /// Number of distinct entries when reading stopped.
+        entry_count: u64,
+        /// The limit.
+        max_records: u64,
+    },
+    /// The file is larger than `max_file_bytes`, before or after decompression.
+    #[error("file size exceeds the limit of {max_file_bytes} bytes")]
+    FileTooLarge {
+        /// The limit.
+        max_file_bytes: u64,
+    },
+    /// A line, CSV record or JSON array element is larger than [`MAX_LINE_BYTES`].
+    #[error("the entry at line {line} exceeds the limit of {MAX_LINE_BYTES} bytes")]
+    LineTooLong {
+        /// Line at or before which the entry starts.
+        line: u64,
+    },
+}
+
+impl From<io::Error> for RefusalReason {
+    /// Recovers a reason that a reader adapter wrapped with `io::Error::other`.
+    fn from(error: io::Error) -> Self {
+        match error.downcast() {
+            Ok(reason) => reason,
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Self::TruncatedGzip,
+            Err(error) => Self::Io(error),
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! The result of an accepted import.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use blindlist_table::Change;
+use serde::Serialize;
+
+/// An accepted import.
+pub struct Import {
+    /// One change per hash, in ascending hash order. Of several entries with one hash, the last in input order wins.
+    pub changes: Vec<Change>,
+    /// The first skipped entries, in input order, at most `max_skipped_samples`.
+    pub skipped: Vec<SkippedEntry>,
+    /// Number of skipped entries, including those not in `skipped`.
+    pub skipped_count: u64,
+    /// Number of valid entries that a later entry with the same hash superseded.
+    pub duplicate_count: u64,
+    /// One summary per input file, in input order.
+    pub files: Vec<FileSummary>,
+}
+
+impl fmt::Debug for Import {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut output = formatter.debug_struct("Import");
+        output.field("change_count", &self.changes.len()).field("files", &self.files).finish_non_exhaustive()
+    }
+}
+
+/// What one file contributed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct FileSummary {
+    /// Path of the file, or name of the reader.
+    pub file: PathBuf,
+    /// The format detected from the content.
+    pub format: FeedFormat,
+    /// Number of valid entries, duplicates included.
+    pub entry_count: u64,
+    /// Number of skipped entries.
+    pub skipped_count: u64,
+}
+
+/// The syntax of a feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FeedFormat {
+    /// One JSON object per line: a list file or an update file.
+    Jsonl,
+    /// A JSON array, such as PhishTank's.
+    JsonArray,
+    /// Delimited columns with a header, such as URLhaus's and PhishTank's.
+    Csv,
+    /// Adblock Plus filter rules.
+    Adblock,
+    /// URLs, names, wildcard names and hosts-file lines, in any mix.
+    PlainText,
+}
+
+/// An entry that was not imported. `Display` gives `file:line: reason`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct SkippedEntry {
+    /// Path of the file, or name of the reader.
+    pub file: PathBuf,
+    /// Line on which the entry starts, from 1.
+    pub line: u64,
+    /// Index of the entry in a JSON array, from 0. Such an array is often a single line.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub element_index: Option<u64>,
+    /// Why the entry was skipped.
+    pub reason: SkipReason,
+}
+
+impl fmt::Display for SkippedEntry {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}: ", self.file.display(), self.line)?;
+        if let Some(element_index) = self.element_index {
+            write!(formatter, "array index {element_index}: ")?;
+        }
+        write!(formatter, "{}", self.reason)
+    }
+}
+
+/// Why an entry was skipped. No variant contains the entry's text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum SkipReason {
+    /// The text is not a URL, a host name or an IP address.
+    #[error("not a URL, host name or IP address")]
+    InvalidUrl,
+    /// The URL is longer than [`blindlist_url::MAX_URL_BYTES`].
+    #[error("URL exceeds the limit of {} bytes", blindlist_url::MAX_URL_BYTES)]
+    UrlTooLong,
+    /// The bytes are not UTF-8, so the intended characters are unknown.
+    #[error("text is not valid UTF-8; save the file as UTF-8")]
+    InvalidUtf8,
+    /// A name without a scheme has no dot.
+    #[error("host name has no dot")]
+    NameWithoutDot,
+    /// Hosts-file boilerplate, such as `0.0.0.0` or `localhost.localdomain`.
+    #[error("name refers to the local machine, or is an IP address in a hosts-file line")]
+    LocalName,
+    /// A CIDR range, which no expression can represent.
+    #[error("IP address ranges are not supported")]
+    AddressRange,
+    /// A `*` other than a leading `*.`.
+    #[error("`*` is supported only as a leading `*.`")]
+    UnsupportedWildcard,
+    /// An Adblock exception, pattern, narrowed rule or element-hiding rule.
+    #[error("Adblock rule does not block a whole host")]
+    UnsupportedRule,
+    /// The entry would list every site under a public suffix.
+    #[error("entry covers a whole public suffix and public suffixes are not allowed")]
+    PublicSuffix,
+    /// The JSON is malformed, or a field has the wrong type.
+    #[error("not a JSON object with string fields")]
+    InvalidJson,
+    /// The object or record has no URL.
+    #[error("`url` is missing or empty")]
+    MissingUrl,
+    /// The record has more fields than the header, so its URL may be split or in another column.
+    #[error("CSV record has more fields than the header; quote fields that contain the delimiter")]
+    TooManyFields,
+    /// A line above the CSV header that is not a comment.
+    #[error("line precedes the CSV header")]
+    AboveHeader,
+    /// `op` has an unknown value, or an update's JSON line has neither `op` nor `threat_type`.
+    #[error("`op` must be upsert or delete")]
+    InvalidOperation,
+    /// `threat_type` has an unknown value.
+    #[error("`threat_type` must be malware, phishing, unwanted or other")]
+    InvalidThreatType,
+    /// `detail` does not fit in a record.
+    #[error("`detail` exceeds the limit of {} bytes", blindlist_table::MAX_DETAIL_SIZE)]
+    DetailTooLong,
+}

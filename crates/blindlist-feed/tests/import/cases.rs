@@ -1,0 +1,59 @@
+//! The model-labelled expectations in `tests/cases`.
+
+use std::collections::BTreeMap;
+
+use blindlist_feed::import_files;
+use blindlist_url::CanonicalUrl;
+use serde::Deserialize;
+
+use super::*;
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Expectation {
+    before: String,
+    after: String,
+    refused: bool,
+    listed: Vec<String>,
+    not_listed: Vec<String>,
+}
+
+pub fn read_expectations(directory: &str) -> BTreeMap<String, Expectation> {
+    serde_json::from_slice(&std::fs::read(get_case_path(directory).join("expected.json")).unwrap()).unwrap()
+}
+
+fn import_case(directory: &str, name: &str) -> Result<Import, ImportError> {
+    import_files(&[get_case_path(directory).join(name)], &create_options(ImportMode::Replace), &|_| {})
+}
+
+fn assert_expectation(name: &str, import: &Import, expectation: &Expectation) {
+    let hashes = get_hashes(import);
+    for (urls, expected) in [(&expectation.listed, true), (&expectation.not_listed, false)] {
+        for url in urls {
+            let expressions = CanonicalUrl::parse(url.as_bytes()).unwrap().get_expressions();
+            let is_listed = expressions.iter().any(|expression| hashes.contains(&hash_expression(expression)));
+            assert_eq!(is_listed, expected, "case={name} url={url}");
+        }
+    }
+}
+
+#[test]
+fn feeds_list_the_expected_urls() {
+    let expectations = read_expectations("feeds");
+    assert_eq!(expectations.len(), 18);
+    for (name, expectation) in expectations {
+        assert_expectation(&name, &import_case("feeds", &name).unwrap(), &expectation);
+    }
+}
+
+#[test]
+fn replacements_are_accepted_or_refused_as_expected() {
+    let expectations = read_expectations("updates");
+    assert_eq!(expectations.len(), 4);
+    for (name, expectation) in expectations {
+        let previous = import_case("updates", &expectation.before).unwrap();
+        let result = import_case("updates", &expectation.after);
+        assert_eq!(result.is_err(), expectation.refused, "case={name}");
+        assert_expectation(&name, &result.unwrap_or(previous), &expectation);
+    }
+}

@@ -1,0 +1,136 @@
+//! Entries, record fields and skip reports of each format.
+
+use blindlist_feed::SkipReason::*;
+use blindlist_feed::{FeedFormat, ListLine};
+
+use super::*;
+
+#[test]
+fn plain_text_reports_line_and_reason() {
+    let cases = [
+        ("404", InvalidUrl),
+        ("N/A", NameWithoutDot),
+        ("abuse@mail.test", InvalidUrl),
+        ("see status.test", InvalidUrl),
+        ("a.test,malware", InvalidUrl),
+        ("http://a.test/x\tphishing", InvalidUrl),
+        ("1.2.3.256", InvalidUrl),
+        ("192.0.2.0/24", AddressRange),
+        ("ads.*.test", UnsupportedWildcard),
+        ("127.0.0.1 localhost.localdomain", LocalName),
+        ("0.0.0.0", LocalName),
+        ("news.test#?#div", UnsupportedRule),
+        ("||a.test^$script", UnsupportedRule),
+        ("github.io", PublicSuffix),
+    ];
+    for (line, reason) in cases {
+        let import = import_list(format!("# comment\n\n{line}\ngood.test\n"));
+        assert_eq!(get_skipped_lines(&import), [(3, reason)], "line={line}");
+        assert_expressions(&import, &["good.test/"]);
+    }
+}
+
+#[test]
+fn plain_text_accepts_mixed_syntax() {
+    let import = import_list(
+        "[2001:db8::1]\n2001:DB8::2\n192.0.2.1 # address\na.test/path\nb.test:8080\n\"http://c.test/x,y\"\n\
+         http://d.test/a b # comment\n||e.test^$all\nf.test ## comment\n",
+    );
+    let names = ["a.test/path", "b.test/", "c.test/x,y", "d.test/a%20b", "e.test/", "f.test/"];
+    assert_expressions(&import, &[&names[..], &["[2001:db8::1]/", "[2001:db8::2]/", "192.0.2.1/"]].concat());
+}
+
+#[test]
+fn invalid_utf8_skips_an_entry_but_not_a_comment() {
+    let import = import_list(b"# caf\xe9\na.test # caf\xe9\nhttp://b.test/caf\xe9\n");
+    assert_expressions(&import, &["a.test/"]);
+    assert_eq!(get_skipped_lines(&import), [(3, InvalidUtf8)]);
+}
+
+#[test]
+fn bare_text_in_an_adblock_list_is_a_pattern() {
+    let import = import_list("[Adblock Plus 2.0]\nbanner.zip\n||a.test^\n||b.test\n");
+    assert_expressions(&import, &["a.test/"]);
+    assert_eq!(get_skipped_lines(&import), [(2, UnsupportedRule), (4, UnsupportedRule)]);
+}
+
+#[test]
+fn public_suffixes_need_the_option() {
+    let feed = "co.uk\nhttps://github.io/\n*.kawasaki.jp\nuser.github.io\ngithub.io/path\n";
+    assert_expressions(&import_list(feed), &["user.github.io/", "github.io/path"]);
+    let options = ImportOptions { allow_public_suffixes: true, ..create_options(ImportMode::Replace) };
+    assert_eq!(import_with_options(feed, &options).unwrap().changes.len(), 5);
+}
+
+#[test]
+fn jsonl_keeps_fields_and_skips_invalid_lines() {
+    let serialize_line = |detail: &str| serde_json::to_string(&ListLine::new("a.test/", ThreatType::Unwanted, detail));
+    let detail = "é".repeat(100);
+    let lines = [
+        &serialize_line(&detail).unwrap(),
+        &serialize_line(&"x".repeat(201)).unwrap(),
+        r#"{"url":"b.test","threat_type":"spam"}"#,
+        r#"{"threat_type":"malware"}"#,
+        r#"{"url":"b.test"} trailing"#,
+        "b.test",
+    ];
+    let import = import_list(lines.join("\n"));
+    assert_eq!(import.changes, [create_upsert("a.test/", ThreatType::Unwanted, &detail)]);
+    let expected = [(2, DetailTooLong), (3, InvalidThreatType), (4, MissingUrl), (5, InvalidJson), (6, InvalidJson)];
+    assert_eq!(get_skipped_lines(&import), expected);
+}
+
+#[test]
+fn known_feeds_supply_threat_type_and_detail() {
+    let cases = [
+        ("urlhaus-csv-basic.csv", "dormant.test/a.apk", ThreatType::Malware, "malware_download"),
+        ("phishtank-csv-basic.csv", "forms.example/d/e/K9/view,form", ThreatType::Phishing, "Sample Bank, Inc."),
+        ("phishtank-json-basic.json", "id-check.builder.example/", ThreatType::Phishing, "Other"),
+        ("domains-plain.txt", "lure.example/", ThreatType::Unwanted, ""),
+    ];
+    let options = ImportOptions { default_threat_type: ThreatType::Unwanted, ..create_options(ImportMode::Replace) };
+    for (name, expression, threat_type, detail) in cases {
+        let import = import_with_options(std::fs::read(get_case_path("feeds").join(name)).unwrap(), &options).unwrap();
+        assert!(import.changes.contains(&create_upsert(expression, threat_type, detail)), "file={name}");
+    }
+}
+
+#[test]
+fn long_description_is_shortened_at_a_character_boundary() {
+    let import = import_list(format!("phish_id,url,target\n1,a.test,{}\n", "€".repeat(80)));
+    assert_eq!(import.changes, [create_upsert("a.test/", ThreatType::Phishing, &"€".repeat(66))]);
+}
+
+#[test]
+fn csv_reports_the_first_line_of_a_record() {
+    let import =
+        import_list("Title\nid,url,note\n\n# \"comment\n1,bad url,\"x\ny\"\n2,a.test/b,c,d\n,,\n3,ok.test,\n4,,");
+    assert_expressions(&import, &["ok.test/"]);
+    assert_eq!(get_skipped_lines(&import), [(1, AboveHeader), (5, InvalidUrl), (7, TooManyFields), (10, MissingUrl)]);
+}
+
+#[test]
+fn prose_comment_is_not_a_csv_header() {
+    let import = import_list("# domain, url, or address\nhttp://a.test/x,y\nb.test\n");
+    assert_eq!(import.files[0].format, FeedFormat::PlainText);
+    assert_expressions(&import, &["a.test/x,y", "b.test/"]);
+}
+
+#[test]
+fn json_array_reports_line_and_index() {
+    let import = import_list("[\n \"a.test\",\n {\n  \"url\": 5\n }, [\"b.test\"]\n]");
+    assert_expressions(&import, &["a.test/"]);
+    let reports: Vec<String> = import.skipped.iter().map(ToString::to_string).collect();
+    assert_eq!(reports, [3, 5].map(|line| format!("feed:{line}: array index {}: {InvalidJson}", line / 2)));
+}
+
+#[test]
+fn large_input_keeps_line_numbers_and_bounds_the_sample() {
+    let padding = "#".repeat(400);
+    let feed: String = (0..25_000).map(|index| format!("host{index}.test\r\n{padding}\r\nnodot\r\n")).collect();
+    let options = ImportOptions { max_skipped_samples: 24_000, ..create_options(ImportMode::Replace) };
+    let import = import_with_options(feed, &options).unwrap();
+    assert_eq!((import.changes.len(), import.skipped_count), (25_000, 25_000));
+    assert!(import.changes.is_sorted_by_key(Change::hash));
+    assert!(import.skipped.iter().map(|entry| entry.line).eq((1..=24_000).map(|index| 3 * index)));
+}

@@ -1,0 +1,68 @@
+//! Tests of the public import API.
+
+mod cases;
+mod formats;
+mod refusals;
+mod saved_forms;
+mod updates;
+
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use blindlist_feed::{Import, ImportError, ImportMode, ImportOptions, RefusalReason, SkipReason, import_readers};
+use blindlist_table::{Change, Record, ThreatType};
+use blindlist_url::hash_expression;
+
+fn create_options(mode: ImportMode) -> ImportOptions {
+    ImportOptions::new(mode, 1_000_000)
+}
+
+fn import_with_options(content: impl AsRef<[u8]>, options: &ImportOptions) -> Result<Import, ImportError> {
+    import_readers([("feed", content.as_ref())], options, &|_| {})
+}
+
+fn import_list(content: impl AsRef<[u8]>) -> Import {
+    import_with_options(content, &create_options(ImportMode::Replace)).unwrap()
+}
+
+fn get_refusal(content: impl AsRef<[u8]>) -> RefusalReason {
+    import_with_options(content, &create_options(ImportMode::Replace)).unwrap_err().reason
+}
+
+fn get_hashes(import: &Import) -> BTreeSet<[u8; 32]> {
+    import.changes.iter().map(Change::hash).collect()
+}
+
+fn get_skipped_lines(import: &Import) -> Vec<(u64, SkipReason)> {
+    import.skipped.iter().map(|entry| (entry.line, entry.reason)).collect()
+}
+
+#[track_caller]
+fn assert_expressions(import: &Import, expected: &[&str]) {
+    let hashes = get_hashes(import);
+    for expression in expected {
+        assert!(hashes.contains(&hash_expression(expression)), "{expression} is missing; skipped={:?}", import.skipped);
+    }
+    assert_eq!(hashes.len(), expected.len());
+}
+
+fn create_upsert(expression: &str, threat_type: ThreatType, detail: &str) -> Change {
+    Change::Upsert(Record::new(hash_expression(expression), threat_type, detail).unwrap())
+}
+
+fn get_case_path(relative_path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases").join(relative_path)
+}
+
+/// Returns the name and the content of each sample feed.
+fn read_sample_feeds() -> Vec<(String, String)> {
+    let names = cases::read_expectations("feeds").into_keys();
+    names.map(|name| (name.clone(), std::fs::read_to_string(get_case_path("feeds").join(name)).unwrap())).collect()
+}
+
+fn compress_gzip(bytes: &[u8]) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(bytes).unwrap();
+    encoder.finish().unwrap()
+}

@@ -1,0 +1,120 @@
+//! Inputs that are refused whole.
+
+use std::io::{self, Read};
+
+use blindlist_feed::RefusalReason::*;
+use blindlist_feed::{MAX_LINE_BYTES, import_files};
+use proptest::prelude::*;
+use proptest::sample::Index;
+use proptest::test_runner::RngSeed;
+
+use super::*;
+
+#[test]
+fn failed_downloads_are_refused() {
+    for content in ["", "\u{feff}\r\n", "# banner\n", "phish_id,url\n", "[]", "[Adblock Plus 2.0]\n"] {
+        assert!(matches!(get_refusal(content), Empty), "content={content:?}");
+    }
+    for content in
+        ["404", "404: Not Found", "HTTP/1.1 503", "Retry at https://a.test/", "{\n\"a\": [\n\"a.test\"\n]}\n"]
+    {
+        assert!(matches!(get_refusal(content), NoValidEntry { line: 1, .. }), "content={content:?}");
+    }
+    for content in ["\n<HTML>\na.test\n", "<?xml?>\na.test\n", "Warning\n<!DOCTYPE html>\na.test\n"] {
+        assert!(matches!(get_refusal(content), Html), "content={content:?}");
+    }
+    assert!(matches!(get_refusal(b"PK\x03\x04\x14\0\0\0\0\0\0\0\na.test\n"), NotText));
+    assert!(matches!(get_refusal(r#"["a.test"] trailing"#), InvalidJson(_)));
+}
+
+#[test]
+fn truncation_at_any_offset_of_the_last_entry_is_refused() {
+    let cases = [
+        ("[\"a.test\",\n", r#"{"url":"b.test/é\u00e9","details":[null,true,-1.5]}]"#, 2),
+        ("{\"url\":\"a.test\"}\n", r#"{"url":"b.test/é\u00e9","detail":null,"score":-1.5}"#, 2),
+        ("id,url\n1,a.test\n2,", "\"b.test/path\nmore\"", 3),
+        ("id,url,target\n1,a.test,x\n", "2,b.test/path,", 3),
+    ];
+    for (start, end, expected_line) in cases {
+        for length in 1..end.len() {
+            let reason = get_refusal([start.as_bytes(), &end.as_bytes()[..length]].concat());
+            assert!(matches!(reason, Truncated { line } if line == expected_line), "{end} length={length}: {reason}");
+        }
+    }
+}
+
+#[test]
+fn truncated_or_corrupt_gzip_is_refused() {
+    let mut compressed = compress_gzip(b"a.test\nb.test\n");
+    for length in 2..compressed.len() {
+        assert!(matches!(get_refusal(&compressed[..length]), TruncatedGzip), "length={length}");
+    }
+    let checksum_offset = compressed.len() - 8;
+    compressed[checksum_offset] ^= 1;
+    assert!(matches!(get_refusal(compressed), Io(_)));
+}
+
+#[test]
+fn one_refused_file_refuses_the_import() {
+    let options = create_options(ImportMode::Replace);
+    for name in ["updates/domains-empty.txt", "missing.txt", "updates"] {
+        let paths = [get_case_path("updates/domains-good.txt"), get_case_path(name)];
+        assert_eq!(import_files(&paths, &options, &|_| {}).unwrap_err().file.as_ref(), Some(&paths[1]));
+    }
+    assert!(matches!(import_files(&[], &options, &|_| {}).unwrap_err().reason, NoFiles));
+}
+
+#[test]
+fn max_records_counts_distinct_entries() {
+    let options = ImportOptions::new(ImportMode::Replace, 2);
+    assert_eq!(import_with_options("a.test\nb.test\nA.test\nb.test.\n", &options).unwrap().duplicate_count, 2);
+    let error = import_with_options("a.test\nb.test\nc.test\n", &options).unwrap_err();
+    assert!(matches!(error.reason, TooManyRecords { entry_count: 3, max_records: 2 }));
+}
+
+#[test]
+fn limits_stop_an_endless_input() {
+    let options = ImportOptions::new(ImportMode::Replace, 2);
+    let get_reason = |start: &str, byte, options| {
+        import_readers([("feed", start.as_bytes().chain(io::repeat(byte)))], options, &|_| {}).unwrap_err().reason
+    };
+    assert!(matches!(get_reason("a.test\nb.test\nc.test\n", b'\n', &options), TooManyRecords { .. }));
+    for start in ["a.test\n", "id,url\n1,\"", "[\n\"a.test\",\""] {
+        assert!(matches!(get_reason(start, b'a', &options), LineTooLong { line: 2 }), "start={start:?}");
+    }
+    let options = ImportOptions { max_file_bytes: 100_000, ..options.clone() };
+    assert!(matches!(get_reason("a.test", b'\n', &options), FileTooLarge { .. }));
+    let error = import_with_options(compress_gzip(&[b'\n'; 100_001]), &options).unwrap_err();
+    assert!(matches!(error.reason, FileTooLarge { .. }));
+}
+
+#[test]
+fn long_url_below_the_line_limit_is_only_skipped() {
+    let import = import_list(format!("a.test\nhttp://b.test/{}\n", "x".repeat(MAX_LINE_BYTES / 2)));
+    assert_eq!(get_skipped_lines(&import), [(2, SkipReason::UrlTooLong)]);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 2000, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn mutated_feed_is_refused_or_consistent(
+        (_, feed) in prop::sample::select(read_sample_feeds()),
+        mutations in prop::collection::vec((any::<Index>(), prop::sample::select(b"\"\n\r,#[{\\\0\xff\xc3 ")), 0..6),
+        length: Index,
+    ) {
+        let mut bytes = feed.into_bytes();
+        for (index, byte) in mutations {
+            *index.get_mut(&mut bytes) = byte;
+        }
+        bytes.truncate(length.index(2 * bytes.len()));
+        if let Ok(import) = import_with_options(&bytes, &create_options(ImportMode::Replace)) {
+            prop_assert!(!import.changes.is_empty());
+            prop_assert!(import.changes.is_sorted_by(|a, b| a.hash() < b.hash()));
+            let line_count = bytes.split(|byte| b"\r\n".contains(byte)).count() as u64;
+            prop_assert!(import.skipped.iter().all(|entry| (1..=line_count).contains(&entry.line)));
+        }
+    }
+}

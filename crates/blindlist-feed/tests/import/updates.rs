@@ -1,0 +1,68 @@
+//! Update files and duplicate entries.
+
+use std::collections::BTreeMap;
+
+use blindlist_feed::ListLine;
+
+use super::*;
+
+fn import_update(content: &str) -> Result<Import, ImportError> {
+    import_with_options(content, &create_options(ImportMode::Update))
+}
+
+fn serialize_lines(lines: &[ListLine]) -> String {
+    lines.iter().map(|line| serde_json::to_string(line).unwrap() + "\n").collect()
+}
+
+#[test]
+fn last_operation_wins_across_blocks_and_files() {
+    let mut expected = BTreeMap::new();
+    let mut lines = Vec::new();
+    for index in 0..30_000 {
+        let (expression, detail) = (format!("host{}.test/", index % 101), index.to_string());
+        let hash = hash_expression(&expression);
+        if index % 3 == 0 {
+            expected.insert(hash, Change::Delete(hash));
+            lines.push(ListLine::new_delete(expression));
+        } else {
+            expected.insert(hash, create_upsert(&expression, ThreatType::Malware, &detail));
+            lines.push(ListLine::new_upsert(expression, ThreatType::Malware, detail));
+        }
+    }
+    let files: Vec<String> = lines.chunks(14_990).map(serialize_lines).collect();
+    let readers = files.iter().map(|file| ("update", file.as_bytes()));
+    let import = import_readers(readers, &ImportOptions::new(ImportMode::Update, 101), &|_| {}).unwrap();
+    assert_eq!(import.changes, expected.into_values().collect::<Vec<_>>());
+    assert_eq!(import.duplicate_count, 30_000 - 101);
+}
+
+#[test]
+fn update_file_is_refused_as_a_replacement() {
+    let lines = [ListLine::new("a.test/", ThreatType::Other, ""), ListLine::new_delete("b.test/")];
+    assert!(matches!(get_refusal(serialize_lines(&lines)), RefusalReason::UpdateAsReplacement { line: 2 }));
+}
+
+#[test]
+fn misspelled_delete_lists_nothing() {
+    let update = r#"{"action":"delete","url":"a.test"}
+        {"op":"remove","url":"b.test"}
+        {"op":"DELETE","url":"co.uk"}"#;
+    let import = import_update(update).unwrap();
+    assert_eq!(import.changes, [Change::Delete(hash_expression("co.uk/"))]);
+    assert_eq!(get_skipped_lines(&import), [(1, SkipReason::InvalidOperation), (2, SkipReason::InvalidOperation)]);
+}
+
+#[test]
+fn plain_feed_is_an_update_of_upserts() {
+    assert_eq!(import_update("a.test\n").unwrap().changes, [create_upsert("a.test/", ThreatType::Other, "")]);
+}
+
+#[test]
+fn empty_update_must_be_explicit() {
+    assert!(matches!(import_update("").unwrap_err().reason, RefusalReason::Empty));
+    assert_eq!(import_update("[]\n").unwrap().changes, []);
+    let options = ImportOptions { allow_empty_update: true, ..create_options(ImportMode::Update) };
+    assert_eq!(import_with_options("", &options).unwrap().changes, []);
+    assert!(import_with_options("Not Found", &options).is_err());
+    assert!(import_with_options("", &ImportOptions { mode: ImportMode::Replace, ..options }).is_err());
+}
