@@ -1,0 +1,101 @@
+//! The rules for one link.
+
+use crate::grid::place_ticks;
+use crate::ticks::{Burst, MIN_TICK_COUNT, Ticks};
+use crate::{Interval, LinkReport, Verdict, Violation, ViolationKind};
+
+/// A gap of more ticks than this has a missing tick.
+const MIN_GAP: f64 = 1.5;
+/// A sender that keeps its schedule on another link for this many of this link's ticks was neither paused nor dead.
+const MIN_SILENCE: f64 = 3.0;
+/// A restart shifts a schedule. More shifts than this fraction of the ticks mean that the link has no schedule.
+const MAX_PHASE_CHANGE_RATIO: f64 = 0.05;
+/// Only so many violations of each link are listed.
+const MAX_LISTED_VIOLATION_COUNT: usize = 1000;
+
+impl LinkReport {
+    /// Applies the rules that need only this link's `bursts`. Returns the time of its last admission burst.
+    pub(crate) fn check_ticks(&mut self, bursts: &[Burst], is_reply_link: bool, is_strict: bool) -> Option<f64> {
+        let Some(ticks) = Ticks::infer(bursts) else {
+            if bursts.len() >= 4 * MIN_TICK_COUNT {
+                bursts.iter().for_each(|burst| self.add_changed_volume(burst));
+            }
+            return None;
+        };
+        let placement = place_ticks(&ticks.times, ticks.interval);
+        self.verdict = if placement.missing_count > 0 { Verdict::ConstantWithGaps } else { Verdict::Constant };
+        self.tick_ms = ticks.interval * 1000.0;
+        self.per_tick = ticks.expected;
+        self.tick_count = ticks.times.len() as u64;
+        self.missing_tick_count = placement.missing_count;
+        self.delayed_tick_count = placement.late_count + ticks.split_count;
+        self.runs = placement.runs;
+        for &time in &placement.surplus {
+            self.add_violation(time, ViolationKind::SurplusTick);
+        }
+        if let Some(time) = ticks.find_rate_change() {
+            self.add_violation(time, ViolationKind::UnsteadyRate);
+        } else if placement.phase_change_count as f64 > 1.0 + MAX_PHASE_CHANGE_RATIO * self.tick_count as f64 {
+            self.add_violation(ticks.times[0], ViolationKind::UnsteadyRate);
+        }
+        if is_strict && placement.missing_count > 0 {
+            self.add_violation(self.runs[0].end, ViolationKind::MissingTicks);
+        }
+        self.check_irregular_bursts(&ticks, bursts, is_reply_link)
+    }
+
+    fn check_irregular_bursts(&mut self, ticks: &Ticks, bursts: &[Burst], is_reply_link: bool) -> Option<f64> {
+        let mut first_admission_end = None;
+        for burst in &ticks.irregular {
+            let next_index = ticks.times.partition_point(|&time| time < burst.start);
+            let previous_tick = next_index.checked_sub(1).map(|index| ticks.times[index]);
+            let is_between_sessions = match (previous_tick, ticks.times.get(next_index)) {
+                (Some(previous), Some(next)) => next - previous > (MIN_GAP + 1.0) * ticks.interval,
+                _ => true,
+            };
+            let next_burst = bursts.get(bursts.partition_point(|other| other.start <= burst.start));
+            let precedes_gap = next_burst.is_none_or(|next| next.start - burst.start > MIN_GAP * ticks.interval);
+            let is_capture_start = burst.start == bursts[0].start;
+            if is_reply_link && is_between_sessions && burst.volume.byte_count < ticks.expected.byte_count {
+                self.admission_burst_count += 1;
+                if previous_tick.is_none() {
+                    first_admission_end = Some(burst.end);
+                }
+            } else if burst.volume.is_part_of(ticks.expected) && (precedes_gap || is_capture_start) {
+                self.cut_tick_count += 1;
+            } else {
+                self.add_changed_volume(burst);
+            }
+        }
+        first_admission_end
+    }
+
+    /// Reports each period in which this link is silent although its sender runs for all of one of `sender_runs`.
+    pub(crate) fn check_silence(&mut self, sender_runs: &[Interval]) {
+        let starts = [f64::NEG_INFINITY].into_iter().chain(self.runs.iter().map(|run| run.end));
+        let ends = self.runs.iter().map(|run| run.start).chain([f64::INFINITY]);
+        let gaps: Vec<_> = starts.zip(ends).collect();
+        for (gap_start, gap_end) in gaps {
+            let first_index = sender_runs.partition_point(|run| run.end < gap_start);
+            for run in sender_runs[first_index..].iter().take_while(|run| run.start < gap_end) {
+                let start = run.start.max(gap_start);
+                let seconds = run.end.min(gap_end) - start;
+                if seconds > MIN_SILENCE * self.tick_ms / 1000.0 {
+                    self.add_violation(start, ViolationKind::SilentWhileRunning { seconds });
+                }
+            }
+        }
+    }
+
+    fn add_changed_volume(&mut self, burst: &Burst) {
+        self.add_violation(burst.start, ViolationKind::ChangedVolume(burst.volume));
+    }
+
+    fn add_violation(&mut self, time: f64, kind: ViolationKind) {
+        self.verdict = Verdict::Violated;
+        self.violation_count += 1;
+        if self.violations.len() < MAX_LISTED_VIOLATION_COUNT {
+            self.violations.push(Violation { time, kind });
+        }
+    }
+}

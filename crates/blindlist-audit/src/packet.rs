@@ -1,0 +1,82 @@
+//! From a captured frame to the addresses and volume of its UDP datagrams.
+
+use std::net::{IpAddr, SocketAddr};
+
+use etherparse::{EtherType, IpNumber, Ipv6ExtensionSlice, LaxNetSlice, LaxSlicedPacket, UdpHeaderSlice};
+use pcap_parser::Linktype;
+
+use crate::{AuditError, Volume};
+
+const UDP_HEADER_SIZE: usize = 8;
+/// The cleartext start of a link datagram (docs/protocol.md): flags with the format version, then a connection ID.
+const LINK_PREFIX_SIZE: usize = 5;
+const LINK_VERSION_MASK: u8 = 0xe0;
+/// The kernel's limit for one segmentation or receive offload packet.
+const MAX_SEGMENT_COUNT: usize = 128;
+
+pub(crate) struct UdpPacket {
+    pub source: SocketAddr,
+    pub destination: SocketAddr,
+    pub volume: Volume,
+}
+
+/// Returns `None` for anything but a UDP packet or its first fragment. `frame` may be truncated after the UDP header.
+pub(crate) fn parse_frame(link_type: Linktype, frame: &[u8]) -> Result<Option<UdpPacket>, AuditError> {
+    let parse_cooked = |protocol_offset: usize, header_size: usize| {
+        let protocol = u16::from_be_bytes(*frame.get(protocol_offset..)?.first_chunk()?);
+        Some(LaxSlicedPacket::from_ether_type(EtherType(protocol), frame.get(header_size..)?))
+    };
+    let packet = match link_type {
+        Linktype::ETHERNET => LaxSlicedPacket::from_ethernet(frame).ok(),
+        Linktype::NULL | Linktype::LOOP => frame.get(4..).and_then(|packet| LaxSlicedPacket::from_ip(packet).ok()),
+        Linktype::RAW | Linktype::IPV4 | Linktype::IPV6 => LaxSlicedPacket::from_ip(frame).ok(),
+        Linktype::LINUX_SLL => parse_cooked(14, 16),
+        Linktype::LINUX_SLL2 => parse_cooked(0, 20),
+        Linktype(other) => return Err(AuditError::LinkType(other)),
+    };
+    Ok(packet.and_then(|packet| parse_udp(&packet)))
+}
+
+fn parse_udp(packet: &LaxSlicedPacket<'_>) -> Option<UdpPacket> {
+    let (source, destination, is_later_fragment): (IpAddr, IpAddr, _) = match packet.net.as_ref()? {
+        LaxNetSlice::Ipv4(ip) => {
+            let header = ip.header();
+            (header.source_addr().into(), header.destination_addr().into(), header.fragments_offset().value() > 0)
+        }
+        LaxNetSlice::Ipv6(ip) => {
+            let is_later_fragment = ip.extensions().clone().into_iter().any(
+                |extension| matches!(extension, Ipv6ExtensionSlice::Fragment(header) if header.fragment_offset().value() > 0),
+            );
+            (ip.header().source_addr().into(), ip.header().destination_addr().into(), is_later_fragment)
+        }
+        LaxNetSlice::Arp(_) => return None,
+    };
+    let ip_payload = packet.ip_payload().filter(|payload| payload.ip_number == IpNumber::UDP && !is_later_fragment)?;
+    let header = UdpHeaderSlice::from_slice(ip_payload.payload).ok()?;
+    let size = usize::from(header.length()).checked_sub(UDP_HEADER_SIZE)?;
+    let datagram_count = count_segments(&ip_payload.payload[UDP_HEADER_SIZE..], size) as u64;
+    Some(UdpPacket {
+        source: SocketAddr::new(source, header.source_port()),
+        destination: SocketAddr::new(destination, header.destination_port()),
+        volume: Volume { datagram_count, byte_count: size as u64 },
+    })
+}
+
+/// Returns how many datagrams an offload packet of `size` bytes holds, judging by the `captured` start of it.
+///
+/// A capture does not record the segment size, but the datagrams of a link repeat their cleartext prefix. A packet
+/// whose second datagram is beyond the snapshot length counts as one.
+fn count_segments(captured: &[u8], size: usize) -> usize {
+    let get_prefix = |bytes: &[u8]| {
+        let &[flags, connection_id @ ..] = bytes.first_chunk::<LINK_PREFIX_SIZE>()?;
+        Some((flags & LINK_VERSION_MASK, connection_id))
+    };
+    let Some(expected) = get_prefix(captured).filter(|&(version, _)| version != 0) else { return 1 };
+    let is_segment_count = |&count: &usize| {
+        size.is_multiple_of(count) && size / count >= LINK_PREFIX_SIZE && {
+            let mut prefixes = captured.chunks(size / count).skip(1).filter_map(get_prefix).peekable();
+            prefixes.peek().is_some() && prefixes.all(|prefix| prefix == expected)
+        }
+    };
+    (2..=MAX_SEGMENT_COUNT).rev().find(is_segment_count).unwrap_or(1)
+}

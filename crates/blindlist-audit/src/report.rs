@@ -1,0 +1,211 @@
+//! The audit of a whole capture, and its result. Times are seconds since the first packet.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use serde::Serialize;
+
+use crate::ticks::Burst;
+use crate::{Capture, Volume};
+
+/// What the auditor knows beyond the capture.
+#[derive(Clone, Debug, Default)]
+pub struct AuditOptions {
+    /// The frontends' public addresses. Their links are client links, which start at admission and end with the lease.
+    pub public_addresses: BTreeSet<SocketAddr>,
+    /// Names to print in place of addresses.
+    pub names: BTreeMap<SocketAddr, String>,
+    /// No process was paused or dead, so a missing tick is a violation.
+    pub is_strict: bool,
+}
+
+/// The result for a link or for the whole capture, from best to worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    /// Every tick has the same volume, and none is missing.
+    Constant,
+    /// Every tick has the same volume, and whole ticks are missing, as they are when the sender is paused or dead.
+    ConstantWithGaps,
+    /// There are too few ticks to measure a schedule.
+    #[default]
+    Inconclusive,
+    /// The traffic changed in a way that no pause or death of the sender explains.
+    Violated,
+}
+
+/// A period of time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Interval {
+    /// Its start.
+    pub start: f64,
+    /// Its end.
+    pub end: f64,
+}
+
+/// How a link's traffic changed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case", tag = "kind")]
+pub enum ViolationKind {
+    /// A burst has another datagram count or size than the link's ticks.
+    ChangedVolume(Volume),
+    /// A whole tick was sent in addition to the schedule.
+    SurplusTick,
+    /// The ticks follow no single schedule.
+    UnsteadyRate,
+    /// The link was silent while its sender kept the schedule of another link.
+    SilentWhileRunning {
+        /// The duration of the silence.
+        seconds: f64,
+    },
+    /// Ticks are missing although [`AuditOptions::is_strict`] is set.
+    MissingTicks,
+}
+
+/// One change of a link's traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Violation {
+    /// When it happened.
+    pub time: f64,
+    /// What happened.
+    #[serde(flatten)]
+    pub kind: ViolationKind,
+}
+
+/// The traffic from one socket to another.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct LinkReport {
+    /// The sender's name or address.
+    pub source: String,
+    /// The receiver's name or address.
+    pub destination: String,
+    /// Whether one end is a public address.
+    pub is_client_link: bool,
+    /// The result.
+    pub verdict: Verdict,
+    /// The measured tick.
+    pub tick_ms: f64,
+    /// The volume of each complete tick.
+    pub per_tick: Volume,
+    /// Ticks of exactly `per_tick`.
+    pub tick_count: u64,
+    /// Whole ticks missing between the link's first and last tick.
+    pub missing_tick_count: u64,
+    /// Complete ticks that were sent over half a tick late, or in several bursts.
+    pub delayed_tick_count: u64,
+    /// Incomplete ticks directly before a gap or at an end of the capture.
+    pub cut_tick_count: u64,
+    /// Bursts of a client link before admission.
+    pub admission_burst_count: u64,
+    /// The periods in which no tick is missing.
+    pub runs: Vec<Interval>,
+    /// All violations, also those beyond the limit of `violations`.
+    pub violation_count: u64,
+    /// The first 1,000 violations.
+    pub violations: Vec<Violation>,
+}
+
+/// The result of an audit. `Display` prints it as a table.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// The worst verdict of any link. Client links that are too short to measure do not count.
+    pub verdict: Verdict,
+    /// The time of the first packet.
+    pub start_unix_seconds: f64,
+    /// The time from the first packet to the last.
+    pub duration_seconds: f64,
+    /// UDP packets as captured. One may hold several datagrams.
+    pub packet_count: u64,
+    /// Packets that are not UDP, are later IP fragments, or are truncated before the end of the UDP header.
+    pub ignored_packet_count: u64,
+    /// Whether a capture file ends inside a packet record.
+    pub is_truncated: bool,
+    /// Every link, ordered by source address and destination address.
+    pub links: Vec<LinkReport>,
+}
+
+type LinkKey = (SocketAddr, SocketAddr);
+
+impl Report {
+    /// Audits `capture`.
+    pub fn new(mut capture: Capture, options: &AuditOptions) -> Self {
+        let iter_bursts = || capture.links.values().flatten();
+        let start = iter_bursts().map(|burst| burst.start).reduce(f64::min).unwrap_or(0.0);
+        let end = iter_bursts().map(|burst| burst.end).fold(start, f64::max);
+        for bursts in capture.links.values_mut() {
+            // Several files, or several CPUs in one file, can record a link out of order.
+            bursts.sort_by(|left, right| left.start.total_cmp(&right.start));
+            bursts.dedup_by(|later, earlier| earlier.try_merge(later));
+            bursts.iter_mut().for_each(|burst| (burst.start, burst.end) = (burst.start - start, burst.end - start));
+        }
+        let mut links = check_links(&capture.links, options);
+        check_senders(&mut links);
+        let links: Vec<_> = links.into_values().collect();
+        let counted_links = links.iter().filter(|link| !(link.is_client_link && link.verdict == Verdict::Inconclusive));
+        Self {
+            verdict: counted_links.map(|link| link.verdict).max().unwrap_or_default(),
+            start_unix_seconds: start,
+            duration_seconds: end - start,
+            packet_count: capture.packet_count,
+            ignored_packet_count: capture.ignored_packet_count,
+            is_truncated: capture.is_truncated,
+            links,
+        }
+    }
+
+    /// Returns 0 if the traffic is constant, 1 if it is not, and 3 if the capture is too short to tell.
+    pub fn get_exit_code(&self) -> u8 {
+        match self.verdict {
+            Verdict::Constant | Verdict::ConstantWithGaps => 0,
+            Verdict::Violated => 1,
+            Verdict::Inconclusive => 3,
+        }
+    }
+}
+
+fn check_links(links: &BTreeMap<LinkKey, Vec<Burst>>, options: &AuditOptions) -> BTreeMap<LinkKey, LinkReport> {
+    let is_public = |address| options.public_addresses.contains(&address);
+    let get_name = |address: SocketAddr| options.names.get(&address).cloned().unwrap_or_else(|| address.to_string());
+    let mut reports = BTreeMap::new();
+    let mut admission_times = BTreeMap::new();
+    // Replies come first, because they show when a client was admitted.
+    let (reply_links, other_links): (Vec<_>, Vec<_>) = links.iter().partition(|((source, _), _)| is_public(*source));
+    for (&(source, destination), bursts) in reply_links.into_iter().chain(other_links) {
+        let admission_time = admission_times.get(&(destination, source)).copied().flatten();
+        let admission_burst_count = admission_time.map_or(0, |end| bursts.partition_point(|burst| burst.start <= end));
+        let mut report = LinkReport {
+            source: get_name(source),
+            destination: get_name(destination),
+            is_client_link: is_public(source) || is_public(destination),
+            admission_burst_count: admission_burst_count as u64,
+            ..LinkReport::default()
+        };
+        let admission_time = report.check_ticks(&bursts[admission_burst_count..], is_public(source), options.is_strict);
+        admission_times.insert((source, destination), admission_time);
+        reports.insert((source, destination), report);
+    }
+    reports
+}
+
+fn check_senders(links: &mut BTreeMap<LinkKey, LinkReport>) {
+    let mut runs_by_sender = BTreeMap::<SocketAddr, Vec<Interval>>::new();
+    for ((source, _), link) in links.iter() {
+        runs_by_sender.entry(*source).or_default().extend(&link.runs);
+    }
+    runs_by_sender.values_mut().for_each(merge_intervals);
+    for ((source, _), link) in links.iter_mut().filter(|(_, link)| !link.is_client_link && !link.runs.is_empty()) {
+        link.check_silence(&runs_by_sender[source]);
+    }
+}
+
+/// Replaces `intervals` with their union, in ascending order.
+pub(crate) fn merge_intervals(intervals: &mut Vec<Interval>) {
+    intervals.sort_by(|left, right| left.start.total_cmp(&right.start));
+    intervals.dedup_by(|later, earlier| {
+        let overlaps = later.start <= earlier.end;
+        if overlaps {
+            earlier.end = earlier.end.max(later.end);
+        }
+        overlaps
+    });
+}

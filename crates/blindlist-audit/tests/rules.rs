@@ -1,0 +1,164 @@
+//! The audit's rules on synthetic traffic: what a pause or a death explains, and what it does not.
+
+use std::net::SocketAddr;
+
+use blindlist_audit::{AuditOptions, Capture, Report, Verdict, ViolationKind, Volume, render_plot};
+use blindlist_runtime::{Random, SeededRandom};
+
+const TICK: f64 = 0.05;
+
+/// Time in ticks, datagram count and datagram size.
+type Burst = (f64, u64, u64);
+
+fn get_address(index: u8) -> SocketAddr {
+    SocketAddr::from(([10, 0, 0, index], 7000))
+}
+
+fn create_ticks(range: std::ops::Range<u32>, phase: f64) -> Vec<Burst> {
+    range.map(|tick| (f64::from(tick) + phase, 4, 1000)).collect()
+}
+
+fn audit_links(links: &[(u8, u8, Vec<Burst>)], options: &AuditOptions) -> Report {
+    let mut capture = Capture::default();
+    for (source, destination, bursts) in links {
+        for &(time, datagram_count, size) in bursts {
+            let volume = Volume { datagram_count, byte_count: datagram_count * size };
+            capture.add_packet(1.8e9 + time * TICK, get_address(*source), get_address(*destination), volume);
+        }
+    }
+    Report::new(capture, options)
+}
+
+fn audit_link(bursts: Vec<Burst>) -> Report {
+    audit_links(&[(1, 2, bursts)], &AuditOptions::default())
+}
+
+fn get_first_violation(report: &Report) -> ViolationKind {
+    assert_eq!((report.verdict, report.get_exit_code()), (Verdict::Violated, 1), "{report}");
+    report.links.iter().flat_map(|link| &link.violations).next().unwrap().kind
+}
+
+#[test]
+fn jitter_and_drift_are_constant() {
+    for seed in 0..50 {
+        let mut random = SeededRandom::new(seed);
+        let mut bursts = create_ticks(0..2000, 0.0);
+        bursts.iter_mut().for_each(|burst| burst.0 = burst.0 * 1.0002 + random.next_below(250) as f64 / 1000.0);
+        let report = audit_link(bursts);
+        let link = &report.links[0];
+        assert_eq!((report.verdict, link.tick_count, link.per_tick.byte_count), (Verdict::Constant, 2000, 4000));
+        assert!((link.tick_ms - 50.0).abs() < 0.1);
+    }
+}
+
+#[test]
+fn descheduled_sender_is_never_a_violation() {
+    for seed in 0..200 {
+        let mut random = SeededRandom::new(seed);
+        let (mut bursts, mut wake_time, mut tick) = (Vec::new(), 0.0_f64, 0.0_f64);
+        while tick < 1000.0 {
+            let delay = if random.next_below(10) == 0 { random.next_below(3000) as f64 / 1000.0 } else { 0.0 };
+            wake_time = wake_time.max(tick) + delay;
+            bursts.push((wake_time, 4, 1000));
+            tick = wake_time.floor() + 1.0;
+        }
+        let report = audit_link(bursts);
+        assert_eq!(report.verdict, Verdict::ConstantWithGaps, "seed={seed}\n{report}");
+    }
+}
+
+#[test]
+fn pause_is_reported_as_missing_ticks() {
+    let bursts = [create_ticks(0..100, 0.0), vec![(120.9, 4, 1000)], create_ticks(121..200, 0.0)].concat();
+    let report = audit_link(bursts.clone());
+    assert_eq!((report.verdict, report.links[0].missing_tick_count), (Verdict::ConstantWithGaps, 20));
+    let report = audit_links(&[(1, 2, bursts)], &AuditOptions { is_strict: true, ..AuditOptions::default() });
+    assert_eq!(get_first_violation(&report), ViolationKind::MissingTicks);
+}
+
+#[test]
+fn death_in_a_tick_and_restart_in_any_phase_are_not_violations() {
+    for phase in (0..20).map(|step| f64::from(step) / 20.0) {
+        let report =
+            audit_link([create_ticks(0..99, 0.0), vec![(99.0, 1, 1000)], create_ticks(130..230, phase)].concat());
+        assert_eq!((report.verdict, report.links[0].cut_tick_count), (Verdict::ConstantWithGaps, 1), "phase={phase}");
+    }
+    let immediate_restart = audit_link([create_ticks(0..100, 0.0), create_ticks(99..200, 0.3)].concat());
+    assert_eq!(immediate_restart.verdict, Verdict::Constant);
+}
+
+#[test]
+fn tick_in_two_bursts_is_complete() {
+    let report = audit_link(
+        [create_ticks(0..50, 0.0), vec![(50.0, 1, 1000), (50.3, 3, 1000)], create_ticks(51..99, 0.0)].concat(),
+    );
+    assert_eq!((report.verdict, report.links[0].delayed_tick_count), (Verdict::Constant, 1));
+}
+
+#[test]
+fn one_changed_tick_is_a_violation() {
+    for (datagram_count, size) in [(5, 1000), (3, 1000), (4, 1001), (4, 999), (2, 2000)] {
+        let mut bursts = create_ticks(0..1000, 0.0);
+        bursts[500] = (500.0, datagram_count, size);
+        let expected = ViolationKind::ChangedVolume(Volume { datagram_count, byte_count: datagram_count * size });
+        let report = audit_link(bursts);
+        assert_eq!(get_first_violation(&report), expected);
+        assert_eq!(render_plot(&report, &[]).matches("<circle").count(), 1);
+    }
+}
+
+#[test]
+fn half_volume_is_not_mistaken_for_split_ticks() {
+    let mut bursts = create_ticks(0..100, 0.0);
+    bursts[40..50].iter_mut().for_each(|burst| burst.1 = 2);
+    assert!(matches!(get_first_violation(&audit_link(bursts)), ViolationKind::ChangedVolume(_)));
+}
+
+#[test]
+fn surplus_ticks_are_violations() {
+    for offset in [0.0, 0.3, 0.7] {
+        let report = audit_link([create_ticks(0..1000, 0.0), vec![(500.0 + offset, 4, 1000)]].concat());
+        assert_eq!(get_first_violation(&report), ViolationKind::SurplusTick, "offset={offset}");
+    }
+    let burst_after_pause = [create_ticks(0..100, 0.0), vec![(110.0, 40, 1000)], create_ticks(110..200, 0.0)].concat();
+    assert_eq!(get_first_violation(&audit_link(burst_after_pause)), ViolationKind::SurplusTick);
+}
+
+#[test]
+fn changed_rate_under_load_is_a_violation() {
+    for speedup in [0.9, 1.05, 1.1, 1.25, 1.5, 2.0] {
+        let busy = (0..300).map(|tick| (700.0 + f64::from(tick) / speedup, 4, 1000));
+        let report = audit_link(create_ticks(0..700, 0.0).into_iter().chain(busy).collect());
+        assert_eq!(report.verdict, Verdict::Violated, "speedup={speedup}");
+    }
+}
+
+#[test]
+fn silence_on_one_link_of_a_running_sender_is_a_violation() {
+    let interrupted = [create_ticks(0..100, 0.0), create_ticks(110..200, 0.0)].concat();
+    for silent in [interrupted.clone(), create_ticks(0..100, 0.0), create_ticks(100..200, 0.0)] {
+        let report = audit_links(&[(1, 2, create_ticks(0..200, 0.0)), (1, 3, silent)], &AuditOptions::default());
+        assert!(matches!(get_first_violation(&report), ViolationKind::SilentWhileRunning { .. }));
+    }
+    let report = audit_links(&[(1, 2, interrupted.clone()), (1, 3, interrupted)], &AuditOptions::default());
+    assert_eq!(report.verdict, Verdict::ConstantWithGaps);
+}
+
+#[test]
+fn client_link_starts_at_admission() {
+    let requests = [vec![(0.0, 4, 1000), (0.2, 4, 1000), (0.4, 4, 1000)], create_ticks(1..100, 0.0)].concat();
+    let replies = [vec![(0.1, 1, 50), (0.3, 1, 400), (0.5, 1, 1100)], create_ticks(2..100, 0.5)].concat();
+    let options = AuditOptions { public_addresses: [get_address(2)].into(), ..AuditOptions::default() };
+    let mut links = [(1, 2, requests), (2, 1, replies)];
+    assert_eq!(audit_links(&links, &options).verdict, Verdict::Constant);
+    assert_eq!(audit_links(&links, &AuditOptions::default()).verdict, Verdict::Violated);
+    links[1].2[50].1 = 1;
+    assert_eq!(audit_links(&links, &options).verdict, Verdict::Violated);
+}
+
+#[test]
+fn short_or_shapeless_captures_do_not_pass() {
+    assert_eq!(audit_links(&[], &AuditOptions::default()).get_exit_code(), 3);
+    assert_eq!(audit_link(create_ticks(0..5, 0.0)).get_exit_code(), 3);
+    assert_eq!(audit_link((0..100).map(|tick| (tick as f64, 1, 500 + tick)).collect()).get_exit_code(), 1);
+}
