@@ -364,3 +364,12 @@ impl Listener {
         )
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn idle_session_takes_under_400_bytes() {
+        // The index map has at most 3.5 buckets of 9 bytes per session.
+        assert!(size_of::<super::Slot>() + 32 < 400);
+    }
+}
