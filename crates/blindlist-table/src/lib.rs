@@ -9,6 +9,7 @@ mod geometry;
 mod merkle;
 mod parallel;
 mod placement;
+mod prefilter;
 mod proof;
 mod record;
 mod snapshot;
@@ -22,6 +23,10 @@ pub use geometry::{
     Seed, get_candidate_rows,
 };
 pub use merkle::{Node, Roots};
+pub use prefilter::{
+    MAX_POPULAR_SITES, PREFIX_BITS_RANGE, PopularSites, Prefilter, PrefilterApplied, PrefilterDelta, PrefilterError,
+    PrefilterState, ReadError, get_max_prefilter_delta_size, get_max_prefilter_size,
+};
 pub use proof::{VerifiedRows, VerifyError, verify_answer};
 pub use record::{Change, MAX_DETAIL_SIZE, RECORD_SIZE, Record, RecordError, ThreatType};
 pub use snapshot::get_max_snapshot_size;

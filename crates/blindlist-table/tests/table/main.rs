@@ -1,4 +1,5 @@
 //! Tests of the public API, by topic.
 
 mod model;
+mod prefilter;
 mod support;

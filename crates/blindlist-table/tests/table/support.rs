@@ -1,6 +1,7 @@
 //! Deterministic records and shared assertions.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use blindlist_table::*;
 use proptest::test_runner::{Config, RngSeed};
@@ -23,8 +24,17 @@ pub fn create_record(id: u64, revision: u64) -> Record {
     Record::new(create_hash(id), ThreatType::ALL[((id + revision) % 4) as usize], &detail).unwrap()
 }
 
+pub fn create_upserts(ids: Range<u64>) -> Vec<Change> {
+    ids.map(|id| Change::Upsert(create_record(id, 0))).collect()
+}
+
 pub fn build_table(max_records: u64, record_count: u64) -> Table {
     Table::build(Geometry::new(max_records).unwrap(), SEED, (0..record_count).map(|id| create_record(id, 0))).unwrap()
+}
+
+pub fn apply_changes(table: &mut Table, changes: Vec<Change>) -> Applied {
+    let (delta, _) = table.compute_delta(changes, false).unwrap();
+    table.apply_delta(&delta, &table.seed()).unwrap()
 }
 
 /// Looks up `hash` as a client does, through the answer and its proof.

@@ -1,0 +1,155 @@
+//! One block of the prefix set: an Elias-Fano encoding of the suffixes that share a block index.
+
+use std::io::Read;
+
+use super::bits::{WORD_BITS, Word, get_low_mask, load_word, read_field, select_bit, write_field};
+use super::stream::{ReadError, read_array};
+use crate::encoding::DecodeError;
+
+const DIGEST_DOMAIN: &[u8; 28] = b"blindlist prefilter block v1";
+
+/// The sizes that follow from a block's entry count and suffix width.
+#[derive(Clone, Copy)]
+struct Layout {
+    /// Number of low bits that each entry stores verbatim.
+    low_bits: u32,
+    /// Number of words in the unary vector of the remaining, high bits.
+    high_word_count: usize,
+    word_count: usize,
+}
+
+impl Layout {
+    fn new(count: u32, suffix_bits: u32) -> Self {
+        if count == 0 {
+            return Self { low_bits: 0, high_word_count: 0, word_count: 0 };
+        }
+        let count = count as usize;
+        let high_bits = count.next_power_of_two().ilog2().min(suffix_bits);
+        let low_bits = suffix_bits - high_bits;
+        let high_word_count = (count + (1 << high_bits)).div_ceil(WORD_BITS);
+        let low_word_count = (count * low_bits as usize).div_ceil(WORD_BITS);
+        Self { low_bits, high_word_count, word_count: high_word_count + low_word_count }
+    }
+}
+
+/// A sorted set of integers below `2^suffix_bits`. The owner stores `suffix_bits`, which all blocks share.
+#[derive(Clone, Default)]
+pub(super) struct Block {
+    count: u32,
+    /// The high vector, in which entry `i` sets bit `i + (suffix >> low_bits)`, and then the packed low bits.
+    words: Box<[Word]>,
+}
+
+impl Block {
+    /// Encodes the low `suffix_bits` bits of `values`, which must be strictly increasing.
+    pub(super) fn new(values: &[u64], suffix_bits: u32) -> Self {
+        let count = u32::try_from(values.len()).expect("a filter has at most MAX_RECORDS prefixes");
+        let layout = Layout::new(count, suffix_bits);
+        let mut words = vec![Word::default(); layout.word_count].into_boxed_slice();
+        let (high_words, low_words) = words.split_at_mut(layout.high_word_count);
+        let (suffix_mask, low_mask) = (get_low_mask(suffix_bits), get_low_mask(layout.low_bits));
+        for (index, value) in values.iter().enumerate() {
+            write_field(high_words, index + (value & suffix_mask).unbounded_shr(layout.low_bits) as usize, 1);
+            write_field(low_words, index * layout.low_bits as usize, value & low_mask);
+        }
+        Self { count, words }
+    }
+
+    /// Reads a block and checks that it is the canonical encoding of a set. `scratch` is overwritten.
+    pub(super) fn read_from(
+        reader: &mut impl Read,
+        suffix_bits: u32,
+        max_count: u64,
+        scratch: &mut Vec<u64>,
+    ) -> Result<Self, ReadError> {
+        let count = u32::from_le_bytes(read_array(reader)?);
+        if u64::from(count) > max_count {
+            return Err(DecodeError::Invalid("block counts exceed the prefix count").into());
+        }
+        let size = Layout::new(count, suffix_bits).word_count * size_of::<Word>();
+        // The buffer grows with the bytes that are present, not with the claimed count.
+        let mut bytes = Vec::with_capacity(size.min(1 << 16));
+        if reader.take(size as u64).read_to_end(&mut bytes)? < size {
+            return Err(DecodeError::Truncated.into());
+        }
+        let block = Self { count, words: bytes.as_chunks().0.into() };
+        if block.is_canonical(suffix_bits, scratch) {
+            Ok(block)
+        } else {
+            Err(DecodeError::Invalid("block is not a canonical Elias-Fano set").into())
+        }
+    }
+
+    pub(super) fn write_to(&self, output: &mut Vec<u8>) {
+        output.extend(self.count.to_le_bytes());
+        output.extend_from_slice(self.words.as_flattened());
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.count as usize
+    }
+
+    pub(super) fn encoded_size(&self) -> usize {
+        size_of::<u32>() + size_of_val(&*self.words)
+    }
+
+    pub(super) fn compute_digest(&self) -> [u8; 32] {
+        let mut key = [0; 32];
+        key[..28].copy_from_slice(DIGEST_DOMAIN);
+        key[28..].copy_from_slice(&self.count.to_le_bytes());
+        blake3::keyed_hash(&key, self.words.as_flattened()).into()
+    }
+
+    /// Appends `base | suffix` for each entry to `values`, in increasing order.
+    pub(super) fn append_values(&self, suffix_bits: u32, base: u64, values: &mut Vec<u64>) {
+        let layout = Layout::new(self.count, suffix_bits);
+        let (high_words, low_words) = self.words.split_at(layout.high_word_count);
+        let low_mask = get_low_mask(layout.low_bits);
+        let mut index = 0;
+        values.reserve(self.len());
+        for word_index in 0..high_words.len() {
+            let mut word = load_word(high_words, word_index);
+            while word != 0 {
+                let high = word_index * WORD_BITS + word.trailing_zeros() as usize - index;
+                let low = read_field(low_words, index * layout.low_bits as usize) & low_mask;
+                values.push(base | (high as u64).unbounded_shl(layout.low_bits) | low);
+                word &= word - 1;
+                index += 1;
+            }
+        }
+    }
+
+    /// Returns the index of the entry that equals the low `suffix_bits` bits of `value`.
+    pub(super) fn find_index(&self, suffix_bits: u32, value: u64) -> Option<usize> {
+        let layout = Layout::new(self.count, suffix_bits);
+        let (high_words, low_words) = self.words.split_at(layout.high_word_count);
+        let high = (value & get_low_mask(suffix_bits)).unbounded_shr(layout.low_bits) as usize;
+        let low_mask = get_low_mask(layout.low_bits);
+        // The entries with these high bits are the run of ones that follows `high` zeros.
+        let first_index = match high.checked_sub(1) {
+            Some(zero_rank) => select_bit(high_words, false, zero_rank)? - zero_rank,
+            None => 0,
+        };
+        (first_index..self.len())
+            .take_while(|index| read_field(high_words, index + high) & 1 == 1)
+            .find(|index| (read_field(low_words, index * layout.low_bits as usize) ^ value) & low_mask == 0)
+    }
+
+    /// Returns the entry with `index`, which must be below the block's length.
+    pub(super) fn get_suffix(&self, suffix_bits: u32, index: usize) -> u64 {
+        let layout = Layout::new(self.count, suffix_bits);
+        let (high_words, low_words) = self.words.split_at(layout.high_word_count);
+        let high = select_bit(high_words, true, index).expect("each entry sets one bit") - index;
+        let low = read_field(low_words, index * layout.low_bits as usize) & get_low_mask(layout.low_bits);
+        (high as u64).unbounded_shl(layout.low_bits) | low
+    }
+
+    fn is_canonical(&self, suffix_bits: u32, values: &mut Vec<u64>) -> bool {
+        values.clear();
+        self.append_values(suffix_bits, 0, values);
+        values.len() == self.len()
+            && values.is_sorted_by(|left, right| left < right)
+            && values.last().is_none_or(|&last| last <= get_low_mask(suffix_bits))
+            && Self::new(values, suffix_bits).words == self.words
+    }
+}

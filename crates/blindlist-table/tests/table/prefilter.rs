@@ -1,0 +1,187 @@
+//! The prefilter, its deltas and the popular-site rule.
+
+use std::collections::BTreeSet;
+
+use blindlist_table::*;
+use proptest::prelude::*;
+
+use crate::support::*;
+
+const ID_COUNT: u64 = 5_000;
+
+fn get_prefix(prefix_bits: u32, hash: &[u8; 32]) -> u64 {
+    u64::from_be_bytes(*hash.first_chunk().unwrap()) >> (64 - prefix_bits)
+}
+
+/// Returns a record whose hash shares its first 31 bytes with the hash of `id`.
+fn create_colliding_record(id: u64) -> Record {
+    let mut hash = create_hash(id);
+    hash[31] ^= 1;
+    Record::new(hash, ThreatType::Other, "").unwrap()
+}
+
+/// A table, its server-side filter, and a client that receives only encoded filter deltas.
+struct Fixture {
+    table: Table,
+    state: PrefilterState,
+    client: Prefilter,
+}
+
+impl Fixture {
+    fn new(prefix_bits: u32, table: Table, popular_sites: &PopularSites) -> Self {
+        let state = PrefilterState::from_table(prefix_bits, &table, popular_sites).unwrap();
+        let client = Prefilter::decode(&state.filter().encode()).unwrap();
+        Self { table, state, client }
+    }
+
+    /// Publishes `changes` after one undone attempt, and returns the filter delta.
+    fn publish_changes(&mut self, changes: Vec<Change>, popular_sites: Option<&PopularSites>) -> PrefilterDelta {
+        let (delta, _) = self.table.compute_delta(changes, false).unwrap();
+        self.table.apply_delta(&delta, &SEED).unwrap();
+        let undone = self.state.apply_delta(&delta, &self.table, popular_sites).unwrap();
+        let filter_delta = PrefilterDelta::decode(&undone.delta().encode()).unwrap();
+        self.state.undo(undone);
+        assert!(self.state.filter().encode() == self.client.encode(), "undo did not restore the filter");
+        assert_eq!(*self.state.apply_delta(&delta, &self.table, popular_sites).unwrap().delta(), filter_delta);
+
+        let previous = (self.client.encode(), self.client.digest());
+        assert_eq!(self.client.apply_delta(&filter_delta, &[0; 32]), Err(PrefilterError::DigestMismatch));
+        assert!((self.client.encode(), self.client.digest()) == previous, "a failed delta modified the filter");
+        self.client.apply_delta(&filter_delta, &self.state.filter().digest()).unwrap();
+        filter_delta
+    }
+
+    fn assert_matches_table(&self) {
+        let prefix_bits = self.client.prefix_bits();
+        let popular_sites = self.state.popular_sites();
+        let rebuilt = PrefilterState::from_table(prefix_bits, &self.table, popular_sites).unwrap();
+        assert_eq!(self.client.digest(), rebuilt.filter().digest());
+        assert!(self.client.encode() == rebuilt.filter().encode(), "the encoding depends on the history");
+        let prefixes: BTreeSet<_> =
+            self.table.iter_records().map(|record| get_prefix(prefix_bits, &record.hash())).collect();
+        assert_eq!(self.client.prefix_count(), prefixes.len());
+        for hash in (0..ID_COUNT).map(create_hash) {
+            let expected = match popular_sites.as_slice().binary_search(&hash) {
+                Ok(_) => self.table.get_record(&hash).is_some(),
+                Err(_) => prefixes.contains(&get_prefix(prefix_bits, &hash)),
+            };
+            assert_eq!(self.client.contains(&hash), expected);
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(create_config(48))]
+
+    #[test]
+    fn filter_matches_table_after_each_delta(
+        prefix_bits in prop_oneof![1..=64u32, 9..=14u32, Just(64)],
+        steps in prop::collection::vec(
+            (0..ID_COUNT, prop_oneof![0..40u64, 0..ID_COUNT], any::<bool>(), prop::option::weighted(0.3, 1..9usize)),
+            1..7,
+        ),
+    ) {
+        let mut fixture = Fixture::new(prefix_bits, build_table(ID_COUNT, 0), &PopularSites::default());
+        for (first_id, count, is_deletion, popular_stride) in steps {
+            // Every fifth change has the opposite kind, so one delta both adds and removes.
+            let create_change = |id| match is_deletion ^ (id % 5 == first_id % 5) {
+                true => Change::Delete(create_hash(id)),
+                false => Change::Upsert(create_record(id, count)),
+            };
+            let changes = (first_id..first_id + count).map(|id| create_change(id % ID_COUNT)).collect();
+            let popular_sites =
+                popular_stride.map(|stride| PopularSites::new((0..ID_COUNT).step_by(stride).map(create_hash)).unwrap());
+            fixture.publish_changes(changes, popular_sites.as_ref());
+            fixture.assert_matches_table();
+        }
+    }
+
+    #[test]
+    fn clustered_prefixes_round_trip(
+        prefix_bits in 1..=64u32,
+        values in prop::collection::vec(prop_oneof![0..3000u64, u64::MAX - 3000..=u64::MAX, any::<u64>()], 0..4000),
+    ) {
+        let create_raw_hash = |value: u64| *[value.to_be_bytes(); 4].as_flattened().first_chunk().unwrap();
+        let hashes: Vec<[u8; 32]> = values.iter().copied().map(create_raw_hash).collect();
+        let mut fixture = Fixture::new(prefix_bits, build_table(ID_COUNT, 0), &PopularSites::default());
+        let upserts = hashes.iter().map(|hash| Change::Upsert(Record::new(*hash, ThreatType::Other, "").unwrap()));
+        fixture.publish_changes(upserts.collect(), None);
+        let built = Prefilter::build(prefix_bits, hashes.iter().copied()).unwrap();
+        assert_eq!(Prefilter::decode(&built.encode()).unwrap().digest(), fixture.client.digest());
+        let prefixes: BTreeSet<_> = hashes.iter().map(|hash| get_prefix(prefix_bits, hash)).collect();
+        for hash in values.iter().flat_map(|value| [*value, value.wrapping_add(1)]).map(create_raw_hash) {
+            assert_eq!(built.contains(&hash), prefixes.contains(&get_prefix(prefix_bits, &hash)));
+        }
+        fixture.publish_changes(hashes.into_iter().map(Change::Delete).collect(), None);
+        assert_eq!(fixture.client.prefix_count(), 0);
+    }
+}
+
+#[test]
+fn shared_prefix_stays_until_its_last_record_is_removed() {
+    let mut fixture = Fixture::new(40, build_table(100, 10), &PopularSites::default());
+    let colliding = create_colliding_record(3);
+    assert_eq!(fixture.publish_changes(vec![Change::Upsert(colliding.clone())], None).added_count(), 0);
+    assert_eq!(fixture.publish_changes(vec![Change::Delete(create_hash(3))], None).removed_count(), 0);
+    assert!(fixture.client.contains(&colliding.hash()));
+    assert_eq!(fixture.publish_changes(vec![Change::Delete(colliding.hash())], None).removed_count(), 1);
+    assert!(!fixture.client.contains(&colliding.hash()));
+}
+
+#[test]
+fn popular_site_matches_only_while_it_is_listed() {
+    let popular_hash = create_hash(50);
+    let mut fixture = Fixture::new(40, build_table(100, 10), &PopularSites::new([popular_hash]).unwrap());
+    let colliding = create_colliding_record(50);
+    fixture.publish_changes(vec![Change::Upsert(colliding.clone())], None);
+    assert!(fixture.client.contains(&colliding.hash()) && !fixture.client.contains(&popular_hash));
+    fixture.publish_changes(create_upserts(50..51), None);
+    assert!(fixture.client.contains(&popular_hash));
+    fixture.publish_changes(vec![Change::Delete(popular_hash)], None);
+    assert!(!fixture.client.contains(&popular_hash));
+    fixture.publish_changes(Vec::new(), Some(&PopularSites::default()));
+    assert!(fixture.client.contains(&popular_hash));
+}
+
+#[test]
+fn state_rejects_table_that_lacks_the_delta() {
+    let mut table = build_table(100, 10);
+    let mut state = PrefilterState::from_table(40, &table, &PopularSites::new([create_hash(50)]).unwrap()).unwrap();
+    let digest = state.filter().digest();
+    let (delta, _) = table.compute_delta(create_upserts(50..51), false).unwrap();
+    assert_eq!(state.apply_delta(&delta, &table, None).unwrap_err(), PrefilterError::DeltaMismatch);
+    apply_changes(&mut table, create_upserts(51..52));
+    assert_eq!(state.apply_delta(&delta, &table, None).unwrap_err(), PrefilterError::DeltaMismatch);
+    assert_eq!(state.filter().digest(), digest);
+}
+
+#[test]
+fn delta_of_another_filter_changes_nothing() {
+    let mut fixture = Fixture::new(40, build_table(1000, 1000), &PopularSites::default());
+    let delta = fixture.publish_changes((0..500).map(|id| Change::Delete(create_hash(id))).collect(), None);
+    for (prefix_bits, ids, expected) in [
+        (40, 0..10, PrefilterError::DeltaMismatch),
+        (32, 0..1000, PrefilterError::DeltaMismatch),
+        (40, 1..1001, PrefilterError::DigestMismatch),
+    ] {
+        let mut filter = Prefilter::build(prefix_bits, ids.map(create_hash)).unwrap();
+        let previous = filter.encode();
+        assert_eq!(filter.apply_delta(&delta, &fixture.client.digest()), Err(expected));
+        assert!(filter.encode() == previous, "a failed delta modified the filter");
+    }
+}
+
+#[test]
+fn peak_delta_fits_the_client_lane() {
+    let mut fixture = Fixture::new(40, build_table(20_000, 10_000), &PopularSites::default());
+    // The entropy of 10,000 uniform 40-bit prefixes is 35,193 bytes; the lane carries 40,000 per five minutes.
+    let size = fixture.publish_changes(create_upserts(10_000..20_000), None).encode().len();
+    assert!(size <= 35_400, "delta has {size} bytes");
+}
+
+#[test]
+fn build_rejects_invalid_prefix_bits() {
+    for prefix_bits in [0, 65] {
+        assert_eq!(Prefilter::build(prefix_bits, []).unwrap_err(), PrefilterError::InvalidPrefixBits(prefix_bits));
+    }
+}
