@@ -5,6 +5,7 @@ mod send;
 mod socket;
 
 use std::io;
+use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::os::fd::OwnedFd;
@@ -13,7 +14,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use rustix::buffer::spare_capacity;
 use rustix::event::epoll;
 use rustix::io::Errno;
 use rustix::time::{ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
@@ -22,7 +22,7 @@ use self::receive::{MESSAGES_PER_RECEIVE, ReceiveBuffers};
 use self::send::{SendBatch, Sender};
 use self::socket::Socket;
 use crate::clock::{read_time, to_timespec};
-use crate::{Node, Time, read_clock};
+use crate::{Node, SocketIndex, Time, read_clock};
 
 /// Largest datagram that the driver sends or receives, in bytes.
 pub const MAX_DATAGRAM_SIZE: usize = 65_000;
@@ -78,7 +78,7 @@ impl PartitionSwitch {
 pub struct Driver {
     sockets: Vec<Socket>,
     epoll: OwnedFd,
-    events: Vec<epoll::Event>,
+    ready_sockets: Vec<SocketIndex>,
     /// An absolute `CLOCK_BOOTTIME` timer has no slack, and expires at once after a suspend.
     timer: OwnedFd,
     timer_expiry: Time,
@@ -106,7 +106,7 @@ impl Driver {
         Ok(Self {
             sockets,
             epoll,
-            events: Vec::with_capacity(MAX_EVENT_COUNT),
+            ready_sockets: Vec::new(),
             timer,
             timer_expiry: Time(0),
             receive_buffers: ReceiveBuffers::new(),
@@ -206,9 +206,14 @@ impl Driver {
     }
 
     fn poll_events(&mut self, timeout: Option<&Timespec>) -> io::Result<()> {
-        self.events.clear();
-        match epoll::wait(&self.epoll, spare_capacity(&mut self.events), timeout) {
-            Ok(_) => Ok(()),
+        let mut events = [MaybeUninit::uninit(); MAX_EVENT_COUNT];
+        match epoll::wait(&self.epoll, &mut events, timeout) {
+            Ok((events, _)) => {
+                let tokens = events.iter().map(|event| event.data.u64()).filter(|&token| token != TIMER_TOKEN);
+                self.ready_sockets.clear();
+                self.ready_sockets.extend(tokens.map(|token| token as SocketIndex));
+                Ok(())
+            }
             // SIGCONT interrupts the wait, and the datagrams of the pause are queued by then.
             Err(Errno::INTR) => self.poll_events(Some(&Timespec::default())),
             Err(error) => Err(error.into()),
@@ -218,10 +223,9 @@ impl Driver {
     /// Receives one batch from each ready socket in turn, until all are empty or `end` has passed.
     fn receive_until(&mut self, node: &mut (impl Node + ?Sized), end: Time) -> io::Result<()> {
         loop {
-            let mut has_backlog = self.events.len() == MAX_EVENT_COUNT;
+            let mut has_backlog = self.ready_sockets.len() >= MAX_EVENT_COUNT - 1;
             let mut has_received = false;
-            for token in self.events.iter().map(|event| event.data.u64()).filter(|&token| token != TIMER_TOKEN) {
-                let index = token as usize;
+            for &index in &self.ready_sockets {
                 let message_count = self.receive_buffers.receive_batch(&mut self.sockets[index], &self.counters);
                 if !self.partition.is_partitioned() {
                     self.receive_buffers.deliver_batch(node, index, &self.counters);
