@@ -68,6 +68,14 @@ impl Applied {
         }
     }
 
+    /// Returns the table before the delta. It exists exactly when there is no diff.
+    pub fn previous_table(&self) -> Option<&Table> {
+        match &self.undo {
+            Undo::Patch { .. } => None,
+            Undo::Replace(previous) => Some(previous),
+        }
+    }
+
     /// Returns the same as [`Applied::diff`] and releases the undo state.
     pub fn into_diff(self) -> Option<TableDiff> {
         match self.undo {

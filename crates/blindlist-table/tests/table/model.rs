@@ -55,8 +55,9 @@ fn run_step(table: &mut Table, model: &mut Model, step: &Step) {
     let previous = table.clone();
     let seed = if step.reseed { blake3::hash(&table.seed()).into() } else { table.seed() };
     let applied = table.apply_delta(&delta, &seed).unwrap();
-    if let Some(diff) = applied.diff() {
-        assert!(*diff == compute_diff(&previous, table), "diff is not the XOR of the tables");
+    match applied.diff() {
+        Some(diff) => assert!(*diff == compute_diff(&previous, table), "diff is not the XOR of the tables"),
+        None => assert_eq!(applied.previous_table().unwrap().roots(), previous.roots()),
     }
     // A store that starts from a snapshot must reach the same table as one that applied every delta.
     let mut restored = Table::decode_snapshot(previous.geometry(), &previous.encode_snapshot()).unwrap();
