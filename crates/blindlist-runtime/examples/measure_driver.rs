@@ -65,7 +65,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         for _ in 0..busy_thread_count {
             scope.spawn(|| {
                 lower_thread_priority();
-                while !stop.load(Relaxed) {}
+                while !stop.load(Relaxed) {
+                    std::hint::spin_loop()
+                }
             });
         }
         let threads = [
