@@ -156,3 +156,28 @@ fn find_first(mut low: usize, mut high: usize, predicate: impl Fn(usize) -> bool
     }
     Some(high)
 }
+
+#[cfg(test)]
+mod tests {
+    use blindlist_runtime::{Random, SeededRandom};
+
+    use super::*;
+    use crate::FrameWriter;
+
+    #[test]
+    fn frames_fit_beside_the_largest_handshake_message() {
+        let mut random = SeededRandom::new(1);
+        for _ in 0..2_000 {
+            let frames = [(); 3].map(|()| (random.next_below(1_169) as usize, random.next_below(4) as usize));
+            for (shape, trailer_size) in [
+                (Shape::fit_frames(1_200, &frames, 0).unwrap(), MAX_TRAILER_SIZE),
+                (Shape::fit_client_frames(1_200, &frames).unwrap(), TrailerKind::ClientHello.get_size()),
+            ] {
+                let mut buffer = vec![0; shape.get_total_size()];
+                let mut writer = FrameWriter::new(&mut buffer, shape, trailer_size);
+                let mut sizes = frames.iter().flat_map(|&(size, count)| std::iter::repeat_n(size, count));
+                assert!(sizes.all(|size| writer.push(16, size).is_some()), "frames={frames:?} {shape:?}");
+            }
+        }
+    }
+}

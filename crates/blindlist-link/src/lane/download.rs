@@ -47,6 +47,8 @@ enum Mode {
 }
 
 /// Fetches one object from any number of links.
+///
+/// Dropping an incomplete download frees its buffer, so one of gigabytes is dropped in a job.
 pub struct Download {
     name: Vec<u8>,
     name_tag: [u8; 4],

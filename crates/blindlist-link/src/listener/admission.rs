@@ -62,6 +62,13 @@ struct GroupUsage {
 #[derive(Clone, Copy)]
 pub(super) struct AddressGroup(u16);
 
+pub(super) enum CookieCheck {
+    /// Names the group to charge. An address that is not validated has none, or a spoofer could spend its share.
+    Passed(Option<AddressGroup>),
+    /// The sender must repeat this cookie.
+    Required([u8; COOKIE_SIZE]),
+}
+
 pub(super) struct Admission {
     limits: ListenerLimits,
     secret: [u8; 32],
@@ -98,25 +105,22 @@ impl Admission {
         blake3::keyed_hash(&self.secret, &input).into()
     }
 
-    /// Returns the cookie that the sender of `message` must repeat, unless it is `cookie` or none is required.
-    pub(super) fn demand_cookie(
-        &mut self,
-        now: Time,
-        address: IpAddr,
-        cookie: &[u8],
-        message: &[u8],
-    ) -> Option<[u8; COOKIE_SIZE]> {
+    /// Decides whether the hello `message`, which repeats `cookie`, may proceed.
+    pub(super) fn check_cookie(&mut self, now: Time, address: IpAddr, cookie: &[u8], message: &[u8]) -> CookieCheck {
         let period = now.0 / COOKIE_PERIOD_NANOS;
         let compute_cookie = |period| read_array::<COOKIE_SIZE>(&self.hash_hello(period, address, message));
         let current = compute_cookie(period);
         let is_absent = cookie == [0; COOKIE_SIZE];
         if !is_absent && bool::from(current.ct_eq(cookie) | compute_cookie(period.saturating_sub(1)).ct_eq(cookie)) {
-            return None;
+            return CookieCheck::Passed(Some(self.get_group(address)));
         }
         if !self.unvalidated_hellos.take_token(now) {
             self.overload_end = now + SECOND;
         }
-        (now < self.overload_end || self.is_pending_scarce() || self.handshakes.is_half_empty(now)).then_some(current)
+        if now < self.overload_end || self.is_pending_scarce() || self.handshakes.is_half_empty(now) {
+            return CookieCheck::Required(current);
+        }
+        CookieCheck::Passed(None)
     }
 
     pub(super) fn get_group(&self, address: IpAddr) -> AddressGroup {
@@ -129,8 +133,9 @@ impl Admission {
     }
 
     /// Charges one handshake. Any address may use the first half of the burst; the second is for light users.
-    pub(super) fn admit_handshake(&mut self, now: Time, group: AddressGroup) -> Result<(), DropCause> {
-        let usage = &mut self.groups[usize::from(group.0)];
+    pub(super) fn admit_handshake(&mut self, now: Time, group: Option<AddressGroup>) -> Result<(), DropCause> {
+        let mut unvalidated = GroupUsage::default();
+        let usage = group.map_or(&mut unvalidated, |group| &mut self.groups[usize::from(group.0)]);
         let second = (now - Time(0)).as_secs() as u32;
         if usage.second != second {
             (usage.second, usage.handshake_count) = (second, 0);
@@ -144,22 +149,27 @@ impl Admission {
     }
 
     /// Checks for room in the pending table. Any address may use its first half; the second is for light users.
-    pub(super) fn check_pending_room(&self, group: AddressGroup) -> Result<(), DropCause> {
+    pub(super) fn check_pending_room(&self, group: Option<AddressGroup>) -> Result<(), DropCause> {
         let capacity = self.limits.pending_capacity;
-        let is_heavy = exceeds_fair_share(self.groups[usize::from(group.0)].pending_count, capacity);
+        let is_heavy =
+            group.is_some_and(|group| exceeds_fair_share(self.groups[usize::from(group.0)].pending_count, capacity));
         if self.pending_count >= capacity || is_heavy && self.is_pending_scarce() {
             return Err(DropCause::CapacityExceeded);
         }
         Ok(())
     }
 
-    pub(super) fn add_pending(&mut self, group: AddressGroup) {
-        self.groups[usize::from(group.0)].pending_count += 1;
+    pub(super) fn add_pending(&mut self, group: Option<AddressGroup>) {
+        if let Some(group) = group {
+            self.groups[usize::from(group.0)].pending_count += 1;
+        }
         self.pending_count += 1;
     }
 
-    pub(super) fn remove_pending(&mut self, group: AddressGroup) {
-        self.groups[usize::from(group.0)].pending_count -= 1;
+    pub(super) fn remove_pending(&mut self, group: Option<AddressGroup>) {
+        if let Some(group) = group {
+            self.groups[usize::from(group.0)].pending_count -= 1;
+        }
         self.pending_count -= 1;
     }
 

@@ -4,13 +4,13 @@ mod admission;
 mod session;
 
 use std::collections::{HashMap, VecDeque};
-use std::hash::{BuildHasherDefault, DefaultHasher};
+use std::hash::{BuildHasherDefault, Hasher};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindlist_runtime::{Now, Random, SocketIndex, Time, Transmit};
 
-use self::admission::{AddressGroup, Admission};
+use self::admission::{AddressGroup, Admission, CookieCheck};
 use self::session::Session;
 use crate::channel::{ClientChannel, SessionKeys, write_unsealed};
 use crate::counters::DropCause;
@@ -25,7 +25,21 @@ const MAX_COOKIE_REPLIES: usize = 1 << 14;
 const HELLO_DIGEST_DOMAIN: u64 = u64::MAX - 1;
 
 /// Keyed by connection IDs that the listener derives from its secret, and never iterated.
-type ConnectionMap<T> = HashMap<u32, T, BuildHasherDefault<DefaultHasher>>;
+type ConnectionMap<T> = HashMap<u32, T, BuildHasherDefault<ConnectionHasher>>;
+
+/// Connection IDs are already uniform, so one multiplication is enough to spread them over 64 bits.
+#[derive(Default)]
+struct ConnectionHasher(u64);
+
+impl Hasher for ConnectionHasher {
+    fn write(&mut self, bytes: &[u8]) {
+        self.0 = bytes.iter().fold(self.0, |state, &byte| state << 8 | u64::from(byte));
+    }
+
+    fn finish(&self) -> u64 {
+        self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+}
 
 /// Bounds on a listener's memory and CPU time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,7 +69,7 @@ struct Slot {
 struct PendingSession {
     session: Session,
     response: Response,
-    group: AddressGroup,
+    group: Option<AddressGroup>,
     deadline: Time,
     is_reply_queued: bool,
 }
@@ -276,13 +290,15 @@ impl Listener {
         let route = u32::from_le_bytes(read_array(&message[KEY_SIZE..]));
         let (connection_id, hello_digest) = self.assign_connection_id(source, message)?;
         if !self.pending.contains_key(&connection_id) {
-            if let Some(cookie) = self.admission.demand_cookie(now, source.ip(), cookie, message) {
-                let mut trailer = [0; ECHO_SIZE + COOKIE_SIZE];
-                trailer[..ECHO_SIZE].copy_from_slice(&message[..ECHO_SIZE]);
-                trailer[ECHO_SIZE..].copy_from_slice(&cookie);
-                return self.queue_cookie_reply(CookieReply { destination: source, route, trailer });
-            }
-            let group = self.admission.get_group(source.ip());
+            let group = match self.admission.check_cookie(now, source.ip(), cookie, message) {
+                CookieCheck::Passed(group) => group,
+                CookieCheck::Required(cookie) => {
+                    let mut trailer = [0; ECHO_SIZE + COOKIE_SIZE];
+                    trailer[..ECHO_SIZE].copy_from_slice(&message[..ECHO_SIZE]);
+                    trailer[ECHO_SIZE..].copy_from_slice(&cookie);
+                    return self.queue_cookie_reply(CookieReply { destination: source, route, trailer });
+                }
+            };
             self.admission.check_pending_room(group)?;
             let (response, keys) = self.answer_hello(now, group, connection_id, route, message)?;
             let session = Session::new(ClientChannel::new(keys, route, now), source, connection_id, hello_digest);
@@ -339,7 +355,7 @@ impl Listener {
         let Some(session) = self.get_session(id).filter(|session| session.accepts_rekey(now, header, message)) else {
             return Ok(());
         };
-        let group = self.admission.get_group(session.address.ip());
+        let group = Some(self.admission.get_group(session.address.ip()));
         let (response, keys) = self.answer_hello(now, group, session.connection_id, session.get_route(), message)?;
         self.get_session_mut(id).ok_or(DropCause::UnknownSession)?.start_rekey(now, response, keys);
         Ok(())
@@ -348,7 +364,7 @@ impl Listener {
     fn answer_hello(
         &mut self,
         now: Time,
-        group: AddressGroup,
+        group: Option<AddressGroup>,
         connection_id: u32,
         route: u32,
         message: &[u8],

@@ -173,3 +173,18 @@ fn arbitrary_datagrams_yield_no_frames() {
         assert!(population.listener.handle_datagram(population.now, get_address(1), &mut datagram).is_none());
     }
 }
+
+#[test]
+fn hellos_without_cookie_do_not_spend_the_share_of_their_source_address() {
+    let mut population = Population::new(LIMITS);
+    for _ in 0..20 {
+        for _ in 0..10 {
+            let mut hello = population.create_hello();
+            population.listener.handle_datagram(population.now, get_address(1), &mut hello);
+        }
+        population.run_tick();
+    }
+    population.add_clients([1]);
+    population.run_ticks(3);
+    assert_eq!(population.listener.get_session_count(), 1);
+}
