@@ -1,1 +1,41 @@
 //! Client library for private blocklist lookups.
+//!
+//! A [`Client`] holds constant-rate links to both operators for as long as it lives, so start it at boot and not
+//! when a link is to be checked. Every result is exact for one named version of the list, or an explicit refusal.
+//!
+//! ```no_run
+//! use blindlist_client::{CallerId, CheckResult, Client, ClientConfig, ClientOptions};
+//!
+//! # fn check(config: &ClientConfig) -> Result<(), blindlist_client::StartError> {
+//! let client = Client::start(config, ClientOptions::default())?;
+//! match client.check_url(CallerId(0), "https://example.com/login") {
+//!     CheckResult::Listed { matches, .. } => println!("listed as {}", matches[0].threat_type),
+//!     CheckResult::NotListed { version } => println!("not listed in version {version}"),
+//!     CheckResult::Refused { reason, .. } => println!("no answer: {reason}"),
+//! }
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! A program with its own event loop drives a [`ClientNode`] instead, and submits checks through its [`Checker`].
+
+mod caller;
+mod checker;
+mod client;
+mod filter;
+mod node;
+mod operator_link;
+mod queue;
+mod result;
+mod slots;
+mod versions;
+
+pub use blindlist_protocol::ClientConfig;
+pub use blindlist_runtime::read_clock;
+pub use blindlist_table::ThreatType;
+pub use checker::{Checker, ClientOptions, ClientStatus};
+pub use client::{Client, StartError};
+pub use filter::{FilterError, SharedFilters, VerifiedFilterFile};
+pub use node::ClientNode;
+pub use result::{CallerId, CheckEvent, CheckReport, CheckResult, CheckStatus, CheckUpdate, Match, Refusal};
+pub use slots::SlotCounters;

@@ -13,6 +13,7 @@ pub use fetcher::Fetcher;
 use blindlist_link::{FrameWriter, get_lane_request_size};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use zerocopy::{Immutable, IntoBytes};
 
 use crate::{DecodeError, VersionId, decode, encode};
 
@@ -34,6 +35,22 @@ pub trait Message: Serialize + DeserializeOwned {
     fn decode_frame(body: &[u8]) -> Result<Self, DecodeError> {
         decode(body)
     }
+}
+
+/// Appends a frame whose body is a fixed-layout `header` and then `payload`. The link's shape reserves the room.
+pub fn push_frame(writer: &mut FrameWriter<'_>, kind: u8, header: &(impl IntoBytes + Immutable), payload: &[u8]) {
+    let header = header.as_bytes();
+    let body = writer.push(kind, header.len() + payload.len());
+    debug_assert!(body.is_some(), "the link's shape has no room for a frame of kind {kind}");
+    if let Some(body) = body {
+        body[..header.len()].copy_from_slice(header);
+        body[header.len()..].copy_from_slice(payload);
+    }
+}
+
+/// Returns whether the sequence number `later` follows `earlier`, allowing for wrap-around.
+pub fn is_sequence_after(later: u32, earlier: u32) -> bool {
+    later.wrapping_sub(earlier).cast_signed() > 0
 }
 
 /// The name of an object that a client, frontend or worker pulls through its lane.

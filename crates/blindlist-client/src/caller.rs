@@ -1,0 +1,76 @@
+//! One caller's lookups and cache.
+
+use std::collections::{HashMap, VecDeque};
+
+use blindlist_runtime::Time;
+use blindlist_table::Record;
+
+/// The SHA-256 of an expression.
+pub(crate) type Hash = [u8; 32];
+
+/// A verified answer: the record, or `None` if the expression is not listed.
+pub(crate) type Answer = Option<Box<Record>>;
+
+/// A check that waits for a lookup.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Waiter {
+    pub check_serial: u64,
+    /// A check that has restarted ignores the lookups of its earlier attempts.
+    pub attempt: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Caller {
+    /// The lookups of the current version that wait for a slot.
+    pub queue: VecDeque<Hash>,
+    /// The waiters of each queued or sent lookup, by version number and hash.
+    pub waiters: HashMap<(u64, Hash), Vec<Waiter>>,
+    /// The total weight of the caller's unfinished checks.
+    pub check_weight: usize,
+    pub last_used: Time,
+    /// Answers of the current version. When the first map is full it replaces the second.
+    cache: [HashMap<Hash, Answer>; 2],
+}
+
+impl Caller {
+    pub fn get_cached_answer(&self, hash: &Hash) -> Option<&Answer> {
+        self.cache.iter().find_map(|answers| answers.get(hash))
+    }
+
+    pub fn cache_answer(&mut self, hash: Hash, answer: Answer, capacity: usize) {
+        if self.cache[0].len() >= capacity / 2 {
+            self.cache.swap(0, 1);
+            self.cache[0].clear();
+        }
+        if capacity > 1 {
+            self.cache[0].insert(hash, answer);
+        }
+    }
+
+    pub fn clear_cache(&mut self) {
+        self.cache = Default::default();
+    }
+
+    /// Adds `waiter` to the lookup of `hash`, which is queued unless it is already queued or sent.
+    pub fn add_waiter(&mut self, version: u64, hash: Hash, waiter: Waiter) {
+        let waiters = self.waiters.entry((version, hash)).or_insert_with(|| {
+            self.queue.push_back(hash);
+            Vec::new()
+        });
+        waiters.push(waiter);
+    }
+
+    /// Forgets the waiters that `is_waiting` rejects, and the queued lookups that nobody else waits for.
+    pub fn prune_queue(&mut self, version: u64, is_waiting: impl Fn(&Waiter) -> bool) {
+        self.queue.retain(|&hash| {
+            let waiters = self.waiters.entry((version, hash)).or_default();
+            waiters.retain(&is_waiting);
+            !waiters.is_empty() || self.waiters.remove(&(version, hash)).is_none()
+        });
+    }
+
+    /// Empties the queue and returns the waiters of its lookups.
+    pub fn drain_queue(&mut self, version: u64) -> Vec<Waiter> {
+        self.queue.drain(..).filter_map(|hash| self.waiters.remove(&(version, hash))).flatten().collect()
+    }
+}

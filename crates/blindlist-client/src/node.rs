@@ -1,0 +1,365 @@
+//! The client's state machine: the schedule of requests, and the exchange between the links and the queue.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::{Arc, TryLockError};
+use std::time::Duration;
+
+use blindlist_link::{FRAME_LANE_CHUNK, Schedule};
+use blindlist_protocol::messages::client::{ClientLayout, FragmentHeader, Intent, ResponseStatus};
+use blindlist_protocol::messages::{Fetcher, Message, ObjectName};
+use blindlist_protocol::{ClientConfig, ConfigError, Directory, Operator, Trust, decode};
+use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
+
+use crate::checker::{Shared, lock};
+use crate::operator_link::OperatorLink;
+use crate::queue::{FreshVersion, Lookup};
+use crate::slots::{FrameSource, PreparedKeys, SlotTracker};
+use crate::versions::VersionTracker;
+use crate::{Checker, ClientOptions, ClientStatus, Refusal};
+
+/// A client whose tick is longer than this joins at this pace, so that it need not wait several ticks for a version.
+const JOIN_INTERVAL: Duration = Duration::from_millis(250);
+/// After this long without admission a client continues at its normal pace, so that an outage draws no flood.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(15);
+/// A refused client asks again after between one and two times this, or its tick if that is longer.
+const BACKOFF_TIME: Duration = Duration::from_secs(2);
+/// The largest random delay of a request. It hides the wake-up latency of the thread, which depends on CPU load.
+const MAX_SEND_WINDOW: Duration = Duration::from_millis(20);
+/// The wait before the queue's lock is tried again.
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_micros(100);
+/// How often a client with a long tick looks for installed prefilter files and expired checks.
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Whether the client holds leases.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    /// Asks for leases at [`JOIN_INTERVAL`] until the given time.
+    Joining(Time),
+    /// Sends slots in every tick.
+    Querying,
+    /// One operator is full, so the next request releases the lease at the other.
+    Releasing,
+    /// Sends nothing until the next tick of the schedule.
+    Refused,
+}
+
+/// The progress of the current tick.
+enum Step {
+    /// Waits for the next tick.
+    Idle,
+    /// Takes lookups from the queue as soon as its lock is free, and dummies instead from `cutoff`.
+    Collecting { retry_time: Time, cutoff: Time, send_time: Time },
+    /// Waits for the send time.
+    Ready { send_time: Time, keys: Option<PreparedKeys> },
+}
+
+/// A client without I/O. It uses socket index 0.
+pub struct ClientNode {
+    shared: Arc<Shared>,
+    random: Box<dyn Random>,
+    links: [OperatorLink; 2],
+    versions: VersionTracker,
+    slots: SlotTracker,
+    fetcher: Fetcher,
+    /// The operator whose directory is being fetched. Other objects come from both.
+    directory_source: Option<Operator>,
+    mode: Mode,
+    step: Step,
+    schedule: Schedule,
+    last_tick_time: Time,
+    /// The sequence number of the next request to be sent.
+    sequence: u32,
+    /// When the requests before `sequence` were sent, oldest first.
+    send_times: VecDeque<Time>,
+    /// When to next exchange news with the queue. It is set by time and by messages, never by a lookup.
+    exchange_time: Time,
+    is_service_full: bool,
+}
+
+impl ClientNode {
+    /// Returns a client that starts to connect at `now`, and the handle for its callers.
+    pub fn new(
+        config: &ClientConfig,
+        options: ClientOptions,
+        mut random: Box<dyn Random>,
+        now: Now,
+    ) -> Result<(Self, Checker), ConfigError> {
+        let trust = Arc::new(Trust::new(&config.trust)?);
+        let layout = ClientLayout::new(&trust)?;
+        let [a, b] = Operator::BOTH.map(|operator| {
+            let directory =
+                trust.verify_directory(operator, &config.directories[operator.index()], now.unix_seconds)?;
+            let route = options.route.unwrap_or_else(|| random.next_u64() as u32);
+            let link = OperatorLink::new(
+                Arc::clone(&trust),
+                operator,
+                directory.clone(),
+                layout.request_shape,
+                route,
+                &mut *random,
+            );
+            Ok::<_, ConfigError>(link)
+        });
+        let shared = Arc::new(Shared::new(Arc::clone(&trust), &options));
+        let checker = Checker { shared: Arc::clone(&shared) };
+        let mut node = Self {
+            shared,
+            random,
+            links: [a?, b?],
+            slots: SlotTracker::new(&trust, layout),
+            fetcher: Fetcher::default(),
+            directory_source: None,
+            mode: Mode::Querying,
+            step: Step::Idle,
+            schedule: Schedule::new(now.time, trust.generation().request_interval()),
+            last_tick_time: now.time,
+            sequence: 0,
+            send_times: VecDeque::new(),
+            exchange_time: now.time,
+            is_service_full: false,
+            versions: VersionTracker::new(trust),
+        };
+        node.start_joining(now.time);
+        Ok((node, checker))
+    }
+
+    /// Restarts the schedule at a random phase, which spreads clients that start together over the batches.
+    fn set_mode(&mut self, mode: Mode, earliest: Time, interval: Duration) {
+        let phase = Duration::from_nanos(self.random.next_below(interval.as_nanos() as u64));
+        (self.mode, self.schedule) = (mode, Schedule::new(earliest + phase, interval));
+    }
+
+    fn start_joining(&mut self, now: Time) {
+        self.links.iter_mut().for_each(OperatorLink::reconnect);
+        let interval = self.shared.trust.generation().request_interval();
+        let mode = if interval > JOIN_INTERVAL { Mode::Joining(now + JOIN_TIMEOUT) } else { Mode::Querying };
+        self.set_mode(mode, now, interval.min(JOIN_INTERVAL));
+    }
+
+    /// Decides everything about the request of `tick` other than the rows inside its keys.
+    fn begin_tick(&mut self, now: Time, tick: u64) {
+        let generation = self.shared.trust.generation();
+        let (request_interval, deadline) = (generation.request_interval(), generation.deadline());
+        let has_slept = now - std::mem::replace(&mut self.last_tick_time, now) > generation.get_lease_timeout();
+        if has_slept || self.mode == Mode::Refused {
+            return self.start_joining(now);
+        }
+        let interval = self.schedule.get_interval();
+        // With a long tick, one missed response is enough. With a short one, a frontend may pause briefly.
+        let silence_timeout = (2 * deadline).max(Duration::from_secs(1));
+        for link in &mut self.links {
+            link.check_members(now, silence_timeout, &mut *self.random);
+        }
+        self.update_version(now);
+        let is_admitted = self.links.iter().all(|link| link.get_serving_mask() != 0);
+        self.is_service_full &= !is_admitted;
+        if self.links.iter().any(OperatorLink::is_service_full) {
+            (self.mode, self.is_service_full) = (Mode::Releasing, true);
+        } else if let Mode::Joining(timeout) = self.mode
+            && (now >= timeout || is_admitted && now < self.versions.get_fresh_version().valid_until)
+        {
+            self.exchange_time = now;
+            return self.set_mode(Mode::Querying, now, request_interval);
+        }
+        // Keys are ready before the send time, which is drawn before the queue is read.
+        let lead = (Duration::from_millis(2) + Duration::from_micros(20) * self.slots.get_slot_count() as u32)
+            .min(interval / 8);
+        let window = (interval / 8).min(MAX_SEND_WINDOW);
+        let start = now.max(self.schedule.get_deadline(tick));
+        let send_time = start + lead + Duration::from_nanos(self.random.next_below(window.as_nanos() as u64));
+        self.step = Step::Collecting { retry_time: now, cutoff: start + lead / 2, send_time };
+    }
+
+    fn update_version(&mut self, now: Time) {
+        if let Ok(mut files) = self.shared.filter_files.try_lock() {
+            self.versions.add_filter_files(files.drain(..));
+        }
+        self.versions.choose_version(now, &self.links);
+        let directory = || self.links.iter().find_map(|link| Some((link.operator, link.find_newer_directory()?)));
+        let (source, target) = match self.versions.select_object() {
+            Some(target) => (None, Some(target)),
+            None => directory()
+                .map(|(operator, serial)| (operator, (ObjectName::Directory(serial), Directory::MAX_SIZE)))
+                .unzip(),
+        };
+        if std::mem::replace(&mut self.directory_source, source) != source {
+            self.fetcher.set_target(None);
+        }
+        self.fetcher.set_target(target);
+    }
+
+    /// Gives the queue the version and the outcomes, and takes up to `lookup_count` lookups.
+    ///
+    /// Returns `None` if a caller holds the lock.
+    fn exchange_with_queue(&mut self, now: Time, lookup_count: usize) -> Option<Vec<Lookup>> {
+        self.slots.expire_requests(now);
+        let mut guard = match self.shared.queue.try_lock() {
+            Ok(guard) => guard,
+            Err(TryLockError::Poisoned(error)) => error.into_inner(),
+            Err(TryLockError::WouldBlock) => return None,
+        };
+        let (queue, status) = &mut *guard;
+        for (lookup, outcome) in self.slots.outcomes.drain(..) {
+            let is_fresh = now < self.versions.get_expiry(lookup.version);
+            queue.complete_lookup(now, lookup, if is_fresh { outcome } else { Err(Refusal::NoFreshVersion) });
+        }
+        queue.set_version(now, self.versions.get_fresh_version(), self.versions.filter_updates.drain(..));
+        if queue.filter.get_number() != self.versions.get_filter_number() {
+            self.versions.discard_filter();
+        }
+        queue.set_blanket_refusal(now, self.is_service_full.then_some(Refusal::ServiceFull));
+        queue.expire_checks(now);
+        *status = ClientStatus {
+            is_connected: self.links.iter().all(OperatorLink::is_connected),
+            filter_version: self.versions.get_filter_number(),
+            needs_filter_file: self.versions.needs_filter_file(),
+            slots: self.slots.counters,
+            ..ClientStatus::default()
+        };
+        // Only a client that waits for a file needs to wake often. Otherwise it wakes once more to expire its slots.
+        let idle_time = if status.needs_filter_file || self.slots.has_requests() {
+            HOUSEKEEPING_INTERVAL
+        } else {
+            10 * HOUSEKEEPING_INTERVAL
+        };
+        self.exchange_time = now + idle_time;
+        Some(std::iter::from_fn(|| queue.take_lookup(now)).take(lookup_count).collect())
+    }
+
+    fn collect_lookups(&mut self, now: Time, cutoff: Time, send_time: Time) {
+        let version = self.versions.get_current().filter(|_| self.mode == Mode::Querying).cloned();
+        let lookup_count = if version.is_some() { self.slots.get_slot_count() } else { 0 };
+        let lookups = self.exchange_with_queue(now, lookup_count);
+        self.step = if lookups.is_none() && now < cutoff {
+            Step::Collecting { retry_time: cutoff.min(now + LOCK_RETRY_INTERVAL), cutoff, send_time }
+        } else {
+            let lookups = lookups.unwrap_or_default();
+            let keys = version
+                .map(|version| self.slots.prepare_keys(self.sequence, send_time, version, &lookups, &mut *self.random));
+            Step::Ready { send_time, keys }
+        };
+    }
+
+    fn send_request(&mut self, now: Now, keys: Option<&PreparedKeys>, output: &mut dyn Transmit) {
+        let generation = self.shared.trust.generation();
+        let (intent, lane_bytes) = match self.mode {
+            Mode::Joining(_) => (Intent::Join, ClientLayout::JOIN_LANE_BYTES),
+            Mode::Querying => (Intent::Query, generation.client_lane_bytes as usize),
+            Mode::Releasing | Mode::Refused => (Intent::Release, 0),
+        };
+        for link in &mut self.links {
+            let operator = link.operator;
+            let is_source = lane_bytes > 0 && self.directory_source.is_none_or(|source| source == operator);
+            link.send_request(now, (self.sequence, intent), &mut *self.random, output, |writer, member_index| {
+                keys.inspect(|keys| keys.write_slots(writer, operator));
+                if is_source {
+                    self.fetcher.write_request(writer, get_source_index(operator, member_index), lane_bytes);
+                }
+            });
+        }
+        self.sequence = self.sequence.wrapping_add(1);
+        self.send_times.push_back(now.time);
+        if self.send_times.len() > (2 * generation.deadline_ms / generation.request_interval_ms) as usize + 4 {
+            self.send_times.pop_front();
+        }
+        if self.mode == Mode::Releasing {
+            let backoff = BACKOFF_TIME.max(generation.request_interval());
+            self.set_mode(Mode::Refused, now.time + backoff, backoff);
+        }
+    }
+
+    fn handle_status(&mut self, operator: Operator, member_index: usize, status: ResponseStatus) {
+        let age = self.sequence.wrapping_sub(status.acknowledged_sequence) as usize;
+        if let Some(&request_time) = self.send_times.len().checked_sub(age).and_then(|index| self.send_times.get(index))
+        {
+            self.versions.handle_listing(operator, request_time, &status.versions);
+        }
+        self.links[operator.index()].handle_status(member_index, status, self.sequence);
+    }
+
+    fn accept_download(&mut self, now: Now) {
+        let Some((name, object)) = self.fetcher.take_complete() else { return };
+        let accepted = object.verify().ok().and_then(|bytes| match (name, self.directory_source) {
+            (ObjectName::Directory(serial), Some(operator)) => {
+                let signed = decode(&bytes).ok()?;
+                let directory = self.shared.trust.verify_directory(operator, &signed, now.unix_seconds).ok()?;
+                (directory.serial == serial).then(|| self.links[operator.index()].set_directory(directory.clone()))
+            }
+            _ => self.versions.accept_object(now, name, &bytes),
+        });
+        match accepted {
+            Some(()) => self.fetcher.set_target(None),
+            None => self.fetcher.restart(),
+        }
+    }
+}
+
+/// Numbers the frontends of both operators for the lane.
+fn get_source_index(operator: Operator, member_index: usize) -> usize {
+    2 * member_index + operator.index()
+}
+
+impl Node for ClientNode {
+    fn handle_datagram(&mut self, now: Now, _socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
+        let Some((operator, member_index)) =
+            self.links.iter().find_map(|link| Some((link.operator, link.find_member(source)?)))
+        else {
+            return;
+        };
+        let link = &mut self.links[operator.index()];
+        let Some(frames) = link.open_datagram(now, member_index, source, datagram) else { return };
+        let frame_source = FrameSource { operator, member_index, serving_mask: link.get_serving_mask() };
+        for (kind, body) in frames {
+            match kind {
+                FragmentHeader::KIND => self.slots.handle_fragment(now.time, frame_source, body).unwrap_or_default(),
+                FRAME_LANE_CHUNK => self.fetcher.handle_chunk(get_source_index(operator, member_index), body),
+                ResponseStatus::KIND => {
+                    if let Ok(status) = ResponseStatus::decode_frame(body) {
+                        self.handle_status(operator, member_index, status);
+                    }
+                }
+                _ => {}
+            }
+        }
+        self.accept_download(now);
+        self.exchange_time = self.exchange_time.min(now.time);
+    }
+
+    fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
+        if matches!(self.step, Step::Idle)
+            && let Some(tick) = self.schedule.poll_tick(now.time)
+        {
+            self.begin_tick(now.time, tick);
+        }
+        match std::mem::replace(&mut self.step, Step::Idle) {
+            Step::Collecting { cutoff, send_time, .. } => self.collect_lookups(now.time, cutoff, send_time),
+            Step::Ready { send_time, keys } if now.time >= send_time => self.send_request(now, keys.as_ref(), output),
+            // The queue's work depends on demand, so none is done between key generation and the send.
+            step @ Step::Ready { .. } => self.step = step,
+            Step::Idle if now.time >= self.exchange_time => {
+                self.update_version(now.time);
+                if self.exchange_with_queue(now.time, 0).is_none() {
+                    self.exchange_time = now.time + LOCK_RETRY_INTERVAL;
+                }
+            }
+            Step::Idle => {}
+        }
+    }
+
+    fn get_next_deadline(&self) -> Time {
+        match self.step {
+            Step::Idle => self.schedule.get_next_deadline().min(self.exchange_time),
+            Step::Collecting { retry_time, .. } => retry_time,
+            Step::Ready { send_time, .. } => send_time,
+        }
+    }
+}
+
+impl Drop for ClientNode {
+    fn drop(&mut self) {
+        let queue = &mut lock(&self.shared.queue).0;
+        queue.set_blanket_refusal(self.last_tick_time, Some(Refusal::Stopped));
+        queue.set_version(self.last_tick_time, FreshVersion::default(), std::iter::empty());
+    }
+}

@@ -1,0 +1,245 @@
+//! The client's link to one operator: its frontend group, its lease, and failover.
+//!
+//! Every decision here is a function of time and of received messages. None can see the queue.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindlist_link::{ClientLink, FrameWriter, Frames, Shape};
+use blindlist_protocol::messages::client::{Admission, Intent, RequestHeader, ResponseStatus, Ticket};
+use blindlist_protocol::messages::{Message, is_sequence_after};
+use blindlist_protocol::{Directory, NodeId, Operator, Role, Trust};
+use blindlist_runtime::{Now, Random, Time, Transmit};
+
+/// The most groups that a client asks before it takes the service to be full.
+const MAX_GROUP_ATTEMPTS: usize = 64;
+/// A client with a ticket leaves a group after one member has refused it for between one and three times this.
+const CONFLICT_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// The session with one frontend.
+struct Member {
+    link: ClientLink,
+    /// The newest status, unless the frontend has fallen silent since.
+    status: Option<ResponseStatus>,
+    /// When the oldest request after the last sign of life was sent.
+    unanswered_since: Option<Time>,
+    /// Whether the frontend was silent for a whole timeout, and has not sent a status since.
+    is_silent: bool,
+}
+
+impl Member {
+    fn is_serving(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| status.admission != Admission::Full)
+    }
+
+    fn is_full(&self) -> bool {
+        self.status.is_some() && !self.is_serving()
+    }
+}
+
+pub(crate) struct OperatorLink {
+    trust: Arc<Trust>,
+    pub operator: Operator,
+    shape: Shape,
+    route: u32,
+    directory: Directory,
+    /// The current group's position in the directory, or `None` if a new directory no longer lists it.
+    group_position: Option<usize>,
+    members: Vec<Member>,
+    /// The ticket, and the sequence number of the first request that presents it.
+    ticket: Option<(Ticket, u32)>,
+    /// When to give up on a group that has a full member.
+    leave_time: Option<Time>,
+    /// Whether the last request released the lease, so that the next goes to another group.
+    has_left: bool,
+    /// The groups in a row that were full.
+    full_group_count: usize,
+}
+
+impl OperatorLink {
+    pub fn new(
+        trust: Arc<Trust>,
+        operator: Operator,
+        directory: Directory,
+        shape: Shape,
+        route: u32,
+        random: &mut dyn Random,
+    ) -> Self {
+        let mut link = Self {
+            trust,
+            operator,
+            shape,
+            route,
+            directory,
+            group_position: None,
+            members: Vec::new(),
+            ticket: None,
+            leave_time: None,
+            has_left: false,
+            full_group_count: 0,
+        };
+        link.join_next_group(random);
+        link
+    }
+
+    /// Returns a bit for each member that has admitted the client and is responding.
+    pub fn get_serving_mask(&self) -> u8 {
+        self.members.iter().enumerate().map(|(index, member)| u8::from(member.is_serving()) << index).sum()
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.members.iter().all(Member::is_serving)
+    }
+
+    /// Returns whether every group that was tried has refused the client.
+    pub fn is_service_full(&self) -> bool {
+        self.full_group_count >= self.directory.groups.len().min(MAX_GROUP_ATTEMPTS)
+    }
+
+    /// Returns the newest status of each responding member.
+    pub fn iter_statuses(&self) -> impl Iterator<Item = &ResponseStatus> {
+        self.members.iter().filter_map(|member| member.status.as_ref())
+    }
+
+    /// Returns the serial of a newer directory that a member offers.
+    pub fn find_newer_directory(&self) -> Option<u32> {
+        self.iter_statuses()
+            .map(|status| status.directory_serial)
+            .max()
+            .filter(|&serial| serial > self.directory.serial)
+    }
+
+    pub fn set_directory(&mut self, directory: Directory) {
+        let current = self.group_position.map(|position| &self.directory.groups[position]);
+        self.group_position = directory.groups.iter().position(|group| Some(group) == current);
+        self.directory = directory;
+    }
+
+    /// Starts new sessions with the same group, after a time in which the client sent nothing.
+    pub fn reconnect(&mut self) {
+        self.full_group_count = 0;
+        self.leave_time = None;
+        for member in &mut self.members {
+            member.link.reconnect();
+            (member.status, member.unanswered_since, member.is_silent) = (None, None, false);
+        }
+    }
+
+    /// Records the status of a member. `next_sequence` is that of the next request to be sent.
+    pub fn handle_status(&mut self, member_index: usize, status: ResponseStatus, next_sequence: u32) {
+        let member = &mut self.members[member_index];
+        let sequence = status.acknowledged_sequence;
+        (member.unanswered_since, member.is_silent) = (None, false);
+        if member.status.as_ref().is_some_and(|newest| is_sequence_after(newest.acknowledged_sequence, sequence)) {
+            return;
+        }
+        if let Admission::Admitted(offered) = status.admission {
+            self.ticket = Some(match self.ticket {
+                Some((ticket, since)) if ticket.id == offered.id => (offered, since),
+                // The member has not seen the client's ticket yet, and will adopt it.
+                Some((ticket, since)) if is_sequence_after(since, sequence) => (ticket, since),
+                _ => (offered, next_sequence),
+            });
+        }
+        member.status = Some(status);
+    }
+
+    /// Reconnects to silent members and changes group if needed. `silence_timeout` is how long an answer may take.
+    pub fn check_members(&mut self, now: Time, silence_timeout: Duration, random: &mut dyn Random) {
+        for member in &mut self.members {
+            if member.unanswered_since.take_if(|since| now - *since > silence_timeout).is_some() {
+                member.link.reconnect();
+                (member.status, member.is_silent) = (None, true);
+            }
+        }
+        let is_group_dead = self.members.iter().all(|member| member.is_silent) && self.directory.groups.len() > 1;
+        if self.has_left || is_group_dead {
+            // A group that is down may have room, so it does not count towards a full service.
+            self.full_group_count =
+                if self.leave_time.is_some() && !is_group_dead { self.full_group_count + 1 } else { 0 };
+            self.join_next_group(random);
+        } else if !self.members.iter().any(Member::is_full) {
+            self.leave_time = None;
+            if self.is_connected() {
+                self.full_group_count = 0;
+            }
+        } else if self.leave_time.is_none() {
+            // Two clients that each hold the same lease at one member must not both leave.
+            let wait =
+                CONFLICT_TIMEOUT + Duration::from_nanos(random.next_below(2 * CONFLICT_TIMEOUT.as_nanos() as u64));
+            self.leave_time = Some(if self.ticket.is_some() { now + wait } else { now });
+        }
+    }
+
+    /// Sends one request to every member. `write_body` gets the member's index and adds the slots and lane request.
+    pub fn send_request(
+        &mut self,
+        now: Now,
+        (sequence, intent): (u32, Intent),
+        random: &mut dyn Random,
+        output: &mut dyn Transmit,
+        mut write_body: impl FnMut(&mut FrameWriter<'_>, usize),
+    ) {
+        self.has_left = self.group_position.is_none() || self.leave_time.is_some_and(|time| now.time >= time);
+        let intent = if self.has_left { Intent::Release } else { intent };
+        let header = RequestHeader { sequence, intent, ticket: self.ticket.map(|(ticket, _)| ticket) };
+        for (member_index, member) in self.members.iter_mut().enumerate() {
+            member.unanswered_since.get_or_insert(now.time);
+            member.link.send_tick(now, random, 0, output, |writer| {
+                header.write_frame(writer);
+                write_body(writer, member_index);
+            });
+        }
+    }
+
+    /// Returns the index of the member at `address`.
+    pub fn find_member(&self, address: SocketAddr) -> Option<usize> {
+        self.members.iter().position(|member| member.link.get_address() == address)
+    }
+
+    /// Passes a datagram to the session with a member and returns its frames.
+    pub fn open_datagram<'a>(
+        &mut self,
+        now: Now,
+        member_index: usize,
+        source: SocketAddr,
+        datagram: &'a mut [u8],
+    ) -> Option<Frames<'a>> {
+        let member = &mut self.members[member_index];
+        let was_connected = member.link.is_connected();
+        let frames = member.link.handle_datagram(now, source, datagram);
+        if member.link.is_connected() && !was_connected {
+            // A completed handshake is a sign of life, and with a long tick the first status comes a tick later.
+            member.unanswered_since = None;
+        }
+        frames
+    }
+
+    fn join_next_group(&mut self, random: &mut dyn Random) {
+        let group_count = self.directory.groups.len();
+        // After a refusal the groups are tried in turn. Otherwise the choice is random, so that the clients of a dead
+        // frontend spread over all others.
+        let step = if self.full_group_count > 0 { 1 } else { 1 + random.next_below(group_count as u64 - 1) as usize };
+        let position = match self.group_position {
+            Some(position) => (position + step) % group_count,
+            None => random.next_below(group_count as u64) as usize,
+        };
+        let group = &self.directory.groups[position];
+        let members = group.frontends.iter().enumerate().map(|(member_index, &address)| {
+            let node_index = group.index as usize * group.frontends.len() + member_index;
+            let node = NodeId::new(self.operator, Role::Frontend, node_index);
+            let link = ClientLink::new(
+                address,
+                node.into(),
+                self.shape,
+                self.route,
+                self.trust.get_prologue(),
+                self.trust.clone(),
+            );
+            Member { link, status: None, unanswered_since: None, is_silent: false }
+        });
+        self.members = members.collect();
+        (self.group_position, self.ticket, self.leave_time, self.has_left) = (Some(position), None, None, false);
+    }
+}
