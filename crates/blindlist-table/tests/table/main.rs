@@ -1,5 +1,9 @@
 //! Tests of the public API, by topic.
 
+mod formats;
+mod geometry;
 mod model;
 mod prefilter;
+mod proofs;
 mod support;
+mod updates;

@@ -1,0 +1,159 @@
+//! Measures the table and the prefilter on synthetic records, and checks every result.
+//!
+//! `measure_table table RECORD_COUNT` measures the server side. `measure_table client RECORD_COUNT` measures a client's
+//! prefilter in a child process, so that its peak memory excludes the table.
+
+use std::error::Error;
+use std::hint::black_box;
+use std::io::{BufReader, Read, Write};
+use std::ops::Range;
+use std::process::{Command, Stdio};
+use std::time::Instant;
+
+use blindlist_table::*;
+use rayon::prelude::*;
+
+type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
+
+const SEED: Seed = [1; 32];
+const PREFIX_BITS: u32 = 40;
+const CLIENT_DELTA_COUNT: u64 = 48;
+const PEAK_CHANGE_COUNT: u64 = 10_000;
+
+fn main() -> Result {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
+        ["table", record_count] => measure_table(record_count.parse()?),
+        ["client", record_count] => feed_client(record_count.parse()?),
+        ["client-process", record_count] => measure_client(record_count.parse()?),
+        _ => Err("usage: measure_table table|client RECORD_COUNT".into()),
+    }
+}
+
+fn create_hash(id: u64) -> [u8; 32] {
+    blake3::hash(&id.to_le_bytes()).into()
+}
+
+/// Returns a record with a detail of 0 to 200 bytes.
+fn create_record(id: u64) -> Record {
+    Record::new(create_hash(id), ThreatType::Phishing, &"d".repeat((id % 201) as usize)).expect("detail fits")
+}
+
+/// Returns changes that remove the `change_count / 2` lowest of `ids` and add as many above, and advances `ids`.
+fn create_churn(ids: &mut Range<u64>, change_count: u64) -> Vec<Change> {
+    let previous = std::mem::replace(ids, ids.start + change_count / 2..ids.end + change_count / 2);
+    let deletions = (previous.start..ids.start).map(|id| Change::Delete(create_hash(id)));
+    deletions.chain((previous.end..ids.end).map(|id| Change::Upsert(create_record(id)))).collect()
+}
+
+fn measure<T>(label: &str, operation: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let result = operation();
+    println!("{label}: {:.2} ms", start.elapsed().as_secs_f64() * 1e3);
+    result
+}
+
+/// Prints the mean time of `is_correct` over `inputs`, all of which must give true.
+fn measure_each<T>(label: &str, inputs: &[T], is_correct: impl Fn(&T) -> bool) {
+    let start = Instant::now();
+    assert!(inputs.iter().all(|input| is_correct(black_box(input))), "{label} gave a wrong result");
+    println!("{label}: {:.0} ns each", start.elapsed().as_nanos() as f64 / inputs.len() as f64);
+}
+
+fn print_memory(label: &str) -> Result {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let lines = status.lines().filter(|line| line.starts_with("VmHWM") || line.starts_with("VmRSS"));
+    println!("{label}: {}", lines.flat_map(str::split_whitespace).collect::<Vec<_>>().join(" "));
+    Ok(())
+}
+
+fn build_table(record_count: u64) -> Result<Table> {
+    let changes = (0..record_count).into_par_iter().map(|id| Change::Upsert(create_record(id))).collect();
+    measure("build (total)", || {
+        let mut table = measure("  new", || Geometry::new(record_count).map(|geometry| Table::new(geometry, SEED)))?;
+        let (delta, _) = measure("  compute_delta", || table.compute_delta(changes, true))?;
+        measure("  apply_delta", || table.apply_delta(&delta, &SEED))?;
+        Ok(table)
+    })
+}
+
+fn measure_table(record_count: u64) -> Result {
+    let mut table = build_table(record_count)?;
+    print_memory("after build")?;
+    let mut state =
+        measure("prefilter from_table", || PrefilterState::from_table(PREFIX_BITS, &table, &Default::default()))?;
+    let mut ids = 0..record_count;
+    for change_count in [300, PEAK_CHANGE_COUNT, 300_000].into_iter().filter(|&count| count <= record_count) {
+        println!("{change_count} changes");
+        let changes = create_churn(&mut ids, change_count);
+        let (delta, _) = measure("  compute_delta", || table.compute_delta(changes, false))?;
+        let applied = measure("  apply_delta", || table.apply_delta(&delta, &SEED))?;
+        println!("  diff (rows, nodes): {:?}", applied.diff().map(|diff| (diff.rows.len(), diff.nodes.len())));
+        let filter_applied = measure("  prefilter apply_delta", || state.apply_delta(&delta, &table, None))?;
+        println!("  prefilter delta: {} bytes", filter_applied.delta().encode().len());
+    }
+    let snapshot = measure("encode_snapshot", || table.encode_snapshot());
+    println!("snapshot: {} bytes", snapshot.len());
+    let decoded = measure("decode_snapshot", || Table::decode_snapshot(table.geometry(), &snapshot))?;
+    assert_eq!(decoded.roots(), table.roots());
+    drop((decoded, snapshot));
+    measure("reseed", || table.apply_delta(&Delta::default(), &[2; 32]))?;
+    assert!(ids.clone().into_par_iter().all(|id| table.get_record(&create_hash(id)) == Some(create_record(id))));
+    measure_verification(&table, ids);
+    Ok(())
+}
+
+fn measure_verification(table: &Table, ids: Range<u64>) {
+    let (geometry, seed, roots) = (table.geometry(), table.seed(), table.roots());
+    let read_answer = |record: Record| (table.read_answer(get_candidate_rows(geometry, &seed, &record.hash())), record);
+    let answers: Vec<_> = ids.take(20_000).map(create_record).map(read_answer).collect();
+    measure_each("verify_answer and find_record", &answers, |(answer, record)| {
+        let rows = get_candidate_rows(geometry, &seed, &record.hash());
+        let verified = verify_answer(geometry, &roots, rows, answer);
+        verified.is_ok_and(|rows| rows.find_record(&record.hash()).as_ref() == Some(record))
+    });
+}
+
+/// Sends a filter, and then each (digest, size, delta), to a child process that runs [`measure_client`].
+fn feed_client(record_count: u64) -> Result {
+    let mut table = build_table(record_count)?;
+    let mut state = PrefilterState::from_table(PREFIX_BITS, &table, &PopularSites::default())?;
+    let mut input = state.filter().encode();
+    println!("prefilter: {} bytes", input.len());
+    let mut ids = 0..record_count;
+    for _ in 0..CLIENT_DELTA_COUNT {
+        let (delta, _) = table.compute_delta(create_churn(&mut ids, PEAK_CHANGE_COUNT), false)?;
+        table.apply_delta(&delta, &SEED)?;
+        let bytes = state.apply_delta(&delta, &table, None)?.delta().encode();
+        input.extend([&state.filter().digest()[..], &bytes.len().to_le_bytes(), &bytes].concat());
+    }
+    let mut command = Command::new(std::env::current_exe()?);
+    let mut child = command.args(["client-process", &record_count.to_string()]).stdin(Stdio::piped()).spawn()?;
+    child.stdin.take().ok_or("child has no stdin")?.write_all(&input)?;
+    if child.wait()?.success() { Ok(()) } else { Err("the client process failed".into()) }
+}
+
+fn measure_client(record_count: u64) -> Result {
+    let mut input = BufReader::with_capacity(1 << 16, std::io::stdin().lock());
+    let mut filter = measure("client read_from", || Prefilter::read_from(&mut input))?;
+    print_memory("client after load")?;
+    measure(&format!("client {CLIENT_DELTA_COUNT} deltas of {PEAK_CHANGE_COUNT} changes"), || -> Result {
+        for _ in 0..CLIENT_DELTA_COUNT {
+            let (mut digest, mut size) = ([0; 32], 0_usize.to_le_bytes());
+            input.read_exact(&mut digest)?;
+            input.read_exact(&mut size)?;
+            let mut bytes = vec![0; usize::from_le_bytes(size)];
+            input.read_exact(&mut bytes)?;
+            filter.apply_delta(&PrefilterDelta::decode(&bytes)?, &digest)?;
+        }
+        Ok(())
+    })?;
+    print_memory("client after deltas")?;
+    let first_id = CLIENT_DELTA_COUNT * PEAK_CHANGE_COUNT / 2;
+    let listed: Vec<_> = (first_id..first_id + record_count).take(1_000_000).map(create_hash).collect();
+    measure_each("contains (listed)", &listed, |hash| filter.contains(hash));
+    let unlisted: Vec<_> = (1 << 40..).take(4_000_000).map(create_hash).collect();
+    let count_matches = || unlisted.iter().filter(|hash| filter.contains(hash)).count();
+    println!("false matches: {}", measure("contains (4,000,000 unlisted)", count_matches));
+    Ok(())
+}

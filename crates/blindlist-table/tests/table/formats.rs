@@ -1,0 +1,175 @@
+//! Committed encodings, size limits and malformed input. Set `BLINDLIST_WRITE_FIXTURES=1` to write the fixtures of a
+//! new format version.
+
+use std::path::Path;
+
+use blindlist_table::*;
+
+use crate::support::*;
+
+const MAX_RECORDS: u64 = 100;
+/// Offset of the first leaf size in a snapshot.
+const LEAF_SIZES_OFFSET: usize = 45;
+
+type Reencode = fn(&[u8]) -> Result<Vec<u8>, DecodeError>;
+
+/// Returns the name, a sample and a decode-then-encode function of each format.
+fn create_samples() -> [(&'static str, Vec<u8>, Reencode); 5] {
+    let mut table = build_table(MAX_RECORDS, 12);
+    let popular_sites = PopularSites::new((10..40).map(create_hash)).unwrap();
+    let mut state = PrefilterState::from_table(7, &table, &popular_sites).unwrap();
+    let mut changes = create_upserts(12..16);
+    changes.extend([
+        Change::Delete(create_hash(2)),
+        Change::Delete(create_hash(11)),
+        Change::Upsert(create_record(3, 1)),
+    ]);
+    let (delta, _) = table.compute_delta(changes, false).unwrap();
+    table.apply_delta(&delta, &SEED).unwrap();
+    let filter_delta = state.apply_delta(&delta, &table, None).unwrap().delta().encode();
+    [
+        ("delta-v1.bin", delta.encode(), |bytes| {
+            let delta = Delta::decode(bytes)?;
+            assert_eq!(delta.iter_changes().count(), delta.len());
+            Ok(delta.encode())
+        }),
+        ("snapshot-v1.bin", table.encode_snapshot(), |bytes| Ok(decode_snapshot(bytes)?.encode_snapshot())),
+        ("prefilter-v1.bin", state.filter().encode(), |bytes| Ok(Prefilter::decode(bytes)?.encode())),
+        ("prefilter-delta-v1.bin", filter_delta, |bytes| Ok(PrefilterDelta::decode(bytes)?.encode())),
+        ("popular-sites-v1.bin", popular_sites.encode(), |bytes| Ok(PopularSites::decode(bytes)?.encode())),
+    ]
+}
+
+fn decode_snapshot(bytes: &[u8]) -> Result<Table, DecodeError> {
+    Table::decode_snapshot(Geometry::new(MAX_RECORDS).unwrap(), bytes)
+}
+
+fn assert_matches_fixture(name: &str, actual: &[u8]) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name);
+    if std::env::var_os("BLINDLIST_WRITE_FIXTURES").is_some() {
+        std::fs::write(&path, actual).unwrap();
+    }
+    assert!(std::fs::read(&path).unwrap() == actual, "{name} differs from the current encoding");
+}
+
+#[test]
+fn encodings_match_fixtures() {
+    for (name, bytes, reencode) in create_samples() {
+        assert_matches_fixture(name, &bytes);
+        assert_eq!(reencode(&bytes).unwrap(), bytes);
+    }
+}
+
+/// Stores replay deltas and compare roots and digests with the manifest, so the algorithms are part of the format.
+#[test]
+fn roots_and_digests_match_fixture() {
+    let mut table = build_table(20_000, 20_000);
+    let mut lines = vec![format!("build {}", hex::encode(table.roots().as_flattened()))];
+    let deletions = (0..300).map(|id| Change::Delete(create_hash(id)));
+    apply_changes(&mut table, deletions.chain(create_upserts(20_000..20_300)).collect());
+    lines.push(format!("delta {}", hex::encode(table.roots().as_flattened())));
+    table.apply_delta(&Delta::default(), &[8; 32]).unwrap();
+    lines.push(format!("reseed {}", hex::encode(table.roots().as_flattened())));
+    lines.push(format!("full {}", hex::encode(build_table(15_630, 15_630).roots().as_flattened())));
+    let popular_sites = PopularSites::new((0..300).map(create_hash)).unwrap();
+    for prefix_bits in [16, 40] {
+        let digest = PrefilterState::from_table(prefix_bits, &table, &popular_sites).unwrap().filter().digest();
+        lines.push(format!("prefilter-{prefix_bits} {}", hex::encode(digest)));
+    }
+    assert_matches_fixture("digests-v1.txt", (lines.join("\n") + "\n").as_bytes());
+}
+
+#[test]
+fn truncated_extended_and_newer_encodings_are_rejected() {
+    for (name, bytes, reencode) in create_samples() {
+        for size in 0..bytes.len() {
+            assert!(reencode(&bytes[..size]).is_err(), "{name} size={size}");
+        }
+        assert_eq!(reencode(&[&bytes[..], &[0]].concat()), Err(DecodeError::TrailingBytes { count: 1 }));
+        let newer = [&bytes[..4], &[2], &bytes[5..]].concat();
+        assert_eq!(reencode(&newer), Err(DecodeError::UnsupportedVersion { expected: 1, actual: 2 }));
+    }
+}
+
+#[test]
+fn altered_encodings_are_rejected_or_canonical() {
+    for (name, mut bytes, reencode) in create_samples() {
+        for (offset, error) in (0..bytes.len()).flat_map(|offset| [(offset, 1 << (offset % 8)), (offset, 0xff)]) {
+            bytes[offset] ^= error;
+            if let Ok(reencoded) = reencode(&bytes) {
+                assert!(reencoded == bytes, "{name} offset={offset} decodes but is not canonical");
+            }
+            bytes[offset] ^= error;
+        }
+    }
+}
+
+#[test]
+fn altered_prefilter_is_rejected_or_has_another_digest() {
+    let filter = Prefilter::build(24, (0..1_100).map(create_hash)).unwrap();
+    let mut bytes = filter.encode();
+    for bit in 0..8 * bytes.len() {
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        assert!(!Prefilter::decode(&bytes).is_ok_and(|altered| altered.digest() == filter.digest()), "bit={bit}");
+        bytes[bit / 8] ^= 1 << (bit % 8);
+    }
+}
+
+/// Returns a snapshot that has record 0 in each of the (sub-table, cell index) `cells`.
+fn create_snapshot(cells: &[(usize, usize)]) -> Vec<u8> {
+    let mut leaves = [Vec::new(), Vec::new()];
+    for &(subtable, cell) in cells {
+        let leaf = &mut leaves[subtable];
+        leaf.resize(leaf.len().max(512), 0);
+        leaf[cell / 8] |= 1 << (cell % 8);
+        leaf.extend(&create_record(0, 0).as_bytes()[..34]);
+    }
+    let mut bytes = build_table(MAX_RECORDS, 0).encode_snapshot()[..LEAF_SIZES_OFFSET].to_vec();
+    bytes.extend(leaves.iter().flat_map(|leaf| (leaf.len() as u32).to_le_bytes()));
+    [bytes, leaves.concat()].concat()
+}
+
+#[test]
+fn snapshot_placement_is_validated() {
+    let rows = get_candidate_rows(Geometry::new(MAX_RECORDS).unwrap(), &SEED, &create_hash(0));
+    let [first, second] = rows.map(|row| row as usize * CELLS_PER_ROW);
+    let table = decode_snapshot(&create_snapshot(&[(1, second + 3)])).unwrap();
+    assert_eq!(look_up_record(&table, &create_hash(0)), Some(create_record(0, 0)));
+    for (cells, reason) in [
+        (&[(0, first ^ CELLS_PER_ROW)][..], "a record is not in one of its candidate rows"),
+        (&[(0, first), (0, first + 1)], "two records have the same hash"),
+        (&[(0, first), (1, second)], "two records have the same hash"),
+    ] {
+        assert_eq!(decode_snapshot(&create_snapshot(cells)).unwrap_err(), DecodeError::Invalid(reason));
+    }
+}
+
+#[test]
+fn snapshot_must_fit_geometry() {
+    let mut bytes = build_table(101, 101).encode_snapshot();
+    assert_eq!(decode_snapshot(&bytes).unwrap_err(), DecodeError::GeometryMismatch { expected: 100, actual: 101 });
+    bytes[5] = 100;
+    assert_eq!(decode_snapshot(&bytes).unwrap_err(), DecodeError::Invalid("record count exceeds max_records"));
+}
+
+#[test]
+fn size_limits_cover_largest_encodings() {
+    let geometry = Geometry::new(9_000).unwrap();
+    let create_largest = |id| Record::new(create_hash(id), ThreatType::Other, &"x".repeat(MAX_DETAIL_SIZE)).unwrap();
+    let table = Table::build(geometry, SEED, (0..9_000).map(create_largest)).unwrap();
+    assert_eq!(table.encode_snapshot().len(), get_max_snapshot_size(geometry));
+    let (delta, _) =
+        table.compute_delta((9_000..18_000).map(create_largest).map(Change::Upsert).collect(), true).unwrap();
+    assert_eq!(delta.encode().len(), get_max_delta_size(geometry));
+
+    let mut next_table = table.clone();
+    next_table.apply_delta(&delta, &SEED).unwrap();
+    // There are no exemptions here, so their allowance is left out of the limits.
+    let exemptions_size = 32 * MAX_POPULAR_SITES;
+    for prefix_bits in [1, 13, 40, 64] {
+        let mut state = PrefilterState::from_table(prefix_bits, &table, &PopularSites::default()).unwrap();
+        assert!(state.filter().encode().len() + exemptions_size <= get_max_prefilter_size(geometry, prefix_bits));
+        let size = state.apply_delta(&delta, &next_table, None).unwrap().delta().encode().len();
+        assert!(size + 2 * exemptions_size <= get_max_prefilter_delta_size(geometry, prefix_bits));
+    }
+}
