@@ -1,1 +1,37 @@
-//! Batched DPF evaluation over erasure-coded table slices.
+//! Batched DPF evaluation over erasure-coded table slices. `docs/scan.md` specifies the formats and kernels.
+//!
+//! A [`Coding`] cuts a table into slices, one per worker. [`encode_slice`] serializes a slice, [`Slice::load`]
+//! lays it out for a [`Backend`], and [`Scanner::scan`] answers a batch of keys from it. A [`Decoder`] combines
+//! the answers of any `k` shards of a partition into one operator's share of a row and its authentication path.
+
+#![allow(unsafe_code)]
+
+mod backend;
+mod benchmark;
+mod buffer;
+mod coding;
+mod decoder;
+mod encode;
+mod format;
+mod kernel;
+mod layout;
+mod reed_solomon;
+mod scanner;
+mod slice;
+
+pub use backend::{Backend, ParseBackendError};
+pub use benchmark::{BenchmarkError, BenchmarkOptions, BenchmarkReport, run_benchmark};
+pub use coding::{Coding, CodingError, MAX_SHARD_COUNT, SliceSpec};
+pub use decoder::{DecodeError, Decoded, Decoder};
+pub use encode::{encode_slice, encode_slice_patch};
+pub use format::SliceError;
+pub use scanner::Scanner;
+pub use slice::Slice;
+
+/// XORs `source` into `target`, up to the shorter length.
+#[inline(always)]
+fn xor_into(target: &mut [u8], source: &[u8]) {
+    for (target, source) in target.iter_mut().zip(source) {
+        *target ^= source;
+    }
+}

@@ -1,0 +1,68 @@
+//! The scan kernels: DPF expansion fused with a matrix product over GF(2).
+
+mod portable;
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
+use std::sync::{Mutex, MutexGuard};
+
+use blindlist_dpf::{KeyView, Prg, get_key_size, get_level_count};
+pub(crate) use portable::Portable;
+#[cfg(target_arch = "x86_64")]
+pub(crate) use x86::Avx512Gfni;
+
+use crate::Slice;
+
+/// Keys that share one pass over the slice.
+pub(crate) const BLOCK_KEY_COUNT: usize = 512;
+/// Keys whose answers share a lock.
+pub(crate) const ANSWER_CHUNK_KEY_COUNT: usize = 64;
+
+/// The entry point of a backend.
+pub(crate) trait Kernel: Sync {
+    /// XORs the contribution of `leaves` into the answer of each key of `block`.
+    fn scan_block(&self, block: &KeyBlock, leaves: &mut dyn Iterator<Item = usize>);
+}
+
+/// Between 1 and [`BLOCK_KEY_COUNT`] keys, and the answers that all threads add to.
+pub(crate) struct KeyBlock<'a, 'b> {
+    pub slice: &'a Slice,
+    pub prg: &'a Prg,
+    pub keys: &'a [u8],
+    pub answers: &'a [Mutex<&'b mut [u8]>],
+}
+
+impl<'a, 'b> KeyBlock<'a, 'b> {
+    fn row_count(&self) -> u32 {
+        self.slice.spec().coding().geometry().row_count()
+    }
+
+    fn level_count(&self) -> usize {
+        get_level_count(self.row_count())
+    }
+
+    fn answer_size(&self) -> usize {
+        self.slice.spec().coding().slice_answer_size()
+    }
+
+    fn parse_keys(&self) -> Vec<KeyView<'a>> {
+        let row_count = self.row_count();
+        self.keys.chunks(get_key_size(row_count)).map(|key| KeyView::new(row_count, key)).collect()
+    }
+
+    fn lock_answers(&self, chunk_index: usize) -> MutexGuard<'a, &'b mut [u8]> {
+        self.answers[chunk_index].lock().expect("another scan thread panicked")
+    }
+}
+
+/// Returns the tree levels to recompute on the way to `leaf`, each with whether the path takes the right child.
+#[inline(always)]
+fn get_path_steps(
+    level_count: usize,
+    previous_leaf: Option<usize>,
+    leaf: usize,
+) -> impl Iterator<Item = (usize, bool)> {
+    let changed_count =
+        previous_leaf.map_or(level_count, |previous| (usize::BITS - (previous ^ leaf).leading_zeros()) as usize);
+    (level_count - changed_count..level_count).map(move |level| (level, leaf >> (level_count - 1 - level) & 1 == 1))
+}

@@ -1,0 +1,81 @@
+//! The kernel for any CPU: one AND and one XOR for each key and word, in loops that the compiler vectorizes.
+
+use blindlist_dpf::{KeyView, Prg};
+
+use super::{ANSWER_CHUNK_KEY_COUNT, Kernel, KeyBlock, get_path_steps};
+use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH, Word};
+
+pub(crate) struct Portable;
+
+impl Kernel for Portable {
+    fn scan_block(&self, block: &KeyBlock, leaves: &mut dyn Iterator<Item = usize>) {
+        let (keys, answer_size) = (block.parse_keys(), block.answer_size());
+        let path_length = block.level_count() + 1;
+        let mut paths: Vec<Vec<u128>> =
+            keys.iter().map(|key| vec![u128::from_le_bytes(*key.root); path_length]).collect();
+        let mut answers = vec![0; keys.len() * answer_size];
+        let mut previous_leaf = None;
+        for leaf in leaves {
+            for ((key, path), answer) in keys.iter().zip(&mut paths).zip(answers.chunks_mut(answer_size)) {
+                for (level, is_right) in get_path_steps(key.correction_words.len(), previous_leaf, leaf) {
+                    let seed = path[level];
+                    let left = correct(block.prg.hash_nodes([seed])[0], &key.correction_words[level], seed);
+                    path[level + 1] = if is_right { left ^ seed } else { left };
+                }
+                let masks = expand_masks(block.prg, key, path[path_length - 1]);
+                multiply_leaf(block.slice.layout(), block.slice.get_leaf(leaf), masks, answer);
+            }
+            previous_leaf = Some(leaf);
+        }
+        for (chunk_index, chunk) in answers.chunks(ANSWER_CHUNK_KEY_COUNT * answer_size).enumerate() {
+            crate::xor_into(&mut block.lock_answers(chunk_index), chunk);
+        }
+    }
+}
+
+fn correct(value: u128, correction: &[u8; 16], seed: u128) -> u128 {
+    value ^ u128::from_le_bytes(*correction) & (seed & 1).wrapping_neg()
+}
+
+/// Returns a mask for each group of a leaf: byte `r` is 0xff if the key selects row `r` of the group, and 0 otherwise.
+fn expand_masks(prg: &Prg, key: &KeyView, seed: u128) -> [u64; LEAF_GROUP_COUNT] {
+    let [blocks] = prg.expand_leaves([seed]);
+    let bytes =
+        blocks.into_iter().zip(key.leaf_correction).flat_map(|(block, word)| correct(block, word, seed).to_le_bytes());
+    let mut masks = [0; LEAF_GROUP_COUNT];
+    for (mask, byte) in masks.iter_mut().zip(bytes) {
+        let isolated_bits = (u64::from(byte) * 0x0101_0101_0101_0101) & 0x8040_2010_0804_0201;
+        *mask = ((isolated_bits + 0x7f7f_7f7f_7f7f_7f7f) >> 7 & 0x0101_0101_0101_0101) * 0xff;
+    }
+    masks
+}
+
+fn multiply_leaf(layout: &Layout, words: &[Word], mut masks: [u64; LEAF_GROUP_COUNT], answer: &mut [u8]) {
+    for segment in &layout.segments {
+        let masks = &mut masks[..segment.group_count()];
+        for stripe in segment.stripes() {
+            let words = &words[segment.get_word_index(0, stripe.start)..];
+            // The constant width lets the compiler keep the sums in registers.
+            let sums = match stripe.len() {
+                STRIPE_WIDTH => multiply_stripe(words, masks, STRIPE_WIDTH),
+                width => multiply_stripe(words, masks, width),
+            };
+            for (byte, sum) in answer[segment.answer_offset..][stripe].iter_mut().zip(sums) {
+                *byte ^= [32, 16, 8].iter().fold(sum, |sum, shift| sum ^ sum >> shift) as u8;
+            }
+        }
+        let (low_half, high_half) = masks.split_at_mut(masks.len() / 2);
+        low_half.iter_mut().zip(high_half).for_each(|(low, high)| *low ^= *high);
+    }
+}
+
+#[inline(always)]
+fn multiply_stripe(words: &[Word], masks: &[u64], width: usize) -> [u64; STRIPE_WIDTH] {
+    let mut sums = [0; STRIPE_WIDTH];
+    for (group, mask) in words.chunks_exact(width).zip(masks) {
+        for (sum, &word) in sums.iter_mut().zip(group) {
+            *sum ^= u64::from_le_bytes(word) & mask;
+        }
+    }
+    sums
+}

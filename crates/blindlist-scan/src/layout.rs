@@ -1,0 +1,116 @@
+//! The arrangement of a slice in memory.
+//!
+//! Every leaf holds the same sequence of [`Segment`]s. A segment is a byte matrix that is multiplied by the
+//! selection bits of one Merkle level. Its unit is the [`Word`]: one byte column of a group of 8 rows.
+
+use std::ops::Range;
+
+use blindlist_table::LEAF_ROWS;
+
+use crate::Coding;
+
+/// One byte column of 8 consecutive rows.
+pub(crate) type Word = [u8; GROUP_ROW_COUNT];
+
+/// Rows in a group, whose selection bits are one byte.
+pub(crate) const GROUP_ROW_COUNT: usize = 8;
+/// Groups of table rows in a leaf.
+pub(crate) const LEAF_GROUP_COUNT: usize = LEAF_ROWS / GROUP_ROW_COUNT;
+/// Byte columns that are stored together and accumulated in registers.
+pub(crate) const STRIPE_WIDTH: usize = 8;
+/// The last level with a segment of its own. Each of its 16 rows is followed by all its ancestors: the selection bit
+/// of an ancestor is the XOR of those of its descendants, so this yields the upper levels without further folding.
+pub(crate) const TOP_LEVEL: u32 = 6;
+
+/// The values of one level in one leaf, stored as `[stripe][group][column within the stripe]`.
+#[derive(Clone, Copy)]
+pub(crate) struct Segment {
+    pub level: u32,
+    /// Index of the first word within a leaf.
+    pub word_offset: usize,
+    /// Offset of the first column in a slice answer.
+    pub answer_offset: usize,
+    pub width: usize,
+}
+
+impl Segment {
+    pub fn group_count(&self) -> usize {
+        LEAF_GROUP_COUNT >> self.level
+    }
+
+    pub fn row_count(&self) -> usize {
+        LEAF_ROWS >> self.level
+    }
+
+    /// Returns the columns of each stripe.
+    pub fn stripes(&self) -> impl Iterator<Item = Range<usize>> + use<> {
+        let width = self.width;
+        (0..width).step_by(STRIPE_WIDTH).map(move |start| start..width.min(start + STRIPE_WIDTH))
+    }
+
+    /// Returns the index within a leaf of the word that holds `column` of `group`.
+    pub fn get_word_index(&self, group: usize, column: usize) -> usize {
+        let stripe_start = column - column % STRIPE_WIDTH;
+        let stripe_width = STRIPE_WIDTH.min(self.width - stripe_start);
+        self.word_offset + stripe_start * self.group_count() + group * stripe_width + column % STRIPE_WIDTH
+    }
+}
+
+/// The segments of a leaf.
+#[derive(Clone, Copy)]
+pub(crate) struct Layout {
+    pub segments: [Segment; TOP_LEVEL as usize + 1],
+    pub leaf_word_count: usize,
+}
+
+impl Layout {
+    pub fn new(coding: &Coding) -> Self {
+        let mut word_offset = 0;
+        let segments = std::array::from_fn(|level| {
+            let level = level as u32;
+            let answer_offset = coding.get_answer_offset(level);
+            let width =
+                if level == TOP_LEVEL { coding.slice_answer_size() - answer_offset } else { coding.get_width(level) };
+            let segment = Segment { level, word_offset, answer_offset, width };
+            word_offset += segment.group_count() * width;
+            segment
+        });
+        Self { segments, leaf_word_count: word_offset }
+    }
+}
+
+/// How a [`Word`] represents its 8 bytes. Both forms are linear, so words of one form can be XORed.
+#[derive(Clone, Copy)]
+pub(crate) enum WordFormat {
+    /// Byte `r` belongs to row `r`.
+    Plain,
+    /// Bit `r` of byte `7 - b` is bit `b` of row `r`: the matrix operand of `gf2p8affineqb`.
+    BitMatrix,
+}
+
+impl WordFormat {
+    /// Converts a word from the plain form.
+    pub fn pack(self, word: Word) -> Word {
+        match self {
+            Self::Plain => word,
+            Self::BitMatrix => transpose_bits(u64::from_le_bytes(word)).to_be_bytes(),
+        }
+    }
+
+    /// Converts a word to the plain form.
+    pub fn unpack(self, word: Word) -> Word {
+        match self {
+            Self::Plain => word,
+            Self::BitMatrix => transpose_bits(u64::from_be_bytes(word)).to_le_bytes(),
+        }
+    }
+}
+
+/// Transposes an 8x8 bit matrix (Warren, "Hacker's Delight", section 7-3).
+fn transpose_bits(mut matrix: u64) -> u64 {
+    for (shift, mask) in [(7, 0x00aa_00aa_00aa_00aa), (14, 0x0000_cccc_0000_cccc), (28, 0x0000_0000_f0f0_f0f0)] {
+        let swapped = (matrix ^ matrix >> shift) & mask;
+        matrix ^= swapped ^ swapped << shift;
+    }
+    matrix
+}

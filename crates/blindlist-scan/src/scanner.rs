@@ -1,0 +1,100 @@
+//! Divides a batch among threads.
+
+use std::ops::Range;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use blindlist_dpf::{Prg, get_key_size};
+
+use crate::Slice;
+use crate::kernel::{ANSWER_CHUNK_KEY_COUNT, BLOCK_KEY_COUNT, KeyBlock};
+
+/// Evaluates batches of keys against slices, on a fixed set of threads.
+#[derive(Debug)]
+pub struct Scanner {
+    pool: Option<rayon::ThreadPool>,
+}
+
+impl Scanner {
+    /// Starts `thread_count` threads, each of which first calls `on_thread_start`.
+    ///
+    /// With a `thread_count` of 0 or 1 there is no thread and no such call: scans run on the caller's thread.
+    ///
+    /// # Panics
+    /// If the operating system refuses a thread, as [`std::thread::spawn`] does.
+    pub fn new(thread_count: usize, on_thread_start: fn()) -> Self {
+        let start_pool = || {
+            rayon::ThreadPoolBuilder::new()
+                .num_threads(thread_count)
+                .thread_name(|index| format!("scan-{index}"))
+                .start_handler(move |_| on_thread_start())
+                .build()
+                .expect("cannot start the scan threads")
+        };
+        Self { pool: (thread_count > 1).then(start_pool) }
+    }
+
+    /// Returns the number of threads that work on one scan.
+    pub fn thread_count(&self) -> usize {
+        self.pool.as_ref().map_or(1, rayon::ThreadPool::current_num_threads)
+    }
+
+    /// Overwrites `answers` with one slice answer for each of the concatenated `keys`.
+    ///
+    /// # Panics
+    /// Unless `keys` holds a whole number of keys for the slice's geometry, and `answers` has
+    /// [`Coding::slice_answer_size`](crate::Coding::slice_answer_size) bytes for each.
+    pub fn scan(&self, slice: &Slice, prg: &Prg, keys: &[u8], answers: &mut [u8]) {
+        let coding = slice.spec().coding();
+        let (key_size, answer_size) = (get_key_size(coding.geometry().row_count()), coding.slice_answer_size());
+        assert_eq!(keys.len() % key_size, 0, "keys length is not a multiple of key_size={key_size}");
+        assert_eq!(answers.len(), keys.len() / key_size * answer_size, "wrong length of answers");
+        let kernel = slice.backend().get_kernel().expect("Slice::load checked the backend");
+        answers.fill(0);
+        let chunks: Vec<_> = answers.chunks_mut(ANSWER_CHUNK_KEY_COUNT * answer_size).map(Mutex::new).collect();
+        let blocks: Vec<(KeyBlock, LeafQueue)> = keys
+            .chunks(BLOCK_KEY_COUNT * key_size)
+            .zip(chunks.chunks(BLOCK_KEY_COUNT / ANSWER_CHUNK_KEY_COUNT))
+            .map(|(keys, answers)| (KeyBlock { slice, prg, keys, answers }, LeafQueue::new(slice.spec().leaves())))
+            .collect();
+
+        // A thread starts on a block of its own, then takes leaves from the blocks that are unfinished.
+        let thread_count = self.thread_count();
+        let run_thread = |thread_index: usize| {
+            let (earlier, later) = blocks.split_at(thread_index * blocks.len() / thread_count);
+            for (block, queue) in later.iter().chain(earlier) {
+                let mut leaves = std::iter::from_fn(|| queue.claim_leaves(thread_count)).flatten().peekable();
+                if leaves.peek().is_some() {
+                    kernel.scan_block(block, &mut leaves);
+                }
+            }
+        };
+        match &self.pool {
+            None => run_thread(0),
+            Some(pool) => pool.in_place_scope(|scope| {
+                for thread_index in 0..thread_count {
+                    scope.spawn(move |_| run_thread(thread_index));
+                }
+            }),
+        }
+    }
+}
+
+/// The leaves that no thread has claimed for one block of keys.
+struct LeafQueue {
+    next: AtomicUsize,
+    end: usize,
+}
+
+impl LeafQueue {
+    fn new(leaves: Range<usize>) -> Self {
+        Self { next: AtomicUsize::new(leaves.start), end: leaves.end }
+    }
+
+    /// Guided self-scheduling: consecutive leaves share tree nodes, and short last runs let the threads end together.
+    fn claim_leaves(&self, thread_count: usize) -> Option<Range<usize>> {
+        let get_end = |start: usize| start + (self.end - start).div_ceil(2 * thread_count);
+        let claim = |start: usize| (start < self.end).then(|| get_end(start));
+        self.next.fetch_update(Ordering::Relaxed, Ordering::Relaxed, claim).ok().map(|start| start..get_end(start))
+    }
+}

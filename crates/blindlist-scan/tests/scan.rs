@@ -1,0 +1,267 @@
+//! Compares every backend with the reference evaluation, and tests the slice format and the decoder.
+
+use blindlist_dpf::{Prg, evaluate_key, get_key_size};
+use blindlist_scan::{
+    Backend, BenchmarkOptions, Coding, DecodeError, Decoder, Scanner, Slice, SliceSpec, encode_slice,
+    encode_slice_patch, run_benchmark,
+};
+use blindlist_table::{Change, Geometry, Record, Table, TableDiff, ThreatType};
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use rand_chacha::ChaCha8Rng;
+use rand_chacha::rand_core::{Rng, SeedableRng};
+
+const HEADER_SIZE: usize = 20;
+const RECORDS_PER_LEAF: u64 = 7800;
+
+fn configure(cases: u32) -> ProptestConfig {
+    ProptestConfig {
+        cases,
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        max_shrink_iters: 16,
+        ..Default::default()
+    }
+}
+
+fn draw_bytes(random: &mut ChaCha8Rng, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    random.fill_bytes(&mut bytes);
+    bytes
+}
+
+fn draw_record(random: &mut ChaCha8Rng) -> Record {
+    let detail: String = draw_bytes(random, 200).iter().map(|byte| char::from(b'0' + byte % 64)).collect();
+    Record::new(draw_bytes(random, 32).try_into().unwrap(), ThreatType::Phishing, &detail).unwrap()
+}
+
+fn build_table(random: &mut ChaCha8Rng, leaf_count: u64) -> Table {
+    let geometry = Geometry::new(leaf_count * RECORDS_PER_LEAF).unwrap();
+    Table::build(geometry, [7; 32], (0..leaf_count * 5000).map(|_| draw_record(random))).unwrap()
+}
+
+fn apply_changes(table: &mut Table, changes: Vec<Change>) -> TableDiff {
+    let (delta, _) = table.compute_delta(changes, false).unwrap();
+    table.apply_delta(&delta, &table.seed()).unwrap().into_diff().unwrap()
+}
+
+fn xor_into(target: &mut [u8], source: &[u8]) {
+    target.iter_mut().zip(source).for_each(|(target, source)| *target ^= source);
+}
+
+/// An encoded slice with random contents, which exercises every bit that a table could set.
+fn draw_slice(random: &mut ChaCha8Rng, spec: &SliceSpec) -> Vec<u8> {
+    let mut encoded = encode_slice(&Table::new(spec.coding().geometry(), [0; 32]), spec);
+    random.fill_bytes(&mut encoded[HEADER_SIZE..]);
+    encoded
+}
+
+/// Computes a slice answer from the definitions in docs/scan.md.
+fn compute_reference_answer(spec: &SliceSpec, encoded: &[u8], prg: &Prg, key: &[u8]) -> Vec<u8> {
+    let (coding, geometry) = (spec.coding(), spec.coding().geometry());
+    let get_first_row = |range: usize| (range * geometry.leaf_count() as usize / coding.range_count() * 1024) as u32;
+    let range = spec.partition() % coding.range_count();
+    let rows = get_first_row(range)..get_first_row(range + 1);
+    let bits = evaluate_key(prg, geometry.row_count(), key);
+    let (mut body, mut answer) = (&encoded[HEADER_SIZE..], Vec::new());
+    for level in 0..=geometry.depth() {
+        let width = if level == 0 { 1024usize } else { 32 }.div_ceil(coding.data_shard_count());
+        let get_position = |row| (geometry.get_ancestor_index(row, level) - (rows.start >> level)) as usize;
+        let mut selection = vec![0; get_position(rows.end - 1) + 1];
+        rows.clone().for_each(|row| selection[get_position(row)] ^= bits[row as usize / 8] >> (row % 8) & 1);
+        let values = body.split_off(..selection.len() * width).unwrap().chunks(width);
+        let mut sum = vec![0; width];
+        values.zip(selection).filter(|&(_, bit)| bit == 1).for_each(|(value, _)| xor_into(&mut sum, value));
+        answer.extend(sum);
+    }
+    assert!(body.is_empty());
+    answer
+}
+
+fn scan(scanner: &Scanner, slice: &Slice, prg: &Prg, keys: &[u8]) -> Vec<u8> {
+    let coding = slice.spec().coding();
+    let mut answers = vec![0xa5; keys.len() / get_key_size(coding.geometry().row_count()) * coding.slice_answer_size()];
+    scanner.scan(slice, prg, keys, &mut answers);
+    answers
+}
+
+fn check_backends(seed: u64, spec: SliceSpec, key_count: usize, thread_count: usize) {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let encoded = draw_slice(&mut random, &spec);
+    let prg = Prg::derive(&draw_bytes(&mut random, 32).try_into().unwrap());
+    let key_size = get_key_size(spec.coding().geometry().row_count());
+    let keys = draw_bytes(&mut random, key_count * key_size);
+    let expected: Vec<u8> =
+        keys.chunks(key_size).flat_map(|key| compute_reference_answer(&spec, &encoded, &prg, key)).collect();
+    let scanner = Scanner::new(thread_count, || {});
+    for backend in Backend::list_supported() {
+        let slice = Slice::load(backend, spec, &encoded).unwrap();
+        assert!(scan(&scanner, &slice, &prg, &keys) == expected, "backend={backend} key_count={key_count} {spec:?}");
+        assert!(slice.encode() == encoded, "backend={backend} {spec:?}");
+    }
+}
+
+fn choose_coding(max_leaf_count: u64) -> impl Strategy<Value = Coding> {
+    let data_shard_count = prop_oneof![prop::sample::select(vec![1, 2, 8, 13]), 1..=58usize];
+    (1..=max_leaf_count, data_shard_count, 0..=6usize, 1..=3usize).prop_map(
+        |(leaf_count, data, parity, range_count)| {
+            let geometry = Geometry::new(leaf_count * RECORDS_PER_LEAF).unwrap();
+            Coding::new(geometry, data, parity, range_count.min(leaf_count as usize)).unwrap()
+        },
+    )
+}
+
+fn choose_spec(max_leaf_count: u64) -> impl Strategy<Value = SliceSpec> {
+    (choose_coding(max_leaf_count), any::<prop::sample::Index>())
+        .prop_map(|(coding, index)| coding.get_slice_spec(index.index(coding.worker_count())))
+}
+
+/// Returns the concatenated answers of the shards of `partition` to `key`.
+fn scan_partition(table: &Table, coding: Coding, partition: usize, key: &[u8]) -> Vec<u8> {
+    let scan_shard = |shard| {
+        let spec = coding.get_slice_spec(partition * coding.shard_count() + shard);
+        let slice = Slice::load(Backend::detect(), spec, &encode_slice(table, &spec)).unwrap();
+        scan(&Scanner::new(1, || {}), &slice, &Prg::derive(&[0; 32]), key)
+    };
+    (0..coding.shard_count()).flat_map(scan_shard).collect()
+}
+
+/// Returns a mask of `count` random members of the mask `candidates`.
+fn draw_subset(random: &mut ChaCha8Rng, candidates: u64, count: usize) -> u64 {
+    let mut subset = 0u64;
+    while (subset.count_ones() as usize) < count {
+        subset |= candidates & 1 << (random.next_u32() % 64);
+    }
+    subset
+}
+
+proptest! {
+    #![proptest_config(configure(40))]
+
+    #[test]
+    fn every_backend_matches_the_reference(
+        seed: u64,
+        spec in choose_spec(11),
+        key_count in prop_oneof![0..=9usize, 30..=200usize, 450..=1200usize],
+        thread_count in 1..=3usize,
+    ) {
+        check_backends(seed, spec, key_count, thread_count);
+    }
+
+    #[test]
+    fn patch_converts_between_versions_in_both_directions(seed: u64, spec in choose_spec(5), change_count in 0..40usize) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut table = build_table(&mut random, spec.coding().geometry().leaf_count().into());
+        let old_encoded = encode_slice(&table, &spec);
+        let mut changes: Vec<Change> = table.iter_records().take(change_count).map(|record| Change::Delete(record.hash())).collect();
+        changes.extend((0..change_count).map(|_| Change::Upsert(draw_record(&mut random))));
+        let patch = encode_slice_patch(&apply_changes(&mut table, changes), &spec);
+        prop_assert!(patch.len() <= spec.max_patch_size());
+        let new_encoded = encode_slice(&table, &spec);
+        let (scanner, prg) = (Scanner::new(1, || {}), Prg::derive(&[0; 32]));
+        let keys = draw_bytes(&mut random, 8 * get_key_size(table.geometry().row_count()));
+        for backend in Backend::list_supported() {
+            let patched = Slice::load(backend, spec, &old_encoded).unwrap().with_patch(&patch).unwrap();
+            prop_assert!(patched.encode() == new_encoded);
+            prop_assert!(patched.with_patch(&patch).unwrap().encode() == old_encoded);
+            // `encode` reads one copy of each upper node; a scan reads all of them.
+            let loaded = Slice::load(backend, spec, &new_encoded).unwrap();
+            prop_assert!(scan(&scanner, &patched, &prg, &keys) == scan(&scanner, &loaded, &prg, &keys));
+        }
+    }
+
+    #[test]
+    fn decoder_corrects_or_detects_wrong_shards(seed: u64, coding in choose_coding(2)) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let table = build_table(&mut random, coding.geometry().leaf_count().into());
+        let key = draw_bytes(&mut random, get_key_size(table.geometry().row_count()));
+        let uncoded = Coding::new(table.geometry(), 1, 0, coding.range_count()).unwrap();
+        let expected = scan_partition(&table, uncoded, 1, &key);
+        let correct_answers = scan_partition(&table, coding, 1, &key);
+        let (mut decoder, answer_size) = (Decoder::new(coding), coding.slice_answer_size());
+        let all_shards = u64::MAX >> (64 - coding.shard_count());
+        for _ in 0..300 {
+            let spare_count = random.next_u32() as usize % (coding.parity_shard_count() + 1);
+            let wrong_count = random.next_u32() as usize % (spare_count.div_ceil(2) + 1);
+            let present = draw_subset(&mut random, all_shards, coding.data_shard_count() + spare_count);
+            let wrong = draw_subset(&mut random, present, wrong_count);
+            let mut answers = correct_answers.clone();
+            for (shard, answer) in answers.chunks_mut(answer_size).enumerate() {
+                if present >> shard & 1 == 0 || wrong >> shard & 1 == 1 && random.next_u32() % 2 == 0 {
+                    random.fill_bytes(answer);
+                } else if wrong >> shard & 1 == 1 {
+                    answer[random.next_u32() as usize % answer_size] ^= 1 << (random.next_u32() % 8);
+                }
+            }
+            let mut output = expected.clone();
+            let result = decoder.decode(&answers, present, &mut output);
+            if wrong_count <= spare_count / 2 {
+                prop_assert_eq!(result.map(|decoded| decoded.faulty_shards), Ok(wrong));
+                prop_assert!(output.iter().all(|&byte| byte == 0));
+            } else {
+                prop_assert_eq!(result, Err(DecodeError::Inconsistent));
+                prop_assert!(output == expected);
+            }
+        }
+        let too_few = draw_subset(&mut random, all_shards, coding.data_shard_count() - 1) | !all_shards;
+        prop_assert_eq!(decoder.decode(&correct_answers, too_few, &mut expected.clone()), Err(DecodeError::TooFewShards));
+    }
+}
+
+#[test]
+fn lookups_verify_against_the_merkle_roots() {
+    for backend in Backend::list_supported() {
+        for (data_shard_count, parity_shard_count, range_count) in [(1, 0, 1), (13, 3, 2), (2, 1, 5)] {
+            let options = BenchmarkOptions {
+                data_shard_count,
+                parity_shard_count,
+                range_count,
+                min_duration: Default::default(),
+            };
+            let report = run_benchmark(5 * RECORDS_PER_LEAF, 70, 2, backend, options).unwrap();
+            assert_eq!(report.verified_lookups, 70);
+        }
+    }
+}
+
+#[test]
+fn malformed_slices_and_patches_are_rejected() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut table = build_table(&mut random, 2);
+    let coding = Coding::new(table.geometry(), 13, 3, 2).unwrap();
+    let spec = coding.get_slice_spec(15);
+    let encoded = encode_slice(&table, &spec);
+    let load = |bytes: &[u8]| Slice::load(Backend::Portable, spec, bytes);
+    assert!(
+        load(&[]).is_err()
+            && load(&encoded[..encoded.len() - 1]).is_err()
+            && load(&[&encoded[..], &[0]].concat()).is_err()
+    );
+    assert!(load(&encode_slice(&table, &coding.get_slice_spec(14))).is_err());
+
+    let slice = load(&encoded).unwrap();
+    let changes: Vec<Change> = (0..20).map(|_| Change::Upsert(draw_record(&mut random))).collect();
+    let patch = encode_slice_patch(&apply_changes(&mut table, changes), &spec);
+    assert!(slice.with_patch(&patch).is_ok() && slice.with_patch(&[&patch[..], &[0]].concat()).is_err());
+    for length in 0..patch.len() {
+        assert!(slice.with_patch(&patch[..length]).is_err(), "length={length}");
+        let mut corrupted = patch.clone();
+        corrupted[length] ^= 0x84;
+        assert!(slice.with_patch(&corrupted).is_err() || length >= HEADER_SIZE + 4, "offset={length}");
+    }
+    let mut outside_range = patch;
+    outside_range[HEADER_SIZE + 4..][..4].copy_from_slice(&1024u32.to_le_bytes());
+    assert!(slice.with_patch(&outside_range).is_err());
+}
+
+#[test]
+fn invalid_parameters_are_rejected() {
+    let geometry = Geometry::new(2 * RECORDS_PER_LEAF).unwrap();
+    for (data, parity, range_count) in [(0, 1, 1), (60, 5, 1), (1, usize::MAX, 1), (1, 0, 0), (1, 0, 3)] {
+        assert!(Coding::new(geometry, data, parity, range_count).is_err(), "{data}+{parity} range_count={range_count}");
+    }
+    assert!("sse".parse::<Backend>().is_err());
+    for &backend in Backend::ALL {
+        assert_eq!(backend.to_string().parse(), Ok(backend));
+    }
+}
