@@ -28,8 +28,8 @@ pub(crate) fn parse_feed(mut text: impl Read, file: &Path, collector: &mut Colle
         Err(RefusalReason::NotText)
     } else if is_markup(&content_lines) {
         Err(RefusalReason::Html)
-    } else if is_json_array(&prefix) {
-        json::parse_array(text, file, collector)
+    } else if let Some(line_count) = count_lines_above_json_array(&prefix) {
+        json::parse_array(text, file, line_count, collector)
     } else if content_lines.first().is_some_and(|line| line.starts_with('{')) {
         lines::parse_lines(text, file, FeedFormat::Jsonl, collector)
     } else if let Some(header) = csv::detect_header(&prefix) {
@@ -54,10 +54,13 @@ fn is_markup(content_lines: &[&str]) -> bool {
     content_lines.first().is_some_and(starts_with_tag) || content_lines.iter().any(starts_document)
 }
 
-/// `[Adblock Plus 2.0]` and `[2001:db8::1]` also start with a bracket.
-fn is_json_array(prefix: &str) -> bool {
-    let elements = prefix.trim_start().strip_prefix('[').map(str::trim_start);
-    elements.is_some_and(|elements| elements.is_empty() || elements.starts_with(['{', '"', ']']))
+/// Returns the number of blank and comment lines before a JSON array, or `None` if no array follows them.
+fn count_lines_above_json_array(prefix: &str) -> Option<usize> {
+    let is_preamble = |line: &&str| line.is_empty() || line.starts_with('#') || line.starts_with("//");
+    let line_count = prefix.lines().map(str::trim).take_while(is_preamble).count();
+    let elements = prefix.splitn(line_count + 1, '\n').nth(line_count)?.trim_start().strip_prefix('[')?.trim_start();
+    // `[Adblock Plus 2.0]` and `[2001:db8::1]` also start with a bracket.
+    (elements.is_empty() || elements.starts_with(['{', '"', ']'])).then_some(line_count)
 }
 
 /// In an Adblock list a bare `banner.gif` is a substring pattern and not a name, so the format applies to the file.

@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 
 use blindlist_table::ThreatType;
-use csv::{ByteRecord, ReaderBuilder};
+use csv::{ByteRecord, ReaderBuilder, StringRecord};
 
 use crate::collector::Collector;
 use crate::entry::{EntryBuffer, Fields, Position};
@@ -19,6 +19,9 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 const URL_COLUMNS: [&str; 6] = ["url", "uri", "link", "domain", "hostname", "host"];
 
 const MAX_HEADER_LINE: usize = 100;
+
+/// Number of lines below a commented header that are compared with it.
+const SAMPLE_LINE_COUNT: usize = 20;
 
 /// Appended to the input. The CSV parser accepts an unclosed quote; this line is then not a record of its own.
 const SENTINEL_LINE: &[u8] = b"\n\xffend\n";
@@ -38,20 +41,20 @@ impl Header {
     }
 }
 
-/// Finds the first line of `prefix` that names a URL column and fits the record below it. It may be a comment.
+/// Finds the first line of `prefix` that names a URL column among other columns. It may be a comment.
 pub(super) fn detect_header(prefix: &str) -> Option<Header> {
     let mut lines = prefix.lines();
     (1..=MAX_HEADER_LINE as u64).find_map(|line| {
         let text = lines.next().filter(|text| !text.contains("://"))?;
         let (delimiter, names, url_index) = DELIMITERS.iter().find_map(|&delimiter| parse_header(text, delimiter))?;
-        let Some(record) = lines.clone().find(|text| !is_blank_or_comment(text)) else {
-            return Some(Header { line, delimiter, names, url_index });
-        };
-        // A spreadsheet that changes the delimiter leaves a commented header as it was. A comment that does not fit
-        // the first record is prose.
-        let fits_record = |&delimiter: &u8| split_line(record, delimiter).len() == names.len();
+        // A comment that does not fit the records is prose. A spreadsheet that changes the delimiter leaves a
+        // commented header as it was.
         let delimiter = if is_blank_or_comment(text) {
-            std::iter::once(delimiter).chain(DELIMITERS).find(fits_record)?
+            let sample: Vec<_> =
+                lines.clone().filter(|text| !is_blank_or_comment(text)).take(SAMPLE_LINE_COUNT).collect();
+            let sample = sample.join("\n");
+            let mut delimiters = std::iter::once(delimiter).chain(DELIMITERS);
+            delimiters.find(|&delimiter| is_typical_field_count(&sample, delimiter, names.len()))?
         } else {
             delimiter
         };
@@ -60,21 +63,32 @@ pub(super) fn detect_header(prefix: &str) -> Option<Header> {
 }
 
 fn parse_header(line: &str, delimiter: u8) -> Option<(u8, Vec<String>, usize)> {
-    let normalize_name = |name: &String| {
+    if !line.as_bytes().contains(&delimiter) {
+        return None;
+    }
+    let normalize_name = |name: &str| {
         let words = name.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty());
         words.collect::<Vec<_>>().join("_").to_lowercase()
     };
-    let names: Vec<String> = split_line(line, delimiter).iter().map(normalize_name).collect();
+    let names: Vec<String> = split_records(line, delimiter).first()?.iter().map(normalize_name).collect();
     let url_index = URL_COLUMNS.iter().find_map(|column| names.iter().position(|name| name == column))?;
     (names.len() > 1).then_some((delimiter, names, url_index))
 }
 
-fn split_line(line: &str, delimiter: u8) -> Vec<String> {
-    if !line.as_bytes().contains(&delimiter) {
-        return vec![line.to_owned()];
-    }
-    let mut reader = ReaderBuilder::new().has_headers(false).delimiter(delimiter).from_reader(line.as_bytes());
-    reader.records().flatten().next().iter().flatten().map(str::to_owned).collect()
+/// Returns whether most records of `sample` have `field_count` fields.
+fn is_typical_field_count(sample: &str, delimiter: u8, field_count: usize) -> bool {
+    let records = split_records(sample, delimiter);
+    2 * records.iter().filter(|record| record.len() == field_count).count() > records.len()
+}
+
+fn split_records(text: &str, delimiter: u8) -> Vec<StringRecord> {
+    configure_reader(delimiter).from_reader(text.as_bytes()).into_records().flatten().collect()
+}
+
+fn configure_reader(delimiter: u8) -> ReaderBuilder {
+    let mut builder = ReaderBuilder::new();
+    builder.has_headers(false).flexible(true).delimiter(delimiter);
+    builder
 }
 
 /// A spreadsheet writes a blank row as delimiters only, and may quote a comment.
@@ -111,9 +125,7 @@ pub(super) fn parse_records(
     }
 
     limiter.start_record(header.line + 1);
-    let mut builder = ReaderBuilder::new();
-    builder.has_headers(false).flexible(true).comment(Some(b'#')).delimiter(header.delimiter);
-    let mut reader = builder.from_reader(text.chain(SENTINEL_LINE));
+    let mut reader = configure_reader(header.delimiter).comment(Some(b'#')).from_reader(text.chain(SENTINEL_LINE));
     let mut record = ByteRecord::new();
     let mut line = header.line;
     let mut is_previous_record_short = false;

@@ -1,7 +1,7 @@
 //! JSON objects, as lines of a JSONL file or as elements of an array.
 
 use std::fmt;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 
 use blindlist_table::ThreatType;
@@ -61,12 +61,23 @@ pub(super) fn is_truncated_object(line: &[u8]) -> bool {
 
 type Element = (Position, Box<RawValue>);
 
-/// Streams the elements of one JSON array, each an object or a URL string.
-pub(super) fn parse_array(text: impl Read, file: &Path, collector: &mut Collector<'_>) -> Result<(), RefusalReason> {
+/// Streams the elements of one JSON array, each an object or a URL string, after `skipped_line_count` lines.
+pub(super) fn parse_array(
+    text: impl Read,
+    file: &Path,
+    skipped_line_count: usize,
+    collector: &mut Collector<'_>,
+) -> Result<(), RefusalReason> {
+    let mut text = BufReader::new(text);
+    for _ in 0..skipped_line_count {
+        text.skip_until(b'\n')?;
+    }
+    // Blank lines replace the skipped ones, so that line numbers stay correct.
+    let text = io::repeat(b'\n').take(skipped_line_count as u64).chain(text);
     let mut collector = collector.start_file(file, FeedFormat::JsonArray, &parse_element);
     let limiter = RecordLimiter::default();
     limiter.start_record(1);
-    let mut deserializer = serde_json::Deserializer::from_reader(limiter.wrap_reader(BufReader::new(text)));
+    let mut deserializer = serde_json::Deserializer::from_reader(limiter.wrap_reader(text));
     let mut refusal = None;
     let visitor = ArrayVisitor { collector: &mut collector, limiter: &limiter, refusal: &mut refusal };
     let result = deserializer.deserialize_seq(visitor).and_then(|()| deserializer.end());

@@ -110,6 +110,13 @@ fn csv_reports_the_first_line_of_a_record() {
 }
 
 #[test]
+fn commented_header_tolerates_irregular_records() {
+    let import = import_list("# id,url,tags\nbad line\n1,a.test,\"x\ny\"\n2,b.test,z\n");
+    assert_expressions(&import, &["a.test/", "b.test/"]);
+    assert_eq!(get_skipped_lines(&import), [(2, MissingUrl)]);
+}
+
+#[test]
 fn prose_comment_is_not_a_csv_header() {
     let import = import_list("# domain, url, or address\nhttp://a.test/x,y\nb.test\n");
     assert_eq!(import.files[0].format, FeedFormat::PlainText);
@@ -118,7 +125,7 @@ fn prose_comment_is_not_a_csv_header() {
 
 #[test]
 fn json_array_reports_line_and_index() {
-    let import = import_list("[\n \"a.test\",\n {\n  \"url\": 5\n }, [\"b.test\"]\n]");
+    let import = import_list("# banner\n[ \"a.test\",\n {\n  \"url\": 5\n }, [\"b.test\"]\n]");
     assert_expressions(&import, &["a.test/"]);
     let reports: Vec<String> = import.skipped.iter().map(ToString::to_string).collect();
     assert_eq!(reports, [3, 5].map(|line| format!("feed:{line}: array index {}: {InvalidJson}", line / 2)));

@@ -12,7 +12,7 @@ use super::*;
 
 #[test]
 fn failed_downloads_are_refused() {
-    for content in ["", "\u{feff}\r\n", "# banner\n", "phish_id,url\n", "[]", "[Adblock Plus 2.0]\n"] {
+    for content in ["", "\u{feff}\r\n", "# banner\n", "phish_id,url\n", "# id,url\n", "[]", "[Adblock Plus 2.0]\n"] {
         assert!(matches!(get_refusal(content), Empty), "content={content:?}");
     }
     for content in
