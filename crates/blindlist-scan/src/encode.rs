@@ -3,9 +3,9 @@
 use blindlist_table::{Node, ROW_SIZE, Table, TableDiff};
 use rayon::prelude::*;
 
-use crate::SliceSpec;
-use crate::format::{HEADER_SIZE, PATCH_MAGIC, SLICE_MAGIC, encode_header};
+use crate::format::{HEADER_SIZE, PATCH_MAGIC, SLICE_MAGIC, encode_header, parse_patch, parse_slice};
 use crate::reed_solomon::Interpolator;
+use crate::{SliceError, SliceSpec, xor_into};
 
 /// Rows or nodes per Reed-Solomon call; their data shards stay in the L2 cache.
 const CHUNK_VALUE_COUNT: usize = 256;
@@ -77,6 +77,20 @@ pub fn encode_slice_patch(diff: &TableDiff, spec: &SliceSpec) -> Vec<u8> {
         changed.iter().for_each(|(_, bytes)| patch.extend_from_slice(bytes));
     }
     patch
+}
+
+/// Applies the result of [`encode_slice_patch`] to the result of [`encode_slice`]. An error leaves `encoded` unchanged.
+pub fn patch_encoded_slice(spec: &SliceSpec, encoded: &mut [u8], patch: &[u8]) -> Result<(), SliceError> {
+    parse_slice(spec, encoded)?;
+    let mut level_offset = HEADER_SIZE;
+    for patch_level in parse_patch(spec, patch)? {
+        let first_index = spec.get_index_range(patch_level.level).start;
+        for (index, difference) in patch_level.entries() {
+            xor_into(&mut encoded[level_offset + (index - first_index) * difference.len()..], difference);
+        }
+        level_offset += spec.get_level_size(patch_level.level);
+    }
+    Ok(())
 }
 
 enum ShardEncoder {

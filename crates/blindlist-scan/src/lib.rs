@@ -23,7 +23,7 @@ pub use backend::{Backend, ParseBackendError};
 pub use benchmark::{BenchmarkError, BenchmarkOptions, BenchmarkReport, run_benchmark};
 pub use coding::{Coding, CodingError, MAX_SHARD_COUNT, SliceSpec};
 pub use decoder::{DecodeError, Decoded, Decoder};
-pub use encode::{encode_slice, encode_slice_patch};
+pub use encode::{encode_slice, encode_slice_patch, patch_encoded_slice};
 pub use format::SliceError;
 pub use scanner::Scanner;
 pub use slice::Slice;

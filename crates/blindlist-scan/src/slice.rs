@@ -44,10 +44,15 @@ impl Slice {
 
     /// Returns a copy with the result of [`encode_slice_patch`](crate::encode_slice_patch) applied.
     pub fn with_patch(&self, patch: &[u8]) -> Result<Self, SliceError> {
-        let levels = parse_patch(&self.spec, patch)?;
+        self.with_patches(&[patch])
+    }
+
+    /// Returns a copy with all `patches` applied. Their order does not matter.
+    pub fn with_patches(&self, patches: &[&[u8]]) -> Result<Self, SliceError> {
+        let patches = patches.iter().map(|patch| parse_patch(&self.spec, patch)).collect::<Result<Vec<_>, _>>()?;
         let mut slice = Self { buffer: Buffer::new(self.buffer.len())?, ..*self };
         slice.buffer.copy_from_slice(&self.buffer);
-        for patch_level in levels {
+        for patch_level in patches.iter().flatten() {
             for (index, difference) in patch_level.entries() {
                 slice.xor_value(patch_level.level, index, difference);
             }

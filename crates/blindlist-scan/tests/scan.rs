@@ -3,7 +3,7 @@
 use blindlist_dpf::{Prg, evaluate_key, get_key_size};
 use blindlist_scan::{
     Backend, BenchmarkOptions, Coding, DecodeError, Decoder, Scanner, Slice, SliceSpec, encode_slice,
-    encode_slice_patch, run_benchmark,
+    encode_slice_patch, patch_encoded_slice, run_benchmark,
 };
 use blindlist_table::{Change, Geometry, Record, Table, TableDiff, ThreatType};
 use proptest::prelude::*;
@@ -158,12 +158,15 @@ proptest! {
         let patch = encode_slice_patch(&apply_changes(&mut table, changes), &spec);
         prop_assert!(patch.len() <= spec.max_patch_size());
         let new_encoded = encode_slice(&table, &spec);
+        let mut reverted = new_encoded.clone();
+        patch_encoded_slice(&spec, &mut reverted, &patch).unwrap();
+        prop_assert!(reverted == old_encoded);
         let (scanner, prg) = (Scanner::new(1, || {}), Prg::derive(&[0; 32]));
         let keys = draw_bytes(&mut random, 8 * get_key_size(table.geometry().row_count()));
         for backend in Backend::list_supported() {
             let patched = Slice::load(backend, spec, &old_encoded).unwrap().with_patch(&patch).unwrap();
             prop_assert!(patched.encode() == new_encoded);
-            prop_assert!(patched.with_patch(&patch).unwrap().encode() == old_encoded);
+            prop_assert!(patched.with_patches(&[&patch[..]; 3]).unwrap().encode() == old_encoded);
             // `encode` reads one copy of each upper node; a scan reads all of them.
             let loaded = Slice::load(backend, spec, &new_encoded).unwrap();
             prop_assert!(scan(&scanner, &patched, &prg, &keys) == scan(&scanner, &loaded, &prg, &keys));
