@@ -1,6 +1,8 @@
 //! Measures the driver's CPU time per datagram and its deadline lateness on loopback.
 //!
 //! Usage: `measure_driver DESTINATIONS DATAGRAMS_PER_DESTINATION DATAGRAM_SIZE TICK_MICROSECONDS BUSY_THREADS`
+//!
+//! Set `REAL_TIME=1` to give the driver threads real-time priority.
 
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
@@ -8,7 +10,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
-use blindlist_runtime::{Driver, Node, Now, SocketIndex, Time, Transmit, lower_thread_priority, read_clock};
+use blindlist_runtime::{
+    Driver, Node, Now, SocketIndex, Time, Transmit, lower_thread_priority, raise_thread_priority, read_clock,
+};
 use rustix::time::{ClockId, clock_gettime};
 
 const RUN_TIME: Duration = Duration::from_secs(3);
@@ -43,6 +47,9 @@ impl Node for PeriodicSender {
 
 /// Returns the thread's CPU time in nanoseconds.
 fn run_driver(driver: &mut Driver, node: &mut PeriodicSender, stop: &AtomicBool) -> u64 {
+    if std::env::var_os("REAL_TIME").is_some() {
+        assert!(raise_thread_priority(), "SCHED_RR is not permitted");
+    }
     driver.run(node, stop).expect("the driver runs");
     let cpu_time = clock_gettime(ClockId::ThreadCPUTime);
     cpu_time.tv_sec as u64 * 1_000_000_000 + cpu_time.tv_nsec as u64

@@ -5,6 +5,10 @@ use std::sync::mpsc::{Sender, channel};
 use std::thread;
 
 use rustix::process::{getpid, getpriority_process, setpriority_process};
+use thread_priority::{
+    RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy, set_thread_priority_and_policy,
+    thread_native_id,
+};
 
 use crate::{Executor, Job};
 
@@ -27,6 +31,16 @@ pub fn lower_thread_priority() {
     if let Ok(main_nice) = getpriority_process(Some(getpid())) {
         let _ = setpriority_process(Some(rustix::thread::gettid()), main_nice + BACKGROUND_NICE_INCREMENT);
     }
+}
+
+/// Moves the calling thread to the lowest real-time priority (`SCHED_RR`), and returns whether that is permitted.
+///
+/// Call it on a server's driver thread after all other threads have started, since new threads inherit the policy.
+/// With scans on every core it cuts the p99 lateness of a deadline from 8 ms to under 1 ms (journal/runtime-driver.md).
+/// It needs `CAP_SYS_NICE` or an `RLIMIT_RTPRIO` of at least 1.
+pub fn raise_thread_priority() -> bool {
+    let policy = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::RoundRobin);
+    set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, policy).is_ok()
 }
 
 /// Runs jobs on one thread, which ends after the executor is dropped and its queue is empty.
