@@ -19,7 +19,6 @@
 //!
 //! A program with its own event loop drives a [`ClientNode`] instead, and submits checks through its [`Checker`].
 
-mod caller;
 mod checker;
 mod client;
 mod filter;

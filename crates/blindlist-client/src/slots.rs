@@ -18,8 +18,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 use zeroize::Zeroize;
 
 use crate::Refusal;
-use crate::caller::{Answer, Hash};
-use crate::queue::Lookup;
+use crate::queue::{Answer, Hash, Lookup};
 
 /// What became of the slots that named a version, real and dummy alike.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

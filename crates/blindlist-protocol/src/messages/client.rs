@@ -100,7 +100,7 @@ pub struct ResponseStatus {
 
 impl Message for ResponseStatus {
     const KIND: u8 = 18;
-    const MAX_SIZE: usize = 97;
+    const MAX_SIZE: usize = 96;
 }
 
 /// The start of an answer frame. One fragment of the operator's share follows, or nothing if the slot is refused.

@@ -1,21 +1,23 @@
 //! The bounded queue of checks. This is the only part of the client that knows what the user asked.
 
+mod caller;
+mod check;
+
 use std::collections::BTreeMap;
 use std::mem;
 use std::ops::Bound;
-use std::sync::mpsc::Sender;
 
 use blindlist_runtime::Time;
-use blindlist_url::{CanonicalUrl, MAX_EXPRESSION_COUNT, hash_expression};
+use blindlist_url::MAX_EXPRESSION_COUNT;
 
-use crate::caller::{Answer, Caller, Hash, Waiter};
+pub(crate) use self::caller::{Answer, Hash};
+use self::caller::{Caller, Waiter};
+pub(crate) use self::check::Check;
 use crate::filter::{FilterState, VerifiedFilterFile};
-use crate::{CallerId, CheckEvent, CheckResult, CheckUpdate, Match, Refusal};
+use crate::{CallerId, CheckUpdate, Refusal};
 
 /// The most callers with unfinished checks or a cache. An idle caller's cache makes room for a new caller.
 const MAX_CALLERS: usize = 64;
-/// A check weighs one more for each this many bytes of its URL, so that the weight limit bounds memory.
-const BYTES_PER_WEIGHT: usize = 1024;
 /// The weight that a caller may hold beyond its queue capacity, for checks that share lookups.
 const SPARE_WEIGHT: usize = 4096;
 
@@ -33,84 +35,6 @@ pub(crate) struct FreshVersion {
     /// 0 if no version is known.
     pub number: u64,
     pub valid_until: Time,
-}
-
-/// A URL and its progress.
-pub(crate) struct Check {
-    id: u64,
-    caller: CallerId,
-    events: Sender<CheckEvent>,
-    /// `None` for text without a host, which has no expressions.
-    url: Option<CanonicalUrl>,
-    hashes: Vec<Hash>,
-    deadline: Time,
-    attempt: u32,
-    /// The lookups of this attempt that have no answer yet.
-    remaining_count: usize,
-    /// The listed expressions found in this attempt, with their indices.
-    matches: Vec<(usize, Match)>,
-    is_suspected: bool,
-    /// What to report if the deadline passes.
-    refusal: Refusal,
-}
-
-impl Check {
-    /// Expands and hashes `url`. This is the costly part of a check, so it runs without the queue's lock.
-    pub fn new(
-        id: u64,
-        caller: CallerId,
-        url: Option<CanonicalUrl>,
-        deadline: Time,
-        events: Sender<CheckEvent>,
-    ) -> Self {
-        let expressions = url.iter().flat_map(CanonicalUrl::get_expressions);
-        Self {
-            id,
-            caller,
-            events,
-            hashes: expressions.map(|expression| hash_expression(&expression)).collect(),
-            url,
-            deadline,
-            attempt: 0,
-            remaining_count: 0,
-            matches: Vec::new(),
-            is_suspected: false,
-            refusal: Refusal::Timeout,
-        }
-    }
-
-    pub fn refuse(self, now: Time, reason: Refusal) {
-        self.report(now, CheckUpdate::Final(CheckResult::Refused { reason, suspected: self.is_suspected }));
-    }
-
-    fn get_weight(&self) -> usize {
-        1 + self.url.as_ref().map_or(0, |url| url.as_str().len() / BYTES_PER_WEIGHT)
-    }
-
-    fn record_answer(&mut self, hash: &Hash, answer: &Answer) {
-        let (Some(record), Some(url)) = (answer, &self.url) else { return };
-        if let Some(index) = self.hashes.iter().position(|candidate| candidate == hash) {
-            let expression = url.get_expressions().swap_remove(index);
-            self.matches
-                .push((index, Match { expression, threat_type: record.threat_type(), detail: record.detail().into() }));
-        }
-    }
-
-    fn finish(mut self, now: Time, version: u64) {
-        self.matches.sort_by_key(|&(index, _)| index);
-        let matches: Vec<_> = self.matches.drain(..).map(|(_, found)| found).collect();
-        let result = if matches.is_empty() {
-            CheckResult::NotListed { version }
-        } else {
-            CheckResult::Listed { version, matches }
-        };
-        self.report(now, CheckUpdate::Final(result));
-    }
-
-    fn report(&self, time: Time, update: CheckUpdate) {
-        // A caller that dropped its receiver has lost interest.
-        let _ = self.events.send(CheckEvent { check_id: self.id, time, update });
-    }
 }
 
 pub(crate) struct CheckQueue {
@@ -350,3 +274,6 @@ impl CheckQueue {
 fn is_waiting(checks: &BTreeMap<u64, Check>, waiter: &Waiter) -> bool {
     checks.get(&waiter.check_serial).is_some_and(|check| check.attempt == waiter.attempt)
 }
+
+#[cfg(test)]
+mod tests;

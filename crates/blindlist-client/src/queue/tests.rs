@@ -1,0 +1,197 @@
+use std::collections::BTreeSet;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
+
+use blindlist_runtime::{Random, SeededRandom};
+use blindlist_table::{Record, ThreatType};
+use blindlist_url::{CanonicalUrl, hash_expression};
+
+use super::*;
+use crate::{CheckEvent, CheckResult, SharedFilters};
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+struct Fixture {
+    queue: CheckQueue,
+    now: Time,
+    sender: Sender<CheckEvent>,
+    receiver: Receiver<CheckEvent>,
+}
+
+/// An expression is listed in every second version, so an answer from the wrong version is a wrong answer.
+fn is_listed(version: u64, hash: &Hash) -> bool {
+    (u64::from(hash[0]) + version).is_multiple_of(2)
+}
+
+impl Fixture {
+    fn new(capacity: usize) -> Self {
+        let (sender, receiver) = mpsc::channel();
+        let queue = CheckQueue::new(capacity, 16, FilterState::new(SharedFilters::default()));
+        let mut fixture = Self { queue, now: Time(1), sender, receiver };
+        fixture.set_version(1);
+        fixture
+    }
+
+    fn set_version(&mut self, number: u64) {
+        self.queue.set_version(
+            self.now,
+            FreshVersion { number, valid_until: self.now + 10 * TIMEOUT },
+            std::iter::empty(),
+        );
+    }
+
+    fn submit(&mut self, id: u64, caller: u64, url: &str) {
+        let url = CanonicalUrl::parse(url.as_bytes()).ok();
+        self.queue
+            .submit_check(self.now, Check::new(id, CallerId(caller), url, self.now + TIMEOUT, self.sender.clone()));
+    }
+
+    fn take_lookups(&mut self, count: usize) -> Vec<Lookup> {
+        std::iter::from_fn(|| self.queue.take_lookup(self.now)).take(count).collect()
+    }
+
+    fn answer(&mut self, lookups: &[Lookup]) {
+        for &lookup in lookups {
+            let record = Box::new(Record::new(lookup.hash, ThreatType::Malware, "").unwrap());
+            self.queue.complete_lookup(self.now, lookup, Ok(is_listed(lookup.version, &lookup.hash).then_some(record)));
+        }
+    }
+
+    fn take_results(&self) -> Vec<(u64, CheckResult)> {
+        let results = self.receiver.try_iter().filter_map(|event| match event.update {
+            CheckUpdate::Final(result) => Some((event.check_id, result)),
+            CheckUpdate::Suspected => None,
+        });
+        results.collect()
+    }
+
+    fn take_outcomes(&self) -> Vec<(u64, Result<u64, Refusal>)> {
+        let get_outcome = |result| match result {
+            CheckResult::Listed { version, .. } | CheckResult::NotListed { version } => Ok(version),
+            CheckResult::Refused { reason, .. } => Err(reason),
+        };
+        self.take_results().into_iter().map(|(id, result)| (id, get_outcome(result))).collect()
+    }
+}
+
+#[test]
+fn slots_and_cache_are_shared_within_a_caller_only() {
+    let mut fixture = Fixture::new(10);
+    for (id, caller) in [(1, 0), (2, 0), (3, 1)] {
+        fixture.submit(id, caller, "a.test");
+    }
+    let lookups = fixture.take_lookups(10);
+    assert_eq!(lookups.len(), 2);
+    fixture.answer(&lookups);
+    assert_eq!(fixture.take_outcomes().len(), 3);
+    fixture.submit(4, 0, "a.test");
+    fixture.submit(5, 2, "a.test");
+    assert_eq!(fixture.take_outcomes(), [(4, Ok(1))]);
+}
+
+#[test]
+fn overflow_is_refused_on_arrival_and_spares_other_callers() {
+    let mut fixture = Fixture::new(2);
+    for id in 0..3 {
+        fixture.submit(id, 0, &format!("host{id}.test"));
+    }
+    fixture.submit(3, 1, "other.test");
+    fixture.submit(4, 2, "a.b.test/c");
+    let too_many = Refusal::TooManyLookups { lookup_count: 4, capacity: 2 };
+    assert_eq!(fixture.take_outcomes(), [(2, Err(Refusal::QueueFull)), (4, Err(too_many))]);
+    let callers: BTreeSet<_> = fixture.take_lookups(2).iter().map(|lookup| lookup.caller.0).collect();
+    assert_eq!(callers, BTreeSet::from([0, 1]));
+}
+
+#[test]
+fn version_switch_restarts_only_checks_with_unsent_lookups() {
+    let mut fixture = Fixture::new(10);
+    fixture.submit(1, 0, "a.test");
+    fixture.submit(2, 0, "b.test/path");
+    let old_lookups = fixture.take_lookups(2);
+    fixture.set_version(2);
+    let new_lookups = fixture.take_lookups(10);
+    assert_eq!(new_lookups.iter().map(|lookup| lookup.version).collect::<Vec<_>>(), [2, 2]);
+    fixture.answer(&old_lookups);
+    assert_eq!(fixture.take_outcomes(), [(1, Ok(1))]);
+    fixture.answer(&new_lookups);
+    assert_eq!(fixture.take_outcomes(), [(2, Ok(2))]);
+}
+
+#[test]
+fn expired_version_answers_nothing_from_its_cache() {
+    let mut fixture = Fixture::new(10);
+    fixture.submit(1, 0, "a.test");
+    let lookups = fixture.take_lookups(1);
+    fixture.answer(&lookups);
+    fixture.now += 10 * TIMEOUT;
+    fixture.submit(2, 0, "a.test");
+    assert!(fixture.take_lookups(1).is_empty());
+    fixture.queue.expire_checks(fixture.now + TIMEOUT);
+    assert_eq!(fixture.take_outcomes(), [(1, Ok(1)), (2, Err(Refusal::NoFreshVersion))]);
+}
+
+#[test]
+fn expiry_reports_the_last_failure_and_frees_the_queue() {
+    let mut fixture = Fixture::new(10);
+    fixture.submit(1, 0, "a.test");
+    let lookup = fixture.take_lookups(1)[0];
+    fixture.queue.complete_lookup(fixture.now, lookup, Err(Refusal::VerificationFailed));
+    assert_eq!(fixture.queue.count_queued_lookups(), 1);
+    fixture.queue.expire_checks(fixture.now + TIMEOUT);
+    assert_eq!(fixture.take_outcomes(), [(1, Err(Refusal::VerificationFailed))]);
+    assert_eq!(fixture.queue.count_queued_lookups(), 0);
+}
+
+#[test]
+fn random_operations_give_each_check_one_result_that_is_exact_for_its_version() {
+    for seed in 0..50 {
+        let (mut fixture, mut random) = (Fixture::new(40), SeededRandom::new(seed));
+        let (mut urls, mut in_flight, mut version) = (Vec::new(), Vec::new(), 1);
+        for _ in 0..2000 {
+            fixture.now += Duration::from_millis(random.next_below(20));
+            match random.next_below(100) {
+                0..15 => {
+                    urls.push(format!(
+                        "h{}.s{}.test/{}",
+                        random.next_below(3),
+                        random.next_below(5),
+                        random.next_below(4)
+                    ));
+                    fixture.submit(urls.len() as u64 - 1, random.next_below(3), &urls[urls.len() - 1]);
+                }
+                15..40 => in_flight.extend(fixture.take_lookups(2)),
+                40..97 if !in_flight.is_empty() => {
+                    let lookup = in_flight.swap_remove(random.next_below(in_flight.len() as u64) as usize);
+                    match random.next_below(8) {
+                        0 => fixture.queue.complete_lookup(fixture.now, lookup, Err(Refusal::NoResponse)),
+                        _ => fixture.answer(&[lookup]),
+                    }
+                }
+                97 => version += 1,
+                _ => fixture.queue.expire_checks(fixture.now),
+            }
+            fixture.set_version(version);
+        }
+        fixture.queue.expire_checks(fixture.now + TIMEOUT);
+        let mut results = fixture.take_results();
+        results.sort_by_key(|&(id, _)| id);
+        assert!(results.iter().map(|&(id, _)| id).eq(0..urls.len() as u64), "seed {seed}");
+        let mut answer_count = 0;
+        for ((_, result), url) in results.into_iter().zip(&urls) {
+            let (version, actual) = match result {
+                CheckResult::Listed { version, matches } => {
+                    (version, matches.into_iter().map(|found| found.expression).collect())
+                }
+                CheckResult::NotListed { version } => (version, Vec::new()),
+                CheckResult::Refused { .. } => continue,
+            };
+            let mut expected = CanonicalUrl::parse(url.as_bytes()).unwrap().get_expressions();
+            expected.retain(|expression| is_listed(version, &hash_expression(expression)));
+            assert_eq!(actual, expected, "seed {seed}, {url} in version {version}");
+            answer_count += 1;
+        }
+        assert!(answer_count > urls.len() / 2, "seed {seed}: {answer_count} of {} answered", urls.len());
+        assert!(fixture.queue.callers.values().all(|caller| caller.check_weight == 0 && caller.queue.is_empty()));
+    }
+}

@@ -1,0 +1,81 @@
+//! The sizes that link shapes reserve, and the profiles that they follow from.
+
+use blindlist_protocol::messages::Message;
+use blindlist_protocol::messages::client::*;
+use blindlist_protocol::messages::control::*;
+use blindlist_protocol::*;
+use blindlist_runtime::SeededRandom;
+use proptest::prelude::*;
+
+fn assert_fills_reserved_size<M: Message>(largest: M) {
+    assert_eq!(encode(&largest).len(), M::MAX_SIZE, "frame kind {}", M::KIND);
+}
+
+#[test]
+fn largest_messages_fill_their_reserved_size() {
+    let ticket = Ticket { id: [0; 8], lease_index: u32::MAX, not_after: u64::MAX, mac: ByteArray([0; 16]) };
+    let version = VersionId { number: u64::MAX, digest: Digest::default() };
+    let request = FreshnessRequest { incarnation: u64::MAX, send_time: u64::MAX };
+    assert_fills_reserved_size(RequestHeader { sequence: u32::MAX, intent: Intent::Query, ticket: Some(ticket) });
+    assert_fills_reserved_size(ResponseStatus {
+        acknowledged_sequence: u32::MAX,
+        admission: Admission::Admitted(ticket),
+        directory_serial: u32::MAX,
+        versions: vec![ListedVersion { number: u64::MAX, validity_ms: u32::MAX }; MAX_LIVE_VERSIONS],
+    });
+    assert_fills_reserved_size(SliceAssignment {
+        live: vec![version; MAX_LIVE_VERSIONS],
+        staged: Some(version),
+        patch_floor: u64::MAX,
+        slice_floor: u64::MAX,
+    });
+    assert_fills_reserved_size(WorkerStatus { held: vec![[0; 8]; MAX_LIVE_VERSIONS + 1] });
+    assert_fills_reserved_size(request);
+    assert_fills_reserved_size(FreshnessGrant {
+        request,
+        vouches: vec![Vouch { version, validity_ms: u32::MAX }; MAX_LIVE_VERSIONS],
+    });
+}
+
+fn compute_layout(spec: &DeploymentSpec) -> ClientLayout {
+    let deployment = Deployment::generate(spec, 0, &mut SeededRandom::new(0), |_, _| ([127, 0, 0, 1], 1).into());
+    ClientLayout::new(&Trust::new(&deployment.unwrap().trust).unwrap()).unwrap()
+}
+
+#[test]
+fn fleet_client_uses_at_most_1_7_megabytes_per_hour() {
+    const IPV4_UDP_HEADER_SIZE: usize = 28;
+    let spec = DeploymentSpec::new(Profile::Fleet, 16_000_000).unwrap();
+    let layout = compute_layout(&spec);
+    let tick_bytes: usize = [layout.request_shape, layout.response_shape]
+        .iter()
+        .map(|shape| shape.datagram_count * (shape.datagram_size + IPV4_UDP_HEADER_SIZE))
+        .sum();
+    let hourly_bytes = 2 * tick_bytes * (3_600_000 / spec.generation.request_interval_ms as usize);
+    assert!(hourly_bytes <= 1_700_000, "{hourly_bytes} bytes per hour: {layout:?}");
+}
+
+#[test]
+fn reference_profile_has_32_shards_and_4096_slots_per_200_ms() {
+    let DeploymentSpec { generation, settings, .. } = DeploymentSpec::new(Profile::Reference, 1_000_000).unwrap();
+    assert_eq!(settings.get_worker_count(), 32);
+    let client_count = settings.groups_per_cell as u32 * settings.leases_per_group;
+    assert_eq!(client_count * u32::from(generation.slots_per_request) * 200 / generation.request_interval_ms, 4096);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn every_load_gets_a_valid_spec_with_its_slots(
+        profile in prop::sample::select(vec![Profile::Small, Profile::Reference, Profile::Fleet]),
+        tick_ms in 10u32..60_000,
+        client_count in 1u32..5000,
+        slots_per_client in 1u32..4096,
+    ) {
+        let spec = DeploymentSpec::with_load(profile, 100_000, tick_ms, client_count, client_count * slots_per_client).unwrap();
+        let generation = &spec.generation;
+        prop_assert_eq!(u32::from(generation.slots_per_request) * tick_ms / generation.request_interval_ms, slots_per_client);
+        prop_assert!(spec.settings.groups_per_cell as u32 * spec.settings.leases_per_group >= client_count);
+    }
+}

@@ -1,0 +1,137 @@
+//! What the pinned roots accept and reject.
+
+use blindlist_link::Authorizer;
+use blindlist_protocol::*;
+use blindlist_runtime::{Now, SeededRandom};
+
+const NOT_AFTER: u64 = 2_000_000_000;
+
+fn generate_deployment(seed: u64) -> (Deployment, Trust) {
+    let spec = DeploymentSpec::new(Profile::Small, 10_000).unwrap();
+    let mut port = 1000;
+    let deployment = Deployment::generate(&spec, NOT_AFTER, &mut SeededRandom::new(seed), |_, _| {
+        port += 1;
+        ([127, 0, 0, 1], port).into()
+    })
+    .unwrap();
+    let trust = Trust::new(&deployment.trust).unwrap();
+    (deployment, trust)
+}
+
+fn create_manifest(trust: &Trust, number: u64) -> Manifest {
+    Manifest {
+        generation: trust.generation_digest(),
+        number,
+        epoch: u64::MAX,
+        parent: VersionId { number: number - 1, digest: Digest::compute(b"parent") },
+        issue_time: NOT_AFTER,
+        seed: Digest::compute(b"seed"),
+        roots: [Digest::compute(b"0"), Digest::compute(b"1")],
+        record_count: 1 << 24,
+        delta: Digest::compute(b"delta"),
+        filter: None,
+    }
+}
+
+fn sign_receipt(deployment: &Deployment, node: NodeId, version: VersionId) -> Delegated<Receipt> {
+    Delegated::sign(Receipt { version, incarnation: u64::MAX }, &deployment.secrets[&node])
+}
+
+fn certify_manifest(deployment: &Deployment, manifest: Manifest) -> CertifiedManifest {
+    let version = manifest.compute_id();
+    CertifiedManifest {
+        manifest: Delegated::sign(manifest, &deployment.secrets[&NodeId::new_publisher(0)]),
+        certificate: Operator::BOTH.map(|operator| {
+            [0, 2].map(|index| sign_receipt(deployment, NodeId::new(operator, Role::Store, index), version))
+        }),
+    }
+}
+
+#[test]
+fn certified_manifest_verifies_until_its_delegations_expire() {
+    let (deployment, trust) = generate_deployment(1);
+    let manifest = create_manifest(&trust, u64::MAX);
+    let bytes = encode(&certify_manifest(&deployment, manifest.clone()));
+    assert!(bytes.len() + 200 <= CertifiedManifest::MAX_SIZE, "{} bytes", bytes.len());
+    let certified: CertifiedManifest = decode(&bytes).unwrap();
+    assert_eq!(certified.verify(&trust, NOT_AFTER).unwrap().manifest(), &manifest);
+    assert!(matches!(certified.verify(&trust, NOT_AFTER + 1), Err(TrustError::Expired { .. })));
+    assert!(certified.verify(&generate_deployment(2).1, 0).is_err());
+}
+
+#[test]
+fn every_changed_byte_invalidates_a_certified_manifest() {
+    let (deployment, trust) = generate_deployment(1);
+    let bytes = encode(&certify_manifest(&deployment, create_manifest(&trust, 7)));
+    for index in 0..bytes.len() {
+        let mut changed = bytes.clone();
+        changed[index] ^= 1 << (index % 7);
+        let is_accepted = decode::<CertifiedManifest>(&changed).is_ok_and(|value| value.verify(&trust, 0).is_ok());
+        assert!(!is_accepted, "byte {index}");
+    }
+    assert!(matches!(decode::<CertifiedManifest>(&[&bytes[..], &[0]].concat()), Err(DecodeError::TrailingBytes(1))));
+}
+
+#[test]
+fn certificate_needs_two_distinct_stores_of_each_operator_for_this_version() {
+    let (deployment, trust) = generate_deployment(1);
+    let manifest = create_manifest(&trust, 7);
+    let (version, other_version) = (manifest.compute_id(), create_manifest(&trust, 8).compute_id());
+    for (node, version) in [
+        (NodeId::new(Operator::B, Role::Store, 0), version),
+        (NodeId::new(Operator::A, Role::Store, 1), version),
+        (NodeId::new(Operator::B, Role::Worker, 1), version),
+        (NodeId::new(Operator::B, Role::Store, 1), other_version),
+    ] {
+        let mut certified = certify_manifest(&deployment, manifest.clone());
+        certified.certificate[1][1] = sign_receipt(&deployment, node, version);
+        assert!(certified.verify(&trust, 0).is_err(), "receipt of {node} for {version:?}");
+    }
+}
+
+#[test]
+fn operator_cannot_sign_a_manifest() {
+    let (deployment, trust) = generate_deployment(1);
+    let node = NodeId { party: Party::A, role: Role::Publisher, index: 0 };
+    let forged = NodeSecret::generate(node, &deployment.root_secrets[0], NOT_AFTER, None, &mut SeededRandom::new(3));
+    for secret in [&forged, &deployment.secrets[&NodeId::new(Operator::A, Role::Store, 0)]] {
+        let signed = Delegated::sign(create_manifest(&trust, 7), secret);
+        assert!(matches!(signed.verify_manifest(&trust, 0), Err(TrustError::WrongSigner { .. })));
+    }
+}
+
+#[test]
+fn manifest_of_another_generation_is_rejected() {
+    let (deployment, trust) = generate_deployment(1);
+    let manifest = Manifest { generation: Digest::default(), ..create_manifest(&trust, 7) };
+    let result = certify_manifest(&deployment, manifest).verify(&trust, 0);
+    assert!(matches!(result, Err(TrustError::WrongGeneration { .. })));
+}
+
+#[test]
+fn credential_authorizes_only_its_own_link_key() {
+    let (deployment, trust) = generate_deployment(1);
+    let node = NodeId::new(Operator::B, Role::Frontend, 1);
+    let delegation = &deployment.secrets[&node].delegation;
+    let authorize = |key: [u8; 32]| trust.authorize_peer(Now::default(), &key, &encode(delegation));
+    assert_eq!(authorize(delegation.get_unverified().link_key.0), Some(node.into()));
+    assert_eq!(authorize([9; 32]), None);
+}
+
+#[test]
+fn directory_of_one_operator_does_not_stand_for_the_other() {
+    let (deployment, trust) = generate_deployment(1);
+    assert!(trust.verify_directory(Operator::A, &deployment.directories[0], 0).is_ok());
+    assert!(trust.verify_directory(Operator::B, &deployment.directories[0], 0).is_err());
+}
+
+#[test]
+fn node_configuration_survives_toml_and_needs_its_own_secret() {
+    let (deployment, _) = generate_deployment(1);
+    let other_secret = &deployment.secrets[&NodeId::new(Operator::B, Role::Store, 2)];
+    for (&node, secret) in &deployment.secrets {
+        let config: NodeConfig = toml::from_str(&toml::to_string(&deployment.get_node_config(node)).unwrap()).unwrap();
+        assert!(config.validate(node.role, secret, 0).is_ok(), "{node}");
+        assert_eq!(config.validate(node.role, other_secret, 0).is_ok(), node == other_secret.get_node());
+    }
+}
