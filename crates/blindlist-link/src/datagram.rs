@@ -126,7 +126,8 @@ impl Header {
     }
 }
 
-/// Returns the `route` of the [`ClientLink`](crate::ClientLink) that `datagram` is addressed to. It is not authenticated.
+/// Returns the `route` of the [`ClientLink`](crate::ClientLink) that `datagram` is addressed to. It is not
+/// authenticated.
 pub fn get_route(datagram: &[u8]) -> Option<u32> {
     Header::parse(datagram).map(|header| header.connection_id)
 }

@@ -94,7 +94,8 @@ pub(crate) struct Established {
 
 /// The secret of an initiator's ephemeral key.
 ///
-/// The Noise state is rebuilt from it for each response, so a forged response leaves no trace and a waiting link is small.
+/// The Noise state is rebuilt from it for each response, so a forged response leaves no trace and a waiting link is
+/// small.
 pub(crate) struct Ephemeral(Zeroizing<[u8; KEY_SIZE]>);
 
 impl Ephemeral {

@@ -48,7 +48,7 @@ pub const fn get_max_body_size(max_datagram_size: usize) -> usize {
 }
 
 impl Shape {
-    /// Returns a small shape that always holds `frames`, given as (body size, count), and then `lane_bytes` of lane data.
+    /// Returns a small shape that always holds `frames`, as (body size, count), and then `lane_bytes` of lane data.
     ///
     /// The frames must be pushed in that order; each may be smaller or absent. They also fit beside any handshake
     /// message, which then takes lane room. Lane requests are ordinary frames and belong in `frames`.

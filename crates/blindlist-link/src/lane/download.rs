@@ -144,7 +144,8 @@ impl Download {
         self.retire_ranges(source_index, header.offset);
     }
 
-    /// Returns the object once, when all of it has arrived. No request is written after that until [`restart`](Self::restart).
+    /// Returns the object once, when all of it has arrived. No request is written after that until
+    /// [`restart`](Self::restart).
     pub fn take_complete(&mut self) -> Option<UnverifiedObject> {
         let assembly = self.assembly.take_if(|assembly| assembly.missing.is_empty())?;
         self.is_taken = true;

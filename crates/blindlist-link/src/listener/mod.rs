@@ -22,6 +22,7 @@ use crate::{FrameWriter, Frames, Identity, LinkCounters, MIN_DATAGRAM_SIZE, Shap
 const PENDING_TIMEOUT: Duration = Duration::from_secs(75);
 /// Cookie replies per tick. Beyond it, each hello has the same chance of a reply.
 const MAX_COOKIE_REPLIES: usize = 1 << 14;
+const MAX_PREALLOCATED_SESSIONS: usize = 1 << 22;
 const HELLO_DIGEST_DOMAIN: u64 = u64::MAX - 1;
 
 /// Keyed by connection IDs that the listener derives from its secret, and never iterated.
@@ -109,8 +110,9 @@ impl Listener {
         socket: SocketIndex,
         limits: ListenerLimits,
     ) -> Self {
-        // A rehash of a million entries would delay a tick. At half load, removals leave almost no tombstones either.
-        let map_capacity = limits.max_sessions.min(1 << 24) * 3 / 2;
+        // Growing a table of a million entries would delay a tick. The map's slack keeps tombstones rare.
+        let slot_capacity = limits.max_sessions.min(MAX_PREALLOCATED_SESSIONS);
+        let map_capacity = slot_capacity * 3 / 2;
         Self {
             identity,
             prologue: hash_prologue(&[prologue.as_ref()]),
@@ -118,7 +120,7 @@ impl Listener {
             random,
             socket,
             limits,
-            slots: Vec::new(),
+            slots: Vec::with_capacity(slot_capacity),
             free_indices: Vec::new(),
             session_indices: ConnectionMap::with_capacity_and_hasher(map_capacity, Default::default()),
             pending: ConnectionMap::default(),
