@@ -15,7 +15,7 @@ pub(crate) enum DropCause {
 }
 
 /// Dropped datagrams by cause, and handshake counts, since construction.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct LinkCounters {
     /// Datagrams that were too short or had an unknown format.
     pub malformed: u64,

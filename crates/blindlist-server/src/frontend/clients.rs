@@ -1,0 +1,240 @@
+//! The sessions of a frontend: admission, the slots that they send, and the batch that goes to the workers.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use blindlist_link::SessionId;
+use blindlist_protocol::messages::batch::{KeyHeader, SlotAddress};
+use blindlist_protocol::messages::client::{Intent, RequestHeader, SlotHeader};
+use blindlist_protocol::messages::is_sequence_after;
+use blindlist_protocol::{Generation, OperatorSettings, SecretKey, VersionKey};
+use blindlist_runtime::{Now, Time};
+use zerocopy::IntoBytes;
+
+use super::leases::LeaseTable;
+use super::phases::PhaseTable;
+use super::session::{ReplyTiming, Session, Slot};
+use super::workers::SliceAnswers;
+
+/// How long a session without a lease outlives its last datagram.
+const UNADMITTED_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time in which every session is checked for silence once.
+const SWEEP_PERIOD_MS: u32 = 1000;
+
+/// The header and both keys of each slot of one batch.
+pub(super) type Batch = Vec<(KeyHeader, Box<[u8]>)>;
+
+pub(super) struct ClientSet {
+    /// Indexed by the index of the [`SessionId`].
+    sessions: Vec<Option<Session>>,
+    pub leases: LeaseTable,
+    pub phases: PhaseTable,
+    pub timing: ReplyTiming,
+    /// The session index and sequence number of each request with keys to forward.
+    forward_queue: VecDeque<(u32, u32)>,
+    /// The sessions that get a lone status in the next tick.
+    pub status_queue: Vec<u32>,
+    /// Keys the slot tags, so that a client cannot search for two requests with the same tag.
+    tag_key: [u8; 32],
+    slot_count: usize,
+    link_slot_count: usize,
+    lease_timeout: Duration,
+    sweep_tick_count: usize,
+    sweep_index: usize,
+    /// The batch tick after the last one that ran.
+    next_tick: u64,
+}
+
+impl ClientSet {
+    pub fn new(
+        generation: &Generation,
+        settings: &OperatorSettings,
+        leases: LeaseTable,
+        ticket_key: &SecretKey,
+    ) -> Self {
+        let phases = PhaseTable::new(settings.get_phase_count(generation), settings.get_leases_per_batch(generation));
+        let delay = u64::from(settings.reply_delay_ms / settings.batch_interval_ms);
+        let slack = u64::from(settings.reply_timeout_ms / settings.batch_interval_ms) - delay;
+        let period = phases.get_phase_count();
+        // With a tick longer than the slack a response has one chance to leave, so it takes the latest time.
+        let timing = if period > slack {
+            ReplyTiming { delay: delay + slack, slack: 0, period }
+        } else {
+            ReplyTiming { delay, slack, period }
+        };
+        Self {
+            sessions: Vec::new(),
+            leases,
+            phases,
+            timing,
+            forward_queue: VecDeque::new(),
+            status_queue: Vec::new(),
+            tag_key: blake3::derive_key("blindlist slot tag v1", ticket_key.expose_bytes()),
+            slot_count: generation.slots_per_request.into(),
+            link_slot_count: settings.get_link_slot_count(generation),
+            lease_timeout: generation.get_lease_timeout(),
+            sweep_tick_count: SWEEP_PERIOD_MS.div_ceil(settings.batch_interval_ms) as usize,
+            sweep_index: 0,
+            next_tick: 0,
+        }
+    }
+
+    pub fn get_session(&mut self, session_index: u32) -> Option<&mut Session> {
+        self.sessions.get_mut(session_index as usize)?.as_mut()
+    }
+
+    /// Records an authenticated datagram of the session `id`, which is created if it is new.
+    pub fn touch_session(&mut self, now: Time, id: SessionId) {
+        if self.get_session(id.index).is_some_and(|session| session.id != id) {
+            self.remove_session(id.index);
+        }
+        if self.sessions.len() <= id.index as usize {
+            self.sessions.resize_with(id.index as usize + 1, || None);
+        }
+        self.sessions[id.index as usize].get_or_insert_with(|| Session::new(id, now)).last_heard = now;
+    }
+
+    /// Grants, renews or ends the session's lease.
+    pub fn handle_header(&mut self, now: Now, session_index: u32, header: &RequestHeader) {
+        let Some(session) = self.sessions[session_index as usize].as_mut() else { return };
+        if session.acknowledged_sequence.is_some_and(|newest| !is_sequence_after(header.sequence, newest)) {
+            return;
+        }
+        session.acknowledged_sequence = Some(header.sequence);
+        if header.intent == Intent::Release {
+            if let Some(lease_index) = self.revoke_lease(session_index) {
+                self.leases.release_lease(lease_index);
+            }
+            return;
+        }
+        let grant = self.leases.grant_lease(now, session_index, session.lease_index, header.ticket);
+        session.lease_index = grant.lease_index;
+        if let Some(displaced_session) = grant.displaced_session {
+            self.revoke_lease(displaced_session);
+        }
+        let Some(session) = self.sessions[session_index as usize].as_mut() else { return };
+        if header.intent == Intent::Query && session.lease_index.is_some() {
+            session.phase = self.phases.place_session(session_index, session.phase, self.next_tick);
+        } else {
+            self.phases.remove_session(session_index, session.phase.take());
+            if !std::mem::replace(&mut session.is_in_status_queue, true) {
+                self.status_queue.push(session_index);
+            }
+        }
+    }
+
+    /// Stores a slot. Slots of a session without a lease, repeated slots and slots of answered requests are ignored.
+    pub fn handle_slot(&mut self, session_index: u32, header: &SlotHeader, version: Option<VersionKey>, keys: &[u8]) {
+        let Some(session) = self.sessions[session_index as usize].as_mut() else { return };
+        let holder = session.lease_index.and_then(|lease_index| self.leases.get_holder(lease_index));
+        let Some(holder) = holder.filter(|_| session.phase.is_some()) else { return };
+        let sequence = header.sequence.get();
+        let max_requests = ((self.timing.delay + self.timing.slack) / self.timing.period) as usize + 4;
+        if session.open_request(sequence, self.slot_count, max_requests) {
+            session.phase = self.phases.place_session(session_index, session.phase, self.next_tick);
+        }
+        let Some(request) = session.find_request(sequence) else { return };
+        let Some(slot @ None) = request.slots.get_mut(usize::from(header.slot_index.get())) else { return };
+        let mut hasher = blake3::Hasher::new_keyed(&self.tag_key);
+        let hash = hasher.update(&holder.ticket_id).update(header.as_bytes()).update(keys).finalize();
+        *slot = Some(Slot {
+            tag: std::array::from_fn(|index| hash.as_bytes()[index]),
+            version,
+            keys: version.map(|_| keys.into()),
+            answers: SliceAnswers::default(),
+        });
+        // The rest of a request whose first datagrams left with the previous batch.
+        if request.due_tick.is_some() && !std::mem::replace(&mut request.is_in_forward_queue, true) {
+            self.forward_queue.push_back((session_index, sequence));
+        }
+    }
+
+    /// Returns the answers of the slot at `address`, if the session that holds its lease sent exactly that slot.
+    pub fn find_answers(&mut self, address: &SlotAddress) -> Option<&mut SliceAnswers> {
+        let session_index = self.leases.get_holder(address.lease_index.get())?.session_index;
+        let request = self.get_session(session_index)?.find_request(address.sequence.get())?;
+        let slot = request.slots.get_mut(usize::from(address.slot_index.get()))?.as_mut()?;
+        (slot.tag == address.tag).then_some(&mut slot.answers)
+    }
+
+    /// Returns the slots to forward in `tick`, at most one link's worth.
+    pub fn take_batch(&mut self, tick: u64) -> Batch {
+        // After skipped ticks, the requests of their phases still go out if they can be on time.
+        let first_tick = self.next_tick.max(tick.saturating_sub(self.timing.delay / 2 + self.timing.slack));
+        self.next_tick = tick + 1;
+        for batch_tick in first_tick..=tick {
+            self.schedule_requests(batch_tick, usize::MAX);
+        }
+        // A second request of a session uses spare room only, so a client that sends too fast delays nobody.
+        self.schedule_requests(tick, self.link_slot_count.div_ceil(self.slot_count));
+        let mut batch = Batch::new();
+        while let Some(&(session_index, sequence)) = self.forward_queue.front() {
+            if self.forward_request(session_index, sequence, &mut batch) == Some(false) {
+                break;
+            }
+            self.forward_queue.pop_front();
+        }
+        batch
+    }
+
+    /// Checks the next part of the sessions for silence, and removes and returns those that have timed out.
+    pub fn remove_silent_sessions(&mut self, now: Time) -> Vec<SessionId> {
+        let mut removed = Vec::new();
+        for _ in 0..self.sessions.len().div_ceil(self.sweep_tick_count) {
+            self.sweep_index = (self.sweep_index + 1) % self.sessions.len();
+            let Some(session) = &self.sessions[self.sweep_index] else { continue };
+            let timeout = if session.lease_index.is_some() { self.lease_timeout } else { UNADMITTED_TIMEOUT };
+            if now - session.last_heard > timeout {
+                removed.push(session.id);
+                self.remove_session(session.id.index);
+            }
+        }
+        removed
+    }
+
+    /// Queues one waiting request of each session in the phase of `tick`, up to a queue of `max_queue_length`.
+    fn schedule_requests(&mut self, tick: u64, max_queue_length: usize) {
+        for &session_index in self.phases.get_sessions(tick) {
+            if self.forward_queue.len() >= max_queue_length {
+                break;
+            }
+            let session = self.sessions[session_index as usize].as_mut();
+            if let Some(sequence) = session.and_then(|session| session.schedule_request(tick + self.timing.delay)) {
+                self.forward_queue.push_back((session_index, sequence));
+            }
+        }
+    }
+
+    /// Moves a request's keys to `batch`. Returns whether all had room, or `None` if the request is gone.
+    fn forward_request(&mut self, session_index: u32, sequence: u32, batch: &mut Batch) -> Option<bool> {
+        let session = self.sessions[session_index as usize].as_mut()?;
+        let lease_index = session.lease_index?.into();
+        let request = session.find_request(sequence)?;
+        for (slot_index, slot) in (0u16..).zip(&mut request.slots) {
+            let Some(Slot { tag, version: Some(version), keys: keys @ Some(_), .. }) = slot else { continue };
+            if batch.len() == self.link_slot_count {
+                return Some(false);
+            }
+            let address =
+                SlotAddress { tag: *tag, lease_index, sequence: sequence.into(), slot_index: slot_index.into() };
+            batch.push((KeyHeader { address, version: *version }, keys.take()?));
+        }
+        request.is_in_forward_queue = false;
+        Some(true)
+    }
+
+    /// Stops the session's responses and returns the lease that it held.
+    fn revoke_lease(&mut self, session_index: u32) -> Option<u32> {
+        let session = self.sessions[session_index as usize].as_mut()?;
+        self.phases.remove_session(session_index, session.phase.take());
+        session.requests = VecDeque::new();
+        session.lease_index.take()
+    }
+
+    fn remove_session(&mut self, session_index: u32) {
+        if let Some(lease_index) = self.revoke_lease(session_index) {
+            self.leases.release_lease(lease_index);
+        }
+        self.sessions[session_index as usize] = None;
+    }
+}

@@ -1,0 +1,199 @@
+//! Admission: the slot leases of one group, and the tickets that carry them across members and restarts.
+//!
+//! The members of a group never talk to each other. Each grants leases by itself; a client presents one ticket to
+//! both, and a presented ticket displaces a lease that is not firm. So both converge on the same assignment.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use blindlist_protocol::messages::client::Ticket;
+use blindlist_protocol::{ByteArray, SecretKey, encode};
+use blindlist_runtime::{Now, Random, Time};
+use subtle::ConstantTimeEq;
+
+/// One client's hold on a lease.
+#[derive(Clone, Copy)]
+pub(super) struct Holder {
+    pub ticket_id: [u8; 8],
+    pub session_index: u32,
+    /// A firm lease is never displaced by another client's ticket.
+    is_firm: bool,
+}
+
+/// The result of a request for a lease.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct Grant {
+    /// `None` if the group is full.
+    pub lease_index: Option<u32>,
+    /// The session that lost the lease to this one.
+    pub displaced_session: Option<u32>,
+}
+
+pub(super) struct LeaseTable {
+    holders: Vec<Option<Holder>>,
+    free_indices: BTreeSet<u32>,
+    mac_key: [u8; 32],
+    /// The second member grants from the highest index down, so that the members rarely grant the same one.
+    grants_descending: bool,
+    /// Until then, new leases yield to the tickets of clients from before a restart.
+    grace_end: Time,
+    ticket_lifetime: Duration,
+    random: Box<dyn Random>,
+}
+
+impl LeaseTable {
+    pub fn new(
+        lease_count: u32,
+        ticket_key: &SecretKey,
+        (group_index, member_index): (usize, usize),
+        lease_timeout: Duration,
+        random: Box<dyn Random>,
+        now: Now,
+    ) -> Self {
+        Self {
+            holders: vec![None; lease_count as usize],
+            free_indices: (0..lease_count).collect(),
+            mac_key: blake3::derive_key("blindlist ticket v1", &encode(&(ticket_key, group_index))),
+            grants_descending: member_index > 0,
+            grace_end: now.time + lease_timeout,
+            ticket_lifetime: 4 * lease_timeout,
+            random,
+        }
+    }
+
+    pub fn count_leases(&self) -> usize {
+        self.holders.len() - self.free_indices.len()
+    }
+
+    pub fn get_holder(&self, lease_index: u32) -> Option<Holder> {
+        *self.holders.get(lease_index as usize)?
+    }
+
+    /// Decides on the lease of a session that holds `current` and presents `ticket`.
+    pub fn grant_lease(&mut self, now: Now, session_index: u32, current: Option<u32>, ticket: Option<Ticket>) -> Grant {
+        if let Some(lease_index) = current {
+            let holder = self.holders[lease_index as usize].as_mut().expect("a session's lease has a holder");
+            if ticket.is_some_and(|ticket| ticket.id == holder.ticket_id) {
+                holder.is_firm |= now.time >= self.grace_end;
+                return Grant { lease_index: current, displaced_session: None };
+            }
+            holder.is_firm = false;
+        }
+        if let Some(ticket) = ticket.filter(|ticket| self.is_honoured(now, ticket)) {
+            if let Some(lease_index) = current {
+                self.release_lease(lease_index);
+            }
+            self.free_indices.remove(&ticket.lease_index);
+            let holder = Holder { ticket_id: ticket.id, session_index, is_firm: true };
+            let displaced = self.holders[ticket.lease_index as usize].replace(holder);
+            return Grant {
+                lease_index: Some(ticket.lease_index),
+                displaced_session: displaced.map(|holder| holder.session_index),
+            };
+        }
+        Grant { lease_index: current.or_else(|| self.allocate_lease(session_index)), displaced_session: None }
+    }
+
+    pub fn release_lease(&mut self, lease_index: u32) {
+        self.holders[lease_index as usize] = None;
+        self.free_indices.insert(lease_index);
+    }
+
+    /// Returns a fresh ticket for the holder of `lease_index`.
+    pub fn issue_ticket(&self, now: Now, lease_index: u32) -> Option<Ticket> {
+        let id = self.get_holder(lease_index)?.ticket_id;
+        let not_after = now.unix_seconds.saturating_add(self.ticket_lifetime.as_secs());
+        Some(Ticket { id, lease_index, not_after, mac: self.compute_mac(id, lease_index, not_after) })
+    }
+
+    /// Returns whether `ticket` is authentic, has not expired and names a lease that it may take.
+    fn is_honoured(&self, now: Now, ticket: &Ticket) -> bool {
+        let is_available =
+            |holder: &Option<Holder>| holder.is_none_or(|held| !held.is_firm || held.ticket_id == ticket.id);
+        self.holders.get(ticket.lease_index as usize).is_some_and(is_available)
+            && now.unix_seconds <= ticket.not_after
+            && bool::from(self.compute_mac(ticket.id, ticket.lease_index, ticket.not_after).0.ct_eq(&ticket.mac.0))
+    }
+
+    fn allocate_lease(&mut self, session_index: u32) -> Option<u32> {
+        let lease_index =
+            if self.grants_descending { self.free_indices.pop_last()? } else { self.free_indices.pop_first()? };
+        let ticket_id = self.random.next_u64().to_le_bytes();
+        self.holders[lease_index as usize] = Some(Holder { ticket_id, session_index, is_firm: false });
+        Some(lease_index)
+    }
+
+    fn compute_mac(&self, id: [u8; 8], lease_index: u32, not_after: u64) -> ByteArray<16> {
+        let mut hasher = blake3::Hasher::new_keyed(&self.mac_key);
+        let hash = hasher.update(&id).update(&lease_index.to_le_bytes()).update(&not_after.to_le_bytes()).finalize();
+        ByteArray(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindlist_runtime::SeededRandom;
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(10);
+
+    fn get_now(seconds: u64) -> Now {
+        Now { time: Time(seconds * 1_000_000_000), unix_seconds: 1000 + seconds }
+    }
+
+    fn create_table(lease_count: u32, position: (usize, usize), start_seconds: u64) -> LeaseTable {
+        let key = SecretKey::generate(&mut SeededRandom::new(1));
+        let random = Box::new(SeededRandom::new(start_seconds + position.1 as u64));
+        LeaseTable::new(lease_count, &key, position, TIMEOUT, random, get_now(start_seconds))
+    }
+
+    fn join(table: &mut LeaseTable, seconds: u64, session_index: u32) -> Option<Ticket> {
+        let lease_index = table.grant_lease(get_now(seconds), session_index, None, None).lease_index?;
+        let ticket = table.issue_ticket(get_now(seconds), lease_index);
+        table.grant_lease(get_now(seconds), session_index, Some(lease_index), ticket);
+        ticket
+    }
+
+    #[test]
+    fn full_group_refuses_until_a_lease_is_released() {
+        let mut table = create_table(1, (0, 0), 0);
+        let ticket = join(&mut table, 20, 0).unwrap();
+        assert_eq!(join(&mut table, 20, 1), None);
+        table.release_lease(ticket.lease_index);
+        assert!(join(&mut table, 20, 1).is_some());
+    }
+
+    #[test]
+    fn ticket_displaces_a_newcomer_only_during_the_grace_period_after_a_restart() {
+        let ticket = join(&mut create_table(1, (0, 0), 0), 20, 0);
+        for (newcomer_seconds, expected) in
+            [(22, Grant { lease_index: Some(0), displaced_session: Some(7) }), (32, Grant::default())]
+        {
+            let mut restarted = create_table(1, (0, 0), 21);
+            join(&mut restarted, newcomer_seconds, 7).unwrap();
+            assert_eq!(restarted.grant_lease(get_now(newcomer_seconds), 8, None, ticket), expected);
+        }
+    }
+
+    #[test]
+    fn second_member_adopts_the_ticket_of_the_first() {
+        let (mut first, mut second) = (create_table(4, (3, 0), 0), create_table(4, (3, 1), 0));
+        let ticket = join(&mut first, 20, 0);
+        let own = second.grant_lease(get_now(20), 5, None, None).lease_index;
+        assert_eq!(own, Some(3));
+        assert_eq!(second.grant_lease(get_now(20), 5, own, ticket).lease_index, Some(0));
+        assert_eq!(second.count_leases(), 1);
+    }
+
+    #[test]
+    fn forged_expired_and_foreign_tickets_displace_nobody() {
+        let ticket = join(&mut create_table(1, (0, 0), 0), 20, 0).unwrap();
+        let forged = Ticket { not_after: ticket.not_after + 1, ..ticket };
+        for (group_index, seconds, ticket) in [(0, 21, forged), (0, 61, ticket), (1, 21, ticket)] {
+            let mut table = create_table(1, (group_index, 0), seconds);
+            join(&mut table, seconds, 7).unwrap();
+            assert_eq!(table.grant_lease(get_now(seconds), 8, None, Some(ticket)), Grant::default());
+        }
+    }
+}

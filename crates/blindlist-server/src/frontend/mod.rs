@@ -1,0 +1,342 @@
+//! The frontend: admits clients, forwards their slots to the workers in fixed batches and decodes the answers.
+
+mod clients;
+mod leases;
+mod phases;
+mod session;
+mod versions;
+mod workers;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use blindlist_link::{
+    FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, FrameWriter, LinkCounters, Listener, ListenerLimits, Object,
+};
+use blindlist_protocol::messages::batch::{KeyHeader, SlotAddress, get_key_shape};
+use blindlist_protocol::messages::client::{
+    Admission, ClientLayout, FragmentHeader, ListedVersion, RequestHeader, ResponseStatus, SlotHeader,
+};
+use blindlist_protocol::messages::control::{ControlShapes, FreshnessGrant, FreshnessRequest, WorkerStatus};
+use blindlist_protocol::messages::{Message, ObjectName, push_frame};
+use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT, Trust, decode, encode};
+use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
+use blindlist_table::SUBTABLE_COUNT;
+use serde::{Deserialize, Serialize};
+use zerocopy::FromBytes;
+
+use self::clients::ClientSet;
+use self::leases::LeaseTable;
+use self::session::Request;
+use self::versions::VersionSet;
+use self::workers::WorkerPool;
+use crate::operator_links::OperatorLinks;
+use crate::{Resources, StartError, create_coding};
+
+const PUBLIC_SOCKET: SocketIndex = 1;
+/// Room for sessions that hold no lease: clients that are refused, and the old sessions of clients that reconnect.
+const SPARE_SESSION_COUNT: usize = 4096;
+/// About a fifth of one core.
+const HANDSHAKES_PER_SECOND: u32 = 2000;
+
+/// What became of the slots that a frontend answered.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct FrontendCounters {
+    /// Slots that got a share.
+    pub answered: u64,
+    /// Slots that got a refusal.
+    pub refused: u64,
+    /// Authenticated frames that could not be decoded.
+    pub malformed_frames: u64,
+}
+
+/// A frontend's state for its operator. Real and dummy slots count alike, so nothing here depends on demand.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FrontendReport {
+    /// The versions that responses list, with the remaining freshness lease of each.
+    pub versions: Vec<ListedVersion>,
+    /// The admitted clients.
+    pub lease_count: usize,
+    /// The usable workers beyond `k` in the weakest partition.
+    pub spare_shard_count: i64,
+    /// The indices within the cell of the workers that are left out for wrong data.
+    pub excluded_workers: Vec<usize>,
+    /// Slots whose slice answers disagreed, with too few spares to name the wrong one.
+    pub inconsistent_slot_count: u64,
+    /// The stores that were heard recently.
+    pub responsive_store_count: usize,
+    /// Slots and frames.
+    pub counters: FrontendCounters,
+    /// Batch ticks that were skipped because the process ran late.
+    pub skipped_tick_count: u64,
+    /// Dropped datagrams and handshakes on the operator's own links.
+    pub links: LinkCounters,
+    /// Dropped datagrams and handshakes on the public socket.
+    pub client_links: LinkCounters,
+}
+
+/// The frontend's state machine.
+pub struct Frontend {
+    trust: Arc<Trust>,
+    layout: ClientLayout,
+    links: OperatorLinks,
+    listener: Listener,
+    clients: ClientSet,
+    versions: VersionSet,
+    workers: WorkerPool,
+    /// The serial and the encoding of the operator's signed directory.
+    directory: (u32, Object),
+    /// The batch tick after the last one that ran.
+    next_tick: u64,
+    share_buffer: Vec<u8>,
+    counters: FrontendCounters,
+}
+
+impl Frontend {
+    /// Starts a frontend. It stores nothing on disk.
+    pub fn new(config: &NodeConfig, secret: NodeSecret, resources: Resources, now: Now) -> Result<Self, StartError> {
+        let trust = Arc::new(config.validate(Role::Frontend, &secret, now.unix_seconds)?);
+        let generation = trust.generation();
+        let settings = &config.get_topology()?.settings;
+        let layout = ClientLayout::new(&trust)?;
+        let ticket_key = (secret.ticket_key.as_ref())
+            .ok_or_else(|| ConfigError::Invalid(format!("the secret of {} lacks ticket_key", config.node)))?;
+        let mut random = resources.random;
+        let (node_index, member_count) = (config.node.index as usize, usize::from(generation.frontends_per_client));
+        let position = (node_index / member_count, node_index % member_count);
+        let lease_timeout = generation.get_lease_timeout();
+        let leases =
+            LeaseTable::new(settings.leases_per_group, ticket_key, position, lease_timeout, random.fork(), now);
+        let limits = ListenerLimits {
+            max_sessions: settings.leases_per_group as usize + SPARE_SESSION_COUNT,
+            handshakes_per_second: HANDSHAKES_PER_SECOND,
+            // A client with a long tick confirms its handshake a whole tick later, and all may reconnect at once.
+            pending_capacity: 2 * settings.leases_per_group as usize + SPARE_SESSION_COUNT,
+        };
+        let control_shape = ControlShapes::new(settings)?.frontend_to_store;
+        let key_shape = get_key_shape(generation, settings, layout.key_size)?;
+        Ok(Self {
+            layout,
+            listener: Listener::new(
+                secret.create_identity(),
+                trust.get_prologue(),
+                random.fork(),
+                PUBLIC_SOCKET,
+                limits,
+            ),
+            links: OperatorLinks::new(config, &secret, &trust, control_shape, key_shape, random, now)?,
+            clients: ClientSet::new(generation, settings, leases, ticket_key),
+            versions: VersionSet::new(Arc::clone(&trust), settings),
+            workers: WorkerPool::new(create_coding(&trust, settings)?, trust.geometry(), settings),
+            directory: load_directory(config, &trust, now)?,
+            next_tick: 0,
+            share_buffer: vec![0; layout.answer_size],
+            counters: FrontendCounters::default(),
+            trust,
+        })
+    }
+
+    /// Starts to pass the directory of `config` on to clients. Other changes need a restart.
+    pub fn reload(&mut self, config: &NodeConfig, now: Now) -> Result<(), ConfigError> {
+        self.directory = load_directory(config, &self.trust, now)?;
+        Ok(())
+    }
+
+    /// Returns the frontend's state.
+    pub fn get_status(&self, now: Now) -> FrontendReport {
+        FrontendReport {
+            versions: self.versions.list_versions(now.time),
+            lease_count: self.clients.leases.count_leases(),
+            spare_shard_count: self.workers.count_spare_shards(),
+            excluded_workers: self.workers.get_excluded_workers(),
+            inconsistent_slot_count: self.workers.inconsistent_slot_count,
+            responsive_store_count: self.links.count_responsive_stores(now),
+            counters: self.counters,
+            skipped_tick_count: self.links.batch_schedule.get_skipped_tick_count(),
+            links: *self.links.links.get_counters(),
+            client_links: *self.listener.get_counters(),
+        }
+    }
+
+    /// Returns `None` if the frame is malformed.
+    fn handle_client_frame(&mut self, now: Now, session_index: u32, kind: u8, body: &[u8]) -> Option<()> {
+        match kind {
+            RequestHeader::KIND => {
+                self.clients.handle_header(now, session_index, &RequestHeader::decode_frame(body).ok()?)
+            }
+            SlotHeader::KIND => {
+                let keys_size = SUBTABLE_COUNT * self.layout.key_size;
+                let (header, keys) =
+                    SlotHeader::ref_from_prefix(body).ok().filter(|(_, keys)| keys.len() == keys_size)?;
+                let version = self.versions.find_served_key(now.time, header.version.get());
+                self.clients.handle_slot(session_index, header, version, keys);
+            }
+            FRAME_LANE_REQUEST => self.clients.get_session(session_index)?.lane.handle_request(body),
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// Returns `None` if the frame is malformed.
+    fn handle_peer_frame(&mut self, now: Time, peer_index: usize, kind: u8, body: &[u8]) -> Option<()> {
+        match (peer_index.checked_sub(STORE_COUNT), kind) {
+            (Some(worker_index), SlotAddress::KIND) => {
+                let answer_size = self.workers.get_slice_answer_size();
+                let (address, answer) =
+                    SlotAddress::ref_from_prefix(body).ok().filter(|(_, answer)| answer.len() == answer_size)?;
+                if let Some(answers) = self.clients.find_answers(address) {
+                    self.workers.store_answer(answers, worker_index, answer);
+                }
+            }
+            (Some(worker_index), WorkerStatus::KIND) => {
+                self.workers.handle_status(now, worker_index, WorkerStatus::decode_frame(body).ok()?);
+            }
+            (None, FreshnessGrant::KIND) => {
+                let grant = FreshnessGrant::decode_frame(body).ok()?;
+                if grant.request.incarnation == self.links.links.local_incarnation() {
+                    self.versions.handle_grant(now, peer_index, &grant);
+                }
+            }
+            (None, FRAME_LANE_CHUNK) => self.versions.handle_chunk(peer_index, body),
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn send_keys(&mut self, now: Now, tick: u64, output: &mut dyn Transmit) {
+        let batch = self.clients.take_batch(tick);
+        let key_size = self.layout.key_size;
+        for worker_index in 0..self.workers.get_worker_count() {
+            let key_offset = self.workers.get_subtable(worker_index) * key_size;
+            self.links.links.send_tick(now, STORE_COUNT + worker_index, output, |writer| {
+                for (header, keys) in &batch {
+                    push_frame(writer, KeyHeader::KIND, header, &keys[key_offset..key_offset + key_size]);
+                }
+            });
+        }
+    }
+
+    fn send_responses(&mut self, now: Now, tick: u64, output: &mut dyn Transmit) {
+        let versions = self.versions.list_versions(now.time);
+        let timing = self.clients.timing;
+        // A skipped batch is only a small part of a long client tick, so its sessions still get that tick's response.
+        let first_tick = self.next_tick.max(tick.saturating_sub((timing.period / 4).min(timing.delay)));
+        self.next_tick = tick + 1;
+        for reply_tick in first_tick.max(timing.delay)..=tick {
+            for session_index in self.clients.phases.get_sessions(reply_tick - timing.delay).to_vec() {
+                let Some(session) = self.clients.get_session(session_index) else { continue };
+                if reply_tick >= session.next_reply_tick {
+                    session.next_reply_tick = reply_tick + timing.period.div_ceil(2);
+                    let request = session.take_due_request(reply_tick, timing, &self.workers);
+                    self.send_to_client(now, session_index, &versions, request, output);
+                }
+            }
+        }
+        for session_index in std::mem::take(&mut self.clients.status_queue) {
+            let Some(session) = self.clients.get_session(session_index) else { continue };
+            if std::mem::take(&mut session.is_in_status_queue) && session.phase.is_none() {
+                self.send_to_client(now, session_index, &versions, None, output);
+            }
+        }
+    }
+
+    /// Sends a response to a session that has a phase, and a lone status to any other.
+    fn send_to_client(
+        &mut self,
+        now: Now,
+        session_index: u32,
+        versions: &[ListedVersion],
+        request: Option<Request>,
+        output: &mut dyn Transmit,
+    ) {
+        let lease_index = self.clients.get_session(session_index).and_then(|session| session.lease_index);
+        let ticket = lease_index.and_then(|lease_index| self.clients.leases.issue_ticket(now, lease_index));
+        let Some(session) = self.clients.get_session(session_index) else { return };
+        let status = ResponseStatus {
+            acknowledged_sequence: session.acknowledged_sequence.unwrap_or_default(),
+            admission: ticket.map_or(Admission::Full, Admission::Admitted),
+            directory_serial: self.directory.0,
+            versions: versions.to_vec(),
+        };
+        let shape = if session.phase.is_some() { self.layout.response_shape } else { self.layout.status_shape };
+        self.listener.send_tick(now, session.id, shape, output, |writer| {
+            for (sequence, slot_index, slot) in request.iter().flat_map(Request::iter_slots) {
+                let is_decoded = self.workers.decode_share(&slot.answers, &mut self.share_buffer);
+                *if is_decoded { &mut self.counters.answered } else { &mut self.counters.refused } += 1;
+                let share = is_decoded.then_some(self.share_buffer.as_slice());
+                write_share(writer, sequence, slot_index, share, self.layout.fragment_size);
+            }
+            status.write_frame(writer);
+            session.lane.write_chunks(writer, |name| match decode(name).ok()? {
+                ObjectName::Directory(serial) => (serial == self.directory.0).then(|| self.directory.1.clone()),
+                name => self.versions.find_object(name),
+            });
+        });
+    }
+}
+
+/// Writes the fragments of `share`, or one empty fragment as the refusal if there is none.
+fn write_share(
+    writer: &mut FrameWriter<'_>,
+    sequence: u32,
+    slot_index: u16,
+    share: Option<&[u8]>,
+    fragment_size: usize,
+) {
+    let fragments = share.into_iter().flat_map(|share| share.chunks(fragment_size));
+    for (fragment_index, fragment) in (0..).zip(fragments.chain(share.is_none().then_some([].as_slice()))) {
+        let header = FragmentHeader { sequence: sequence.into(), slot_index: slot_index.into(), fragment_index };
+        push_frame(writer, FragmentHeader::KIND, &header, fragment);
+    }
+}
+
+fn load_directory(config: &NodeConfig, trust: &Trust, now: Now) -> Result<(u32, Object), ConfigError> {
+    let signed = (config.directory.as_ref())
+        .ok_or_else(|| ConfigError::Invalid(format!("{} lacks the directory section", config.node)))?;
+    let serial = trust.verify_directory(config.get_operator()?, signed, now.unix_seconds)?.serial;
+    Ok((serial, Object::new(Arc::new(encode(signed)))))
+}
+
+impl Node for Frontend {
+    fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
+        if socket == PUBLIC_SOCKET {
+            let Some((id, frames)) = self.listener.handle_datagram(now, source, datagram) else { return };
+            self.clients.touch_session(now.time, id);
+            for (kind, body) in frames {
+                self.counters.malformed_frames +=
+                    u64::from(self.handle_client_frame(now, id.index, kind, body).is_none());
+            }
+        } else if let Some((peer_index, frames)) = self.links.links.handle_datagram(now, source, datagram) {
+            for (kind, body) in frames {
+                let result = self.handle_peer_frame(now.time, peer_index, kind, body);
+                self.counters.malformed_frames += u64::from(result.is_none());
+            }
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
+        if let Some(tick) = self.links.batch_schedule.poll_tick(now.time) {
+            self.workers.advance(now.time);
+            self.send_keys(now, tick, output);
+            self.send_responses(now, tick, output);
+            self.listener.send_handshake_replies(now, output);
+            for id in self.clients.remove_silent_sessions(now.time) {
+                self.listener.close_session(id);
+            }
+        }
+        if self.links.control_schedule.poll_tick(now.time).is_some() {
+            self.versions.advance(now, &self.workers);
+            let request = FreshnessRequest { incarnation: self.links.links.local_incarnation(), send_time: now.time.0 };
+            for store_index in 0..STORE_COUNT {
+                self.links.links.send_tick(now, store_index, output, |writer| {
+                    request.write_frame(writer);
+                    self.versions.write_request(writer, store_index);
+                });
+            }
+        }
+    }
+
+    fn get_next_deadline(&self) -> Time {
+        self.links.get_next_deadline()
+    }
+}

@@ -1,0 +1,179 @@
+//! The versions that a frontend lists: its freshness leases from the stores, and the objects that clients pull.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindlist_link::{FrameWriter, Object};
+use blindlist_protocol::messages::client::ListedVersion;
+use blindlist_protocol::messages::control::FreshnessGrant;
+use blindlist_protocol::messages::{Fetcher, ObjectName};
+use blindlist_protocol::{
+    CertifiedManifest, Digest, FilterDigests, MAX_LIVE_VERSIONS, OperatorSettings, STORE_COUNT, STORE_QUORUM, Trust,
+    VersionId, VersionKey, decode,
+};
+use blindlist_runtime::{Now, Time};
+
+use super::workers::{Coverage, WorkerPool};
+
+/// More than the live versions, so that a client whose prefilter lags can still fetch the deltas in between.
+const MAX_KNOWN_VERSIONS: usize = 8;
+/// The control ticks for which a decodable version waits for the remaining responsive workers.
+const ROLLOUT_TIMEOUT_TICKS: u32 = 30;
+
+/// A saved version that some store has vouched for.
+struct KnownVersion {
+    id: VersionId,
+    /// When the vouch of each store ends.
+    expiries: [Time; STORE_COUNT],
+    certified_manifest: Option<Object>,
+    filter: Option<FilterDigests>,
+    filter_delta: Option<Object>,
+    decodable_since: Option<Time>,
+    is_rolled_out: bool,
+}
+
+impl KnownVersion {
+    /// Returns the time until which a quorum of stores vouches for the version.
+    fn get_expiry(&self) -> Time {
+        let mut expiries = self.expiries;
+        expiries.sort_unstable();
+        expiries[STORE_COUNT - STORE_QUORUM]
+    }
+}
+
+pub(super) struct VersionSet {
+    trust: Arc<Trust>,
+    known: BTreeMap<u64, KnownVersion>,
+    fetcher: Fetcher,
+    lane_bytes: usize,
+    rollout_timeout: Duration,
+}
+
+impl VersionSet {
+    pub fn new(trust: Arc<Trust>, settings: &OperatorSettings) -> Self {
+        Self {
+            trust,
+            known: BTreeMap::new(),
+            fetcher: Fetcher::default(),
+            lane_bytes: settings.frontend_lane_bytes,
+            rollout_timeout: ROLLOUT_TIMEOUT_TICKS * settings.control_interval(),
+        }
+    }
+
+    /// Records a grant that answers a request of this run of the frontend.
+    pub fn handle_grant(&mut self, now: Time, store_index: usize, grant: &FreshnessGrant) {
+        // Counting from the request means that a grant which waited in a queue is not worth more than it was.
+        let request_time = Time(grant.request.send_time).min(now);
+        for vouch in grant.vouches.iter().take(MAX_LIVE_VERSIONS) {
+            let version = self.known.entry(vouch.version.number).or_insert_with(|| KnownVersion {
+                id: vouch.version,
+                expiries: Default::default(),
+                certified_manifest: None,
+                filter: None,
+                filter_delta: None,
+                decodable_since: None,
+                is_rolled_out: false,
+            });
+            if version.id == vouch.version {
+                let expiry = request_time + self.trust.generation().discount_validity(vouch.validity_ms);
+                version.expiries[store_index] = version.expiries[store_index].max(expiry);
+            }
+        }
+        // The newest version that is served stays, however far the stores run ahead of the workers.
+        let served = self.iter_served(now).next().map(|version| version.id.number);
+        while self.known.len() > MAX_KNOWN_VERSIONS {
+            let oldest = self.known.keys().copied().find(|&number| Some(number) != served);
+            self.known.remove(&oldest.expect("more than one version is known"));
+        }
+    }
+
+    pub fn handle_chunk(&mut self, store_index: usize, body: &[u8]) {
+        self.fetcher.handle_chunk(store_index, body);
+    }
+
+    pub fn write_request(&mut self, writer: &mut FrameWriter<'_>, store_index: usize) {
+        self.fetcher.write_request(writer, store_index, self.lane_bytes);
+    }
+
+    /// Completes and starts downloads, and lists versions that have reached the workers. Runs in every control tick.
+    pub fn advance(&mut self, now: Now, workers: &WorkerPool) {
+        if let Some((name, object)) = self.fetcher.take_complete()
+            && object.verify().ok().and_then(|bytes| self.accept_object(now, name, bytes)).is_none()
+        {
+            tracing::warn!(?name, "an object from the stores is invalid; fetching it again");
+            self.fetcher.restart();
+        }
+        self.fetcher.set_target(self.select_object(now.time));
+        for version in self.known.values_mut().filter(|version| !version.is_rolled_out) {
+            let coverage = workers.get_coverage(version.id.get_key());
+            if coverage != Coverage::Insufficient && version.certified_manifest.is_some() {
+                let waited = now.time - *version.decodable_since.get_or_insert(now.time);
+                version.is_rolled_out = coverage == Coverage::Complete || waited >= self.rollout_timeout;
+            }
+        }
+    }
+
+    /// Returns the versions to list in responses, in ascending order.
+    pub fn list_versions(&self, now: Time) -> Vec<ListedVersion> {
+        let mut versions: Vec<_> = (self.iter_served(now).take(MAX_LIVE_VERSIONS))
+            .map(|version| ListedVersion {
+                number: version.id.number,
+                validity_ms: (version.get_expiry() - now).as_millis() as u32,
+            })
+            .collect();
+        versions.reverse();
+        versions
+    }
+
+    /// Returns the key of the version with `number` if the frontend may answer from it at `now`.
+    pub fn find_served_key(&self, now: Time, number: u64) -> Option<VersionKey> {
+        self.known.get(&number).filter(|version| now < version.get_expiry()).map(|version| version.id.get_key())
+    }
+
+    pub fn find_object(&self, name: ObjectName) -> Option<Object> {
+        match name {
+            ObjectName::CertifiedManifest(number) => self.known.get(&number)?.certified_manifest.clone(),
+            ObjectName::FilterDelta(number) => self.known.get(&number)?.filter_delta.clone(),
+            _ => None,
+        }
+    }
+
+    /// Returns the fresh versions that have reached the workers, newest first.
+    fn iter_served(&self, now: Time) -> impl Iterator<Item = &KnownVersion> {
+        self.known.values().rev().filter(move |version| version.is_rolled_out && now < version.get_expiry())
+    }
+
+    fn select_object(&self, now: Time) -> Option<(ObjectName, usize)> {
+        let iter_vouched = || self.known.values().rev().filter(|version| version.expiries.iter().any(|&end| now < end));
+        if let Some(version) =
+            iter_vouched().take(MAX_LIVE_VERSIONS).find(|version| version.certified_manifest.is_none())
+        {
+            return Some((ObjectName::CertifiedManifest(version.id.number), CertifiedManifest::MAX_SIZE));
+        }
+        let max_size = self.trust.generation().get_max_lane_delta_size();
+        iter_vouched().filter(|version| version.filter_delta.is_none()).find_map(|version| {
+            let size = version.filter?.delta_size;
+            (size <= max_size).then_some((ObjectName::FilterDelta(version.id.number), size as usize))
+        })
+    }
+
+    /// Keeps the downloaded object, or returns `None` if it is not the named one.
+    fn accept_object(&mut self, now: Now, name: ObjectName, bytes: Vec<u8>) -> Option<()> {
+        match name {
+            ObjectName::CertifiedManifest(number) => {
+                let saved = decode::<CertifiedManifest>(&bytes).ok()?.verify(&self.trust, now.unix_seconds).ok()?;
+                let version = self.known.get_mut(&number).filter(|version| version.id == saved.id())?;
+                version.filter = saved.manifest().filter;
+                version.certified_manifest = Some(Object::new(Arc::new(bytes)));
+            }
+            ObjectName::FilterDelta(number) => {
+                let version = self.known.get_mut(&number)?;
+                version.filter.filter(|filter| filter.delta == Digest::compute(&bytes))?;
+                version.filter_delta = Some(Object::new(Arc::new(bytes)));
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+}

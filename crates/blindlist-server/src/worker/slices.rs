@@ -1,0 +1,306 @@
+//! The versions that a worker holds, and how it obtains the ones that the stores assign.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindlist_dpf::Prg;
+use blindlist_link::{FrameWriter, UnverifiedObject};
+use blindlist_protocol::messages::control::{SliceAssignment, WorkerStatus};
+use blindlist_protocol::messages::{Fetcher, ObjectName};
+use blindlist_protocol::{MAX_LIVE_VERSIONS, OperatorSettings, STORE_COUNT, VersionId, VersionKey, decode};
+use blindlist_runtime::{Executor, Task, Time};
+use blindlist_scan::{Backend, Slice, SliceSpec};
+
+use super::slice_file::SliceFile;
+
+/// The live versions and one that is being staged.
+const MAX_HELD_VERSIONS: usize = MAX_LIVE_VERSIONS + 1;
+/// Bounds the size of a download. It is more versions than a store keeps patches for.
+const MAX_PATCH_COUNT: usize = 64;
+/// The least time between two writes of the slice file.
+const SAVE_INTERVAL: Duration = Duration::from_secs(60);
+/// The control ticks after which a silent store's assignment, or a download without chunks, is given up.
+const TIMEOUT_TICKS: u32 = 10;
+
+/// The worker's slice of one version.
+pub(super) struct VersionSlice {
+    pub id: VersionId,
+    pub slice: Slice,
+    pub prg: Prg,
+}
+
+impl VersionSlice {
+    fn new(id: VersionId, slice: Slice) -> Self {
+        Self { id, slice, prg: Prg::derive(&id.digest.0) }
+    }
+}
+
+struct HeldVersion {
+    data: Arc<VersionSlice>,
+    /// Only a saved version is named by its number alone, so only it may be the base of a patch.
+    is_saved: bool,
+}
+
+pub(super) struct SliceSet {
+    file: SliceFile,
+    executor: Arc<dyn Executor>,
+    backend: Backend,
+    spec: SliceSpec,
+    lane_bytes: usize,
+    timeout: Duration,
+    /// In ascending order of ID.
+    held: Vec<HeldVersion>,
+    assignments: [Option<(Time, SliceAssignment)>; STORE_COUNT],
+    fetcher: Fetcher,
+    /// Whether a store has listed the version of the current download as saved.
+    is_target_saved: bool,
+    last_progress: Time,
+    load_task: Option<Task<io::Result<Option<VersionSlice>>>>,
+    build_task: Option<Task<Option<VersionSlice>>>,
+    save_task: Option<Task<io::Result<VersionId>>>,
+    stored_version: Option<VersionId>,
+    next_save: Time,
+    pub disk_error_count: u64,
+}
+
+impl SliceSet {
+    pub fn new(
+        file: SliceFile,
+        executor: Arc<dyn Executor>,
+        backend: Backend,
+        spec: SliceSpec,
+        settings: &OperatorSettings,
+    ) -> Self {
+        let source = file.clone();
+        let load_task = Task::spawn(&*executor, move || {
+            source.load(|id, bytes| Some(VersionSlice::new(id, Slice::load(backend, spec, bytes).ok()?)))
+        });
+        Self {
+            file,
+            executor,
+            backend,
+            spec,
+            lane_bytes: settings.worker_lane_bytes,
+            timeout: TIMEOUT_TICKS * settings.control_interval(),
+            held: Vec::new(),
+            assignments: Default::default(),
+            fetcher: Fetcher::default(),
+            is_target_saved: false,
+            last_progress: Time::default(),
+            load_task: Some(load_task),
+            build_task: None,
+            save_task: None,
+            stored_version: None,
+            next_save: Time::default(),
+            disk_error_count: 0,
+        }
+    }
+
+    pub fn find_version(&self, key: VersionKey) -> Option<&Arc<VersionSlice>> {
+        self.held.iter().map(|held| &held.data).find(|data| data.id.get_key() == key)
+    }
+
+    pub fn get_status(&self) -> WorkerStatus {
+        WorkerStatus { held: self.held.iter().map(|held| held.data.id.get_key()).collect() }
+    }
+
+    pub fn get_held_numbers(&self) -> Vec<u64> {
+        self.held.iter().map(|held| held.data.id.number).collect()
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.get_live_versions().first().is_some_and(|&newest| self.is_held(newest))
+    }
+
+    pub fn handle_assignment(&mut self, now: Time, store_index: usize, assignment: SliceAssignment) {
+        self.assignments[store_index] = Some((now, assignment));
+    }
+
+    pub fn handle_chunk(&mut self, now: Time, store_index: usize, body: &[u8]) {
+        self.last_progress = now;
+        self.fetcher.handle_chunk(store_index, body);
+    }
+
+    pub fn write_request(&mut self, writer: &mut FrameWriter<'_>, store_index: usize) {
+        if self.assignments[store_index].is_some() && self.build_task.is_none() {
+            self.fetcher.write_request(writer, store_index, self.lane_bytes);
+        }
+    }
+
+    /// Collects finished jobs and starts the next download or job. Runs once in every control tick.
+    pub fn advance(&mut self, now: Time) {
+        for assignment in &mut self.assignments {
+            assignment.take_if(|(receive_time, _)| now - *receive_time > self.timeout);
+        }
+        self.collect_results();
+        if self.load_task.is_some() {
+            return;
+        }
+        let assigned = self.get_assigned_versions();
+        self.retire_versions(&assigned);
+        let previous_target = self.get_target();
+        if self.build_task.is_none() {
+            if let Some((name, object)) = self.fetcher.take_complete() {
+                self.start_build(name, object);
+            } else if self.fetcher.get_name().is_none() || now - self.last_progress > self.timeout {
+                // A download that progresses is finished even if its version retires, since it is a base for patches.
+                let max_size = MAX_PATCH_COUNT * self.spec.max_patch_size();
+                self.fetcher.set_target(self.select_object(&assigned).map(|name| (name, max_size)));
+                self.last_progress = now;
+            }
+        }
+        let target = self.get_target();
+        self.is_target_saved &= target == previous_target;
+        self.is_target_saved |= target.is_some_and(|target| self.get_live_versions().contains(&target));
+        self.start_save(now);
+    }
+
+    /// Returns the version that the current download yields.
+    fn get_target(&self) -> Option<VersionId> {
+        match self.fetcher.get_name()? {
+            ObjectName::Slice(target) | ObjectName::SlicePatches { target, .. } => Some(target),
+            _ => None,
+        }
+    }
+
+    fn is_held(&self, id: VersionId) -> bool {
+        self.held.iter().any(|held| held.data.id == id)
+    }
+
+    fn iter_assignments(&self) -> impl Iterator<Item = &SliceAssignment> {
+        self.assignments.iter().flatten().map(|(_, assignment)| assignment)
+    }
+
+    /// Returns the newest saved versions that any store lists, newest first.
+    fn get_live_versions(&self) -> Vec<VersionId> {
+        let all: BTreeSet<_> = self.iter_assignments().flat_map(|assignment| &assignment.live).collect();
+        all.into_iter().rev().take(MAX_LIVE_VERSIONS).copied().collect()
+    }
+
+    /// Returns the versions to hold, most urgent first: the newest saved one, the staged one, then the older ones.
+    fn get_assigned_versions(&self) -> Vec<VersionId> {
+        let mut versions = self.get_live_versions();
+        let newest_number = versions.first().map_or(0, |version| version.number);
+        let staged = self.iter_assignments().filter_map(|assignment| assignment.staged).max();
+        if let Some(staged) = staged.filter(|staged| staged.number > newest_number) {
+            versions.insert(versions.len().min(1), staged);
+        }
+        versions
+    }
+
+    /// Drops unassigned versions once the newest saved one is held, or when the set is over its limit.
+    fn retire_versions(&mut self, assigned: &[VersionId]) {
+        let live = self.get_live_versions();
+        self.held.iter_mut().for_each(|held| held.is_saved |= live.contains(&held.data.id));
+        // A version newer than every assignment stays: the stores that are heard may lag behind the others.
+        let retire_below = if self.is_caught_up() { live[0].number } else { 0 };
+        let mut index = 0;
+        while index < self.held.len() {
+            let id = self.held[index].data.id;
+            if !assigned.contains(&id) && (id.number <= retire_below || self.held.len() > MAX_HELD_VERSIONS) {
+                // Unmapping a slice takes milliseconds, which the sending thread cannot spare.
+                let retired = self.held.remove(index);
+                self.executor.submit_job(Box::new(move || drop(retired)));
+            } else {
+                index += 1;
+            }
+        }
+    }
+
+    /// Returns the cheapest object that yields the most urgent missing version that a store can supply.
+    fn select_object(&self, assigned: &[VersionId]) -> Option<ObjectName> {
+        assigned.iter().filter(|&&target| !self.is_held(target)).find_map(|&target| {
+            let sources = || {
+                self.iter_assignments()
+                    .filter(move |source| source.live.contains(&target) || source.staged == Some(target))
+            };
+            let base = (self.held.iter().filter(|held| held.is_saved).map(|held| held.data.id.number))
+                .filter(|&base| sources().any(|source| source.patch_floor <= base.min(target.number)))
+                .min_by_key(|base| base.abs_diff(target.number));
+            match base {
+                Some(base) => Some(ObjectName::SlicePatches { base, target }),
+                None => {
+                    sources().any(|source| source.slice_floor <= target.number).then_some(ObjectName::Slice(target))
+                }
+            }
+        })
+    }
+
+    fn start_build(&mut self, name: ObjectName, object: UnverifiedObject) {
+        let (backend, spec) = (self.backend, self.spec);
+        self.build_task = match name {
+            ObjectName::SlicePatches { base, target } => {
+                let base = self.held.iter().find(|held| held.is_saved && held.data.id.number == base);
+                base.map(|held| Arc::clone(&held.data)).map(|base| {
+                    Task::spawn(&*self.executor, move || {
+                        Some(VersionSlice::new(target, apply_patches(&base.slice, &object.verify().ok()?)?))
+                    })
+                })
+            }
+            ObjectName::Slice(target) => Some(Task::spawn(&*self.executor, move || {
+                Some(VersionSlice::new(target, Slice::load(backend, spec, &object.verify().ok()?).ok()?))
+            })),
+            _ => None,
+        };
+        if self.build_task.is_none() {
+            self.fetcher.set_target(None);
+        }
+    }
+
+    fn start_save(&mut self, now: Time) {
+        let Some(newest) = self.held.iter().rfind(|held| held.is_saved) else { return };
+        if self.stored_version == Some(newest.data.id) || now < self.next_save || self.save_task.is_some() {
+            return;
+        }
+        self.next_save = now + SAVE_INTERVAL;
+        let (file, data) = (self.file.clone(), Arc::clone(&newest.data));
+        let job = move || file.save(data.id, &data.slice.encode()).map(|()| data.id);
+        self.save_task = Some(Task::spawn(&*self.executor, job));
+    }
+
+    fn collect_results(&mut self) {
+        match Task::take_finished(&mut self.load_task) {
+            Some(Ok(Some(data))) => {
+                self.stored_version = Some(data.id);
+                self.insert_version(data, true);
+            }
+            Some(Err(error)) => self.report_disk_error("read", &error),
+            Some(Ok(None)) | None => {}
+        }
+        match Task::take_finished(&mut self.build_task) {
+            Some(Some(data)) => {
+                self.fetcher.set_target(None);
+                self.insert_version(data, self.is_target_saved);
+            }
+            Some(None) => {
+                tracing::warn!("a downloaded slice or patch is invalid; fetching it again");
+                self.fetcher.restart();
+            }
+            None => {}
+        }
+        match Task::take_finished(&mut self.save_task) {
+            Some(Ok(id)) => self.stored_version = Some(id),
+            Some(Err(error)) => self.report_disk_error("write", &error),
+            None => {}
+        }
+    }
+
+    fn insert_version(&mut self, data: VersionSlice, is_saved: bool) {
+        tracing::info!(version = data.id.number, "holding the slice");
+        let index = self.held.partition_point(|held| held.data.id < data.id);
+        self.held.insert(index, HeldVersion { data: Arc::new(data), is_saved });
+    }
+
+    fn report_disk_error(&mut self, operation: &str, error: &io::Error) {
+        tracing::warn!("cannot {operation} the slice file: {error}");
+        self.disk_error_count += 1;
+    }
+}
+
+/// Returns `base` with the encoded list of `patches` applied, or `None` if that is malformed.
+fn apply_patches(base: &Slice, patches: &[u8]) -> Option<Slice> {
+    let patches: Vec<&[u8]> = decode(patches).ok()?;
+    base.with_patches(&patches).ok()
+}
