@@ -1,1 +1,20 @@
-//! Workload generator, replay and history checker.
+//! Workload generation, replay, load generation and history verification. `docs/workloads.md` is the manual.
+
+mod clock;
+mod error;
+mod history;
+mod load;
+mod measurement;
+mod replay;
+mod sessions;
+pub mod synthetic;
+mod updater;
+mod verify;
+pub mod workload;
+
+pub use error::LoadError;
+pub use history::Milliseconds;
+pub use load::{LoadOptions, LoadSummary, run_load};
+pub use measurement::{Measurement, RunOptions};
+pub use replay::{ClusterExportFunction, ReplayOptions, ReplaySummary, run_replay};
+pub use verify::{ExportFunction, Occurrences, Verification, VerifyOptions, Violation, verify_history};

@@ -1,0 +1,136 @@
+//! `load`: many sessions with generated checks against a deployment that serves the synthetic list.
+
+mod evidence;
+mod stream;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use blindlist_cluster::config::read_toml;
+use serde::Serialize;
+
+use self::evidence::Evidence;
+use self::stream::GeneratedStream;
+use crate::clock::RunClock;
+use crate::error::require;
+use crate::measurement::measure_streams;
+use crate::sessions::SessionPool;
+use crate::synthetic::{SyntheticList, Traffic, TrafficOptions};
+use crate::updater::{Updater, join_updater};
+use crate::workload::get_periodic_offsets;
+use crate::{LoadError, Measurement, RunOptions};
+
+/// The parameters of a load run.
+#[derive(Clone, Debug, clap::Args)]
+pub struct LoadOptions {
+    /// Client sessions; 0 only publishes updates
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u32).range(..=1 << 24))]
+    pub clients: u32,
+    /// The list that the deployment serves.
+    #[command(flatten)]
+    pub list: SyntheticList,
+    /// Time between two updates through --publisher-socket; 0 for none
+    #[arg(long, default_value_t = 0, requires = "publisher_socket")]
+    pub update_interval_ms: u64,
+    /// Updates that earlier runs have applied to the list: the `last_step` of the previous summary
+    #[arg(long, default_value_t = 0)]
+    pub initial_step: u64,
+    /// The link checks.
+    #[command(flatten)]
+    pub traffic: TrafficOptions,
+    /// The deployment and the sessions.
+    #[command(flatten)]
+    pub run: RunOptions,
+}
+
+/// The output of a load run.
+#[derive(Debug, Serialize)]
+pub struct LoadSummary {
+    wrong_answers: u64,
+    #[serde(flatten)]
+    measurement: Option<Measurement>,
+    /// The answers that are exact only if `steps_by_version` agrees with that of the process that published.
+    inferred_answers: u64,
+    steps_by_version: BTreeMap<u64, u64>,
+    last_step: u64,
+    unsaved_updates: u64,
+}
+
+impl LoadSummary {
+    /// Returns whether every check had a result, no answer was wrong, and every update was saved.
+    pub fn is_success(&self) -> bool {
+        let missing_count = self.measurement.as_ref().map_or(0, |measurement| measurement.missing_results);
+        self.wrong_answers == 0 && missing_count == 0 && self.unsaved_updates == 0
+    }
+}
+
+/// Runs the sessions and the updates of `options`.
+pub fn run_load(options: &LoadOptions, interrupt: &AtomicBool) -> Result<LoadSummary, LoadError> {
+    let LoadOptions { list, initial_step, ref run, .. } = *options;
+    let config_path =
+        run.client_config.as_ref().ok_or(LoadError::InvalidInput("--client-config is required".into()))?;
+    let config = read_toml(config_path)?;
+    let update_offsets = get_periodic_offsets(options.update_interval_ms, options.traffic.duration_ms);
+    let final_step = initial_step.saturating_add(update_offsets.len() as u64);
+    list.check_step(final_step)?;
+    require(options.clients > 0 || !update_offsets.is_empty(), "--clients is 0 and the run has no update")?;
+    let step = AtomicU64::new(initial_step);
+    let mut streams = create_streams(options, &step)?;
+
+    let connect = |socket_path| Updater::connect(socket_path, initial_step, None, run.get_timeout(), interrupt);
+    let mut updater = run.publisher_socket.clone().map(connect).transpose()?;
+    let mut pool = SessionPool::start(&config, options.clients as usize, run)?;
+    pool.wait_until_ready(updater.as_ref().and_then(Updater::get_newest_version).unwrap_or(1), run, interrupt)?;
+    let (clock, duration) = (RunClock::new(run.start_unix_ms)?, Duration::from_millis(options.traffic.duration_ms));
+    let updates = (initial_step + 1..)
+        .zip(update_offsets)
+        .map(|(step, offset)| (clock.get_time(Duration::from_millis(offset)), list.get_update_changes(step)));
+
+    let (is_run_finished, stop_updater) = (&AtomicBool::new(false), &AtomicBool::new(false));
+    let measurement = thread::scope(|scope| {
+        let thread = updater
+            .as_mut()
+            .map(|updater| scope.spawn(|| updater.publish_updates(updates, is_run_finished, stop_updater)));
+        let measurement = measure_streams(&mut pool, &mut streams, (clock, duration), run, interrupt);
+        is_run_finished.store(true, Ordering::Relaxed);
+        let timeout = if measurement.is_ok() { run.get_timeout() } else { Duration::ZERO };
+        thread.map(|thread| join_updater(thread, stop_updater, timeout, interrupt)).transpose()?;
+        measurement
+    })?;
+
+    let mut evidence = Evidence::default();
+    streams.into_iter().for_each(|stream| evidence.merge(stream.evidence));
+    let records = updater.map(|updater| updater.versions).unwrap_or_default();
+    let verdict = evidence.count_wrong_answers(&records, initial_step);
+    let recorded_steps = records.iter().map(|(&version, record)| (version, *record.steps.end()));
+    let steps_by_version: BTreeMap<_, _> = recorded_steps.chain(verdict.steps_by_version).collect();
+    let last_step = steps_by_version.values().copied().fold(initial_step, u64::max);
+    Ok(LoadSummary {
+        wrong_answers: verdict.wrong_count,
+        measurement: (options.clients > 0).then_some(measurement),
+        inferred_answers: verdict.inferred_count,
+        steps_by_version,
+        last_step,
+        unsaved_updates: final_step.saturating_sub(last_step),
+    })
+}
+
+fn create_streams<'a>(options: &LoadOptions, step: &'a AtomicU64) -> Result<Vec<GeneratedStream<'a>>, LoadError> {
+    let session_count = options.clients as usize;
+    let stream_count = options.run.get_submit_thread_count(session_count);
+    let create_stream = |stream_index: usize| {
+        let client_count = (session_count - stream_index).div_ceil(stream_count) as u32;
+        let rate = options.traffic.rate * f64::from(client_count) / session_count as f64;
+        let traffic = Traffic::new(
+            options.list,
+            &TrafficOptions { rate, ..options.traffic.clone() },
+            stream_index,
+            client_count,
+        )?;
+        let (list, probe_offset, evidence) = (options.list, Duration::ZERO, Evidence::default());
+        Ok(GeneratedStream { list, traffic, stream_index, stream_count, step, probe_offset, evidence })
+    };
+    (0..stream_count).map(create_stream).collect()
+}

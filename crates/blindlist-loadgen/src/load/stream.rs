@@ -1,0 +1,51 @@
+//! Checks that are generated while they are submitted.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use blindlist_client::CheckResult;
+
+use super::evidence::Evidence;
+use crate::measurement::{Check, CheckStream, Outcome};
+use crate::synthetic::{SyntheticList, Target, Traffic};
+
+/// At this interval a check asks for an entry of the next update, so that the stream notices every update.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The checks of every `stream_count`-th session.
+pub(super) struct GeneratedStream<'a> {
+    pub list: SyntheticList,
+    pub traffic: Traffic,
+    pub stream_index: usize,
+    pub stream_count: usize,
+    /// The newest update that an answer of any stream has shown.
+    pub step: &'a AtomicU64,
+    pub probe_offset: Duration,
+    pub evidence: Evidence,
+}
+
+impl CheckStream for GeneratedStream<'_> {
+    type Tag = Target;
+
+    fn take_check(&mut self) -> Option<Check<Target>> {
+        let (offset, client_index) = self.traffic.draw_arrival()?;
+        let step = self.step.load(Ordering::Relaxed);
+        let probe = (offset >= self.probe_offset).then(|| self.list.create_probe(step + 1)).flatten();
+        if probe.is_some() {
+            self.probe_offset = offset + PROBE_INTERVAL;
+        }
+        let (url, tag) = probe.unwrap_or_else(|| self.traffic.draw_url(step));
+        Some(Check { offset, session_index: client_index as usize * self.stream_count + self.stream_index, url, tag })
+    }
+
+    fn handle_outcome(&mut self, check: Check<Target>, outcome: Outcome) {
+        let (version, matches) = match outcome.result {
+            CheckResult::Listed { version, matches } => (version, matches),
+            CheckResult::NotListed { version } => (version, Vec::new()),
+            CheckResult::Refused { .. } => return,
+        };
+        if let Some(step @ 1..) = self.evidence.record_answer(&self.list, check.tag, version, &matches) {
+            self.step.fetch_max(step, Ordering::Relaxed);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Counts and wait percentiles of check results, and slot counts.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindlist_client::{CheckResult, SlotCounters};
+use hdrhistogram::Histogram;
+use serde::Serialize;
+
+use super::submitter::Outcome;
+use crate::Milliseconds;
+
+/// Waits in microseconds, to three significant digits.
+#[derive(Clone)]
+struct Waits(Histogram<u64>);
+
+impl Default for Waits {
+    fn default() -> Self {
+        Self(Histogram::new(3).expect("3 is a valid precision"))
+    }
+}
+
+impl Waits {
+    fn record_wait(&mut self, wait: Duration) {
+        self.0.record(wait.as_micros() as u64).expect("the histogram resizes itself");
+    }
+
+    fn get_percentiles(&self) -> Option<Percentiles> {
+        let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0]
+            .map(|quantile| Milliseconds(Duration::from_micros(self.0.value_at_quantile(quantile))));
+        (!self.0.is_empty()).then_some(Percentiles { p50, p99, p999, max })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+struct Percentiles {
+    p50: Milliseconds,
+    p99: Milliseconds,
+    p999: Milliseconds,
+    max: Milliseconds,
+}
+
+/// The results of an interval.
+#[derive(Clone, Default)]
+pub(super) struct Statistics {
+    listed: Waits,
+    not_listed: Waits,
+    /// The waits for provisional results.
+    suspected: Waits,
+    refusals: BTreeMap<String, u64>,
+    suspected_refusal_count: u64,
+}
+
+/// The serialized form of [`Statistics`]. Waits are those of answers, from the scheduled offset.
+#[derive(Clone, Debug, Serialize)]
+pub(super) struct ResultSummary {
+    pub lookups: u64,
+    listed: u64,
+    not_listed: u64,
+    pub refused: u64,
+    refusals: BTreeMap<String, u64>,
+    suspected: u64,
+    suspected_refused: u64,
+    wait_ms: Option<Percentiles>,
+    listed_wait_ms: Option<Percentiles>,
+    not_listed_wait_ms: Option<Percentiles>,
+    suspected_wait_ms: Option<Percentiles>,
+}
+
+impl Statistics {
+    pub fn record_outcome(&mut self, start: Duration, outcome: &Outcome) {
+        outcome.suspected.inspect(|&time| self.suspected.record_wait(time - start));
+        match &outcome.result {
+            CheckResult::Listed { .. } => self.listed.record_wait(outcome.end - start),
+            CheckResult::NotListed { .. } => self.not_listed.record_wait(outcome.end - start),
+            CheckResult::Refused { reason, suspected } => {
+                let mut code = reason.to_string();
+                code.truncate(code.find(':').unwrap_or(code.len()));
+                *self.refusals.entry(code).or_default() += 1;
+                self.suspected_refusal_count += u64::from(*suspected);
+            }
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.listed.0 += &other.listed.0;
+        self.not_listed.0 += &other.not_listed.0;
+        self.suspected.0 += &other.suspected.0;
+        self.suspected_refusal_count += other.suspected_refusal_count;
+        other.refusals.iter().for_each(|(code, count)| *self.refusals.entry(code.clone()).or_default() += count);
+    }
+
+    pub fn create_summary(&self) -> ResultSummary {
+        let answers = Waits(self.listed.0.clone() + &self.not_listed.0);
+        let refused = self.refusals.values().sum();
+        ResultSummary {
+            lookups: answers.0.len() + refused,
+            listed: self.listed.0.len(),
+            not_listed: self.not_listed.0.len(),
+            refused,
+            refusals: self.refusals.clone(),
+            suspected: self.suspected.0.len(),
+            suspected_refused: self.suspected_refusal_count,
+            wait_ms: answers.get_percentiles(),
+            listed_wait_ms: self.listed.get_percentiles(),
+            not_listed_wait_ms: self.not_listed.get_percentiles(),
+            suspected_wait_ms: self.suspected.get_percentiles(),
+        }
+    }
+}
+
+impl ResultSummary {
+    pub fn get_p99_wait(&self) -> Option<Duration> {
+        self.wait_ms.map(|percentiles| percentiles.p99.0)
+    }
+}
+
+/// The slots of an interval, real and dummy.
+#[derive(Clone, Debug, Serialize)]
+pub(super) struct SlotSummary {
+    #[serde(flatten)]
+    pub counters: SlotCounters,
+    /// Of the slots that ended in the interval.
+    pub on_time_share: Option<f64>,
+    pub verified_per_second: f64,
+}
+
+impl SlotSummary {
+    pub fn new(counters: SlotCounters, duration: Duration) -> Self {
+        let SlotCounters { on_time, late, refused, lost, invalid, .. } = counters;
+        let ended_count = on_time + late + refused + lost + invalid;
+        Self {
+            counters,
+            on_time_share: (ended_count > 0).then(|| on_time as f64 / ended_count as f64),
+            verified_per_second: ((on_time + late) as f64 / duration.as_secs_f64().max(1e-3)).round(),
+        }
+    }
+}
+
+/// Applies `operation` to each pair of corresponding counters.
+pub(super) fn combine_counters(a: SlotCounters, b: SlotCounters, operation: fn(u64, u64) -> u64) -> SlotCounters {
+    SlotCounters {
+        sent: operation(a.sent, b.sent),
+        on_time: operation(a.on_time, b.on_time),
+        late: operation(a.late, b.late),
+        refused: operation(a.refused, b.refused),
+        lost: operation(a.lost, b.lost),
+        invalid: operation(a.invalid, b.invalid),
+    }
+}

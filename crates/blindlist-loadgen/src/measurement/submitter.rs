@@ -1,0 +1,104 @@
+//! Open-loop submission of checks, and collection of their results.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, mpsc};
+use std::time::Duration;
+
+use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate};
+use blindlist_runtime::{Time, read_clock};
+
+use super::statistics::Statistics;
+use crate::clock::RunClock;
+use crate::sessions::SessionPool;
+
+/// Results carry their own time, so polling does not lengthen a measured wait, and spares the link threads a wake-up.
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// A client refuses an expired check at its next tick. Past this further delay, the check counts as having no result.
+const RESULT_GRACE_PERIOD: Duration = Duration::from_secs(15);
+
+/// A check with the time and the session of its submission.
+pub(crate) struct Check<Tag> {
+    pub offset: Duration,
+    pub session_index: usize,
+    pub url: String,
+    pub tag: Tag,
+}
+
+/// How a check ended. Times are offsets from the start of the run.
+pub(crate) struct Outcome {
+    pub result: CheckResult,
+    pub end: Duration,
+    pub suspected: Option<Duration>,
+}
+
+/// The checks of one submitter thread, and the consumer of their results.
+pub(crate) trait CheckStream: Send {
+    type Tag;
+
+    /// Returns the checks in order of offset.
+    fn take_check(&mut self) -> Option<Check<Self::Tag>>;
+
+    fn handle_outcome(&mut self, check: Check<Self::Tag>, outcome: Outcome);
+}
+
+pub(super) struct Submitter<'a, S: CheckStream> {
+    stream: &'a mut S,
+    clock: RunClock,
+    statistics: &'a Mutex<Statistics>,
+    /// By check ID, with the time of the provisional result.
+    pending: HashMap<u64, (Check<S::Tag>, Option<Duration>)>,
+}
+
+impl<'a, S: CheckStream> Submitter<'a, S> {
+    pub fn new(stream: &'a mut S, clock: RunClock, statistics: &'a Mutex<Statistics>) -> Self {
+        Self { stream, clock, statistics, pending: HashMap::new() }
+    }
+
+    /// Submits each check at its offset, whatever became of earlier ones. Returns the number of checks without result.
+    pub fn run(mut self, pool: &SessionPool, stop: &AtomicBool) -> usize {
+        let (sender, receiver) = mpsc::channel();
+        let result_timeout =
+            pool.get_checker(0).get_check_timeout() + pool.generation().request_interval() + RESULT_GRACE_PERIOD;
+        let (mut next_check, mut check_id, mut result_deadline) = (self.stream.take_check(), 0, Time::MAX);
+        while !stop.load(Ordering::Relaxed) {
+            let now = read_clock();
+            if let Some(check) = next_check.take_if(|check| self.clock.get_time(check.offset) <= now.time) {
+                check_id += 1;
+                let checker = pool.get_checker(check.session_index);
+                checker.submit_check(now, CallerId::default(), check_id, check.url.as_bytes(), &sender);
+                // An immediate result carries `now`, which precedes the work that produced it.
+                let return_time = read_clock().time;
+                self.pending.insert(check_id, (check, None));
+                for event in receiver.try_iter() {
+                    let time = if event.check_id == check_id { event.time.max(return_time) } else { event.time };
+                    self.handle_event(CheckEvent { time, ..event });
+                }
+                (next_check, result_deadline) = (self.stream.take_check(), now.time + result_timeout);
+                continue;
+            }
+            receiver.try_iter().for_each(|event| self.handle_event(event));
+            let next_time = next_check.as_ref().map_or(Time::MAX, |check| self.clock.get_time(check.offset));
+            if next_check.is_none() && (self.pending.is_empty() || now.time > result_deadline) {
+                break;
+            }
+            std::thread::sleep((next_time - read_clock().time).min(POLL_INTERVAL));
+        }
+        self.pending.len()
+    }
+
+    fn handle_event(&mut self, event: CheckEvent) {
+        let (check, suspected) =
+            self.pending.remove(&event.check_id).expect("a client sends nothing after a final result");
+        // A link thread may have read its clock just before the submission.
+        let time = self.clock.get_offset(event.time).max(suspected.unwrap_or(check.offset));
+        match event.update {
+            CheckUpdate::Suspected => drop(self.pending.insert(event.check_id, (check, suspected.or(Some(time))))),
+            CheckUpdate::Final(result) => {
+                let outcome = Outcome { result, end: time, suspected };
+                self.statistics.lock().expect("no holder of the lock panics").record_outcome(check.offset, &outcome);
+                self.stream.handle_outcome(check, outcome);
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! The local cluster of a replay.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use blindlist_cluster::{ClusterOptions, InitialList, LOOPBACK_DATAGRAM_SIZE, LocalCluster};
+use blindlist_protocol::{ConfigError, DeploymentSpec, Profile};
+use blindlist_table::Change;
+
+use super::ReplayOptions;
+use crate::LoadError;
+use crate::workload::Workload;
+
+const PREFILTER_BITS: u8 = 40;
+
+/// Creates and starts a cluster in `directory` with the workload's list as its first version. It stops when dropped.
+pub(super) fn start_cluster(
+    directory: &Path,
+    workload: &Workload,
+    profile: Profile,
+    options: &ReplayOptions,
+    interrupt: &Arc<AtomicBool>,
+) -> Result<LocalCluster, LoadError> {
+    let spec = create_spec(workload, profile, options.prefilter)?;
+    let cluster_options = ClusterOptions {
+        base_port: options.base_port,
+        has_agent: false,
+        initial_list: InitialList::Changes(workload.sources[0].changes.clone()),
+        ..ClusterOptions::default()
+    };
+    tracing::info!("starting a cluster in {}", directory.display());
+    let mut cluster = LocalCluster::create(directory, &spec, cluster_options)?;
+    cluster.stop_on_drop();
+    cluster.set_interrupt_flag(Arc::clone(interrupt));
+    cluster.start_all()?;
+    cluster.wait_until_ready(options.run.get_timeout())?;
+    Ok(cluster)
+}
+
+fn create_spec(workload: &Workload, profile: Profile, has_prefilter: bool) -> Result<DeploymentSpec, ConfigError> {
+    let settings = &workload.settings;
+    let (tick_ms, default_client_count, default_slot_count) = profile.get_default_load();
+    let changes = workload.sources.iter().flat_map(|source| &source.changes);
+    let mut spec = DeploymentSpec::with_load(
+        profile,
+        settings
+            .max_records
+            .unwrap_or_else(|| changes.filter(|change| matches!(change, Change::Upsert(_))).count() as u64 + 1),
+        settings.tick_ms.unwrap_or(tick_ms),
+        settings.client_count,
+        settings
+            .slots_per_tick
+            .unwrap_or(settings.client_count.saturating_mul(default_slot_count / default_client_count)),
+    )?;
+    spec.settings.datagram_size = LOOPBACK_DATAGRAM_SIZE;
+    let generation = &mut spec.generation;
+    generation.prefilter_bits = generation.prefilter_bits.or(has_prefilter.then_some(PREFILTER_BITS));
+    generation.freshness_ms = settings.freshness_ms.unwrap_or(generation.freshness_ms);
+    generation.publish_interval_ms = settings.publish_interval_ms.unwrap_or(generation.publish_interval_ms);
+    spec.validate().map(|()| spec)
+}

@@ -1,0 +1,246 @@
+//! `replay`: a workload against real processes, with its history and the verification of that history.
+
+mod cluster;
+mod faults;
+mod stream;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use blindlist_cluster::LocalCluster;
+use blindlist_cluster::config::read_toml;
+use blindlist_protocol::{Operator, Profile};
+use blindlist_runtime::read_clock;
+use blindlist_table::Record;
+use serde::Serialize;
+
+use self::faults::{FaultInjector, FaultLog};
+use self::stream::RowStream;
+use crate::clock::{RunClock, sleep_for};
+use crate::error::{require, wrap_file_error};
+use crate::history::{Event, HistoryFile};
+use crate::measurement::measure_streams;
+use crate::sessions::SessionPool;
+use crate::updater::{Updater, join_updater};
+use crate::verify::is_list_after_source;
+use crate::workload::Workload;
+use crate::{ExportFunction, LoadError, Measurement, Milliseconds, RunOptions, Verification, VerifyOptions, Violation};
+
+/// Returns the records of a version from one operator's stores in a local cluster, or why it cannot.
+pub type ClusterExportFunction = fn(&LocalCluster, Operator, u64) -> Result<Vec<Record>, String>;
+
+/// The parameters of a replay other than the profile.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ReplayOptions {
+    /// The workload directory
+    pub workload_dir: PathBuf,
+    /// Write the history to this file
+    #[arg(long, value_name = "FILE")]
+    pub history: PathBuf,
+    /// Give the local cluster a prefilter
+    #[arg(long)]
+    pub prefilter: bool,
+    /// Create the local cluster in this new directory and keep its files [default: a temporary directory]
+    #[arg(long, value_name = "DIR", conflicts_with = "client_config")]
+    pub cluster_dir: Option<PathBuf>,
+    /// First port of the local cluster [default: a free range]
+    #[arg(long, conflicts_with = "client_config")]
+    pub base_port: Option<u16>,
+    /// The sessions, and the deployment if it is not local.
+    #[command(flatten)]
+    pub run: RunOptions,
+    /// The clients to run, and the limits of the verification.
+    #[command(flatten)]
+    pub verify: VerifyOptions,
+}
+
+/// The output of a replay.
+#[derive(Debug, Serialize)]
+pub struct ReplaySummary {
+    wrong_answers: u64,
+    #[serde(flatten)]
+    measurement: Measurement,
+    faults_applied: usize,
+    unexpected_exits: Vec<String>,
+    verification: Verification,
+}
+
+impl ReplaySummary {
+    /// Returns whether the history keeps every promise and no server process stopped by itself.
+    pub fn is_success(&self) -> bool {
+        self.verification.violations.is_empty() && self.unexpected_exits.is_empty()
+    }
+}
+
+/// Runs the workload of `options`. A local cluster has the topology of `profile` and is stopped in every case.
+pub fn run_replay(
+    options: &ReplayOptions,
+    profile: Profile,
+    export: ClusterExportFunction,
+    interrupt: &Arc<AtomicBool>,
+) -> Result<ReplaySummary, LoadError> {
+    let mut workload = Workload::read(&options.workload_dir)?;
+    let client_count = workload.settings.client_count;
+    let clients = options.verify.client_range.clone().unwrap_or(0..client_count);
+    require(
+        clients.end <= client_count,
+        format_args!("--client-range is {clients:?}; client_count is {client_count}"),
+    )?;
+    let history = HistoryFile::create(&options.history)?;
+
+    let temporary_directory = tempfile::Builder::new().prefix("blindlist-replay-").tempdir();
+    let temporary_directory = temporary_directory.map_err(wrap_file_error("write to", &std::env::temp_dir()))?;
+    let directory = options.cluster_dir.as_deref().unwrap_or(temporary_directory.path());
+    let mut run = options.run.clone();
+    let mut cluster = None;
+    let config = if let Some(path) = &options.run.client_config {
+        if !workload.faults.is_empty() {
+            tracing::warn!("faults.csv is ignored, because the deployment is not local");
+        }
+        read_toml(path)?
+    } else {
+        let cluster = cluster.insert(cluster::start_cluster(directory, &workload, profile, options, interrupt)?);
+        run.publisher_socket = Some(cluster.get_api_socket(cluster.find_publisher()));
+        run.filter_source = Some(cluster.get_filter_directory().display().to_string());
+        cluster.read_client_config()?
+    };
+    let generation = config.trust.generation.get_unverified();
+    workload.settings.freshness_ms.get_or_insert(generation.freshness_ms);
+
+    let list = cluster.is_none().then_some(&workload.sources[0].changes[..]);
+    let connect = |socket_path| Updater::connect(socket_path, 0, list, run.get_timeout(), interrupt);
+    let updater = run.publisher_socket.clone().map(connect).transpose()?;
+    let mut pool = SessionPool::start(&config, clients.len(), &run)?;
+    pool.wait_until_ready(updater.as_ref().and_then(Updater::get_newest_version).unwrap_or(1), &run, interrupt)?;
+    let clock = RunClock::new(run.start_unix_ms)?;
+    let replay =
+        Replay { workload: &workload, cluster: cluster.as_ref(), run: &run, clock, interrupt, updater, history };
+    replay.run_and_verify(pool, clients, options, export)
+}
+
+/// A replay whose servers and clients are ready.
+struct Replay<'a> {
+    workload: &'a Workload,
+    cluster: Option<&'a LocalCluster>,
+    run: &'a RunOptions,
+    clock: RunClock,
+    interrupt: &'a AtomicBool,
+    updater: Option<Updater>,
+    history: HistoryFile,
+}
+
+impl Replay<'_> {
+    fn run_and_verify(
+        mut self,
+        pool: SessionPool,
+        clients: Range<u32>,
+        options: &ReplayOptions,
+        export: ClusterExportFunction,
+    ) -> Result<ReplaySummary, LoadError> {
+        let (workload, interrupt) = (self.workload, self.interrupt);
+        let count = self.run.get_submit_thread_count(clients.len());
+        let create_stream =
+            |index| RowStream::new(&workload.lookups, clients.clone(), (index, count), self.history.create_writer());
+        let mut streams: Vec<_> = (0..count).map(create_stream).collect();
+        let result = self.run_threads(pool, &mut streams);
+        let mut first_answers = BTreeMap::new();
+        for (version, offset) in streams.into_iter().flat_map(|stream| stream.first_answers) {
+            first_answers
+                .entry(version)
+                .and_modify(|first: &mut Duration| *first = offset.min(*first))
+                .or_insert(offset);
+        }
+
+        // Stores that a fault has just wiped may still be catching up.
+        let deadline = read_clock().time + self.run.get_timeout();
+        let export = self.cluster.filter(|_| result.is_ok()).map(|cluster| {
+            move |operator, version| loop {
+                let records = export(cluster, operator, version);
+                if records.is_ok() || read_clock().time > deadline || !sleep_for(Duration::from_millis(250), interrupt)
+                {
+                    break records;
+                }
+            }
+        });
+        let export = export.as_ref().map(|export| export as &ExportFunction);
+        let is_complete = self.write_saved_events(&first_answers, export);
+        self.history.close()?;
+        let (measurement, faults) = result?;
+        tracing::info!("verifying the history");
+        let paths = std::slice::from_ref(&options.history);
+        let verification = crate::verify_history(workload, paths, &options.verify, !is_complete, export)?;
+        if interrupt.load(Ordering::Relaxed) {
+            return Err(LoadError::Interrupted);
+        }
+        Ok(ReplaySummary {
+            wrong_answers: verification.get_count(Violation::WrongAnswer),
+            measurement,
+            faults_applied: faults.applied_count,
+            unexpected_exits: faults.unexpected_exits,
+            verification,
+        })
+    }
+
+    /// Runs the checks, the updates and the faults, each on their own threads, and stops the sessions.
+    fn run_threads(
+        &mut self,
+        mut pool: SessionPool,
+        streams: &mut [RowStream],
+    ) -> Result<(Measurement, FaultLog), LoadError> {
+        let Self { workload, cluster, run, clock, interrupt, .. } = *self;
+        let (is_run_finished, stop_updater) = (&AtomicBool::new(false), &AtomicBool::new(false));
+        let updates =
+            workload.sources[1..].iter().map(|source| (clock.get_time(source.offset), source.changes.clone()));
+        thread::scope(|scope| {
+            let updater = self.updater.as_mut();
+            let updater =
+                updater.map(|updater| scope.spawn(|| updater.publish_updates(updates, is_run_finished, stop_updater)));
+            let injector = cluster.map(FaultInjector::new);
+            let injector =
+                injector.map(|injector| scope.spawn(move || injector.run(&workload.faults, clock, is_run_finished)));
+            let measurement = measure_streams(&mut pool, streams, (clock, workload.get_duration()), run, interrupt);
+            is_run_finished.store(true, Ordering::Relaxed);
+            drop(pool);
+            let faults = injector.map(|thread| thread.join().expect("the injector does not panic")).transpose();
+            let timeout = if measurement.is_ok() && faults.is_ok() { run.get_timeout() } else { Duration::ZERO };
+            updater.map(|thread| join_updater(thread, stop_updater, timeout, interrupt)).transpose()?;
+            Ok((measurement?, faults?.unwrap_or_default()))
+        })
+    }
+
+    /// Writes a `saved` event for each version whose source is known. Returns whether that is every version.
+    fn write_saved_events(&self, first_answers: &BTreeMap<u64, Duration>, export: Option<&ExportFunction>) -> bool {
+        let mut writer = self.history.create_writer();
+        let mut write_event = |version, source_index: usize, offset| {
+            let source = &self.workload.sources[source_index].name;
+            writer.write_event(&Event::Saved { version, source, time_ms: Milliseconds(offset) });
+        };
+        let Some(updater) = &self.updater else {
+            let has_no_updates = self.workload.sources.len() == 1;
+            first_answers
+                .iter()
+                .filter(|_| has_no_updates)
+                .for_each(|(&version, &offset)| write_event(version, 0, offset));
+            return has_no_updates && !first_answers.is_empty();
+        };
+        let mut is_complete = true;
+        for (&version, record) in &updater.versions {
+            let (first, last) = (*record.steps.start() as usize, *record.steps.end() as usize);
+            let source_index = (first == last).then_some(first).or_else(|| {
+                let records = export?(Operator::A, version).ok()?;
+                Some(if is_list_after_source(self.workload, first, &records) { first } else { last })
+            });
+            // A client names only versions whose certificate it has verified, and may see one before the updater.
+            let answer_offsets = first_answers.range(version..).map(|(_, &offset)| offset);
+            let offset = answer_offsets.fold(self.clock.get_offset(record.time), Duration::min);
+            source_index.inspect(|&source_index| write_event(version, source_index, offset));
+            is_complete &= source_index.is_some();
+        }
+        is_complete
+    }
+}

@@ -1,0 +1,191 @@
+//! Many client state machines behind one driver.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindlist_link::get_route;
+use blindlist_protocol::ConfigError;
+use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
+
+/// Limits the work of one call, so that the driver receives datagrams and reads the clock in between.
+const MAX_TIMEOUTS_PER_CALL: usize = 16;
+
+/// When the sessions of a [`Multiplexer`] start.
+#[derive(Clone, Copy, Debug)]
+pub struct Ramp {
+    /// The start of the first session.
+    pub start_time: Time,
+    /// The time between two starts.
+    pub interval: Duration,
+    /// The number of sessions.
+    pub session_count: usize,
+}
+
+struct Session<N> {
+    node: N,
+    /// The time of the session's valid heap entry. Entries with another time are obsolete.
+    scheduled_time: Time,
+}
+
+/// Runs sessions whose route is their index. Session `index` uses socket `index % socket_count`.
+pub struct Multiplexer<N, F> {
+    sessions: Vec<Session<N>>,
+    deadlines: BinaryHeap<Reverse<(Time, u32)>>,
+    ramp: Ramp,
+    socket_count: usize,
+    create_session: F,
+    error: Option<ConfigError>,
+}
+
+impl<N: Node, F: FnMut(u32, Now) -> Result<N, ConfigError>> Multiplexer<N, F> {
+    /// Returns a multiplexer that calls `create_session` with the route and the time of each start in `ramp`.
+    pub fn new(ramp: Ramp, socket_count: usize, create_session: F) -> Self {
+        let sessions = Vec::with_capacity(ramp.session_count);
+        Self { sessions, deadlines: BinaryHeap::new(), ramp, socket_count, create_session, error: None }
+    }
+
+    fn get_next_start(&self) -> Time {
+        match self.sessions.len() {
+            count if count < self.ramp.session_count => self.ramp.start_time + self.ramp.interval * count as u32,
+            _ => Time::MAX,
+        }
+    }
+
+    fn start_session(&mut self, now: Now) -> Result<(), ConfigError> {
+        let route = self.sessions.len() as u32;
+        self.sessions.push(Session { node: (self.create_session)(route, now)?, scheduled_time: Time::MAX });
+        self.schedule_session(route);
+        Ok(())
+    }
+
+    /// Adds a heap entry if the session's deadline is earlier than its current entry.
+    fn schedule_session(&mut self, route: u32) {
+        let session = &mut self.sessions[route as usize];
+        let deadline = session.node.get_next_deadline();
+        if deadline < session.scheduled_time {
+            session.scheduled_time = deadline;
+            self.deadlines.push(Reverse((deadline, route)));
+        }
+    }
+}
+
+impl<N: Node, F: FnMut(u32, Now) -> Result<N, ConfigError>> Node for Multiplexer<N, F> {
+    fn handle_datagram(&mut self, now: Now, _socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
+        if let Some(route) = get_route(datagram).filter(|&route| (route as usize) < self.sessions.len()) {
+            self.sessions[route as usize].node.handle_datagram(now, 0, source, datagram);
+            self.schedule_session(route);
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
+        for _ in 0..MAX_TIMEOUTS_PER_CALL {
+            let Some(&Reverse((time, route))) = self.deadlines.peek().filter(|entry| entry.0.0 <= now.time) else {
+                // New sessions get only spare time, so a ramp that is too fast does not delay running ones.
+                if self.get_next_start() <= now.time {
+                    self.error = self.start_session(now).err();
+                }
+                return;
+            };
+            self.deadlines.pop();
+            let session = &mut self.sessions[route as usize];
+            if session.scheduled_time != time {
+                continue;
+            }
+            session.scheduled_time = Time::MAX;
+            if session.node.get_next_deadline() <= now.time {
+                let socket = route as usize % self.socket_count;
+                session.node.handle_timeout(now, &mut SocketSelector { output, socket });
+            }
+            self.schedule_session(route);
+        }
+    }
+
+    fn get_next_deadline(&self) -> Time {
+        self.deadlines.peek().map_or(Time::MAX, |entry| entry.0.0).min(self.get_next_start())
+    }
+
+    fn get_exit_reason(&self) -> Option<String> {
+        self.error.as_ref().map(ConfigError::to_string)
+    }
+}
+
+/// Sends a session's datagrams on its assigned socket.
+struct SocketSelector<'a> {
+    output: &'a mut dyn Transmit,
+    socket: SocketIndex,
+}
+
+impl Transmit for SocketSelector<'_> {
+    fn allocate_datagrams(&mut self, _: SocketIndex, destination: SocketAddr, size: usize, count: usize) -> &mut [u8] {
+        self.output.allocate_datagrams(self.socket, destination, size, count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends one datagram, whose size is its route, at every multiple of its period after its start.
+    struct PeriodicNode {
+        route: u32,
+        deadline: Time,
+    }
+
+    fn get_period(route: u32) -> u64 {
+        100 + 7 * u64::from(route)
+    }
+
+    impl Node for PeriodicNode {
+        fn handle_datagram(&mut self, now: Now, _: SocketIndex, _: SocketAddr, _: &mut [u8]) {
+            self.deadline = now.time;
+        }
+
+        fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
+            output.allocate_datagrams(0, ([127, 0, 0, 1], 1).into(), self.route as usize, 1);
+            self.deadline = Time(now.time.0 + get_period(self.route));
+        }
+
+        fn get_next_deadline(&self) -> Time {
+            self.deadline
+        }
+    }
+
+    /// The route, time and socket of each datagram.
+    #[derive(Default)]
+    struct Recorder(Time, Vec<(u32, u64, SocketIndex)>);
+
+    impl Transmit for Recorder {
+        fn allocate_datagrams(&mut self, socket: SocketIndex, _: SocketAddr, size: usize, _: usize) -> &mut [u8] {
+            self.1.push((size as u32, self.0.0, socket));
+            &mut []
+        }
+    }
+
+    #[test]
+    fn sessions_start_on_the_ramp_keep_their_deadlines_and_get_their_datagrams() {
+        let ramp = Ramp { start_time: Time(0), interval: Duration::from_nanos(3), session_count: 50 };
+        let mut multiplexer = Multiplexer::new(ramp, 4, |route, now| Ok(PeriodicNode { route, deadline: now.time }));
+        let mut recorder = Recorder::default();
+        for time in (0..2000).map(Time) {
+            let now = Now { time, unix_seconds: 0 };
+            for route in [9u32, 50].into_iter().filter(|_| time == Time(1000)) {
+                // A header of format version 1 with the route as its connection ID.
+                let mut datagram = [&[1 << 5][..], &route.to_le_bytes(), &[0; 64]].concat();
+                multiplexer.handle_datagram(now, 0, ([127, 0, 0, 1], 1).into(), &mut datagram);
+            }
+            recorder.0 = time;
+            while multiplexer.get_next_deadline() <= time {
+                multiplexer.handle_timeout(now, &mut recorder);
+            }
+        }
+        let expected = (0..50).flat_map(|route| {
+            let (period, restart) = (get_period(route) as usize, if route == 9 { 1000 } else { 2000 });
+            let times = (3 * u64::from(route)..restart).step_by(period).chain((restart..2000).step_by(period));
+            times.map(move |time| (route, time, route as usize % 4))
+        });
+        recorder.1.sort_unstable();
+        assert_eq!(recorder.1, expected.collect::<Vec<_>>());
+    }
+}

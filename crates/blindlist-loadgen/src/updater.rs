@@ -1,0 +1,186 @@
+//! Publication of a sequence of updates, and the record of which version holds which update.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{self, ScopedJoinHandle};
+use std::time::Duration;
+
+use blindlist_cluster::ClusterError;
+use blindlist_cluster::publisher_api::{PublishOptions, PublishReport, publish_changes};
+use blindlist_runtime::{Time, read_clock};
+use blindlist_table::Change;
+
+use crate::LoadError;
+use crate::clock::sleep_for;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the updater looks for versions that the publisher issued by itself.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What is known about one saved version.
+#[derive(Clone, Debug)]
+pub(crate) struct VersionRecord {
+    /// The newest update in the version. There are two candidates if it was saved while the publisher was unreachable.
+    pub steps: RangeInclusive<u64>,
+    /// When the updater learned that it is saved.
+    pub time: Time,
+}
+
+/// The only writer of a list during a run.
+pub(crate) struct Updater {
+    socket_path: PathBuf,
+    /// The newest saved update.
+    step: u64,
+    /// Version numbers are consecutive, so this has every version since the first one seen.
+    pub versions: BTreeMap<u64, VersionRecord>,
+}
+
+impl Updater {
+    /// Connects to a publisher whose list has `step` as its newest update. With `list`, makes that the list first.
+    pub fn connect(
+        socket_path: PathBuf,
+        step: u64,
+        list: Option<&[Change]>,
+        timeout: Duration,
+        interrupt: &AtomicBool,
+    ) -> Result<Self, LoadError> {
+        let mut updater = Self { socket_path, step, versions: BTreeMap::new() };
+        let deadline = read_clock().time + timeout;
+        let options = PublishOptions { replace: list.is_some(), dry_run: true, ..PublishOptions::default() };
+        let changes = list.unwrap_or_default();
+        let (mut report, _) = updater.retry_request(changes, options, deadline, interrupt)?;
+        if has_changes(&report) {
+            (report, _) =
+                updater.retry_request(changes, PublishOptions { dry_run: false, ..options }, deadline, interrupt)?;
+        }
+        updater.record_versions(report.version, step..=step);
+        Ok(updater)
+    }
+
+    pub fn get_newest_version(&self) -> Option<u64> {
+        self.versions.keys().next_back().copied()
+    }
+
+    /// Publishes each of `updates` at its time, then records further versions until `is_run_finished` is set.
+    pub fn publish_updates(
+        &mut self,
+        updates: impl Iterator<Item = (Time, Vec<Change>)>,
+        is_run_finished: &AtomicBool,
+        stop: &AtomicBool,
+    ) -> Result<(), LoadError> {
+        for (time, changes) in updates {
+            while read_clock().time + POLL_INTERVAL < time {
+                self.poll_version(stop)?;
+            }
+            sleep_for(time - read_clock().time, stop);
+            self.publish_update(&changes, stop)?;
+        }
+        while !is_run_finished.load(Ordering::Relaxed) {
+            self.poll_version(stop)?;
+        }
+        let options = PublishOptions { dry_run: true, ..PublishOptions::default() };
+        let (report, _) = self.retry_request(&[], options, Time::MAX, stop)?;
+        self.record_versions(report.version, self.step..=self.step);
+        Ok(())
+    }
+
+    fn publish_update(&mut self, changes: &[Change], stop: &AtomicBool) -> Result<(), LoadError> {
+        let (report, has_failed) = self.retry_request(changes, PublishOptions::default(), Time::MAX, stop)?;
+        let (previous, step) = (self.step, self.step + 1);
+        let parent = report.version.saturating_sub(1);
+        if has_failed && !has_changes(&report) {
+            // An attempt that seemed to fail was saved, as the parent or before it.
+            self.record_versions(parent.saturating_sub(1), previous..=step);
+        } else {
+            self.record_versions(parent, previous..=previous);
+        }
+        self.record_versions(report.version, step..=step);
+        self.step = step;
+        tracing::info!("update {step} is saved as version {}", report.version);
+        Ok(())
+    }
+
+    /// Records the saved version if the publisher responds. Takes at least [`POLL_INTERVAL`].
+    fn poll_version(&mut self, stop: &AtomicBool) -> Result<(), LoadError> {
+        let end_time = read_clock().time + POLL_INTERVAL;
+        let options = PublishOptions { replace: false, dry_run: true, timeout: POLL_TIMEOUT };
+        if let Ok(report) = publish_changes(&self.socket_path, &[], options) {
+            self.record_versions(report.version, self.step..=self.step);
+        }
+        sleep_for(end_time - read_clock().time, stop).then_some(()).ok_or(LoadError::Interrupted)
+    }
+
+    /// Assigns `steps` to the unrecorded versions up to `last_version`.
+    fn record_versions(&mut self, last_version: u64, steps: RangeInclusive<u64>) {
+        let record = VersionRecord { steps, time: read_clock().time };
+        let first_version = self.get_newest_version().map_or(last_version, |version| version + 1);
+        self.versions.extend((first_version..=last_version).map(|version| (version, record.clone())));
+    }
+
+    /// Repeats a request while the publisher is unavailable. Also returns whether an attempt failed.
+    fn retry_request(
+        &self,
+        changes: &[Change],
+        options: PublishOptions,
+        deadline: Time,
+        stop: &AtomicBool,
+    ) -> Result<(PublishReport, bool), LoadError> {
+        let mut has_failed = false;
+        loop {
+            match self.send_request(changes.to_vec(), options, stop) {
+                Err(error @ ClusterError::Unavailable { .. }) if read_clock().time < deadline => {
+                    if !std::mem::replace(&mut has_failed, true) {
+                        tracing::info!("retrying: {error}");
+                    }
+                    sleep_for(RETRY_INTERVAL, stop).then_some(()).ok_or(LoadError::Interrupted)?;
+                }
+                Err(ClusterError::Interrupted) => return Err(LoadError::Interrupted),
+                result => return Ok((result?, has_failed)),
+            }
+        }
+    }
+
+    /// The request blocks for as long as the publisher is paused, so it runs on a thread that `stop` can abandon.
+    fn send_request(
+        &self,
+        changes: Vec<Change>,
+        options: PublishOptions,
+        stop: &AtomicBool,
+    ) -> Result<PublishReport, ClusterError> {
+        let ((sender, receiver), socket_path) = (mpsc::channel(), self.socket_path.clone());
+        thread::spawn(move || sender.send(publish_changes(&socket_path, &changes, options)).is_ok());
+        loop {
+            match receiver.recv_timeout(RETRY_INTERVAL) {
+                Ok(result) => return result,
+                Err(RecvTimeoutError::Timeout) if !stop.load(Ordering::Relaxed) => {}
+                Err(_) => return Err(ClusterError::Interrupted),
+            }
+        }
+    }
+}
+
+fn has_changes(report: &PublishReport) -> bool {
+    report.added + report.changed + report.removed > 0
+}
+
+/// Waits for the thread of [`Updater::publish_updates`], and sets its `stop` flag after `timeout` or an interrupt.
+///
+/// A timeout is not an error here: verification reports the updates that were not saved.
+pub(crate) fn join_updater(
+    thread: ScopedJoinHandle<Result<(), LoadError>>,
+    stop: &AtomicBool,
+    timeout: Duration,
+    interrupt: &AtomicBool,
+) -> Result<(), LoadError> {
+    let deadline = read_clock().time + timeout;
+    while !thread.is_finished() && read_clock().time < deadline && sleep_for(RETRY_INTERVAL / 10, interrupt) {}
+    stop.store(true, Ordering::Relaxed);
+    match thread.join().expect("the updater does not panic") {
+        Err(LoadError::Interrupted) if !interrupt.load(Ordering::Relaxed) => Ok(()),
+        result => result,
+    }
+}
