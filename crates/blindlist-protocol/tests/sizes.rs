@@ -13,7 +13,13 @@ fn assert_fills_reserved_size<M: Message>(largest: M) {
 
 #[test]
 fn largest_messages_fill_their_reserved_size() {
-    let ticket = Ticket { id: [0; 8], lease_index: u32::MAX, not_after: u64::MAX, mac: ByteArray([0; 16]) };
+    let ticket = Ticket {
+        id: [0; 8],
+        lease_index: u32::MAX,
+        not_after: u64::MAX,
+        is_provisional: true,
+        mac: ByteArray([0; 16]),
+    };
     let version = VersionId { number: u64::MAX, digest: Digest::default() };
     let request = FreshnessRequest { incarnation: u64::MAX, send_time: u64::MAX };
     assert_fills_reserved_size(RequestHeader { sequence: u32::MAX, intent: Intent::Query, ticket: Some(ticket) });

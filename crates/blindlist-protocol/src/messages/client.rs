@@ -19,6 +19,8 @@ pub struct Ticket {
     pub lease_index: u32,
     /// The last Unix second at which the ticket is valid.
     pub not_after: u64,
+    /// Whether the lease was granted just after a restart, and so yields to the tickets from before it.
+    pub is_provisional: bool,
     /// Covers the other fields and the group.
     pub mac: ByteArray<16>,
 }
@@ -47,7 +49,7 @@ pub struct RequestHeader {
 
 impl Message for RequestHeader {
     const KIND: u8 = 16;
-    const MAX_SIZE: usize = 46;
+    const MAX_SIZE: usize = 47;
 }
 
 /// The start of a slot frame. One DPF key for each sub-table follows.
@@ -100,7 +102,7 @@ pub struct ResponseStatus {
 
 impl Message for ResponseStatus {
     const KIND: u8 = 18;
-    const MAX_SIZE: usize = 96;
+    const MAX_SIZE: usize = 97;
 }
 
 /// The start of an answer frame. One fragment of the operator's share follows, or nothing if the slot is refused.

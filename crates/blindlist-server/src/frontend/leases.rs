@@ -1,7 +1,7 @@
 //! Admission: the slot leases of one group, and the tickets that carry them across members and restarts.
 //!
 //! The members of a group never talk to each other. Each grants leases by itself; a client presents one ticket to
-//! both, and a presented ticket displaces a lease that is not firm. So both converge on the same assignment.
+//! both, and a presented ticket displaces a lease that was only offered. So both converge on the same assignment.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,13 +11,22 @@ use blindlist_protocol::{ByteArray, SecretKey, encode};
 use blindlist_runtime::{Now, Random, Time};
 use subtle::ConstantTimeEq;
 
+/// A ticket displaces a holder of a lower rank.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    /// The client has not presented the ticket, and may have adopted the other member's.
+    Offered,
+    /// The lease was granted in the grace period after a start.
+    Provisional,
+    Firm,
+}
+
 /// One client's hold on a lease.
 #[derive(Clone, Copy)]
 pub(super) struct Holder {
     pub ticket_id: [u8; 8],
     pub session_index: u32,
-    /// A firm lease is never displaced by another client's ticket.
-    is_firm: bool,
+    rank: Rank,
 }
 
 /// The result of a request for a lease.
@@ -72,19 +81,24 @@ impl LeaseTable {
     /// Decides on the lease of a session that holds `current` and presents `ticket`.
     pub fn grant_lease(&mut self, now: Now, session_index: u32, current: Option<u32>, ticket: Option<Ticket>) -> Grant {
         if let Some(lease_index) = current {
-            let holder = self.holders[lease_index as usize].as_mut().expect("a session's lease has a holder");
-            if ticket.is_some_and(|ticket| ticket.id == holder.ticket_id) {
-                holder.is_firm |= now.time >= self.grace_end;
+            let holder = self.get_holder(lease_index).expect("a session's lease has a holder");
+            let rank = match ticket.filter(|ticket| ticket.id == holder.ticket_id) {
+                None => Rank::Offered,
+                Some(_) if now.time >= self.grace_end => Rank::Firm,
+                Some(ticket) if self.is_valid(now, &ticket) => holder.rank.max(get_rank(&ticket)),
+                Some(_) => holder.rank.max(Rank::Provisional),
+            };
+            self.holders[lease_index as usize] = Some(Holder { rank, ..holder });
+            if rank > Rank::Offered {
                 return Grant { lease_index: current, displaced_session: None };
             }
-            holder.is_firm = false;
         }
         if let Some(ticket) = ticket.filter(|ticket| self.is_honoured(now, ticket)) {
             if let Some(lease_index) = current {
                 self.release_lease(lease_index);
             }
             self.free_indices.remove(&ticket.lease_index);
-            let holder = Holder { ticket_id: ticket.id, session_index, is_firm: true };
+            let holder = Holder { ticket_id: ticket.id, session_index, rank: get_rank(&ticket) };
             let displaced = self.holders[ticket.lease_index as usize].replace(holder);
             return Grant {
                 lease_index: Some(ticket.lease_index),
@@ -101,33 +115,46 @@ impl LeaseTable {
 
     /// Returns a fresh ticket for the holder of `lease_index`.
     pub fn issue_ticket(&self, now: Now, lease_index: u32) -> Option<Ticket> {
-        let id = self.get_holder(lease_index)?.ticket_id;
-        let not_after = now.unix_seconds.saturating_add(self.ticket_lifetime.as_secs());
-        Some(Ticket { id, lease_index, not_after, mac: self.compute_mac(id, lease_index, not_after) })
+        let holder = self.get_holder(lease_index)?;
+        let ticket = Ticket {
+            id: holder.ticket_id,
+            lease_index,
+            not_after: now.unix_seconds.saturating_add(self.ticket_lifetime.as_secs()),
+            is_provisional: now.time < self.grace_end && holder.rank < Rank::Firm,
+            mac: ByteArray::default(),
+        };
+        Some(Ticket { mac: self.compute_mac(&ticket), ..ticket })
     }
 
-    /// Returns whether `ticket` is authentic, has not expired and names a lease that it may take.
+    fn is_valid(&self, now: Now, ticket: &Ticket) -> bool {
+        now.unix_seconds <= ticket.not_after && bool::from(self.compute_mac(ticket).0.ct_eq(&ticket.mac.0))
+    }
+
+    /// Returns whether `ticket` is valid and names a lease that it may take.
     fn is_honoured(&self, now: Now, ticket: &Ticket) -> bool {
-        let is_available =
-            |holder: &Option<Holder>| holder.is_none_or(|held| !held.is_firm || held.ticket_id == ticket.id);
-        self.holders.get(ticket.lease_index as usize).is_some_and(is_available)
-            && now.unix_seconds <= ticket.not_after
-            && bool::from(self.compute_mac(ticket.id, ticket.lease_index, ticket.not_after).0.ct_eq(&ticket.mac.0))
+        let is_available = |holder: &Option<Holder>| {
+            holder.is_none_or(|held| held.rank < get_rank(ticket) || held.ticket_id == ticket.id)
+        };
+        self.holders.get(ticket.lease_index as usize).is_some_and(is_available) && self.is_valid(now, ticket)
     }
 
     fn allocate_lease(&mut self, session_index: u32) -> Option<u32> {
         let lease_index =
             if self.grants_descending { self.free_indices.pop_last()? } else { self.free_indices.pop_first()? };
         let ticket_id = self.random.next_u64().to_le_bytes();
-        self.holders[lease_index as usize] = Some(Holder { ticket_id, session_index, is_firm: false });
+        self.holders[lease_index as usize] = Some(Holder { ticket_id, session_index, rank: Rank::Offered });
         Some(lease_index)
     }
 
-    fn compute_mac(&self, id: [u8; 8], lease_index: u32, not_after: u64) -> ByteArray<16> {
-        let mut hasher = blake3::Hasher::new_keyed(&self.mac_key);
-        let hash = hasher.update(&id).update(&lease_index.to_le_bytes()).update(&not_after.to_le_bytes()).finalize();
+    fn compute_mac(&self, ticket: &Ticket) -> ByteArray<16> {
+        let fields = (ticket.id, ticket.lease_index, ticket.not_after, ticket.is_provisional);
+        let hash = blake3::keyed_hash(&self.mac_key, &encode(&fields));
         ByteArray(std::array::from_fn(|index| hash.as_bytes()[index]))
     }
+}
+
+fn get_rank(ticket: &Ticket) -> Rank {
+    if ticket.is_provisional { Rank::Provisional } else { Rank::Firm }
 }
 
 #[cfg(test)]

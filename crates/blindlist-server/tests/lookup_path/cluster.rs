@@ -1,0 +1,213 @@
+//! Simulated frontends, workers and clients around scripted stores.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use blindlist_client::*;
+use blindlist_protocol::*;
+use blindlist_runtime::simulation::{HostId, World};
+use blindlist_runtime::*;
+use blindlist_scan::{Backend, Scanner};
+use blindlist_server::*;
+use blindlist_table::{Change, Record};
+use blindlist_url::hash_expression;
+
+use crate::store::{History, ScriptedStore};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+/// Each version lists this many more hosts.
+const HOSTS_PER_VERSION: u64 = 20;
+
+pub struct Cluster {
+    pub world: World,
+    pub deployment: Rc<Deployment>,
+    pub history: Rc<RefCell<History>>,
+    pub clients: Vec<(HostId, Checker)>,
+    hosts: BTreeMap<NodeId, HostId>,
+    events: (mpsc::Sender<CheckEvent>, mpsc::Receiver<CheckEvent>),
+    /// The host number of each check.
+    checked_hosts: Vec<u64>,
+}
+
+/// The final results since the last call of [`Cluster::collect_results`]. Every answer has been compared with the list.
+#[derive(Debug, Default)]
+pub struct Results {
+    pub answer_count: usize,
+    pub suspected_count: usize,
+    pub newest_version: u64,
+    pub refusals: Vec<Refusal>,
+}
+
+pub fn create_spec(profile: Profile, tick_ms: u32, client_count: u32, slots_per_client: u32) -> DeploymentSpec {
+    let mut spec =
+        DeploymentSpec::with_load(profile, 2000, tick_ms, client_count, client_count * slots_per_client).unwrap();
+    (spec.settings.data_shards, spec.settings.parity_shards, spec.settings.datagram_size) = (2, 2, 30_000);
+    spec
+}
+
+impl Cluster {
+    pub fn start(spec: &DeploymentSpec, seed: u64) -> Self {
+        let mut port = 0;
+        let deployment = Deployment::generate(spec, u64::MAX, &mut SeededRandom::new(seed), |_, _| {
+            port += 1;
+            SocketAddr::from(([10, 0, 0, 1], port))
+        });
+        let (deployment, history) = (Rc::new(deployment.unwrap()), Rc::default());
+        let mut cluster = Self {
+            world: World::new(seed),
+            deployment,
+            history,
+            clients: Vec::new(),
+            hosts: BTreeMap::new(),
+            events: mpsc::channel(),
+            checked_hosts: Vec::new(),
+        };
+        cluster.publish_version();
+        for node in
+            cluster.deployment.secrets.keys().copied().filter(|node| node.role != Role::Publisher).collect::<Vec<_>>()
+        {
+            cluster.add_server(node);
+        }
+        cluster.world.run_for(3 * SECOND);
+        cluster
+    }
+
+    fn add_server(&mut self, node: NodeId) {
+        let (deployment, history) = (Rc::clone(&self.deployment), Rc::clone(&self.history));
+        let (config, secret) = (deployment.get_node_config(node), deployment.secrets[&node].clone());
+        let addresses = config.get_addresses().unwrap();
+        let create_resources = |context: simulation::HostContext| Resources {
+            disk_executor: context.create_executor(),
+            compute_executor: context.create_executor(),
+            disk: context.disk,
+            random: context.random,
+        };
+        let host = match node.role {
+            Role::Worker => self.world.add_host(&addresses, move |context| {
+                let (now, options) =
+                    (context.now, WorkerOptions { backend: Backend::detect(), scanner: Scanner::new(1, || ()) });
+                Ok(Worker::new(&config, secret.clone(), create_resources(context), options, now).unwrap())
+            }),
+            Role::Frontend => self.world.add_host(&addresses, move |context| {
+                let now = context.now;
+                Ok(Frontend::new(&config, secret.clone(), create_resources(context), now).unwrap())
+            }),
+            _ => self.world.add_host(&addresses, move |context| {
+                Ok(ScriptedStore::new(&deployment, node, Rc::clone(&history), context.random, context.now))
+            }),
+        };
+        self.world.start_host(host);
+        self.hosts.insert(node, host);
+    }
+
+    pub fn add_clients(&mut self, count: usize) {
+        for _ in 0..count {
+            let (config, (sender, receiver)) = (self.deployment.get_client_config(), mpsc::channel());
+            let address = SocketAddr::from(([10, 1, 0, self.clients.len() as u8], 1));
+            let host = self.world.add_host(&[address], move |context| {
+                let options = ClientOptions { cache_capacity: 0, ..ClientOptions::default() };
+                let (node, checker) = ClientNode::new(&config, options, context.random, context.now).unwrap();
+                sender.send(checker).unwrap();
+                Ok(node)
+            });
+            self.world.start_host(host);
+            self.clients.push((host, receiver.recv().unwrap()));
+        }
+    }
+
+    pub fn get_host(&self, operator: Operator, role: Role, index: usize) -> HostId {
+        self.hosts[&NodeId::new(operator, role, index)]
+    }
+
+    pub fn get_frontend_report(&mut self, operator: Operator, index: usize) -> FrontendReport {
+        let host = self.get_host(operator, Role::Frontend, index);
+        self.world.with_node(host, |frontend: &mut Frontend, now| frontend.get_status(now)).unwrap()
+    }
+
+    pub fn get_client_status(&self, client_index: usize) -> ClientStatus {
+        let (host, checker) = &self.clients[client_index];
+        checker.get_status(self.world.read_clock(*host))
+    }
+
+    pub fn count_ready_clients(&self) -> usize {
+        let statuses = (0..self.clients.len()).map(|index| self.get_client_status(index));
+        statuses.filter(|status| status.is_connected && status.version.is_some()).count()
+    }
+
+    pub fn wait_until_ready(&mut self, client_count: usize, timeout: Duration) {
+        let end = self.world.get_time() + timeout;
+        while self.count_ready_clients() != client_count {
+            assert!(self.world.get_time() < end, "{} of {client_count} clients are ready", self.count_ready_clients());
+            self.world.run_for(SECOND / 10);
+        }
+    }
+
+    pub fn publish_version(&mut self) {
+        let mut history = self.history.borrow_mut();
+        let first_host = history.versions.len() as u64 * HOSTS_PER_VERSION;
+        let records = (first_host..first_host + HOSTS_PER_VERSION).map(|host| {
+            Record::new(hash_expression(&format!("host{host}.test/")), ThreatType::Malware, &host.to_string()).unwrap()
+        });
+        history.publish(&self.deployment, records.map(Change::Upsert).collect());
+    }
+
+    pub fn install_snapshot(&self, client_index: usize) {
+        let history = self.history.borrow();
+        let version = history.versions.last().unwrap();
+        let payload = version.filter.filter().encode();
+        let file = FilterFile { kind: FilterFileKind::Snapshot, version: version.certified.clone(), payload: &payload };
+        let (host, checker) = &self.clients[client_index];
+        checker.install_filter_file(self.world.read_clock(*host), file.encode().as_slice()).unwrap();
+    }
+
+    pub fn submit_check(&mut self, client_index: usize, host_number: u64) {
+        let (host, checker) = &self.clients[client_index];
+        let (check_id, url) = (self.checked_hosts.len() as u64, format!("http://host{host_number}.test/"));
+        checker.submit_check(self.world.read_clock(*host), CallerId(0), check_id, url.as_bytes(), &self.events.0);
+        self.checked_hosts.push(host_number);
+    }
+
+    /// Lets every client check one URL in each `interval`, `count` times.
+    pub fn run_checks(&mut self, count: usize, interval: Duration) {
+        for _ in 0..count {
+            for client_index in 0..self.clients.len() {
+                self.submit_check(client_index, self.checked_hosts.len() as u64 * 37 % 101);
+            }
+            self.world.run_for(interval);
+        }
+    }
+
+    pub fn collect_results(&mut self, wait: Duration) -> Results {
+        self.world.run_for(wait);
+        let mut results = Results::default();
+        for event in self.events.1.try_iter() {
+            let (version, details) = match event.update {
+                CheckUpdate::Final(CheckResult::Listed { version, matches }) => {
+                    (version, matches.into_iter().map(|found| found.detail).collect())
+                }
+                CheckUpdate::Final(CheckResult::NotListed { version }) => (version, Vec::new()),
+                CheckUpdate::Final(CheckResult::Refused { reason, .. }) => {
+                    results.refusals.push(reason);
+                    continue;
+                }
+                CheckUpdate::Suspected => {
+                    results.suspected_count += 1;
+                    continue;
+                }
+            };
+            let host = self.checked_hosts[event.check_id as usize];
+            assert_eq!(
+                details,
+                Vec::from_iter((host < version * HOSTS_PER_VERSION).then(|| host.to_string())),
+                "version {version}"
+            );
+            results.answer_count += 1;
+            results.newest_version = results.newest_version.max(version);
+        }
+        results
+    }
+}

@@ -1,0 +1,236 @@
+//! The path from a client through frontends and workers, in the simulator.
+
+mod cluster;
+mod store;
+
+use std::time::Duration;
+
+use blindlist_client::{Refusal, SlotCounters};
+use blindlist_protocol::{Operator, Profile, Role, Signed};
+use blindlist_runtime::simulation::{Crash, NetworkConditions};
+use blindlist_server::Frontend;
+use cluster::{Cluster, SECOND, create_spec};
+
+const TICK: Duration = Duration::from_millis(200);
+
+fn start_reference(client_count: u32, seed: u64) -> Cluster {
+    let mut cluster = Cluster::start(&create_spec(Profile::Reference, 200, client_count, 8), seed);
+    cluster.add_clients(client_count as usize);
+    cluster.wait_until_ready(client_count as usize, 20 * SECOND);
+    cluster.world.run_for(2 * SECOND);
+    cluster
+}
+
+/// Returns a cluster with a 30 s tick whose clients hold the prefilter.
+fn start_fleet(client_count: u32, seed: u64) -> Cluster {
+    let mut spec = create_spec(Profile::Fleet, 30_000, client_count, 1);
+    (spec.settings.control_interval_ms, spec.settings.worker_lane_bytes) = (200, 30_000);
+    let mut cluster = Cluster::start(&spec, seed);
+    cluster.add_clients(client_count as usize);
+    (0..client_count as usize).for_each(|index| cluster.install_snapshot(index));
+    cluster.wait_until_ready(client_count as usize, 10 * SECOND);
+    cluster
+}
+
+fn count_failed_slots(cluster: &Cluster) -> u64 {
+    let counters = (0..cluster.clients.len()).map(|index| cluster.get_client_status(index).slots);
+    counters.map(|SlotCounters { late, refused, lost, invalid, .. }| late + refused + lost + invalid).sum()
+}
+
+#[test]
+fn updates_and_tolerated_faults_cost_no_slot() {
+    let mut cluster = start_reference(1, 1);
+    let failed_before = count_failed_slots(&cluster);
+    for operator in Operator::BOTH {
+        for (role, index) in [(Role::Worker, 0), (Role::Worker, 7), (Role::Frontend, 1), (Role::Store, 2)] {
+            cluster.world.crash_host(cluster.get_host(operator, role, index), Crash::Kill);
+        }
+    }
+    let paused = cluster.get_host(Operator::A, Role::Worker, 1);
+    for _ in 0..8 {
+        cluster.publish_version();
+        cluster.world.pause_host(paused);
+        cluster.run_checks(5, TICK / 5);
+        cluster.world.resume_host(paused);
+        cluster.run_checks(20, TICK / 5);
+    }
+    cluster.run_checks(5, TICK);
+    let results = cluster.collect_results(SECOND);
+    assert_eq!((results.answer_count, results.newest_version, results.refusals), (205, 9, vec![]));
+    assert_eq!(count_failed_slots(&cluster), failed_before);
+}
+
+#[test]
+fn too_few_workers_cause_refusals_until_one_returns_empty() {
+    let mut cluster = start_reference(1, 2);
+    let workers = [4, 5, 6].map(|index| cluster.get_host(Operator::B, Role::Worker, index));
+    workers.iter().for_each(|&host| cluster.world.crash_host(host, Crash::Kill));
+    cluster.run_checks(2, TICK);
+    assert_eq!(cluster.collect_results(4 * SECOND).refusals, [Refusal::OperatorRefused; 2]);
+    assert_eq!(cluster.get_frontend_report(Operator::B, 0).spare_shard_count, -1);
+    cluster.world.get_disk(workers[0]).wipe();
+    cluster.world.start_host(workers[0]);
+    cluster.world.run_for(3 * SECOND);
+    cluster.run_checks(2, TICK);
+    assert_eq!(cluster.collect_results(SECOND).answer_count, 2);
+}
+
+#[test]
+fn workers_restart_from_their_own_disks_unless_those_are_corrupt() {
+    let mut cluster = start_reference(1, 3);
+    (0..3).for_each(|index| cluster.world.crash_host(cluster.get_host(Operator::A, Role::Store, index), Crash::Kill));
+    let corrupt = cluster.get_host(Operator::A, Role::Worker, 0);
+    cluster.world.get_disk(corrupt).corrupt_file(&mut blindlist_runtime::SeededRandom::new(0)).unwrap();
+    (0..8).for_each(|index| {
+        cluster.world.restart_host(cluster.get_host(Operator::A, Role::Worker, index), Crash::PowerLoss)
+    });
+    cluster.run_checks(10, TICK);
+    assert_eq!(cluster.collect_results(SECOND).answer_count, 10);
+    let report = cluster.get_frontend_report(Operator::A, 0);
+    assert_eq!((report.spare_shard_count, report.excluded_workers), (1, vec![]));
+}
+
+#[test]
+fn worker_with_wrong_data_is_named_and_left_out() {
+    let mut cluster = start_reference(1, 4);
+    let failed_before = count_failed_slots(&cluster);
+    let host = cluster.get_host(Operator::A, Role::Worker, 1);
+    cluster.history.borrow_mut().corrupted_workers.insert(1);
+    // The stores forget the correct slice that they have built.
+    (0..3).for_each(|index| cluster.world.restart_host(cluster.get_host(Operator::A, Role::Store, index), Crash::Kill));
+    cluster.world.crash_host(host, Crash::Kill);
+    cluster.world.get_disk(host).wipe();
+    cluster.world.start_host(host);
+    cluster.run_checks(20, TICK);
+    assert_eq!(cluster.collect_results(SECOND).answer_count, 20);
+    assert_eq!(cluster.get_frontend_report(Operator::A, 0).excluded_workers, [1]);
+    assert_eq!(count_failed_slots(&cluster), failed_before);
+}
+
+#[test]
+fn packet_loss_and_reordering_cause_no_refusal() {
+    let mut cluster = start_reference(1, 5);
+    cluster.world.set_network_conditions(NetworkConditions {
+        loss_probability: 0.05,
+        duplication_probability: 0.02,
+        reordering_probability: 0.05,
+        ..NetworkConditions::default()
+    });
+    cluster.run_checks(200, TICK / 5);
+    assert_eq!(cluster.collect_results(3 * SECOND).answer_count, 200);
+}
+
+#[test]
+fn clients_fill_every_lease_and_a_further_one_is_refused_unnoticed() {
+    for seed in 0..3 {
+        let mut cluster = start_reference(8, seed);
+        cluster.world.run_for(10 * SECOND);
+        let failed_before = count_failed_slots(&cluster);
+        cluster.add_clients(1);
+        cluster.run_checks(1, 6 * SECOND);
+        cluster.run_checks(1, SECOND);
+        let results = cluster.collect_results(SECOND);
+        assert_eq!((results.answer_count, results.refusals), (16, vec![Refusal::ServiceFull; 2]), "seed {seed}");
+        assert_eq!(count_failed_slots(&cluster), failed_before, "seed {seed}");
+        cluster.world.crash_host(cluster.clients[0].0, Crash::Kill);
+        cluster.world.run_for(18 * SECOND);
+        assert!(cluster.get_client_status(8).is_connected, "seed {seed}");
+    }
+}
+
+#[test]
+fn admitted_client_keeps_its_lease_when_its_whole_group_restarts() {
+    for seed in 0..5 {
+        let mut cluster = start_reference(1, seed);
+        cluster.world.run_for(10 * SECOND);
+        cluster.add_clients(1);
+        for operator in Operator::BOTH {
+            (0..2).for_each(|index| {
+                cluster.world.restart_host(cluster.get_host(operator, Role::Frontend, index), Crash::Kill)
+            });
+        }
+        cluster.world.run_for(6 * SECOND);
+        assert!(cluster.get_client_status(0).is_connected && !cluster.get_client_status(1).is_connected, "seed {seed}");
+    }
+}
+
+#[test]
+fn session_survives_a_port_change_and_recovers_from_an_address_change() {
+    let mut cluster = start_reference(1, 6);
+    let failed_before = count_failed_slots(&cluster);
+    cluster.world.rebind_socket(cluster.clients[0].0, 0, ([10, 1, 0, 0], 2).into());
+    cluster.run_checks(10, TICK);
+    // The responses that were on their way to the old port are lost.
+    assert!(count_failed_slots(&cluster) <= failed_before + 2);
+    cluster.world.rebind_socket(cluster.clients[0].0, 0, ([10, 2, 0, 0], 2).into());
+    cluster.run_checks(10, TICK);
+    assert_eq!(cluster.collect_results(2 * SECOND).answer_count, 20);
+}
+
+#[test]
+fn client_leaves_a_group_that_a_new_directory_omits() {
+    let mut spec = create_spec(Profile::Reference, 200, 1, 8);
+    spec.cell_count = 2;
+    let mut cluster = Cluster::start(&spec, 7);
+    cluster.add_clients(1);
+    cluster.wait_until_ready(1, 5 * SECOND);
+    let old_group = usize::from(cluster.get_frontend_report(Operator::A, 0).lease_count == 0);
+    let mut directory = cluster.deployment.directories[0].get_unverified().clone();
+    directory.serial += 1;
+    directory.groups.remove(old_group);
+    for index in 0..4 {
+        let mut config =
+            cluster.deployment.get_node_config(blindlist_protocol::NodeId::new(Operator::A, Role::Frontend, index));
+        config.directory = Some(Signed::sign(directory.clone(), &cluster.deployment.root_secrets[0]));
+        let host = cluster.get_host(Operator::A, Role::Frontend, index);
+        cluster.world.with_node(host, |frontend: &mut Frontend, now| frontend.reload(&config, now).unwrap());
+    }
+    cluster.run_checks(10, TICK);
+    assert_eq!(cluster.collect_results(SECOND).answer_count, 10);
+    let lease_counts =
+        [old_group, 1 - old_group].map(|group| cluster.get_frontend_report(Operator::A, 2 * group).lease_count);
+    assert_eq!(lease_counts, [0, 1]);
+}
+
+#[test]
+fn prefilter_answers_at_once_and_follows_versions_through_the_lane() {
+    let mut cluster = start_fleet(4, 8);
+    cluster.submit_check(0, 25);
+    cluster.submit_check(1, 5);
+    let immediate = cluster.collect_results(Duration::ZERO);
+    assert_eq!((immediate.answer_count, immediate.suspected_count), (1, 1));
+    assert_eq!(cluster.collect_results(32 * SECOND).answer_count, 1);
+    cluster.publish_version();
+    cluster.world.run_for(130 * SECOND);
+    cluster.submit_check(0, 25);
+    let results = cluster.collect_results(31 * SECOND);
+    assert_eq!((results.answer_count, results.suspected_count, results.newest_version), (1, 1, 2));
+    assert!(
+        (0..4)
+            .map(|index| cluster.get_client_status(index))
+            .all(|status| status.filter_version == Some(2) && !status.needs_filter_file)
+    );
+    assert_eq!(count_failed_slots(&cluster), 0);
+}
+
+#[test]
+fn clients_of_a_dead_frontend_move_without_a_refusal() {
+    let mut cluster = start_fleet(8, 9);
+    cluster.world.run_for(31 * SECOND);
+    assert_ne!(cluster.get_frontend_report(Operator::A, 0).lease_count, 0);
+    cluster.world.crash_host(cluster.get_host(Operator::A, Role::Frontend, 0), Crash::Kill);
+    (0..8).for_each(|index| cluster.submit_check(index, 3));
+    assert_eq!(cluster.collect_results(92 * SECOND).answer_count, 8);
+    assert_eq!(cluster.get_frontend_report(Operator::A, 1).lease_count, 8);
+}
+
+#[test]
+fn client_that_wakes_trusts_nothing_expired_and_rejoins_quickly() {
+    let mut cluster = start_fleet(1, 10);
+    cluster.world.suspend_host(cluster.clients[0].0);
+    cluster.world.run_for(601 * SECOND);
+    cluster.submit_check(0, 25);
+    assert_eq!(cluster.collect_results(Duration::ZERO).answer_count, 0);
+    cluster.world.resume_host(cluster.clients[0].0);
+    assert_eq!(cluster.collect_results(3 * SECOND).answer_count, 1);
+}

@@ -1,0 +1,196 @@
+//! A store whose versions the test dictates, so that the lookup path is tested by itself.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use blindlist_link::*;
+use blindlist_protocol::messages::control::*;
+use blindlist_protocol::messages::{Message, ObjectName};
+use blindlist_protocol::*;
+use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
+use blindlist_scan::{Coding, encode_slice, encode_slice_patch};
+use blindlist_server::create_coding;
+use blindlist_table::*;
+
+pub struct Version {
+    pub id: VersionId,
+    pub certified: CertifiedManifest,
+    pub table: Table,
+    pub filter: PrefilterState,
+    pub filter_delta: Vec<u8>,
+    diff: Option<TableDiff>,
+}
+
+/// The saved versions, which all stores share.
+#[derive(Default)]
+pub struct History {
+    pub versions: Vec<Version>,
+    /// The workers, by index, whose slices are served with wrong contents.
+    pub corrupted_workers: BTreeSet<usize>,
+}
+
+impl History {
+    pub fn publish(&mut self, deployment: &Deployment, changes: Vec<Change>) {
+        let trust = Trust::new(&deployment.trust).unwrap();
+        let parent = self.versions.last();
+        let mut table = parent.map_or_else(|| Table::new(trust.geometry(), [0; 32]), |parent| parent.table.clone());
+        let mut filter = PrefilterState::from_table(40, &table, &PopularSites::default()).unwrap();
+        let (delta, _) = table.compute_delta(changes, false).unwrap();
+        let diff = table.apply_delta(&delta, &[0; 32]).unwrap().into_diff();
+        let filter_delta = filter.apply_delta(&delta, &table, None).unwrap().delta().encode();
+        let manifest = Manifest {
+            generation: trust.generation_digest(),
+            number: self.versions.len() as u64 + 1,
+            epoch: 1,
+            parent: parent.map(|parent| parent.id).unwrap_or_default(),
+            issue_time: 0,
+            seed: ByteArray(table.seed()),
+            roots: table.roots().map(ByteArray),
+            record_count: table.record_count(),
+            delta: Digest::compute(delta.as_bytes()),
+            filter: trust.generation().prefilter_bits.map(|_| FilterDigests {
+                filter: ByteArray(filter.filter().digest()),
+                delta: Digest::compute(&filter_delta),
+                delta_size: filter_delta.len() as u64,
+            }),
+        };
+        let id = manifest.compute_id();
+        let sign_receipt = |operator, index| {
+            let secret = &deployment.secrets[&NodeId::new(operator, Role::Store, index)];
+            Delegated::sign(Receipt { version: id, incarnation: 0 }, secret)
+        };
+        let certified = CertifiedManifest {
+            manifest: Delegated::sign(manifest, &deployment.secrets[&NodeId::new_publisher(0)]),
+            certificate: Operator::BOTH.map(|operator| [0, 1].map(|index| sign_receipt(operator, index))),
+        };
+        self.versions.push(Version { id, certified, table, filter, filter_delta, diff });
+    }
+
+    fn build_object(&self, name: ObjectName, coding: Coding, worker_index: usize) -> Option<Vec<u8>> {
+        let get_version = |number: u64| self.versions.get(number as usize - 1);
+        let spec = || coding.get_slice_spec(worker_index % coding.worker_count());
+        Some(match name {
+            ObjectName::CertifiedManifest(number) => encode(&get_version(number)?.certified),
+            ObjectName::FilterDelta(number) => get_version(number)?.filter_delta.clone(),
+            ObjectName::Slice(_) if self.corrupted_workers.contains(&worker_index) => {
+                encode_slice(&Table::new(self.versions[0].table.geometry(), [0; 32]), &spec())
+            }
+            ObjectName::Slice(version) => encode_slice(&get_version(version.number)?.table, &spec()),
+            ObjectName::SlicePatches { base, target } => {
+                let versions = &self.versions[base.min(target.number) as usize..base.max(target.number) as usize];
+                let patches =
+                    versions.iter().map(|version| encode_slice_patch(version.diff.as_ref().unwrap(), &spec()));
+                encode(&patches.collect::<Vec<_>>())
+            }
+            ObjectName::Directory(_) => return None,
+        })
+    }
+}
+
+#[derive(Default)]
+struct Peer {
+    lane: LaneSender,
+    freshness_request: Option<FreshnessRequest>,
+    object: Option<(Vec<u8>, Object)>,
+}
+
+pub struct ScriptedStore {
+    history: Rc<RefCell<History>>,
+    links: PeerLinks,
+    schedule: Schedule,
+    coding: Coding,
+    validity_ms: u32,
+    worker_count: usize,
+    peers: Vec<Peer>,
+}
+
+impl ScriptedStore {
+    pub fn new(
+        deployment: &Deployment,
+        node: NodeId,
+        history: Rc<RefCell<History>>,
+        random: Box<dyn Random>,
+        now: Now,
+    ) -> Self {
+        let trust = Trust::new(&deployment.trust).unwrap();
+        let operator = node.party.operator().unwrap();
+        let topology = &deployment.topologies[operator.index()];
+        let (shapes, interval) =
+            (ControlShapes::new(&topology.settings).unwrap(), topology.settings.control_interval());
+        let create_peer = |role, index, address, shape| PeerConfig {
+            id: NodeId::new(operator, role, index).into(),
+            address,
+            shape,
+            interval,
+        };
+        let workers = topology.cells.iter().flat_map(Cell::iter_workers);
+        let mut peers: Vec<_> =
+            workers.map(|(index, address)| create_peer(Role::Worker, index, address, shapes.store_to_worker)).collect();
+        let worker_count = peers.len();
+        let frontends = topology.cells.iter().flat_map(Cell::iter_frontends);
+        peers.extend(
+            frontends.map(|(index, peer)| create_peer(Role::Frontend, index, peer.internal, shapes.store_to_frontend)),
+        );
+        let identity = deployment.secrets[&node].create_identity();
+        Self {
+            history,
+            schedule: Schedule::new(now.time, interval),
+            coding: create_coding(&trust, &topology.settings).unwrap(),
+            validity_ms: trust.generation().freshness_ms,
+            worker_count,
+            peers: peers.iter().map(|_| Peer::default()).collect(),
+            links: PeerLinks::new(node.into(), identity, trust.get_prologue(), Arc::new(trust), random, 0, peers),
+        }
+    }
+}
+
+impl Node for ScriptedStore {
+    fn handle_datagram(&mut self, now: Now, _: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
+        let Some((index, frames)) = self.links.handle_datagram(now, source, datagram) else { return };
+        for (kind, body) in frames {
+            match kind {
+                FRAME_LANE_REQUEST => self.peers[index].lane.handle_request(body),
+                FreshnessRequest::KIND => {
+                    self.peers[index].freshness_request = FreshnessRequest::decode_frame(body).ok()
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
+        if self.schedule.poll_tick(now.time).is_none() {
+            return;
+        }
+        let history = self.history.borrow();
+        let live = &history.versions[history.versions.len().saturating_sub(MAX_LIVE_VERSIONS)..];
+        let patch_floor =
+            history.versions.iter().rfind(|version| version.diff.is_none()).map_or(0, |version| version.id.number);
+        for (index, peer) in self.peers.iter_mut().enumerate() {
+            self.links.send_tick(now, index, output, |writer| {
+                if index < self.worker_count {
+                    let live = live.iter().map(|version| version.id).collect();
+                    SliceAssignment { live, staged: None, patch_floor, slice_floor: 0 }.write_frame(writer);
+                } else if let Some(request) = peer.freshness_request {
+                    let vouches =
+                        live.iter().map(|version| Vouch { version: version.id, validity_ms: self.validity_ms });
+                    FreshnessGrant { request, vouches: vouches.collect() }.write_frame(writer);
+                }
+                peer.lane.write_chunks(writer, |name| {
+                    if peer.object.as_ref().is_none_or(|(cached_name, _)| cached_name != name) {
+                        let bytes = history.build_object(decode(name).ok()?, self.coding, index)?;
+                        peer.object = Some((name.to_vec(), Object::new(Arc::new(bytes))));
+                    }
+                    peer.object.as_ref().map(|(_, object)| object.clone())
+                });
+            });
+        }
+    }
+
+    fn get_next_deadline(&self) -> Time {
+        self.schedule.get_next_deadline()
+    }
+}
