@@ -1,7 +1,8 @@
 //! Measures the table and the prefilter on synthetic records, and checks every result.
 //!
 //! `measure_table table RECORD_COUNT` measures the server side. `measure_table client RECORD_COUNT` measures a client's
-//! prefilter in a child process, so that its peak memory excludes the table.
+//! prefilter in a child process, so that its peak memory excludes the table. `measure_table small RECORD_COUNT`
+//! repeats the operations that the simulator performs on small tables.
 
 use std::error::Error;
 use std::hint::black_box;
@@ -24,9 +25,10 @@ fn main() -> Result {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["table", record_count] => measure_table(record_count.parse()?),
+        ["small", record_count] => measure_small_tables(record_count.parse()?),
         ["client", record_count] => feed_client(record_count.parse()?),
         ["client-process", record_count] => measure_client(record_count.parse()?),
-        _ => Err("usage: measure_table table|client RECORD_COUNT".into()),
+        _ => Err("usage: measure_table table|small|client RECORD_COUNT".into()),
     }
 }
 
@@ -100,6 +102,27 @@ fn measure_table(record_count: u64) -> Result {
     measure("reseed", || table.apply_delta(&Delta::default(), &[2; 32]))?;
     assert!(ids.clone().into_par_iter().all(|id| table.get_record(&create_hash(id)) == Some(create_record(id))));
     measure_verification(&table, ids);
+    Ok(())
+}
+
+fn measure_small_tables(record_count: u64) -> Result {
+    let geometry = Geometry::new(record_count)?;
+    let records: Vec<_> = (0..record_count).map(create_record).collect();
+    let mut table = Table::build(geometry, SEED, records.clone())?;
+    let (snapshot, roots) = (table.encode_snapshot(), table.roots());
+    let repetitions = [(); 1000];
+    measure_each("new", &repetitions, |()| black_box(Table::new(geometry, SEED)).record_count() == 0);
+    measure_each("clone", &repetitions, |()| black_box(table.clone()).roots() == roots);
+    let has_roots = |table: Option<Table>| table.is_some_and(|table| table.roots() == roots);
+    measure_each("build", &repetitions, |()| has_roots(Table::build(geometry, SEED, records.clone()).ok()));
+    measure_each("decode_snapshot", &repetitions, |()| has_roots(Table::decode_snapshot(geometry, &snapshot).ok()));
+    let mut ids = 0..record_count;
+    measure("1000 deltas of 10 changes", || {
+        repetitions.iter().try_for_each(|()| {
+            let (delta, _) = table.compute_delta(create_churn(&mut ids, 10), false)?;
+            table.apply_delta(&delta, &SEED).map(drop)
+        })
+    })?;
     Ok(())
 }
 
