@@ -46,3 +46,31 @@ pub(super) fn select_bit(words: &[Word], bit: bool, mut rank: usize) -> Option<u
     }
     None
 }
+
+/// Sets the bits at the increasing `positions` of the zeroed `words`. The current word stays in a register.
+pub(super) fn set_bits(words: &mut [Word], positions: impl Iterator<Item = usize>) {
+    let (mut index, mut word) = (0, 0_u64);
+    for position in positions {
+        word = if position / WORD_BITS == index { word } else { 0 } | (1 << (position % WORD_BITS));
+        index = position / WORD_BITS;
+        words[index] = word.to_le_bytes();
+    }
+}
+
+/// Fills `words` with consecutive `width`-bit `fields`. The current word stays in a register.
+pub(super) fn pack_fields(words: &mut [Word], width: u32, fields: impl Iterator<Item = u64>) {
+    let (mut index, mut word, mut used_bits) = (0, 0_u64, 0);
+    for field in fields {
+        word |= field << used_bits;
+        used_bits += width;
+        if used_bits >= u64::BITS {
+            words[index] = word.to_le_bytes();
+            index += 1;
+            used_bits -= u64::BITS;
+            word = field.unbounded_shr(width - used_bits);
+        }
+    }
+    if used_bits > 0 {
+        words[index] = word.to_le_bytes();
+    }
+}

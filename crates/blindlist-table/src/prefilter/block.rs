@@ -2,7 +2,7 @@
 
 use std::io::Read;
 
-use super::bits::{WORD_BITS, Word, get_low_mask, load_word, read_field, select_bit, write_field};
+use super::bits::{WORD_BITS, Word, get_low_mask, load_word, pack_fields, read_field, select_bit, set_bits};
 use super::stream::{ReadError, read_array};
 use crate::encoding::DecodeError;
 
@@ -48,10 +48,10 @@ impl Block {
         let mut words = vec![Word::default(); layout.word_count].into_boxed_slice();
         let (high_words, low_words) = words.split_at_mut(layout.high_word_count);
         let (suffix_mask, low_mask) = (get_low_mask(suffix_bits), get_low_mask(layout.low_bits));
-        for (index, value) in values.iter().enumerate() {
-            write_field(high_words, index + (value & suffix_mask).unbounded_shr(layout.low_bits) as usize, 1);
-            write_field(low_words, index * layout.low_bits as usize, value & low_mask);
-        }
+        let get_position =
+            |(index, value): (usize, &u64)| index + (value & suffix_mask).unbounded_shr(layout.low_bits) as usize;
+        set_bits(high_words, values.iter().enumerate().map(get_position));
+        pack_fields(low_words, layout.low_bits, values.iter().map(|value| value & low_mask));
         Self { count, words }
     }
 
