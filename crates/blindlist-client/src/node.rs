@@ -86,7 +86,7 @@ impl ClientNode {
         now: Now,
     ) -> Result<(Self, Checker), ConfigError> {
         let trust = Arc::new(Trust::new(&config.trust)?);
-        let layout = ClientLayout::new(&trust)?;
+        let layout = ClientLayout::new(trust.generation())?;
         let [a, b] = Operator::BOTH.map(|operator| {
             let directory =
                 trust.verify_directory(operator, &config.directories[operator.index()], now.unix_seconds)?;

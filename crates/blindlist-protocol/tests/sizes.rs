@@ -4,7 +4,6 @@ use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::client::*;
 use blindlist_protocol::messages::control::*;
 use blindlist_protocol::*;
-use blindlist_runtime::SeededRandom;
 use proptest::prelude::*;
 
 fn assert_fills_reserved_size<M: Message>(largest: M) {
@@ -43,16 +42,11 @@ fn largest_messages_fill_their_reserved_size() {
     });
 }
 
-fn compute_layout(spec: &DeploymentSpec) -> ClientLayout {
-    let deployment = Deployment::generate(spec, 0, &mut SeededRandom::new(0), |_, _| ([127, 0, 0, 1], 1).into());
-    ClientLayout::new(&Trust::new(&deployment.unwrap().trust).unwrap()).unwrap()
-}
-
 #[test]
 fn fleet_client_uses_at_most_1_7_megabytes_per_hour() {
     const IPV4_UDP_HEADER_SIZE: usize = 28;
     let spec = DeploymentSpec::new(Profile::Fleet, 16_000_000).unwrap();
-    let layout = compute_layout(&spec);
+    let layout = ClientLayout::new(&spec.generation).unwrap();
     let tick_bytes: usize = [layout.request_shape, layout.response_shape]
         .iter()
         .map(|shape| shape.datagram_count * (shape.datagram_size + IPV4_UDP_HEADER_SIZE))

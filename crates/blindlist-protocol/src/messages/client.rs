@@ -8,7 +8,7 @@ use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::{Message, ObjectName};
-use crate::{ByteArray, CLIENT_DATAGRAM_SIZE, ConfigError, Trust};
+use crate::{ByteArray, CLIENT_DATAGRAM_SIZE, ConfigError, Generation};
 
 /// A frontend group's statement that a client holds a slot lease. Only frontends can check it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,11 +145,12 @@ impl ClientLayout {
     /// The lane room in a reply to a joining client.
     pub const JOIN_LANE_BYTES: usize = 900;
 
-    /// Computes the sizes for the generation of `trust`.
-    pub fn new(trust: &Trust) -> Result<Self, ConfigError> {
-        let slot_count = usize::from(trust.generation().slots_per_request);
-        let key_size = get_key_size(trust.geometry().row_count());
-        let answer_size = trust.geometry().answer_size();
+    /// Computes the sizes for `generation`.
+    pub fn new(generation: &Generation) -> Result<Self, ConfigError> {
+        let geometry = generation.validate()?;
+        let slot_count = usize::from(generation.slots_per_request);
+        let key_size = get_key_size(geometry.row_count());
+        let answer_size = geometry.answer_size();
         let fragment_count =
             answer_size.div_ceil(get_max_body_size(CLIENT_DATAGRAM_SIZE) - size_of::<FragmentHeader>());
         let fragment_size = answer_size.div_ceil(fragment_count);
@@ -170,7 +171,7 @@ impl ClientLayout {
             fragment_count,
             request_shape: Shape::fit_client_frames(CLIENT_DATAGRAM_SIZE, &request_frames)
                 .map_err(ConfigError::from_cause)?,
-            response_shape: fit_frames(&response_frames, trust.generation().client_lane_bytes as usize)?,
+            response_shape: fit_frames(&response_frames, generation.client_lane_bytes as usize)?,
             status_shape: fit_frames(&[(ResponseStatus::MAX_SIZE, 1)], Self::JOIN_LANE_BYTES)?,
         })
     }

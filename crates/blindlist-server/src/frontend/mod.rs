@@ -98,7 +98,7 @@ impl Frontend {
         let trust = Arc::new(config.validate(Role::Frontend, &secret, now.unix_seconds)?);
         let generation = trust.generation();
         let settings = &config.get_topology()?.settings;
-        let layout = ClientLayout::new(&trust)?;
+        let layout = ClientLayout::new(generation)?;
         let ticket_key = (secret.ticket_key.as_ref())
             .ok_or_else(|| ConfigError::Invalid(format!("the secret of {} lacks ticket_key", config.node)))?;
         let mut random = resources.random;
