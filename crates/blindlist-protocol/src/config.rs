@@ -110,6 +110,26 @@ impl NodeConfig {
         Ok(trust)
     }
 
+    /// Checks that a node that started with `self` can adopt `new`: only its peers and the directory may differ.
+    pub fn check_reload(&self, new: &Self) -> Result<(), ConfigError> {
+        let get_settings = |config: &Self| config.topology.as_ref().map(|topology| topology.settings.clone());
+        let get_link_settings = |config: &Self| {
+            (config.replication.as_ref())
+                .map(|links| (links.interval_ms, links.lane_bytes, links.datagram_size, links.publishers.len()))
+        };
+        let parts = [
+            ("the node", self.node == new.node),
+            ("the trust file", self.trust == new.trust),
+            ("the operator's settings", get_settings(self) == get_settings(new)),
+            ("the replication settings", get_link_settings(self) == get_link_settings(new)),
+            ("the node's own addresses", self.get_addresses()? == new.get_addresses()?),
+        ];
+        match parts.into_iter().find(|(_, is_equal)| !is_equal) {
+            Some((part, _)) => Err(ConfigError::Invalid(format!("a change of {part} needs a restart"))),
+            None => Ok(()),
+        }
+    }
+
     /// Returns the node's operator.
     pub fn get_operator(&self) -> Result<Operator, ConfigError> {
         self.node.party.operator().ok_or_else(|| self.report_missing("an operator"))

@@ -8,6 +8,6 @@ mod operator_links;
 mod resources;
 mod worker;
 
-pub use frontend::{Frontend, FrontendCounters, FrontendReport};
+pub use frontend::{DirectorySummary, Frontend, FrontendCounters, FrontendReport, MarginHistogram};
 pub use resources::{Resources, StartError, create_coding};
 pub use worker::{EvaluatorCounters, Worker, WorkerOptions, WorkerReport};

@@ -27,23 +27,17 @@ impl OperatorLinks {
         mut random: Box<dyn Random>,
         now: Now,
     ) -> Result<Self, ConfigError> {
-        let operator = config.get_operator()?;
-        let topology = config.get_topology()?;
-        let (cell, _) = config.get_cell()?;
-        let (control_interval, batch_interval) =
-            (topology.settings.control_interval(), topology.settings.batch_interval());
-        let create_peer = |role, index, address: SocketAddr| {
-            let (shape, interval) =
-                if role == Role::Store { (control_shape, control_interval) } else { (batch_shape, batch_interval) };
-            PeerConfig { id: NodeId::new(operator, role, index).into(), address, shape, interval }
+        let settings = &config.get_topology()?.settings;
+        let (control_interval, batch_interval) = (settings.control_interval(), settings.batch_interval());
+        let create_peer = |(node, address): (NodeId, SocketAddr)| {
+            let (shape, interval) = if node.role == Role::Store {
+                (control_shape, control_interval)
+            } else {
+                (batch_shape, batch_interval)
+            };
+            PeerConfig { id: node.into(), address, shape, interval }
         };
-        let mut peers: Vec<_> =
-            (0..STORE_COUNT).map(|index| create_peer(Role::Store, index, topology.stores[index])).collect();
-        if config.node.role == Role::Worker {
-            peers.extend(cell.iter_frontends().map(|(index, peer)| create_peer(Role::Frontend, index, peer.internal)));
-        } else {
-            peers.extend(cell.iter_workers().map(|(index, address)| create_peer(Role::Worker, index, address)));
-        }
+        let peers = list_peers(config)?.into_iter().map(create_peer).collect();
         // Random phases keep nodes that start together from sending their ticks at the same instant.
         let mut create_schedule = |interval: Duration| {
             Schedule::new(now.time + Duration::from_nanos(random.next_below(interval.as_nanos() as u64)), interval)
@@ -52,6 +46,14 @@ impl OperatorLinks {
         let (identity, authorizer) = (secret.create_identity(), Arc::new(trust.clone()));
         let links = PeerLinks::new(config.node.into(), identity, trust.get_prologue(), authorizer, random, 0, peers);
         Ok(Self { links, control_schedule, batch_schedule })
+    }
+
+    /// Adopts the peer addresses of `config`.
+    pub fn update_addresses(&mut self, config: &NodeConfig) -> Result<(), ConfigError> {
+        for (peer_index, (_, address)) in list_peers(config)?.into_iter().enumerate() {
+            self.links.set_address(peer_index, address);
+        }
+        Ok(())
     }
 
     pub fn get_next_deadline(&self) -> Time {
@@ -63,4 +65,18 @@ impl OperatorLinks {
         let timeout = 10 * self.control_schedule.get_interval();
         (0..STORE_COUNT).filter(|&index| self.links.get_silence(index, now) < timeout).count()
     }
+}
+
+/// Returns the peers of a worker or frontend, by peer index.
+fn list_peers(config: &NodeConfig) -> Result<Vec<(NodeId, SocketAddr)>, ConfigError> {
+    let (operator, (cell, _)) = (config.get_operator()?, config.get_cell()?);
+    let name_peer = |role, (index, address)| (NodeId::new(operator, role, index), address);
+    let stores = config.get_topology()?.stores.into_iter().enumerate();
+    let mut peers: Vec<_> = stores.map(|peer| name_peer(Role::Store, peer)).collect();
+    if config.node.role == Role::Worker {
+        peers.extend(cell.iter_frontends().map(|(index, peer)| name_peer(Role::Frontend, (index, peer.internal))));
+    } else {
+        peers.extend(cell.iter_workers().map(|peer| name_peer(Role::Worker, peer)));
+    }
+    Ok(peers)
 }

@@ -94,6 +94,11 @@ impl Download {
         &self.name
     }
 
+    /// Returns the bytes that have not arrived. It is 0 until the first chunk states the object's size.
+    pub fn get_missing_size(&self) -> u64 {
+        self.assembly.as_ref().map_or(0, |assembly| assembly.missing.size())
+    }
+
     /// Asks the link `source_index` for the next `lane_bytes` missing bytes. Call it once per tick of that link.
     ///
     /// Returns whether it pushed a frame, whose body has [`get_lane_request_size`] bytes.

@@ -8,13 +8,19 @@ pub(super) struct MissingRanges {
     /// Maps each range's end to its start.
     starts: BTreeMap<u64, u64>,
     max_range_count: usize,
+    /// The total length of the ranges.
+    size: u64,
 }
 
 impl MissingRanges {
     /// Returns the set `0..size`, for a positive `size`.
     pub(super) fn new(size: u64) -> Self {
         // Bounds the memory that a source can claim with tiny scattered chunks to a few percent of the object.
-        Self { starts: BTreeMap::from([(size, 0)]), max_range_count: (size / 1024) as usize + 64 }
+        Self { starts: BTreeMap::from([(size, 0)]), max_range_count: (size / 1024) as usize + 64, size }
+    }
+
+    pub(super) fn size(&self) -> u64 {
+        self.size
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -43,6 +49,7 @@ impl MissingRanges {
         if !head.is_empty() {
             self.starts.insert(head.end, head.start);
         }
+        self.size -= taken.end - taken.start;
         Some(taken)
     }
 }

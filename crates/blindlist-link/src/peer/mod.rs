@@ -89,6 +89,13 @@ impl PeerLinks {
         }
     }
 
+    /// Sends the following ticks of a link to `address`. Its sessions and its schedule continue.
+    pub fn set_address(&mut self, peer_index: usize, address: SocketAddr) {
+        if let Ok(link) = get_link_mut(&mut self.links, peer_index) {
+            link.config.address = address;
+        }
+    }
+
     /// Decrypts `datagram` in place and returns its peer's index and its frames if it is authentic and new.
     pub fn handle_datagram<'a>(
         &mut self,

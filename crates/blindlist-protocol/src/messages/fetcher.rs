@@ -22,6 +22,11 @@ impl Fetcher {
         self.0.as_ref().map(|target| target.0)
     }
 
+    /// Returns the bytes of the selected object that have not arrived.
+    pub fn get_missing_size(&self) -> u64 {
+        self.0.as_ref().map_or(0, |target| target.1.get_missing_size())
+    }
+
     /// Asks the link `source_index`, whose lane carries `lane_bytes` per tick, for missing chunks.
     pub fn write_request(&mut self, writer: &mut FrameWriter<'_>, source_index: usize, lane_bytes: usize) {
         if let Some(target) = &mut self.0 {

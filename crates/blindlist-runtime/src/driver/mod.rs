@@ -120,6 +120,11 @@ impl Driver {
         })
     }
 
+    /// Makes this driver add to `counters` and follow `partition`, which another driver of the process may use too.
+    pub fn share_state(&mut self, counters: Arc<DriverCounters>, partition: PartitionSwitch) {
+        (self.counters, self.partition) = (counters, partition);
+    }
+
     /// Returns the bound addresses, by socket index.
     pub fn local_addresses(&self) -> Vec<SocketAddr> {
         self.sockets.iter().map(|socket| socket.address).collect()

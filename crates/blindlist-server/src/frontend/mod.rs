@@ -2,6 +2,7 @@
 
 mod clients;
 mod leases;
+mod margin;
 mod phases;
 mod session;
 mod versions;
@@ -9,6 +10,7 @@ mod workers;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use blindlist_link::{
     FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, FrameWriter, LinkCounters, Listener, ListenerLimits, Object,
@@ -27,6 +29,7 @@ use zerocopy::FromBytes;
 
 use self::clients::ClientSet;
 use self::leases::LeaseTable;
+pub use self::margin::MarginHistogram;
 use self::session::Request;
 use self::versions::VersionSet;
 use self::workers::WorkerPool;
@@ -50,17 +53,40 @@ pub struct FrontendCounters {
     pub malformed_frames: u64,
 }
 
+/// The directory that a frontend passes on to clients.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DirectorySummary {
+    /// Its serial.
+    pub serial: u32,
+    /// The last Unix second at which it is valid.
+    pub not_after: u64,
+    /// Whether it lists the frontend's own group. Clients leave a group that is not listed.
+    pub has_own_group: bool,
+}
+
 /// A frontend's state for its operator. Real and dummy slots count alike, so nothing here depends on demand.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FrontendReport {
     /// The versions that responses list, with the remaining freshness lease of each.
     pub versions: Vec<ListedVersion>,
+    /// The Unix time at which the publisher issued the newest of `versions`.
+    pub issue_time: Option<u64>,
+    /// The directory that clients receive.
+    pub directory: DirectorySummary,
     /// The admitted clients.
     pub lease_count: usize,
+    /// The most clients that the group admits.
+    pub lease_capacity: u32,
     /// The usable workers beyond `k` in the weakest partition.
     pub spare_shard_count: i64,
     /// The indices within the cell of the workers that are left out for wrong data.
     pub excluded_workers: Vec<usize>,
+    /// The indices within the cell of the workers that are silent, empty or left out.
+    pub unusable_workers: Vec<usize>,
+    /// How long before `reply_timeout_ms` the slots became decodable.
+    pub deadline_margin: MarginHistogram,
+    /// The bytes of the current download that have not arrived.
+    pub lane_backlog_bytes: u64,
     /// Slots whose slice answers disagreed, with too few spares to name the wrong one.
     pub inconsistent_slot_count: u64,
     /// The stores that were heard recently.
@@ -84,8 +110,11 @@ pub struct Frontend {
     clients: ClientSet,
     versions: VersionSet,
     workers: WorkerPool,
-    /// The serial and the encoding of the operator's signed directory.
-    directory: (u32, Object),
+    /// The operator's signed directory and its encoding.
+    directory: (DirectorySummary, Object),
+    lease_capacity: u32,
+    reply_timeout: Duration,
+    deadline_margin: MarginHistogram,
     /// The batch tick after the last one that ran.
     next_tick: u64,
     share_buffer: Vec<u8>,
@@ -129,6 +158,9 @@ impl Frontend {
             versions: VersionSet::new(Arc::clone(&trust), settings),
             workers: WorkerPool::new(create_coding(&trust, settings)?, trust.geometry(), settings),
             directory: load_directory(config, &trust, now)?,
+            lease_capacity: settings.leases_per_group,
+            reply_timeout: settings.reply_timeout(),
+            deadline_margin: MarginHistogram::default(),
             next_tick: 0,
             share_buffer: vec![0; layout.answer_size],
             counters: FrontendCounters::default(),
@@ -136,19 +168,25 @@ impl Frontend {
         })
     }
 
-    /// Starts to pass the directory of `config` on to clients. Other changes need a restart.
+    /// Adopts the directory and the peer addresses of `config`, which [`NodeConfig::check_reload`] has accepted.
     pub fn reload(&mut self, config: &NodeConfig, now: Now) -> Result<(), ConfigError> {
         self.directory = load_directory(config, &self.trust, now)?;
-        Ok(())
+        self.links.update_addresses(config)
     }
 
     /// Returns the frontend's state.
     pub fn get_status(&self, now: Now) -> FrontendReport {
         FrontendReport {
             versions: self.versions.list_versions(now.time),
+            issue_time: self.versions.get_issue_time(now.time),
+            directory: self.directory.0,
             lease_count: self.clients.leases.count_leases(),
+            lease_capacity: self.lease_capacity,
             spare_shard_count: self.workers.count_spare_shards(),
             excluded_workers: self.workers.get_excluded_workers(),
+            unusable_workers: self.workers.get_unusable_workers(),
+            deadline_margin: self.deadline_margin,
+            lane_backlog_bytes: self.versions.get_missing_size(),
             inconsistent_slot_count: self.workers.inconsistent_slot_count,
             responsive_store_count: self.links.count_responsive_stores(now),
             counters: self.counters,
@@ -185,7 +223,7 @@ impl Frontend {
                 let (address, answer) =
                     SlotAddress::ref_from_prefix(body).ok().filter(|(_, answer)| answer.len() == answer_size)?;
                 if let Some(answers) = self.clients.find_answers(address) {
-                    self.workers.store_answer(answers, worker_index, answer);
+                    self.workers.store_answer(now, answers, worker_index, answer);
                 }
             }
             (Some(worker_index), WorkerStatus::KIND) => {
@@ -228,6 +266,7 @@ impl Frontend {
                 if reply_tick >= session.next_reply_tick {
                     session.next_reply_tick = reply_tick + timing.period.div_ceil(2);
                     let request = session.take_due_request(reply_tick, timing, &self.workers);
+                    request.iter().for_each(|request| self.record_margins(request));
                     self.send_to_client(now, session_index, &versions, request, output);
                 }
             }
@@ -237,6 +276,15 @@ impl Frontend {
             if std::mem::take(&mut session.is_in_status_queue) && session.phase.is_none() {
                 self.send_to_client(now, session_index, &versions, None, output);
             }
+        }
+    }
+
+    fn record_margins(&mut self, request: &Request) {
+        let Some(due_tick) = request.due_tick else { return };
+        let timeout_time = self.links.batch_schedule.get_deadline(due_tick + self.clients.timing.slack);
+        for (_, _, slot) in request.iter_slots().filter(|(_, _, slot)| slot.version.is_some()) {
+            let margin = slot.answers.decodable_time.map_or(Duration::ZERO, |time| timeout_time - time);
+            self.deadline_margin.record_margin(margin, self.reply_timeout);
         }
     }
 
@@ -255,7 +303,7 @@ impl Frontend {
         let status = ResponseStatus {
             acknowledged_sequence: session.acknowledged_sequence.unwrap_or_default(),
             admission: ticket.map_or(Admission::Full, Admission::Admitted),
-            directory_serial: self.directory.0,
+            directory_serial: self.directory.0.serial,
             versions: versions.to_vec(),
         };
         let shape = if session.phase.is_some() { self.layout.response_shape } else { self.layout.status_shape };
@@ -268,7 +316,7 @@ impl Frontend {
             }
             status.write_frame(writer);
             session.lane.write_chunks(writer, |name| match decode(name).ok()? {
-                ObjectName::Directory(serial) => (serial == self.directory.0).then(|| self.directory.1.clone()),
+                ObjectName::Directory(serial) => (serial == self.directory.0.serial).then(|| self.directory.1.clone()),
                 name => self.versions.find_object(name),
             });
         });
@@ -290,11 +338,14 @@ fn write_share(
     }
 }
 
-fn load_directory(config: &NodeConfig, trust: &Trust, now: Now) -> Result<(u32, Object), ConfigError> {
+fn load_directory(config: &NodeConfig, trust: &Trust, now: Now) -> Result<(DirectorySummary, Object), ConfigError> {
     let signed = (config.directory.as_ref())
         .ok_or_else(|| ConfigError::Invalid(format!("{} lacks the directory section", config.node)))?;
-    let serial = trust.verify_directory(config.get_operator()?, signed, now.unix_seconds)?.serial;
-    Ok((serial, Object::new(Arc::new(encode(signed)))))
+    let directory = trust.verify_directory(config.get_operator()?, signed, now.unix_seconds)?;
+    let group_index = config.node.index / u32::from(trust.generation().frontends_per_client);
+    let has_own_group = directory.groups.iter().any(|group| group.index == group_index);
+    let summary = DirectorySummary { serial: directory.serial, not_after: directory.not_after, has_own_group };
+    Ok((summary, Object::new(Arc::new(encode(signed)))))
 }
 
 impl Node for Frontend {

@@ -27,6 +27,7 @@ struct KnownVersion {
     /// When the vouch of each store ends.
     expiries: [Time; STORE_COUNT],
     certified_manifest: Option<Object>,
+    issue_time: Option<u64>,
     filter: Option<FilterDigests>,
     filter_delta: Option<Object>,
     decodable_since: Option<Time>,
@@ -70,6 +71,7 @@ impl VersionSet {
                 id: vouch.version,
                 expiries: Default::default(),
                 certified_manifest: None,
+                issue_time: None,
                 filter: None,
                 filter_delta: None,
                 decodable_since: None,
@@ -131,6 +133,15 @@ impl VersionSet {
         self.known.get(&number).filter(|version| now < version.get_expiry()).map(|version| version.id.get_key())
     }
 
+    /// Returns the issue time of the newest version that responses list.
+    pub fn get_issue_time(&self, now: Time) -> Option<u64> {
+        self.iter_served(now).next()?.issue_time
+    }
+
+    pub fn get_missing_size(&self) -> u64 {
+        self.fetcher.get_missing_size()
+    }
+
     pub fn find_object(&self, name: ObjectName) -> Option<Object> {
         match name {
             ObjectName::CertifiedManifest(number) => self.known.get(&number)?.certified_manifest.clone(),
@@ -164,6 +175,7 @@ impl VersionSet {
             ObjectName::CertifiedManifest(number) => {
                 let saved = decode::<CertifiedManifest>(&bytes).ok()?.verify(&self.trust, now.unix_seconds).ok()?;
                 let version = self.known.get_mut(&number).filter(|version| version.id == saved.id())?;
+                version.issue_time = Some(saved.manifest().issue_time);
                 version.filter = saved.manifest().filter;
                 version.certified_manifest = Some(Object::new(Arc::new(bytes)));
             }

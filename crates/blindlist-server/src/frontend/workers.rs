@@ -25,6 +25,8 @@ pub(super) struct SliceAnswers {
     bytes: Vec<u8>,
     /// For each partition, a bit for each shard that has answered.
     present: Vec<u64>,
+    /// When every partition first had `k` answers.
+    pub decodable_time: Option<Time>,
 }
 
 /// How far a version has spread among the responsive workers.
@@ -119,14 +121,23 @@ impl WorkerPool {
         (0..self.workers.len()).filter(|&index| self.now < self.workers[index].excluded_until).collect()
     }
 
+    /// Returns the indices within the cell of the workers that are silent, empty or left out.
+    pub fn get_unusable_workers(&self) -> Vec<usize> {
+        (0..self.workers.len()).filter(|&index| !self.is_usable(&self.workers[index])).collect()
+    }
+
     /// Stores `answer`, which has the size of a slice answer.
-    pub fn store_answer(&self, answers: &mut SliceAnswers, worker_index: usize, answer: &[u8]) {
+    pub fn store_answer(&self, now: Time, answers: &mut SliceAnswers, worker_index: usize, answer: &[u8]) {
         if answers.bytes.is_empty() {
             answers.bytes = vec![0; self.workers.len() * answer.len()];
             answers.present = vec![0; self.trusted_masks.len()];
         }
         answers.bytes[worker_index * answer.len()..][..answer.len()].copy_from_slice(answer);
         answers.present[worker_index / self.coding.shard_count()] |= 1 << (worker_index % self.coding.shard_count());
+        let has_enough_answers = |present: &u64| present.count_ones() as usize >= self.data_shard_count;
+        if answers.decodable_time.is_none() && answers.present.iter().all(has_enough_answers) {
+            answers.decodable_time = Some(now);
+        }
     }
 
     /// Returns whether more time would not improve the slot: it has two spares, or every answer that can come.

@@ -11,7 +11,7 @@ use blindlist_link::{FRAME_LANE_CHUNK, LinkCounters};
 use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::batch::{KeyHeader, SlotAddress, get_answer_shape};
 use blindlist_protocol::messages::control::{ControlShapes, SliceAssignment};
-use blindlist_protocol::{NodeConfig, NodeSecret, Role, STORE_COUNT};
+use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT};
 use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
 use blindlist_scan::{Backend, Scanner};
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,8 @@ pub struct WorkerReport {
     pub is_caught_up: bool,
     /// The stores that were heard recently.
     pub responsive_store_count: usize,
+    /// The bytes of the current download that have not arrived.
+    pub lane_backlog_bytes: u64,
     /// Failed reads and writes of the slice file.
     pub disk_error_count: u64,
     /// What became of the keys.
@@ -99,12 +101,18 @@ impl Worker {
         })
     }
 
+    /// Adopts the peer addresses of `config`, which [`NodeConfig::check_reload`] has accepted.
+    pub fn reload(&mut self, config: &NodeConfig) -> Result<(), ConfigError> {
+        self.links.update_addresses(config)
+    }
+
     /// Returns the worker's state.
     pub fn get_status(&self, now: Now) -> WorkerReport {
         WorkerReport {
             held_versions: self.slices.get_held_numbers(),
             is_caught_up: self.slices.is_caught_up(),
             responsive_store_count: self.links.count_responsive_stores(now),
+            lane_backlog_bytes: self.slices.get_missing_size(),
             disk_error_count: self.slices.disk_error_count,
             keys: self.evaluator.counters,
             skipped_tick_count: self.links.batch_schedule.get_skipped_tick_count(),

@@ -110,6 +110,10 @@ impl SliceSet {
         self.held.iter().map(|held| held.data.id.number).collect()
     }
 
+    pub fn get_missing_size(&self) -> u64 {
+        self.fetcher.get_missing_size()
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.get_live_versions().first().is_some_and(|&newest| self.is_held(newest))
     }
