@@ -44,6 +44,8 @@ pub struct FilterDigests {
     pub delta: Digest,
     /// The size of that difference, which decides whether clients fetch it through the lane or as a static file.
     pub delta_size: u64,
+    /// The digest of the encoded popular-site set, which stores need to recompute the prefilter.
+    pub popular_sites: Digest,
 }
 
 /// The publisher's description of one version.
@@ -65,7 +67,7 @@ pub struct Manifest {
     pub roots: [Digest; 2],
     /// The records in the list.
     pub record_count: u64,
-    /// The digest of the encoded changes since `parent`.
+    /// The digest of the encoded changes since `parent`. It is zero in version 1, which exists only as a snapshot.
     pub delta: Digest,
     /// Present if the generation has a prefilter.
     pub filter: Option<FilterDigests>,
@@ -120,6 +122,11 @@ impl<T: Signable> Delegated<T> {
     /// Returns the claimed signer.
     pub fn get_signer(&self) -> NodeId {
         self.delegation.get_unverified().node
+    }
+
+    /// Returns the last Unix second at which the signer's delegation claims to be valid.
+    pub fn get_not_after(&self) -> u64 {
+        self.delegation.get_unverified().not_after
     }
 
     /// Returns the value without checking any signature.

@@ -1,0 +1,133 @@
+//! Frames among the publishers and the stores of both operators. `docs/versions.md` describes the protocol.
+
+use blindlist_link::{Shape, get_lane_request_size};
+use serde::{Deserialize, Serialize};
+
+use super::Message;
+use crate::{
+    ConfigError, Delegated, Digest, MAX_LIVE_VERSIONS, Receipt, Replication, STORE_COUNT, Signable, VersionId,
+};
+
+/// A publisher's claim to an epoch, and its proposal of a version in that epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    /// The digest of the configuration generation.
+    pub generation: Digest,
+    /// Unique to one publisher process. Seed files use 0, in which no store votes.
+    pub epoch: u64,
+    /// `None` only fences the lower epochs.
+    pub version: Option<VersionId>,
+}
+
+impl Signable for Ballot {
+    const CONTEXT: &'static str = "blindlist ballot v1";
+}
+
+/// How far the state in a [`ReplicaReport`] can be relied on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Recovery {
+    /// The store found its disk empty or damaged, and has not caught up since.
+    #[default]
+    Incomplete,
+    /// The disk shows no damage, but it may be an old copy.
+    Unconfirmed,
+    /// The store has caught up since its start, or the publisher has fenced a quorum of both operators.
+    CaughtUp,
+}
+
+/// The whole replication state of a store or publisher, sent in every tick once its disk is loaded.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    /// Orders the reports of one process.
+    pub sequence: u64,
+    /// Whether the sender has caught up.
+    pub recovery: Recovery,
+    /// The process of each store of the sender's operator, as the sender knows it, or 0.
+    pub incarnations: [u64; STORE_COUNT],
+    /// The ballot with the highest epoch that the sender has seen.
+    pub promise: Option<Delegated<Ballot>>,
+    /// The number of the newest saved version that the sender holds, or 0.
+    pub saved: u64,
+    /// The ballot of the successor of `saved` that the sender holds durably.
+    pub staged: Option<Delegated<Ballot>>,
+    /// Whether the store accepted `staged` before it promised a higher epoch.
+    pub is_vote: bool,
+    /// The store's latest receipt.
+    pub receipt: Option<Delegated<Receipt>>,
+    /// The numbers of the sender's oldest and newest snapshot. It holds every version from the oldest to `saved`.
+    pub snapshots: Option<(u64, u64)>,
+    /// For how long the store would vouch for `saved` and its predecessors, newest first.
+    pub validities_ms: [u32; MAX_LIVE_VERSIONS],
+}
+
+impl Message for ReplicaReport {
+    const KIND: u8 = 64;
+    const MAX_SIZE: usize = 990;
+}
+
+/// The name of an object that a store or publisher pulls through its lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum HistoryObject {
+    /// An encoded `Vec<CertifiedManifest>` of consecutive saved versions.
+    Certificates {
+        /// The lowest version number.
+        first: u64,
+        /// The highest version number.
+        last: u64,
+    },
+    /// The delta files of consecutive versions, each after its encoded size. It ends early if they are large.
+    Deltas {
+        /// The lowest version number.
+        first: u64,
+        /// The highest version, which alone may be unsaved.
+        last: VersionId,
+    },
+    /// The snapshot file of a version.
+    Snapshot(VersionId),
+}
+
+impl HistoryObject {
+    /// The most versions in one object.
+    pub const MAX_VERSION_COUNT: u64 = 32;
+    /// An object gets no further delta file once it has this size.
+    pub const DELTA_BATCH_SIZE: usize = 1 << 22;
+    const MAX_NAME_SIZE: usize = 53;
+}
+
+/// Returns what every replication link carries in each tick: a report, two lane requests and the lane.
+pub fn compute_replication_shape(replication: &Replication) -> Result<Shape, ConfigError> {
+    let frames = [(ReplicaReport::MAX_SIZE, 1), (get_lane_request_size(HistoryObject::MAX_NAME_SIZE), 2)];
+    Shape::fit_frames(replication.datagram_size, &frames, replication.lane_bytes).map_err(ConfigError::from_cause)
+}
+
+#[cfg(test)]
+mod tests {
+    use blindlist_runtime::SeededRandom;
+
+    use super::*;
+    use crate::{NodeId, NodeSecret, SecretKey, encode};
+
+    #[test]
+    fn largest_report_and_name_fit_their_bounds() {
+        let mut random = SeededRandom::new(1);
+        let root = SecretKey::generate(&mut random);
+        let secret = NodeSecret::generate(NodeId::new_publisher(u32::MAX as usize), &root, u64::MAX, None, &mut random);
+        let version = VersionId { number: u64::MAX, digest: Digest::default() };
+        let ballot = Ballot { generation: Digest::default(), epoch: u64::MAX, version: Some(version) };
+        let report = ReplicaReport {
+            sequence: u64::MAX,
+            recovery: Recovery::CaughtUp,
+            incarnations: [u64::MAX; STORE_COUNT],
+            promise: Some(Delegated::sign(ballot, &secret)),
+            saved: u64::MAX,
+            staged: Some(Delegated::sign(ballot, &secret)),
+            is_vote: true,
+            receipt: Some(Delegated::sign(Receipt { version, incarnation: u64::MAX }, &secret)),
+            snapshots: Some((u64::MAX, u64::MAX)),
+            validities_ms: [u32::MAX; MAX_LIVE_VERSIONS],
+        };
+        assert_eq!(encode(&report).len(), ReplicaReport::MAX_SIZE);
+        let name = HistoryObject::Deltas { first: u64::MAX, last: version };
+        assert_eq!(encode(&name).len(), HistoryObject::MAX_NAME_SIZE);
+    }
+}

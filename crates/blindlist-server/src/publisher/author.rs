@@ -1,0 +1,133 @@
+//! Builds and signs versions. It runs in jobs, or offline.
+
+use std::sync::Arc;
+
+use blindlist_protocol::messages::replication::Ballot;
+use blindlist_protocol::{ByteArray, Delegated, Digest, FilterDigests, Manifest, NodeSecret, Trust, VersionId};
+use blindlist_runtime::Random;
+use blindlist_table::{Change, Delta, PopularSites, Seed, Table, TableError};
+
+use super::publication::{Outcome, Publication, PublishError};
+use crate::replica::HistoryError;
+use crate::replica::agreement::SEED_EPOCH;
+use crate::replica::files::{FileKind, VersionFile};
+use crate::replica::list::{List, build_prefilter, describe_prefilter};
+use crate::replica::seed::{SeedProof, encode_seed_file};
+
+/// The seeds that are tried for one version. Within `max_records`, one failure is already rare.
+const MAX_SEED_COUNT: usize = 16;
+
+/// A signed version and its file.
+pub(super) struct Draft {
+    pub signed: Delegated<Manifest>,
+    pub bytes: Vec<u8>,
+}
+
+pub(super) struct Author {
+    pub trust: Arc<Trust>,
+    pub secret: NodeSecret,
+    pub random: Box<dyn Random>,
+    pub epoch: u64,
+    pub unix_seconds: u64,
+    /// `None` keeps the set of the parent version.
+    pub popular_sites: Option<PopularSites>,
+}
+
+/// Returns a seed file with a signed version 1 that contains the records of `changes`.
+///
+/// Stores and publishers import it from [`SEED_FILE_NAME`](crate::SEED_FILE_NAME) in their data directories. The
+/// version is saved once a running publisher has proposed it and the stores have signed their receipts.
+pub fn create_seed_file(
+    trust: &Trust,
+    secret: &NodeSecret,
+    changes: Vec<Change>,
+    random: &mut dyn Random,
+    unix_seconds: u64,
+) -> Result<Vec<u8>, PublishError> {
+    let (trust, secret, random) = (Arc::new(trust.clone()), secret.clone(), random.fork());
+    let mut author = Author { trust, secret, random, epoch: SEED_EPOCH, unix_seconds, popular_sites: None };
+    let (_, draft) = author.stage_publication(&mut None, Publication { changes, replace: true, dry_run: false })?;
+    let Draft { signed, bytes } = draft.expect("only a dry run yields no version");
+    let version = Some(signed.get_unverified().compute_id());
+    let ballot = Ballot { generation: author.trust.generation_digest(), epoch: SEED_EPOCH, version };
+    Ok(encode_seed_file(&SeedProof::Proposed(Box::new(Delegated::sign(ballot, &author.secret))), &bytes))
+}
+
+impl Author {
+    /// Stages the successor of `list`, or version 1 if there is no list. A dry run or an error changes nothing.
+    pub fn stage_publication(
+        &mut self,
+        list: &mut Option<List>,
+        publication: Publication,
+    ) -> Result<(Outcome, Option<Draft>), PublishError> {
+        let empty_table = Table::new(self.trust.geometry(), Seed::default());
+        let table = list.as_ref().map_or(&empty_table, List::table);
+        let (delta, counts) = table.compute_delta(publication.changes, publication.replace)?;
+        let outcome = Outcome {
+            version: list.as_ref().map_or(0, |list| list.get_base_id().number) + u64::from(!publication.dry_run),
+            added: counts.added,
+            changed: counts.changed,
+            removed: counts.removed,
+            record_count: table.record_count() + counts.added - counts.removed,
+        };
+        let draft = match list {
+            _ if publication.dry_run => None,
+            Some(list) => Some(self.stage_successor(list, &delta)?),
+            None => Some(self.stage_first_version(list, empty_table, delta)?),
+        };
+        Ok((outcome, draft))
+    }
+
+    fn stage_first_version(&mut self, list: &mut Option<List>, mut table: Table, delta: Delta) -> Result<Draft, HistoryError> {
+        self.try_seeds(None, |seed| Ok(table.apply_delta(&delta, seed).map(drop)?))?;
+        drop(delta);
+        let prefilter = build_prefilter(&self.trust, &table, &self.popular_sites.clone().unwrap_or_default())?;
+        let filter = prefilter.as_ref().map(|state| describe_prefilter(state, None));
+        let signed = self.sign_manifest(VersionId::default(), &table, Digest::default(), filter);
+        let bytes = list.insert(List::new(table, prefilter, signed.clone())).encode_snapshot_file();
+        Ok(Draft { signed, bytes: bytes.expect("a new list has no staged version") })
+    }
+
+    fn stage_successor(&mut self, list: &mut List, delta: &Delta) -> Result<Draft, HistoryError> {
+        let current_sites = list.get_base_prefilter().map(|state| state.popular_sites());
+        let new_sites = self.popular_sites.clone().filter(|sites| current_sites.is_some_and(|current| current != sites));
+        self.try_seeds(Some(list.table().seed()), |seed| list.stage_delta(delta, seed, new_sites.as_ref()))?;
+        let (popular_sites, payload) = (&new_sites.map(|sites| sites.encode()).unwrap_or_default(), delta.as_bytes());
+        let digest = VersionFile::compute_delta_digest(popular_sites, payload);
+        let signed = self.sign_manifest(list.get_base_id(), list.table(), digest, list.describe_prefilter());
+        list.name_staged(signed.clone());
+        Ok(Draft { bytes: VersionFile { signed: signed.clone(), popular_sites, payload }.encode(FileKind::Delta), signed })
+    }
+
+    /// Calls `apply` with the `current` seed, and then with random ones for as long as an insertion fails.
+    fn try_seeds(
+        &mut self,
+        current: Option<Seed>,
+        mut apply: impl FnMut(&Seed) -> Result<(), HistoryError>,
+    ) -> Result<(), HistoryError> {
+        let random_seeds = std::iter::repeat_with(|| {
+            let mut seed = Seed::default();
+            self.random.fill_bytes(&mut seed);
+            seed
+        });
+        let mut results = current.into_iter().chain(random_seeds).take(MAX_SEED_COUNT).map(|seed| apply(&seed));
+        let result = results.find(|result| !matches!(result, Err(HistoryError::Table(TableError::InsertionFailed))));
+        result.unwrap_or(Err(TableError::InsertionFailed.into()))
+    }
+
+    fn sign_manifest(&self, parent: VersionId, table: &Table, delta: Digest, filter: Option<FilterDigests>) -> Delegated<Manifest> {
+        let manifest = Manifest {
+            generation: self.trust.generation_digest(),
+            number: parent.number + 1,
+            epoch: self.epoch,
+            parent,
+            issue_time: self.unix_seconds,
+            seed: ByteArray(table.seed()),
+            roots: table.roots().map(ByteArray),
+            record_count: table.record_count(),
+            delta,
+            filter,
+        };
+        Delegated::sign(manifest, &self.secret)
+    }
+}

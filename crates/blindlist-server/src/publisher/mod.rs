@@ -1,0 +1,290 @@
+//! The publisher: the only writer of versions.
+
+mod author;
+mod filter_files;
+mod proposer;
+mod publication;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use blindlist_protocol::{NodeConfig, NodeSecret, Role, VersionId};
+use blindlist_runtime::{Disk, Node, Now, Random, SocketIndex, Task, Time, Transmit};
+use blindlist_table::PopularSites;
+use serde::Serialize;
+
+use self::author::Author;
+pub use self::author::create_seed_file;
+use self::filter_files::FilterFiles;
+use self::proposer::{EpochChange, Proposer};
+pub use self::publication::{Outcome, Publication, PublicationId, PublishError};
+use crate::replica::agreement::View;
+use crate::replica::files::FileKind;
+use crate::replica::peers::get_proposal;
+use crate::replica::pipeline::Staging;
+use crate::replica::startup::{Loaded, load_directory};
+use crate::replica::{Replica, ReplicaStatus};
+use crate::{Resources, StartError};
+
+const QUEUE_CAPACITY: usize = 16;
+/// Beyond this many results that were not polled, the oldest is dropped.
+const MAX_OUTCOME_COUNT: usize = 1024;
+
+/// The state of a [`Publisher`].
+#[derive(Clone, Debug, Serialize)]
+pub struct PublisherStatus {
+    /// Whether the publisher has fenced a quorum of both operators and caught up, so that it can write.
+    pub is_leader: bool,
+    /// The epoch of this process, once it has chosen one.
+    pub epoch: Option<u64>,
+    /// The newest saved version that the publisher holds.
+    pub saved_version: Option<u64>,
+    /// The submitted publications that have no outcome yet.
+    pub pending_publication_count: usize,
+    /// The version of the newest static prefilter files that this process has written.
+    pub filter_file_version: Option<u64>,
+    /// The history, the disk and the replication links.
+    pub replica: ReplicaStatus,
+}
+
+/// What the job of a publication yields. The version is `None` in a dry run.
+type Preparation = Result<(Outcome, Option<VersionId>), PublishError>;
+
+/// The publication that is being built or saved.
+struct ActivePublication {
+    /// `None` for a version that the timer issues.
+    id: Option<PublicationId>,
+    preparation: Arc<Mutex<Option<Preparation>>>,
+    prepared: Option<(Outcome, VersionId)>,
+}
+
+/// The process that writes versions. The one that starts last fences the others, which exit.
+pub struct Publisher {
+    secret: NodeSecret,
+    random: Box<dyn Random>,
+    load_task: Option<Task<Result<Loaded, String>>>,
+    /// `None` until the data directory has been loaded.
+    proposer: Option<Proposer>,
+    replica: Replica,
+    filter_files: Option<FilterFiles>,
+    popular_sites: Option<PopularSites>,
+    queue: VecDeque<(PublicationId, Publication)>,
+    submitted_count: u64,
+    active: Option<ActivePublication>,
+    outcomes: VecDeque<(PublicationId, Result<Outcome, PublishError>)>,
+    /// The newest saved version, its age, and the time at which it had that age.
+    last_version: (u64, Duration, Time),
+    exit_reason: Option<String>,
+}
+
+impl Publisher {
+    /// Checks the configuration and starts to load the data directory. The links run from the first tick.
+    pub fn new(config: &NodeConfig, secret: NodeSecret, mut resources: Resources, now: Now) -> Result<Self, StartError> {
+        let trust = config.validate(Role::Publisher, &secret, now.unix_seconds)?;
+        let replica = Replica::new(config, &secret, trust, &mut resources, now)?;
+        let (disk, trust, list) = (resources.disk, Arc::clone(&replica.trust), replica.pipeline.list.clone());
+        let load_task = replica.jobs.spawn_compute(move || load_directory(&*disk, &trust, now, &list, None));
+        Ok(Self {
+            secret,
+            random: resources.random,
+            load_task: Some(load_task),
+            proposer: None,
+            replica,
+            filter_files: None,
+            popular_sites: None,
+            queue: VecDeque::new(),
+            submitted_count: 0,
+            active: None,
+            outcomes: VecDeque::new(),
+            last_version: (0, Duration::MAX, now.time),
+            exit_reason: None,
+        })
+    }
+
+    /// Makes the publisher write the static prefilter files to `disk`, if the generation has a prefilter.
+    pub fn with_filter_disk(mut self, disk: Arc<dyn Disk>) -> Self {
+        self.filter_files = self.replica.trust.generation().prefilter_bits.map(|_| FilterFiles::new(disk));
+        self
+    }
+
+    /// Sets the popular sites of the prefilter from the next version on. Without this call they stay as they are.
+    pub fn with_popular_sites(mut self, popular_sites: PopularSites) -> Self {
+        self.popular_sites = Some(popular_sites);
+        self
+    }
+
+    /// Queues `publication`. Publications take effect in order, and each gets one result from
+    /// [`poll_outcome`](Self::poll_outcome). They wait for as long as no quorum of either operator is reachable.
+    pub fn submit_publication(&mut self, publication: Publication) -> PublicationId {
+        self.submitted_count += 1;
+        let id = PublicationId(self.submitted_count);
+        if self.queue.len() < QUEUE_CAPACITY && self.exit_reason.is_none() {
+            self.queue.push_back((id, publication));
+            return id;
+        }
+        self.replica.jobs.drop_value(publication);
+        let full = PublishError::QueueFull { capacity: QUEUE_CAPACITY };
+        self.push_outcome(Some(id), Err(if self.exit_reason.is_some() { PublishError::Interrupted } else { full }));
+        id
+    }
+
+    /// Returns the next result. An [`Outcome`] means that a quorum of both operators holds the certificate.
+    pub fn poll_outcome(&mut self) -> Option<(PublicationId, Result<Outcome, PublishError>)> {
+        self.outcomes.pop_front()
+    }
+
+    /// Returns the state of the publisher.
+    pub fn get_status(&self, now: Now) -> PublisherStatus {
+        let active_count = self.active.iter().filter(|active| active.id.is_some()).count();
+        PublisherStatus {
+            is_leader: self.proposer.as_ref().is_some_and(|proposer| proposer.is_leader),
+            epoch: self.proposer.as_ref().and_then(Proposer::get_epoch),
+            saved_version: Some(self.replica.pipeline.saved).filter(|&number| number > 0),
+            pending_publication_count: self.queue.len() + active_count,
+            filter_file_version: self.filter_files.as_ref().map(|files| files.written_version).filter(|&number| number > 0),
+            replica: self.replica.get_status(now),
+        }
+    }
+
+    fn push_outcome(&mut self, id: Option<PublicationId>, result: Result<Outcome, PublishError>) {
+        self.outcomes.extend(id.map(|id| (id, result)));
+        if self.outcomes.len() > MAX_OUTCOME_COUNT {
+            self.outcomes.pop_front();
+        }
+    }
+
+    fn finish_active(&mut self, result: Result<Outcome, PublishError>) {
+        let id = self.active.take().and_then(|active| active.id);
+        self.push_outcome(id, result);
+    }
+
+    fn finish_loading(&mut self) {
+        match Task::take_finished(&mut self.load_task) {
+            Some(Ok(loaded)) => {
+                let staged = self.replica.install_loaded(loaded).as_ref().and_then(get_proposal);
+                let (generation, saved) = (self.replica.trust.generation_digest(), self.replica.pipeline.saved);
+                self.proposer = Some(Proposer::new(self.secret.clone(), generation, saved, staged));
+            }
+            Some(Err(reason)) => self.exit(reason),
+            None => {}
+        }
+    }
+
+    fn exit(&mut self, reason: String) {
+        self.finish_active(Err(PublishError::Interrupted));
+        while let Some((id, _)) = self.queue.pop_front() {
+            self.push_outcome(Some(id), Err(PublishError::Interrupted));
+        }
+        (self.exit_reason, self.proposer) = (Some(reason), None);
+    }
+
+    fn advance(&mut self, now: Now) -> Option<()> {
+        let view = self.replica.peers.create_view(now, true);
+        match self.proposer.as_mut()?.update_epoch(&view, now, &mut *self.random) {
+            EpochChange::None => {}
+            EpochChange::Renewed => self.finish_active(Err(PublishError::Interrupted)),
+            EpochChange::Fenced(index) => self.exit(format!("publisher-{index} has started with a higher epoch")),
+        }
+        self.replica.collect_results(now);
+        self.advance_active(&view);
+        self.replica.assemble_certificate(&view, None, now);
+        let proposer = self.proposer.as_mut()?;
+        let proposed = proposer.advance(&view, self.replica.get_holdings());
+        let leader_epoch = proposer.get_epoch().filter(|_| proposer.is_leader);
+        if let Some(filter_files) = &mut self.filter_files {
+            filter_files.advance(&mut self.replica, now.time);
+        }
+        self.replica.pursue_version(now, proposed);
+        let age = self.update_version_age(now, leader_epoch.is_some());
+        let is_current = self.replica.history().get_newest_number() <= self.replica.pipeline.saved;
+        if proposed.is_none() && is_current && self.active.is_none() && self.replica.pipeline.is_idle() {
+            self.start_next_publication(now, leader_epoch?, age);
+        }
+        Some(())
+    }
+
+    /// Returns the time since the newest version was saved. Only the wall clocks tell that for an earlier leader's.
+    fn update_version_age(&mut self, now: Now, is_leader: bool) -> Duration {
+        if let Some(manifest) = self.replica.get_saved_manifest().filter(|manifest| manifest.number != self.last_version.0) {
+            let age_seconds = if is_leader { 0 } else { now.unix_seconds.saturating_sub(manifest.issue_time + 1) };
+            self.last_version = (manifest.number, Duration::from_secs(age_seconds), now.time);
+        }
+        self.last_version.1.saturating_add(now.time - self.last_version.2)
+    }
+
+    fn start_next_publication(&mut self, now: Now, epoch: u64, age: Duration) {
+        let generation = self.replica.trust.generation();
+        let has_passed = |interval_ms: u32| age >= Duration::from_millis(interval_ms.into());
+        let may_write = has_passed(generation.min_version_interval_ms);
+        let (id, publication) = match self.queue.pop_front_if(|(_, publication)| may_write || publication.dry_run) {
+            Some((id, publication)) => (Some(id), publication),
+            None if self.replica.pipeline.saved > 0 && has_passed(generation.publish_interval_ms) => {
+                (None, Publication::default())
+            }
+            None => return,
+        };
+        let mut author = Author {
+            trust: Arc::clone(&self.replica.trust),
+            secret: self.secret.clone(),
+            random: self.random.fork(),
+            epoch,
+            unix_seconds: now.unix_seconds,
+            popular_sites: self.popular_sites.clone(),
+        };
+        let preparation = Arc::<Mutex<Option<Preparation>>>::default();
+        self.active = Some(ActivePublication { id, preparation: Arc::clone(&preparation), prepared: None });
+        self.replica.pipeline.start_staging(&self.replica.jobs, move |list| {
+            let mut staging = None;
+            let result = author.stage_publication(list, publication).map(|(outcome, draft)| {
+                let version = draft.as_ref().map(|draft| draft.signed.get_unverified().compute_id());
+                staging = draft.map(|draft| Staging::new(draft.signed, FileKind::select_staged(outcome.version), draft.bytes));
+                (outcome, version)
+            });
+            *preparation.lock().expect("no code panics while it holds the lock") = Some(result);
+            staging
+        });
+    }
+
+    /// Proposes the active publication once it is durable, and reports it once the stores have saved it.
+    fn advance_active(&mut self, view: &View) {
+        let Some(active) = &mut self.active else { return };
+        let preparation = active.preparation.lock().expect("no code panics while it holds the lock").take();
+        match preparation {
+            Some(Ok((outcome, Some(version)))) => active.prepared = Some((outcome, version)),
+            Some(result) => return self.finish_active(result.map(|(outcome, _)| outcome)),
+            None => {}
+        }
+        let Some((outcome, version)) = active.prepared else { return };
+        match self.replica.history().get_id(version.number) {
+            Some(saved) if saved != version => self.finish_active(Err(PublishError::Interrupted)),
+            Some(_) if view.has_both_quorums(|store| store.saved >= version.number) => self.finish_active(Ok(outcome)),
+            None if self.replica.pipeline.get_staged_id() == Some(version) => {
+                self.proposer.iter_mut().for_each(|proposer| proposer.propose_new_version(version));
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Node for Publisher {
+    fn handle_datagram(&mut self, now: Now, _socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
+        self.replica.handle_datagram(now, source, datagram);
+    }
+
+    fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
+        self.replica.send_due_tick(now, output, || self.proposer.as_ref().map(Proposer::create_report));
+        self.finish_loading();
+        self.advance(now);
+        self.replica.schedule_poll(now);
+    }
+
+    fn get_next_deadline(&self) -> Time {
+        self.replica.get_next_deadline()
+    }
+
+    fn get_exit_reason(&self) -> Option<String> {
+        self.exit_reason.clone()
+    }
+}

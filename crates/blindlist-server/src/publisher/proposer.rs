@@ -1,0 +1,110 @@
+//! A publisher's part in the agreement: it chooses an epoch, fences the lower ones and signs proposals.
+
+use blindlist_protocol::messages::replication::{Ballot, Recovery, ReplicaReport};
+use blindlist_protocol::{Delegated, Digest, NodeSecret, STORE_QUORUM, VersionId};
+use blindlist_runtime::{Now, Random};
+
+use crate::replica::agreement::{Holdings, Proposal, State, View};
+
+// An epoch is a counter, then the publisher's index, then random bits that tell its processes apart. The counter is
+// at least the Unix time, so a later start nearly always exceeds even an epoch that no answering store has seen.
+const RANDOM_BITS: u32 = 28;
+const INDEX_BITS: u32 = 2;
+const COUNTER_SHIFT: u32 = RANDOM_BITS + INDEX_BITS;
+/// Leaves half of the counter's range to the increments after a start with a wrong clock.
+const MAX_CLOCK_COUNTER: u64 = 1 << (63 - COUNTER_SHIFT);
+
+fn get_publisher_index(epoch: u64) -> u32 {
+    (epoch >> RANDOM_BITS) as u32 % (1 << INDEX_BITS)
+}
+
+/// What a higher epoch means for this process.
+pub(super) enum EpochChange {
+    None,
+    /// The process has chosen a new epoch, and must fence the stores before it proposes.
+    Renewed,
+    /// The publisher with this index has started since.
+    Fenced(u32),
+}
+
+pub(super) struct Proposer {
+    secret: NodeSecret,
+    generation: Digest,
+    /// `promise` is this process's epoch once `fence` exists.
+    state: State,
+    fence: Option<Delegated<Ballot>>,
+    proposal: Option<Delegated<Ballot>>,
+    pub is_leader: bool,
+}
+
+impl Proposer {
+    pub fn new(secret: NodeSecret, generation: Digest, saved: u64, staged: Option<Proposal>) -> Self {
+        let state = State { saved, staged, ..State::default() };
+        Self { secret, generation, state, fence: None, proposal: None, is_leader: false }
+    }
+
+    pub fn get_epoch(&self) -> Option<u64> {
+        self.fence.as_ref().map(|_| self.state.promise)
+    }
+
+    pub fn create_report(&self) -> ReplicaReport {
+        ReplicaReport {
+            recovery: if self.is_leader { Recovery::CaughtUp } else { Recovery::Incomplete },
+            promise: self.fence.clone(),
+            saved: self.state.saved,
+            staged: self.proposal.clone(),
+            ..ReplicaReport::default()
+        }
+    }
+
+    /// Chooses an epoch once a quorum of each operator has answered, and reacts to higher ones afterwards.
+    pub fn update_epoch(&mut self, view: &View, now: Now, random: &mut dyn Random) -> EpochChange {
+        let highest = view.stores.iter().flatten().flatten().map(|report| report.state.promise).max().unwrap_or(0);
+        let own_index = self.secret.get_node().index;
+        let has_answers = view.stores.iter().all(|stores| stores.iter().flatten().count() >= STORE_QUORUM);
+        match self.get_epoch() {
+            None if !has_answers => return EpochChange::None,
+            Some(epoch) if highest <= epoch => return EpochChange::None,
+            Some(_) if get_publisher_index(highest) != own_index => {
+                return EpochChange::Fenced(get_publisher_index(highest));
+            }
+            // A higher epoch with this index is from an earlier process at this address.
+            _ => {}
+        }
+        let counter = ((highest >> COUNTER_SHIFT) + 1).max(now.unix_seconds.min(MAX_CLOCK_COUNTER));
+        self.state.promise = counter << COUNTER_SHIFT | u64::from(own_index) << RANDOM_BITS | random.next_below(1 << RANDOM_BITS);
+        (self.fence, self.proposal, self.is_leader) = (Some(self.sign_ballot(None)), None, false);
+        EpochChange::Renewed
+    }
+
+    /// Follows the stores, proposes again what they may have chosen, and returns the version to stage.
+    pub fn advance(&mut self, view: &View, holdings: Holdings) -> Option<VersionId> {
+        self.state = State { promise: self.state.promise, ..self.state.follow_view(view, holdings) };
+        if !self.is_leader && self.fence.is_some() && view.allows_proposals(&self.state) {
+            tracing::info!(epoch = self.state.promise, version = self.state.saved, "fenced both operators");
+            self.is_leader = true;
+        }
+        match self.state.staged {
+            None => self.proposal = None,
+            Some(held) if self.is_leader && held.epoch < self.state.promise => self.propose_version(held.version),
+            Some(_) => {}
+        }
+        self.state.select_proposal(view).map(|proposal| proposal.version)
+    }
+
+    /// Proposes a version that this process has built as the leader, unless it has proposed another with that number.
+    pub fn propose_new_version(&mut self, version: VersionId) {
+        if self.is_leader && self.proposal.is_none() && version.number == self.state.saved + 1 {
+            self.propose_version(version);
+        }
+    }
+
+    fn propose_version(&mut self, version: VersionId) {
+        self.state.staged = Some(Proposal { epoch: self.state.promise, version });
+        self.proposal = Some(self.sign_ballot(Some(version)));
+    }
+
+    fn sign_ballot(&self, version: Option<VersionId>) -> Delegated<Ballot> {
+        Delegated::sign(Ballot { generation: self.generation, epoch: self.state.promise, version }, &self.secret)
+    }
+}

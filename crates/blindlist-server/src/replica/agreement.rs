@@ -1,0 +1,181 @@
+//! The rules by which stores and publishers agree on each version, as pure functions.
+//!
+//! Each operator's three stores are the acceptors of a Paxos instance per version number, and the publishers are the
+//! proposers. A store signs a receipt only for a version that both instances have chosen, so one correct operator
+//! suffices for agreement. Every node sends its whole [`State`] in every tick; there are no other messages.
+
+#[cfg(test)]
+mod model;
+
+use blindlist_protocol::messages::replication::Recovery;
+use blindlist_protocol::{Operator, STORE_COUNT, STORE_QUORUM, VersionId};
+
+/// The epoch of seed files. Nothing precedes a proposal in it, so it gets no votes.
+pub(crate) const SEED_EPOCH: u64 = 0;
+const QUORUMS: [[usize; STORE_QUORUM]; 3] = [[0, 1], [0, 2], [1, 2]];
+
+/// A version that a publisher has signed a ballot for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Proposal {
+    pub epoch: u64,
+    pub version: VersionId,
+}
+
+/// What a node has committed to. A store reports a state only once it is durable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct State {
+    /// The highest epoch seen. The store votes in no lower one.
+    pub promise: u64,
+    /// The number of the newest saved version that the node holds.
+    pub saved: u64,
+    /// The successor of `saved` that the node holds. Without `is_vote` it only constrains later publishers.
+    pub staged: Option<Proposal>,
+    pub is_vote: bool,
+    /// The version of the latest receipt.
+    pub receipt: Option<VersionId>,
+}
+
+/// What a node's disk and table hold now, which may be ahead of its [`State`].
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Holdings {
+    pub saved: u64,
+    pub staged: Option<VersionId>,
+}
+
+/// A node's state as another node received it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Report {
+    pub state: State,
+    pub recovery: Recovery,
+    /// The process of each store of the sender's operator, as the sender knows it.
+    pub incarnations: [u64; STORE_COUNT],
+}
+
+/// The latest report of each node. Every one of them was sent after the receiving process started.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct View {
+    /// Indexed by operator and store index. A store's view includes its own report.
+    pub stores: [[Option<Report>; STORE_COUNT]; 2],
+    pub publishers: Vec<Report>,
+}
+
+impl State {
+    /// Returns the proposal to hold: the one with the highest epoch for the next version number.
+    pub fn select_proposal(&self, view: &View) -> Option<Proposal> {
+        let proposals = view.iter_reports().filter_map(|report| report.state.staged).chain(self.staged);
+        proposals
+            .filter(|proposal| proposal.version.number == self.saved + 1)
+            // The quorum rules already imply this. It also holds when more disks are lost than they allow for.
+            .filter(|Proposal { version, .. }| self.receipt.is_none_or(|id| id.number != version.number || id == *version))
+            .max_by_key(|proposal| proposal.epoch)
+    }
+
+    /// Returns the state that records `holdings` and the highest epoch in `view`.
+    pub fn follow_view(&self, view: &View, holdings: Holdings) -> Self {
+        let mut next = *self;
+        next.promise = view.iter_reports().map(|report| report.state.promise).fold(self.promise, u64::max);
+        if holdings.saved != self.saved {
+            (next.saved, next.staged, next.is_vote) = (holdings.saved, None, false);
+        }
+        let held = next.select_proposal(view).filter(|proposal| Some(proposal.version) == holdings.staged);
+        if let Some(proposal) = held.filter(|_| held != next.staged) {
+            (next.staged, next.is_vote, next.promise) = (held, false, next.promise.max(proposal.epoch));
+        }
+        next
+    }
+
+    /// Returns the state with the vote and the receipt that a store may add once it has caught up.
+    pub fn confirm_staged(&self, view: &View, may_vote: bool) -> Self {
+        let mut next = *self;
+        if let Some(Proposal { epoch, version }) = self.staged {
+            next.is_vote |= may_vote && epoch == self.promise && epoch != SEED_EPOCH;
+            if Operator::BOTH.into_iter().all(|operator| view.has_chosen(operator, version)) {
+                next.receipt = Some(version);
+            }
+        }
+        next
+    }
+
+    /// Returns whether this state holds everything that `other` may have voted for or promised.
+    fn covers(&self, other: &Self) -> bool {
+        let get_position = |state: &Self| (state.saved, state.staged.map(|proposal| proposal.epoch));
+        self.promise >= other.promise && get_position(self) >= get_position(other)
+    }
+}
+
+impl View {
+    fn iter_reports(&self) -> impl Iterator<Item = &Report> {
+        self.stores.iter().flatten().flatten().chain(&self.publishers)
+    }
+
+    /// Returns the indices of a quorum of `operator` whose states satisfy `condition`.
+    ///
+    /// The members must name each other's present process. Otherwise one of them may have lost its disk, and have
+    /// recovered from the other before that one reached its state.
+    pub fn find_quorum(&self, operator: Operator, condition: impl Fn(&State) -> bool) -> Option<[usize; STORE_QUORUM]> {
+        let get_member = |index: usize| {
+            let report = self.stores[operator.index()][index].as_ref();
+            report.filter(|report| report.recovery == Recovery::CaughtUp && condition(&report.state))
+        };
+        QUORUMS.into_iter().find(|quorum| match quorum.map(get_member) {
+            [Some(first), Some(second)] => {
+                quorum.iter().all(|&index| first.incarnations[index] == second.incarnations[index])
+            }
+            _ => false,
+        })
+    }
+
+    /// Returns whether both operators have a quorum whose states satisfy `condition`.
+    pub fn has_both_quorums(&self, condition: impl Fn(&State) -> bool) -> bool {
+        Operator::BOTH.into_iter().all(|operator| self.find_quorum(operator, &condition).is_some())
+    }
+
+    /// Returns whether a quorum of `operator` voted for `version` in one epoch. A receipt is evidence of that too.
+    fn has_chosen(&self, operator: Operator, version: VersionId) -> bool {
+        self.stores[operator.index()].iter().flatten().any(|Report { state, .. }| {
+            let has_same_vote = |other: &State| other.is_vote && other.staged == state.staged;
+            state.receipt == Some(version)
+                || (state.staged.is_some_and(|proposal| proposal.version == version)
+                    && self.find_quorum(operator, has_same_vote).is_some())
+        })
+    }
+
+    /// Returns whether the publisher with `state` may propose in the epoch `state.promise`.
+    ///
+    /// Its first proposal must then be the version of `state.staged`, if there is one.
+    pub fn allows_proposals(&self, state: &State) -> bool {
+        self.has_both_quorums(|store| store.promise == state.promise && state.covers(store))
+    }
+
+    /// Returns, if store `index` of `operator` has caught up, the stores that prove it.
+    ///
+    /// Every certificate with a receipt from an earlier process of that store also has one from a returned store,
+    /// unless the result is empty: then no quorum has a complete disk, and all five other stores have answered.
+    pub fn find_recovery_witnesses(&self, operator: Operator, index: usize) -> Option<Vec<(Operator, usize)>> {
+        let state = self.stores[operator.index()][index]?.state;
+        let select_covered = |source: Operator, needs_complete_disk: bool| -> Vec<_> {
+            let is_covered = |report: &Report| {
+                state.covers(&report.state) && !(needs_complete_disk && report.recovery == Recovery::Incomplete)
+            };
+            let is_selected = |&(source, peer): &(Operator, usize)| {
+                (source, peer) != (operator, index) && self.stores[source.index()][peer].as_ref().is_some_and(is_covered)
+            };
+            (0..STORE_COUNT).map(|peer| (source, peer)).filter(is_selected).collect()
+        };
+        // All three disks of this operator may be old copies, which only the other operator can reveal.
+        if self.find_quorum(operator.other(), |other| other.saved > state.saved).is_some() {
+            return None;
+        }
+        let (own_witnesses, other_witnesses) = (select_covered(operator, true), select_covered(operator.other(), true));
+        if own_witnesses.len() == STORE_COUNT - 1 {
+            return Some(own_witnesses);
+        }
+        let own_answer_count = select_covered(operator, false).len();
+        let has_publisher_answer =
+            self.publishers.iter().any(|report| report.recovery == Recovery::CaughtUp && state.covers(&report.state));
+        if other_witnesses.len() >= STORE_QUORUM && (own_answer_count > 0 || has_publisher_answer) {
+            return Some([own_witnesses, other_witnesses].concat());
+        }
+        (own_answer_count + select_covered(operator.other(), false).len() == 2 * STORE_COUNT - 1).then(Vec::new)
+    }
+}

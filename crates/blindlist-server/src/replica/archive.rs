@@ -1,0 +1,165 @@
+//! Keeps the retained history on the disk complete and undamaged, and removes what is past its retention.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use blindlist_protocol::VersionKey;
+use blindlist_runtime::{Disk, Now, Task, Time};
+
+use super::files::{FileKind, FileName, HistoryError, encode_certificate_file};
+use super::history::{Coverage, History};
+use super::jobs::{DurableWrite, Jobs};
+use super::seed::SEED_FILE_NAME;
+use super::transfer::ReadFailure;
+
+/// The pause between two files of a scrub, which leaves the disk to new versions.
+const SCRUB_PAUSE: Duration = Duration::from_millis(20);
+const MIN_SCRUB_INTERVAL_SECONDS: u64 = 5;
+const MAX_SCRUB_INTERVAL_SECONDS: u64 = 24 * 3600;
+const CERTIFICATES_PER_WRITE: usize = 32;
+
+/// Files of saved versions, with their contents.
+pub(crate) type VersionFiles = Vec<(FileName, Vec<u8>)>;
+
+/// A write whose files enter the history once they are durable.
+pub(crate) struct HistoryWrite {
+    write: DurableWrite,
+    sizes: Vec<(FileName, usize)>,
+}
+
+impl HistoryWrite {
+    pub fn start(jobs: &Jobs, now: Time, files: VersionFiles) -> Self {
+        let sizes = files.iter().map(|(name, bytes)| (*name, bytes.len())).collect();
+        let files = files.into_iter().map(|(name, bytes)| (name.to_string(), bytes)).collect();
+        Self { write: DurableWrite::start(jobs, now, files), sizes }
+    }
+
+    /// Returns `true`, once, when all files are durable.
+    pub fn poll_completion(&mut self, jobs: &mut Jobs, history: &mut History, now: Time) -> bool {
+        let is_complete = self.write.poll_completion(jobs, now);
+        for &(file, size) in self.sizes.iter().filter(|_| is_complete) {
+            history.set_file_size(file, Some(size));
+        }
+        is_complete
+    }
+}
+
+pub(crate) struct Archive {
+    pub history: History,
+    /// What the files up to the newest saved version contain.
+    pub coverage: Coverage,
+    /// Whether every version within its retention can be rebuilt.
+    pub is_complete: bool,
+    retention_seconds: u64,
+    /// The newest saved version and the history's change count from which `coverage` was computed.
+    covered_state: (u64, u64),
+    repair: Option<HistoryWrite>,
+    /// The newest saved version and the first kept version at the last removal.
+    pruned_state: (u64, u64),
+    removal: Option<Task<io::Result<()>>>,
+    scrub: Option<Task<Result<(), ReadFailure>>>,
+    scrubbed_file: Option<FileName>,
+    next_scrub: Time,
+}
+
+impl Archive {
+    pub fn new(retention_seconds: u64) -> Self {
+        Self {
+            history: History::default(),
+            coverage: Coverage::default(),
+            is_complete: true,
+            retention_seconds,
+            covered_state: (0, 0),
+            repair: None,
+            pruned_state: (0, 0),
+            removal: None,
+            scrub: None,
+            scrubbed_file: None,
+            next_scrub: Time(0),
+        }
+    }
+
+    pub fn can_store_files(&self) -> bool {
+        self.repair.is_none()
+    }
+
+    /// Writes downloaded files of older versions. If another write is running, they are downloaded again later.
+    pub fn store_files(&mut self, jobs: &Jobs, now: Time, files: VersionFiles) {
+        match self.repair {
+            None => self.repair = Some(HistoryWrite::start(jobs, now, files)),
+            Some(_) => jobs.drop_value(files),
+        }
+    }
+
+    /// Records that a file cannot be read, so that it is written or downloaded again.
+    pub fn handle_read_failure(&mut self, jobs: &mut Jobs, (file, error): ReadFailure) {
+        let entry = self.history.get_entry(file.number);
+        let is_expected = entry.is_some_and(|entry| entry.id.get_key() == file.key && entry.has_file(file.kind));
+        if is_expected || !matches!(error, HistoryError::Disk(_)) {
+            jobs.report_damaged_file(file, &error);
+            self.history.set_file_size(file, None);
+        }
+    }
+
+    pub fn advance(&mut self, jobs: &mut Jobs, now: Now, saved: u64) {
+        self.repair.take_if(|write| write.poll_completion(jobs, &mut self.history, now.time));
+        if let Some(Err(error)) = Task::take_finished(&mut self.removal) {
+            jobs.report_disk_error(&error);
+        }
+        self.advance_scrub(jobs, now.time);
+        if saved == 0 || self.covered_state == (saved, self.history.change_count()) {
+            return;
+        }
+        self.covered_state = (saved, self.history.change_count());
+        self.coverage = self.history.compute_coverage(saved);
+        let floor = self.history.get_retention_floor(saved, self.retention_seconds, now.unix_seconds);
+        let first_kept = self.coverage.find_snapshot(floor);
+        self.is_complete = first_kept.is_some();
+        self.start_removal(jobs, saved, first_kept.unwrap_or(0));
+        let unwritten = self.history.iter_entries(0..=saved).rev().filter(|entry| !entry.has_file(FileKind::Certificate));
+        let files: VersionFiles = (unwritten.take(if self.repair.is_none() { CERTIFICATES_PER_WRITE } else { 0 }))
+            .map(|entry| (FileName::new(entry.id, FileKind::Certificate), encode_certificate_file(&entry.certified)))
+            .collect();
+        if !files.is_empty() {
+            self.store_files(jobs, now.time, files);
+        }
+    }
+
+    fn start_removal(&mut self, jobs: &Jobs, saved: u64, first_kept: u64) {
+        if self.pruned_state == (saved, first_kept) || self.removal.is_some() {
+            return;
+        }
+        self.pruned_state = (saved, first_kept);
+        self.history.remove_before(first_kept);
+        self.coverage = self.history.compute_coverage(saved);
+        let keys = self.history.iter_entries(0..=saved).map(|entry| (entry.id.number, entry.id.get_key())).collect();
+        self.removal = Some(jobs.spawn_disk(move |disk| remove_unused_files(disk, first_kept, &keys)));
+    }
+
+    /// Reads the files one after another, at the start and then periodically, to find damage before a peer's is needed.
+    fn advance_scrub(&mut self, jobs: &mut Jobs, now: Time) {
+        if let Some(Err(failure)) = Task::take_finished(&mut self.scrub) {
+            self.handle_read_failure(jobs, failure);
+        }
+        if self.scrub.is_some() || now < self.next_scrub {
+            return;
+        }
+        self.scrubbed_file = self.history.find_next_file(self.scrubbed_file);
+        let read_file = |file: FileName| {
+            jobs.spawn_disk(move |disk| file.read_or_remove(disk).map(drop).map_err(|error| (file, error)))
+        };
+        self.scrub = self.scrubbed_file.map(read_file);
+        let interval = (self.retention_seconds / 7).clamp(MIN_SCRUB_INTERVAL_SECONDS, MAX_SCRUB_INTERVAL_SECONDS);
+        self.next_scrub = now + if self.scrub.is_some() { SCRUB_PAUSE } else { Duration::from_secs(interval) };
+    }
+}
+
+/// Removes the versions below `first_kept`, the rivals of the saved versions in `keys`, and leftovers of writes.
+fn remove_unused_files(disk: &dyn Disk, first_kept: u64, keys: &BTreeMap<u64, VersionKey>) -> io::Result<()> {
+    let is_unused = |name: &String| match FileName::parse(name) {
+        Some(file) => file.number < first_kept || keys.get(&file.number).is_some_and(|&key| key != file.key),
+        None => name == SEED_FILE_NAME || name.strip_suffix(".tmp").and_then(FileName::parse).is_some(),
+    };
+    disk.list_files()?.iter().filter(|name| is_unused(name)).try_for_each(|name| disk.remove_file(name))
+}

@@ -1,0 +1,201 @@
+//! The files in the data directory of a store or publisher. `docs/versions.md` specifies them.
+
+use std::{fmt, io};
+
+use blindlist_protocol::{
+    CertifiedManifest, DecodeError, Delegated, Digest, Manifest, SavedVersion, Trust, TrustError, VersionId,
+    VersionKey, decode, decode_prefix, encode,
+};
+use blindlist_runtime::Disk;
+use blindlist_table::{PrefilterError, TableError};
+
+const FORMAT_VERSION: u32 = 1;
+const CHECKSUM_SIZE: usize = 32;
+/// The time at which history is verified, so that it outlives the delegations that signed it.
+pub(crate) const BEFORE_ANY_EXPIRY: u64 = 0;
+
+/// Why a stored or downloaded version cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum HistoryError {
+    #[error("cannot access the data directory: {0}")]
+    Disk(#[from] io::Error),
+    #[error("the file does not match its checksum")]
+    Checksum,
+    #[error("the file is not in the format {expected:?}")]
+    UnsupportedFormat { expected: String },
+    #[error("the file belongs to other root keys or to another generation: {0}")]
+    Untrusted(#[from] TrustError),
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    #[error(transparent)]
+    MalformedList(#[from] blindlist_table::DecodeError),
+    #[error(transparent)]
+    Table(#[from] TableError),
+    #[error(transparent)]
+    Prefilter(#[from] PrefilterError),
+    #[error("the {field} of version {number} does not match its manifest")]
+    Mismatch { number: u64, field: &'static str },
+    #[error("the data directory holds no saved version")]
+    NoVersion,
+    #[error("the data directory does not hold version {number}; it is not saved, or past its retention")]
+    MissingVersion { number: u64 },
+}
+
+impl HistoryError {
+    /// Returns whether the file is undamaged but was written by another deployment or release.
+    pub(crate) fn is_foreign(&self) -> bool {
+        matches!(self, Self::UnsupportedFormat { .. } | Self::Untrusted(_))
+    }
+}
+
+/// Returns a [`HistoryError::Mismatch`] unless `is_equal`.
+pub(crate) fn check_field(number: u64, field: &'static str, is_equal: bool) -> Result<(), HistoryError> {
+    if is_equal { Ok(()) } else { Err(HistoryError::Mismatch { number, field }) }
+}
+
+fn get_header(format: &str) -> String {
+    format!("blindlist {format} {FORMAT_VERSION}\n")
+}
+
+/// Returns a file in `format`: its header, `parts` and a checksum of both.
+pub(crate) fn seal_file(format: &str, parts: &[&[u8]]) -> Vec<u8> {
+    let mut bytes = get_header(format).into_bytes();
+    bytes.reserve_exact(parts.iter().map(|part| part.len()).sum::<usize>() + CHECKSUM_SIZE);
+    parts.iter().for_each(|part| bytes.extend_from_slice(part));
+    let checksum = Digest::compute(&bytes);
+    bytes.extend_from_slice(&checksum.0);
+    bytes
+}
+
+/// Returns the concatenated parts of a file from [`seal_file`].
+pub(crate) fn open_file<'a>(format: &str, bytes: &'a [u8]) -> Result<&'a [u8], HistoryError> {
+    let (contents, _) = bytes
+        .split_last_chunk::<CHECKSUM_SIZE>()
+        .filter(|(contents, checksum)| Digest::compute(contents).0 == **checksum)
+        .ok_or(HistoryError::Checksum)?;
+    let expected = get_header(format);
+    contents.strip_prefix(expected.as_bytes()).ok_or(HistoryError::UnsupportedFormat { expected })
+}
+
+/// The kinds of file that belong to one version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum FileKind {
+    Certificate,
+    Delta,
+    Snapshot,
+}
+
+impl FileKind {
+    pub const ALL: [Self; 3] = [Self::Certificate, Self::Delta, Self::Snapshot];
+
+    /// Returns the kind of file by which the version `number` is staged.
+    pub fn select_staged(number: u64) -> Self {
+        if number == 1 { Self::Snapshot } else { Self::Delta }
+    }
+
+    /// Returns the file name extension, which is also the name of the format.
+    pub fn as_str(self) -> &'static str {
+        ["certificate", "delta", "snapshot"][self as usize]
+    }
+}
+
+/// The name of a file of one version. It includes the key, so rival proposals never overwrite each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FileName {
+    pub number: u64,
+    pub kind: FileKind,
+    pub key: VersionKey,
+}
+
+impl FileName {
+    pub fn new(version: VersionId, kind: FileKind) -> Self {
+        Self { number: version.number, kind, key: version.get_key() }
+    }
+
+    pub fn parse(name: &str) -> Option<Self> {
+        let (stem, extension) = name.split_once('.')?;
+        let (number, key) = stem.split_once('-')?;
+        let kind = FileKind::ALL.into_iter().find(|kind| kind.as_str() == extension)?;
+        let parsed = Self { number: number.parse().ok()?, kind, key: u64::from_str_radix(key, 16).ok()?.to_be_bytes() };
+        (parsed.to_string() == name).then_some(parsed)
+    }
+
+    /// Returns the whole file if it matches its checksum. Removes it if it does not.
+    pub fn read_or_remove(self, disk: &dyn Disk) -> Result<Vec<u8>, HistoryError> {
+        let bytes = disk.read_file(&self.to_string())?;
+        if let Err(error) = open_file(self.kind.as_str(), &bytes) {
+            disk.remove_file(&self.to_string())?;
+            return Err(error);
+        }
+        Ok(bytes)
+    }
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:010}-{:016x}.{}", self.number, u64::from_be_bytes(self.key), self.kind.as_str())
+    }
+}
+
+pub(crate) fn encode_certificate_file(certified: &CertifiedManifest) -> Vec<u8> {
+    seal_file(FileKind::Certificate.as_str(), &[&encode(certified)])
+}
+
+pub(crate) fn decode_certificate_file(
+    trust: &Trust,
+    bytes: &[u8],
+) -> Result<(CertifiedManifest, SavedVersion), HistoryError> {
+    let certified: CertifiedManifest = decode(open_file(FileKind::Certificate.as_str(), bytes)?)?;
+    let saved = certified.verify(trust, BEFORE_ANY_EXPIRY)?;
+    Ok((certified, saved))
+}
+
+/// A delta file or a snapshot file, with a verified manifest.
+pub(crate) struct VersionFile<'a> {
+    pub signed: Delegated<Manifest>,
+    /// The encoded popular-site set. It is empty without a prefilter, and in a delta that does not change the set.
+    pub popular_sites: &'a [u8],
+    /// The encoded delta or table.
+    pub payload: &'a [u8],
+}
+
+impl<'a> VersionFile<'a> {
+    /// Returns the value of [`Manifest::delta`] for a delta file with these parts.
+    pub fn compute_delta_digest(popular_sites: &[u8], payload: &[u8]) -> Digest {
+        Digest::compute(&[popular_sites, payload].map(|part| Digest::compute(part).0).concat())
+    }
+
+    pub fn encode(&self, kind: FileKind) -> Vec<u8> {
+        seal_file(kind.as_str(), &[&encode(&(&self.signed, self.popular_sites.len())), self.popular_sites, self.payload])
+    }
+
+    /// Checks the checksum, the signature and a delta's digest. Only the roots authenticate a snapshot's payload.
+    pub fn decode(trust: &Trust, kind: FileKind, bytes: &'a [u8]) -> Result<Self, HistoryError> {
+        let ((signed, popular_size), rest): ((Delegated<Manifest>, usize), _) =
+            decode_prefix(open_file(kind.as_str(), bytes)?)?;
+        let Manifest { number, delta, .. } = *signed.verify_manifest(trust, BEFORE_ANY_EXPIRY)?;
+        let (popular_sites, payload) =
+            rest.split_at_checked(popular_size).ok_or(HistoryError::Mismatch { number, field: "size" })?;
+        if kind == FileKind::Delta {
+            check_field(number, "delta", Self::compute_delta_digest(popular_sites, payload) == delta)?;
+        }
+        Ok(Self { signed, popular_sites, payload })
+    }
+
+    /// Like [`decode`](Self::decode), for a file that must belong to `version`.
+    pub fn decode_version(
+        trust: &Trust,
+        kind: FileKind,
+        version: VersionId,
+        bytes: &'a [u8],
+    ) -> Result<Self, HistoryError> {
+        let file = Self::decode(trust, kind, bytes)?;
+        check_field(version.number, "digest", file.manifest().compute_id() == version)?;
+        Ok(file)
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        self.signed.get_unverified()
+    }
+}

@@ -1,0 +1,249 @@
+//! The list of one version in memory, with its differences from recent versions. Only jobs use it.
+
+use std::collections::VecDeque;
+
+use blindlist_protocol::{ByteArray, Delegated, Digest, FilterDigests, Manifest, Trust, VersionId};
+use blindlist_table::{
+    Applied, Delta, PopularSites, PrefilterApplied, PrefilterState, SUBTABLE_COUNT, Seed, Table, TableDiff,
+};
+
+use super::files::{FileKind, HistoryError, VersionFile, check_field};
+
+/// The saved versions whose table and prefilter differences are kept.
+pub(crate) const RECENT_VERSION_COUNT: u64 = 16;
+
+/// A saved version and its differences from its parent.
+struct Step {
+    id: VersionId,
+    diff: Option<TableDiff>,
+    filter_delta: Option<Vec<u8>>,
+}
+
+/// The change from the newest saved version to the staged one.
+struct StagedChange {
+    table: Applied,
+    prefilter: Option<PrefilterApplied>,
+    filter_delta: Option<Vec<u8>>,
+    /// `None` until the result has been checked against a manifest, or described by one.
+    signed: Option<Delegated<Manifest>>,
+}
+
+/// What workers can obtain from a [`List`].
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct ListSummary {
+    /// The lowest version number that diffs connect to the newest version, staged or saved.
+    pub patch_floor: u64,
+    /// The lowest version number whose table can be reconstructed.
+    pub slice_floor: u64,
+    /// The rows that the staged version changes, or `None` if it replaces the whole table.
+    pub staged_row_count: Option<usize>,
+}
+
+pub(crate) struct List {
+    table: Table,
+    prefilter: Option<PrefilterState>,
+    /// The version of the last step.
+    base: Delegated<Manifest>,
+    /// Consecutive versions, never empty. An unsaved version 1 is a step too, since it has no parent to return to.
+    steps: VecDeque<Step>,
+    staged: Option<StagedChange>,
+}
+
+/// Returns the prefilter of `table` if the generation has one.
+pub(crate) fn build_prefilter(
+    trust: &Trust,
+    table: &Table,
+    popular_sites: &PopularSites,
+) -> Result<Option<PrefilterState>, HistoryError> {
+    let build = |bits: u8| PrefilterState::from_table(bits.into(), table, popular_sites);
+    Ok(trust.generation().prefilter_bits.map(build).transpose()?)
+}
+
+/// Returns the digests of `prefilter`. Without `filter_delta`, the size keeps clients from requesting one.
+pub(crate) fn describe_prefilter(prefilter: &PrefilterState, filter_delta: Option<&[u8]>) -> FilterDigests {
+    FilterDigests {
+        filter: ByteArray(prefilter.filter().digest()),
+        delta: filter_delta.map(Digest::compute).unwrap_or_default(),
+        delta_size: filter_delta.map_or(u64::MAX, |delta| delta.len() as u64),
+        popular_sites: Digest::compute(&prefilter.popular_sites().encode()),
+    }
+}
+
+fn decode_popular_sites(file: &VersionFile<'_>) -> Result<Option<PopularSites>, HistoryError> {
+    Ok((!file.popular_sites.is_empty()).then(|| PopularSites::decode(file.popular_sites)).transpose()?)
+}
+
+impl List {
+    /// Returns the list whose contents `signed` describes.
+    pub fn new(table: Table, prefilter: Option<PrefilterState>, signed: Delegated<Manifest>) -> Self {
+        let step = Step { id: signed.get_unverified().compute_id(), diff: None, filter_delta: None };
+        Self { table, prefilter, base: signed, steps: VecDeque::from([step]), staged: None }
+    }
+
+    /// Rebuilds the table and the prefilter of a snapshot file, and checks them against its manifest.
+    pub fn from_snapshot(trust: &Trust, file: &VersionFile<'_>) -> Result<Self, HistoryError> {
+        let table = Table::decode_snapshot(trust.geometry(), file.payload)?;
+        let prefilter = build_prefilter(trust, &table, &decode_popular_sites(file)?.unwrap_or_default())?;
+        let list = Self::new(table, prefilter, file.signed.clone());
+        list.check_contents(file.manifest())?;
+        Ok(list)
+    }
+
+    /// Returns the snapshot file of the last step, unless a version is staged.
+    pub fn encode_snapshot_file(&self) -> Option<Vec<u8>> {
+        self.staged.is_none().then(|| {
+            let popular_sites = self.prefilter.as_ref().map(|state| state.popular_sites().encode()).unwrap_or_default();
+            let payload = &self.table.encode_snapshot();
+            VersionFile { signed: self.base.clone(), popular_sites: &popular_sites, payload }.encode(FileKind::Snapshot)
+        })
+    }
+
+    /// Stages the version of a delta file in place of any other. On error no version is staged.
+    pub fn stage_file(&mut self, file: &VersionFile<'_>) -> Result<(), HistoryError> {
+        self.discard_staged();
+        let manifest = file.manifest();
+        let parent = self.get_base_id();
+        check_field(manifest.number, "parent", manifest.parent == parent && manifest.number == parent.number + 1)?;
+        self.stage_delta(&Delta::decode(file.payload)?, &manifest.seed.0, decode_popular_sites(file)?.as_ref())?;
+        self.check_contents(manifest).inspect_err(|_| self.discard_staged())?;
+        self.name_staged(file.signed.clone());
+        Ok(())
+    }
+
+    /// Applies `delta` while no version is staged. [`name_staged`](Self::name_staged) completes the staging.
+    pub fn stage_delta(
+        &mut self,
+        delta: &Delta,
+        seed: &Seed,
+        new_popular_sites: Option<&PopularSites>,
+    ) -> Result<(), HistoryError> {
+        let table = self.table.apply_delta(delta, seed)?;
+        let applied = self.prefilter.as_mut().map(|state| state.apply_delta(delta, &self.table, new_popular_sites));
+        let prefilter = match applied.transpose() {
+            Ok(prefilter) => prefilter,
+            Err(error) => {
+                self.table.undo(table);
+                return Err(error.into());
+            }
+        };
+        let filter_delta = prefilter.as_ref().map(|applied| applied.delta().encode());
+        self.staged = Some(StagedChange { table, prefilter, filter_delta, signed: None });
+        Ok(())
+    }
+
+    pub fn name_staged(&mut self, signed: Delegated<Manifest>) {
+        if let Some(staged) = &mut self.staged {
+            staged.signed = Some(signed);
+        }
+    }
+
+    pub fn discard_staged(&mut self) {
+        let Some(staged) = self.staged.take() else { return };
+        self.table.undo(staged.table);
+        if let (Some(state), Some(applied)) = (&mut self.prefilter, staged.prefilter) {
+            state.undo(applied);
+        }
+    }
+
+    /// Makes the staged version, if any, the last step.
+    pub fn commit_staged(&mut self) {
+        let Some(StagedChange { table, filter_delta, signed: Some(signed), .. }) = self.staged.take() else { return };
+        self.steps.push_back(Step { id: signed.get_unverified().compute_id(), diff: table.into_diff(), filter_delta });
+        self.base = signed;
+        if self.steps.len() as u64 > RECENT_VERSION_COUNT {
+            self.steps.pop_front();
+        }
+        // Diffs are kept up to half the size of the table, beyond which a whole slice is about as cheap.
+        let mut row_budget = Some(self.table.geometry().row_count() as usize * SUBTABLE_COUNT / 2);
+        for step in self.steps.iter_mut().rev() {
+            row_budget = row_budget.zip(step.diff.as_ref()).and_then(|(rows, diff)| rows.checked_sub(diff.rows.len()));
+            step.diff.take_if(|_| row_budget.is_none());
+        }
+    }
+
+    /// Returns the digests of the current prefilter and of the staged change to it.
+    pub fn describe_prefilter(&self) -> Option<FilterDigests> {
+        let filter_delta = self.staged.as_ref().and_then(|staged| staged.filter_delta.as_deref());
+        self.prefilter.as_ref().map(|state| describe_prefilter(state, filter_delta))
+    }
+
+    fn check_contents(&self, manifest: &Manifest) -> Result<(), HistoryError> {
+        let number = manifest.number;
+        check_field(number, "seed", self.table.seed() == manifest.seed.0)?;
+        check_field(number, "Merkle roots", self.table.roots().map(ByteArray) == manifest.roots)?;
+        check_field(number, "record count", self.table.record_count() == manifest.record_count)?;
+        let mut actual = self.describe_prefilter();
+        if let (Some(actual), Some(expected), None) = (&mut actual, manifest.filter, &self.staged) {
+            // A snapshot does not contain the change from its parent.
+            (actual.delta, actual.delta_size) = (expected.delta, expected.delta_size);
+        }
+        check_field(number, "prefilter", actual == manifest.filter)
+    }
+
+    /// Returns the table of the staged version, or else of the last step.
+    pub fn table(&self) -> &Table {
+        &self.table
+    }
+
+    pub fn into_table(self) -> Table {
+        self.table
+    }
+
+    /// Returns the prefilter of the last step, unless a version is staged.
+    pub fn get_base_prefilter(&self) -> Option<&PrefilterState> {
+        self.prefilter.as_ref().filter(|_| self.staged.is_none())
+    }
+
+    pub fn get_base_id(&self) -> VersionId {
+        self.steps.back().expect("steps is never empty").id
+    }
+
+    fn get_staged_id(&self) -> Option<VersionId> {
+        Some(self.staged.as_ref()?.signed.as_ref()?.get_unverified().compute_id())
+    }
+
+    fn get_step(&self, number: u64) -> Option<&Step> {
+        self.steps.iter().find(|step| step.id.number == number)
+    }
+
+    /// Returns the encoded prefilter delta that leads to the saved version `number`.
+    pub fn get_filter_delta(&self, number: u64) -> Option<&[u8]> {
+        self.get_step(number)?.filter_delta.as_deref()
+    }
+
+    fn get_diff(&self, number: u64) -> Option<&TableDiff> {
+        match &self.staged {
+            Some(staged) if number == self.get_base_id().number + 1 => staged.table.diff(),
+            _ => self.get_step(number)?.diff.as_ref(),
+        }
+    }
+
+    /// Returns the diffs whose XOR is the difference between the saved version `base` and `target`.
+    pub fn get_diffs(&self, base: u64, target: VersionId) -> Option<Vec<&TableDiff>> {
+        let is_known = self.get_step(target.number).map(|step| step.id).or(self.get_staged_id()) == Some(target);
+        if !is_known || base > self.get_base_id().number {
+            return None;
+        }
+        (base.min(target.number) + 1..=base.max(target.number)).map(|number| self.get_diff(number)).collect()
+    }
+
+    /// Returns a table, and the diffs whose XOR turns it into the table of `target`.
+    pub fn reconstruct_table(&self, target: VersionId) -> Option<(&Table, Vec<&TableDiff>)> {
+        if self.get_staged_id() == Some(target) {
+            return Some((&self.table, Vec::new()));
+        }
+        let mut diffs = self.get_diffs(self.get_base_id().number, target)?;
+        let Some(staged) = &self.staged else { return Some((&self.table, diffs)) };
+        diffs.extend(staged.table.diff());
+        Some((staged.table.previous_table().unwrap_or(&self.table), diffs))
+    }
+
+    pub fn summarize(&self) -> ListSummary {
+        let last_without_diff = self.steps.iter().rfind(|step| step.diff.is_none());
+        let slice_floor = last_without_diff.unwrap_or(&self.steps[0]).id.number;
+        let staged_row_count = self.staged.as_ref().and_then(|staged| Some(staged.table.diff()?.rows.len()));
+        let is_table_replaced = self.staged.is_some() && staged_row_count.is_none();
+        let patch_floor = if is_table_replaced { self.get_base_id().number + 1 } else { slice_floor };
+        ListSummary { patch_floor, slice_floor, staged_row_count }
+    }
+}

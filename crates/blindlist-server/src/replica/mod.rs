@@ -1,0 +1,232 @@
+//! The copy of the version history that every store and publisher keeps, and its replication.
+
+pub(crate) mod agreement;
+mod archive;
+mod downloads;
+mod export;
+pub(crate) mod files;
+pub(crate) mod history;
+pub(crate) mod jobs;
+pub(crate) mod list;
+mod load;
+pub(crate) mod objects;
+pub(crate) mod peers;
+pub(crate) mod pipeline;
+mod plan;
+pub(crate) mod seed;
+pub(crate) mod startup;
+mod status;
+mod transfer;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindlist_protocol::messages::replication::{Ballot, HistoryObject, ReplicaReport};
+use blindlist_protocol::{
+    CertifiedManifest, ConfigError, Delegated, Manifest, NodeConfig, NodeId, NodeSecret, Operator, Receipt, Role, Trust,
+    VersionId, decode,
+};
+use blindlist_runtime::{Now, Time, Transmit};
+
+use self::agreement::{Holdings, View};
+use self::archive::Archive;
+use self::downloads::{Arrival, Downloads};
+pub use self::export::{export_seed_file, list_saved_versions, read_saved_version};
+pub use self::files::HistoryError;
+use self::history::History;
+use self::jobs::Jobs;
+use self::objects::ObjectCache;
+use self::peers::Peers;
+use self::pipeline::Pipeline;
+use self::plan::Planner;
+pub use self::seed::SEED_FILE_NAME;
+use self::startup::Loaded;
+pub use self::status::{PeerStatus, ReplicaStatus};
+use self::transfer::{Contents, ReadFailure, build_object};
+use crate::Resources;
+
+/// How often results are collected while a job runs. Nothing is sent at these times.
+const JOB_POLL_INTERVAL: Duration = Duration::from_millis(3);
+const MAX_CONCURRENT_READS: usize = 4;
+
+pub(crate) struct Replica {
+    node: NodeId,
+    pub trust: Arc<Trust>,
+    pub jobs: Jobs,
+    pub peers: Peers,
+    pub pipeline: Pipeline,
+    archive: Archive,
+    downloads: Downloads,
+    objects: ObjectCache<HistoryObject, ReadFailure>,
+    wake_time: Time,
+}
+
+impl Replica {
+    pub fn new(
+        config: &NodeConfig,
+        secret: &NodeSecret,
+        trust: Trust,
+        resources: &mut Resources,
+        now: Now,
+    ) -> Result<Self, ConfigError> {
+        let (trust, replication) = (Arc::new(trust), config.get_replication()?);
+        // A publisher needs only the newest version.
+        let (socket, retention_seconds) =
+            if config.node.role == Role::Store { (1, replication.retention_seconds) } else { (0, 0) };
+        let peers = Peers::new(config, secret, Arc::clone(&trust), socket, resources.random.fork(), now)?;
+        let stall_timeout = 2 * peers.get_silence_timeout();
+        Ok(Self {
+            node: config.node,
+            jobs: Jobs::new(resources),
+            pipeline: Pipeline::new(Arc::clone(&trust)),
+            archive: Archive::new(retention_seconds),
+            downloads: Downloads::new(Arc::clone(&trust), peers.peer_count(), replication.lane_bytes, stall_timeout),
+            objects: ObjectCache::new(MAX_CONCURRENT_READS),
+            wake_time: now.time,
+            peers,
+            trust,
+        })
+    }
+
+    /// Adopts what the data directory holds, and returns the ballot of the staged version.
+    pub fn install_loaded(&mut self, loaded: Loaded) -> Option<Delegated<Ballot>> {
+        for (file, error) in &loaded.damaged_files {
+            self.jobs.report_damaged_file(*file, error);
+        }
+        let (staged, ballot) = loaded.staged.unzip();
+        (self.pipeline.saved, self.pipeline.staged, self.pipeline.summary) = (loaded.saved, staged, loaded.summary);
+        self.archive.history = loaded.history;
+        ballot
+    }
+
+    pub fn history(&self) -> &History {
+        &self.archive.history
+    }
+
+    pub fn get_saved_manifest(&self) -> Option<&Manifest> {
+        Some(self.history().get_entry(self.pipeline.saved)?.manifest())
+    }
+
+    pub fn get_holdings(&self) -> Holdings {
+        Holdings { saved: self.pipeline.saved, staged: self.pipeline.get_staged_id() }
+    }
+
+    pub fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        let mut has_chunk = false;
+        let is_changed = self.peers.handle_datagram(now, source, datagram, |peer_index, body| {
+            self.downloads.handle_chunk(now.time, peer_index, body);
+            has_chunk = true;
+        });
+        if is_changed || has_chunk {
+            self.wake_time = self.wake_time.min(now.time + JOB_POLL_INTERVAL);
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Time {
+        self.wake_time.min(self.peers.get_next_deadline())
+    }
+
+    /// Sets the next deadline. It is the last step of a timeout handler, after every job has been started.
+    pub fn schedule_poll(&mut self, now: Now) {
+        self.wake_time = if self.jobs.has_uncollected_job() { now.time + JOB_POLL_INTERVAL } else { Time::MAX };
+    }
+
+    /// Sends the tick that is due, if any. `create_report` returns `None` until the disk has been loaded.
+    pub fn send_due_tick(
+        &mut self,
+        now: Now,
+        output: &mut dyn Transmit,
+        create_report: impl FnOnce() -> Option<ReplicaReport>,
+    ) {
+        let Some(sequence) = self.peers.poll_tick(now) else { return };
+        let (incarnations, snapshots) = (self.peers.get_incarnations(), self.archive.coverage.get_snapshot_range());
+        let report = create_report().map(|report| ReplicaReport { sequence, incarnations, snapshots, ..report });
+        self.peers.send_tick(now, output, report.as_ref(), |peer_index, lane, writer| {
+            self.downloads.write_requests(writer, peer_index);
+            let objects = &mut self.objects;
+            lane.write_chunks(writer, |name| objects.request_object(&self.jobs, now.time, peer_index, decode(name).ok()?));
+        });
+    }
+
+    /// Collects finished jobs and downloads.
+    pub fn collect_results(&mut self, now: Now) {
+        self.pipeline.collect_results(&mut self.jobs, &mut self.archive, now.time);
+        for arrival in self.downloads.collect_arrivals(&self.jobs, now.time) {
+            match arrival {
+                Arrival::Forward(Contents { certificates, files }) if files.is_empty() => {
+                    certificates.into_iter().for_each(|certified| self.archive.history.insert_certificate(certified));
+                }
+                Arrival::Forward(contents) => self.pipeline.set_inbox(&self.jobs, contents.files),
+                Arrival::Backfill(Contents { mut files, .. }) => {
+                    let contents = files.iter_mut().map(|file| (file.get_name(), std::mem::take(&mut file.bytes)));
+                    self.archive.store_files(&self.jobs, now.time, contents.collect());
+                    self.jobs.drop_value(files);
+                }
+            }
+        }
+        let build = |name| build_object(&self.jobs, &self.archive.history, name);
+        for failure in self.objects.advance(&self.jobs, now.time, build) {
+            self.archive.handle_read_failure(&mut self.jobs, failure);
+        }
+        self.archive.advance(&mut self.jobs, now, self.pipeline.saved);
+    }
+
+    /// Forms the certificate of the staged version if a quorum of each operator has a receipt for it in `view`.
+    pub fn assemble_certificate(&mut self, view: &View, own_receipt: Option<&Delegated<Receipt>>, now: Now) {
+        let Some(staged) = &self.pipeline.staged else { return };
+        if self.history().get_entry(staged.id.number).is_some() {
+            return;
+        }
+        let collect_receipts = |operator: Operator| {
+            let quorum = view.find_quorum(operator, |state| state.receipt == Some(staged.id))?;
+            let [first, second] = quorum.map(|index| match NodeId::new(operator, Role::Store, index) {
+                node if node == self.node => own_receipt,
+                node => self.peers.get_receipt(node, now),
+            });
+            Some([first?.clone(), second?.clone()])
+        };
+        if let [Some(a), Some(b)] = Operator::BOTH.map(collect_receipts) {
+            let certified = CertifiedManifest { manifest: staged.signed.clone(), certificate: [a, b] };
+            self.archive.history.insert_certificate(certified);
+        }
+    }
+
+    /// Works towards the saved versions that peers hold, and then towards staging `proposed`.
+    pub fn pursue_version(&mut self, now: Now, proposed: Option<VersionId>) {
+        let saved = self.pipeline.saved;
+        let next = self.history().get_id(saved + 1).or(proposed.filter(|version| version.number == saved + 1));
+        let next = next.filter(|&version| !self.pipeline.is_rejected(version));
+        self.pipeline.start_next_step(&self.jobs, &self.archive, now.time, next);
+        let planner = Planner {
+            history: &self.archive.history,
+            coverage: &self.archive.coverage,
+            saved,
+            staged: self.pipeline.get_staged_id(),
+            next,
+            needs_backfill: self.node.role == Role::Store && !self.archive.is_complete,
+            sources: self.peers.iter_responsive(now).collect(),
+        };
+        let is_ready = [self.pipeline.is_idle(), self.archive.can_store_files()];
+        self.downloads.update_plan(&self.jobs, &planner, now.time, is_ready);
+    }
+
+    pub fn get_status(&self, now: Now) -> ReplicaStatus {
+        let manifest = self.get_saved_manifest();
+        ReplicaStatus {
+            staged_version: self.pipeline.get_staged_id().map(|version| version.number),
+            oldest_version: self.archive.coverage.snapshots.first().copied(),
+            is_history_complete: self.archive.is_complete,
+            record_count: manifest.map_or(0, |manifest| manifest.record_count),
+            list_age_seconds: manifest.map(|manifest| now.unix_seconds.saturating_sub(manifest.issue_time)),
+            versions_behind: self.history().get_newest_number().saturating_sub(self.pipeline.saved),
+            download_count: self.downloads.count_active(),
+            lane_backlog_bytes: self.objects.get_total_size(),
+            peers: self.peers.list_statuses(now),
+            disk_error_count: self.jobs.disk_error_count,
+            damaged_file_count: self.jobs.damaged_file_count,
+            rejected_message_count: self.peers.rejected_report_count + self.downloads.rejected_object_count,
+            links: self.peers.get_counters(),
+        }
+    }
+}

@@ -1,0 +1,301 @@
+//! The replication links of a store or publisher, and the verified report of each peer.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindlist_link::{
+    FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, FrameWriter, LaneSender, LinkCounters, PeerConfig, PeerLinks, Schedule,
+};
+use blindlist_protocol::messages::Message;
+use blindlist_protocol::messages::replication::{Ballot, Recovery, ReplicaReport, compute_replication_shape};
+use blindlist_protocol::{
+    ConfigError, Delegated, NodeConfig, NodeId, NodeSecret, Operator, Party, Receipt, Role, STORE_COUNT, Trust,
+};
+use blindlist_runtime::{Now, Random, SocketIndex, Time, Transmit};
+
+use super::agreement::{Proposal, Report, State, View};
+use super::files::BEFORE_ANY_EXPIRY;
+use super::status::PeerStatus;
+
+/// The ticks of silence after which a peer is no longer expected to supply data.
+const SILENCE_TICKS: u32 = 20;
+/// Changed reports of one peer whose signatures are checked between two ticks.
+const VERIFICATIONS_PER_TICK: u8 = 2;
+
+/// Returns a schedule with a random phase, so that nodes that start together do not send at the same instant.
+pub(crate) fn create_schedule(now: Now, interval: Duration, random: &mut dyn Random) -> Schedule {
+    Schedule::new(now.time + Duration::from_nanos(random.next_below(interval.as_nanos() as u64)), interval)
+}
+
+/// Returns the proposal in `ballot`, unless it is only a fence.
+pub(crate) fn get_proposal(ballot: &Delegated<Ballot>) -> Option<Proposal> {
+    let Ballot { epoch, version, .. } = *ballot.get_unverified();
+    Some(Proposal { epoch, version: version? })
+}
+
+struct Peer {
+    node: NodeId,
+    lane: LaneSender,
+    /// The peer's process and its latest report.
+    report: Option<(u64, ReplicaReport)>,
+    verification_budget: u8,
+}
+
+pub(crate) struct Peers {
+    node: NodeId,
+    trust: Arc<Trust>,
+    links: PeerLinks,
+    schedule: Schedule,
+    /// The other stores, then the publishers if this node is a store. The indices are those of `links`.
+    peers: Vec<Peer>,
+    pub rejected_report_count: u64,
+}
+
+impl Peers {
+    pub fn new(
+        config: &NodeConfig,
+        secret: &NodeSecret,
+        trust: Arc<Trust>,
+        socket: SocketIndex,
+        mut random: Box<dyn Random>,
+        now: Now,
+    ) -> Result<Self, ConfigError> {
+        let replication = config.get_replication()?;
+        let mut addresses: Vec<(NodeId, SocketAddr)> = Vec::new();
+        for operator in Operator::BOTH {
+            let stores = replication.stores[operator.index()].into_iter().enumerate();
+            addresses.extend(stores.map(|(index, address)| (NodeId::new(operator, Role::Store, index), address)));
+        }
+        if config.node.role == Role::Store {
+            addresses.extend((0..).map(NodeId::new_publisher).zip(replication.publishers.iter().copied()));
+        }
+        addresses.retain(|&(node, _)| node != config.node);
+        let shape = compute_replication_shape(replication)?;
+        let interval = Duration::from_millis(replication.interval_ms.into());
+        let schedule = create_schedule(now, interval, &mut *random);
+        let configs = addresses.iter().map(|&(node, address)| PeerConfig { id: node.into(), address, shape, interval });
+        let (identity, prologue) = (secret.create_identity(), trust.get_prologue());
+        let links =
+            PeerLinks::new(config.node.into(), identity, prologue, trust.clone(), random, socket, configs.collect());
+        let create_peer = |(node, _)| Peer { node, lane: LaneSender::new(), report: None, verification_budget: 0 };
+        let peers = addresses.into_iter().map(create_peer).collect();
+        Ok(Self { node: config.node, trust, links, schedule, peers, rejected_report_count: 0 })
+    }
+
+    pub fn peer_count(&self) -> usize {
+        self.peers.len()
+    }
+
+    pub fn get_next_deadline(&self) -> Time {
+        self.schedule.get_next_deadline()
+    }
+
+    /// Returns the time after which a peer counts as unresponsive.
+    pub fn get_silence_timeout(&self) -> Duration {
+        self.schedule.get_interval() * SILENCE_TICKS
+    }
+
+    /// Processes a datagram, passes its chunks to `handle_chunk`, and returns whether a peer's state changed.
+    pub fn handle_datagram(
+        &mut self,
+        now: Now,
+        source: SocketAddr,
+        datagram: &mut [u8],
+        mut handle_chunk: impl FnMut(usize, &[u8]),
+    ) -> bool {
+        let Some((index, frames)) = self.links.handle_datagram(now, source, datagram) else { return false };
+        let mut is_changed = false;
+        for (kind, body) in frames {
+            match kind {
+                ReplicaReport::KIND => is_changed |= self.handle_report(index, body),
+                FRAME_LANE_REQUEST => self.peers[index].lane.handle_request(body),
+                FRAME_LANE_CHUNK => handle_chunk(index, body),
+                _ => {}
+            }
+        }
+        is_changed
+    }
+
+    fn handle_report(&mut self, index: usize, body: &[u8]) -> bool {
+        let incarnation = self.links.get_incarnation(index).unwrap_or(0);
+        let peer = &mut self.peers[index];
+        peer.report.take_if(|(previous, _)| *previous != incarnation);
+        let previous = peer.report.as_ref().map(|(_, report)| report);
+        let Ok(report) = ReplicaReport::decode_frame(body) else {
+            self.rejected_report_count += 1;
+            return false;
+        };
+        if previous.is_some_and(|previous| previous.sequence >= report.sequence) {
+            return false;
+        }
+        let has_new_signature = previous.is_none_or(|previous| {
+            previous.promise != report.promise || previous.staged != report.staged || previous.receipt != report.receipt
+        });
+        if has_new_signature {
+            let Some(budget) = peer.verification_budget.checked_sub(1) else { return false };
+            peer.verification_budget = budget;
+            if !verify_report(&self.trust, peer.node, incarnation, &report, previous) {
+                self.rejected_report_count += 1;
+                return false;
+            }
+        }
+        let get_flags = |report: &ReplicaReport| (report.saved, report.is_vote, report.recovery);
+        let is_changed = has_new_signature || previous.map(get_flags) != Some(get_flags(&report));
+        peer.report = Some((incarnation, report));
+        is_changed
+    }
+
+    /// Returns the number of the tick that is due, once.
+    pub fn poll_tick(&mut self, now: Now) -> Option<u64> {
+        self.schedule.poll_tick(now.time)
+    }
+
+    /// Sends one tick to every peer: `report`, and then what `write_lane` adds for that peer's index.
+    pub fn send_tick(
+        &mut self,
+        now: Now,
+        output: &mut dyn Transmit,
+        report: Option<&ReplicaReport>,
+        mut write_lane: impl FnMut(usize, &mut LaneSender, &mut FrameWriter<'_>),
+    ) {
+        for (index, peer) in self.peers.iter_mut().enumerate() {
+            peer.verification_budget = VERIFICATIONS_PER_TICK;
+            self.links.send_tick(now, index, output, |writer| {
+                if let Some(report) = report {
+                    report.write_frame(writer);
+                    write_lane(index, &mut peer.lane, writer);
+                }
+            });
+        }
+    }
+
+    pub fn local_incarnation(&self) -> u64 {
+        self.links.local_incarnation()
+    }
+
+    /// Returns the process of each store of this node's operator, or 0 for one that it has not heard.
+    pub fn get_incarnations(&self) -> [u64; STORE_COUNT] {
+        std::array::from_fn(|index| {
+            let node = NodeId { index: index as u32, ..self.node };
+            let peer_index = self.peers.iter().position(|peer| peer.node == node);
+            peer_index.map_or(self.local_incarnation(), |index| self.links.get_incarnation(index).unwrap_or(0))
+        })
+    }
+
+    pub fn get_report(&self, node: NodeId) -> Option<&ReplicaReport> {
+        self.iter_reports().find(|&(_, peer, _)| peer == node).map(|(_, _, report)| report)
+    }
+
+    fn iter_reports(&self) -> impl Iterator<Item = (usize, NodeId, &ReplicaReport)> {
+        let peers = self.peers.iter().enumerate();
+        peers.filter_map(|(index, peer)| Some((index, peer.node, &peer.report.as_ref()?.1)))
+    }
+
+    /// Returns the responsive peers' indices and reports, and whether each belongs to this node's operator.
+    pub fn iter_responsive(&self, now: Now) -> impl Iterator<Item = (usize, &ReplicaReport, bool)> {
+        let reports = self.iter_reports().filter(move |&(index, ..)| self.is_responsive(index, now));
+        reports.map(|(index, node, report)| (index, report, node.party == self.node.party))
+    }
+
+    fn is_responsive(&self, index: usize, now: Now) -> bool {
+        self.links.get_silence(index, now) < self.get_silence_timeout()
+    }
+
+    fn iter_ballots(&self) -> impl Iterator<Item = (NodeId, &Delegated<Ballot>)> {
+        self.iter_reports()
+            .flat_map(|(_, node, report)| report.promise.iter().chain(&report.staged).map(move |ballot| (node, ballot)))
+    }
+
+    /// Returns a reported ballot that satisfies `condition`, preferring the longest delegation.
+    pub fn find_ballot(&self, condition: impl Fn(&Ballot) -> bool) -> Option<&Delegated<Ballot>> {
+        let ballots = self.iter_ballots().map(|(_, ballot)| ballot);
+        ballots.filter(|ballot| condition(ballot.get_unverified())).max_by_key(|ballot| ballot.get_not_after())
+    }
+
+    /// Returns whether `ballot` counts. One whose key has expired needs a party other than one operator to hold it.
+    fn is_credible(&self, reporter: NodeId, ballot: &Delegated<Ballot>, now: Now) -> bool {
+        let Ballot { epoch, version, .. } = *ballot.get_unverified();
+        let is_confirmation = |(node, other): (NodeId, &Delegated<Ballot>)| {
+            let other = other.get_unverified();
+            node.party != reporter.party && other.version == version && (version.is_some() || other.epoch == epoch)
+        };
+        now.unix_seconds <= ballot.get_not_after()
+            || reporter.party == self.node.party
+            || self.iter_ballots().any(is_confirmation)
+    }
+
+    /// Returns the receipt in the report of `node` if its delegation is valid.
+    pub fn get_receipt(&self, node: NodeId, now: Now) -> Option<&Delegated<Receipt>> {
+        self.get_report(node)?.receipt.as_ref().filter(|receipt| now.unix_seconds <= receipt.get_not_after())
+    }
+
+    /// Returns the reports of all peers, or only of the responsive ones.
+    pub fn create_view(&self, now: Now, is_responsive_only: bool) -> View {
+        let mut view = View::default();
+        for (index, node, report) in self.iter_reports() {
+            if is_responsive_only && !self.is_responsive(index, now) {
+                continue;
+            }
+            let [promise, staged] = [&report.promise, &report.staged]
+                .map(|ballot| ballot.as_ref().filter(|ballot| self.is_credible(node, ballot, now)));
+            let state = State {
+                promise: promise.map_or(0, |ballot| ballot.get_unverified().epoch),
+                saved: report.saved,
+                staged: staged.and_then(get_proposal),
+                is_vote: report.is_vote,
+                receipt: self.get_receipt(node, now).map(|receipt| receipt.get_unverified().version),
+            };
+            let report = Report { state, recovery: report.recovery, incarnations: report.incarnations };
+            match node.party.operator() {
+                Some(operator) => view.stores[operator.index()][node.index as usize] = Some(report),
+                None => view.publishers.push(report),
+            }
+        }
+        view
+    }
+
+    pub fn list_statuses(&self, now: Now) -> Vec<PeerStatus> {
+        let describe_peer = |(index, peer): (usize, &Peer)| {
+            let report = peer.report.as_ref().map(|(_, report)| report).filter(|_| self.is_responsive(index, now));
+            PeerStatus {
+                node: peer.node,
+                silence_ms: u64::try_from(self.links.get_silence(index, now).as_millis()).ok(),
+                is_caught_up: report.is_some_and(|report| report.recovery == Recovery::CaughtUp),
+                saved_version: report.map(|report| report.saved).filter(|&number| number > 0),
+            }
+        };
+        self.peers.iter().enumerate().map(describe_peer).collect()
+    }
+
+    pub fn get_counters(&self) -> LinkCounters {
+        *self.links.get_counters()
+    }
+}
+
+/// Returns whether the signatures in `report`, other than those already in `previous`, are valid.
+fn verify_report(
+    trust: &Trust,
+    sender: NodeId,
+    incarnation: u64,
+    report: &ReplicaReport,
+    previous: Option<&ReplicaReport>,
+) -> bool {
+    let is_valid_ballot = |ballot: &Delegated<Ballot>| {
+        let mut verified = previous.iter().flat_map(|previous| previous.promise.iter().chain(&previous.staged));
+        verified.any(|verified| verified == ballot)
+            || ballot
+                .verify(trust, Role::Publisher, BEFORE_ANY_EXPIRY)
+                .is_ok_and(|ballot| ballot.generation == trust.generation_digest())
+    };
+    let is_valid_receipt = |receipt: &Delegated<Receipt>| {
+        previous.is_some_and(|previous| previous.receipt.as_ref() == Some(receipt))
+            || (sender.party != Party::Publisher
+                && receipt.get_signer() == sender
+                && receipt
+                    .verify(trust, Role::Store, BEFORE_ANY_EXPIRY)
+                    .is_ok_and(|receipt| receipt.incarnation == incarnation))
+    };
+    let staged = report.staged.iter().filter(|&staged| Some(staged) != report.promise.as_ref());
+    report.promise.iter().chain(staged).all(is_valid_ballot) && report.receipt.iter().all(is_valid_receipt)
+}

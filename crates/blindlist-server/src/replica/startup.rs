@@ -1,0 +1,71 @@
+//! The job with which a store or publisher reads its data directory.
+
+use blindlist_protocol::messages::replication::Ballot;
+use blindlist_protocol::{Delegated, Trust};
+use blindlist_runtime::{Disk, Now};
+
+use super::files::{FileKind, FileName, HistoryError};
+use super::history::History;
+use super::list::{List, ListSummary, RECENT_VERSION_COUNT};
+use super::load::Loader;
+use super::peers::get_proposal;
+use super::pipeline::{SharedList, Staged};
+use super::seed::{SEED_FILE_NAME, SeedProof, unpack_seed_file};
+use super::transfer::ReadFailure;
+
+/// What the data directory holds.
+pub(crate) struct Loaded {
+    pub history: History,
+    pub saved: u64,
+    pub staged: Option<(Staged, Delegated<Ballot>)>,
+    pub summary: ListSummary,
+    pub damaged_files: Vec<ReadFailure>,
+}
+
+/// Rebuilds the newest saved version in `shared`, and stages the version of `ballot` if its file is usable.
+///
+/// Imports the seed file if there is neither.
+pub(crate) fn load_directory(
+    disk: &dyn Disk,
+    trust: &Trust,
+    now: Now,
+    shared: &SharedList,
+    ballot: Option<Delegated<Ballot>>,
+) -> Result<Loaded, String> {
+    let describe_error = |error: HistoryError| format!("cannot use the data directory: {error}");
+    let loaded = load_files(disk, trust, shared, ballot).map_err(describe_error)?;
+    if loaded.saved > 0 || loaded.staged.is_some() {
+        return Ok(loaded);
+    }
+    let describe_seed_error = |error: HistoryError| format!("cannot import the file {SEED_FILE_NAME:?}: {error}");
+    let ballot = match unpack_seed_file(disk, trust, now).map_err(describe_seed_error)? {
+        None => return Ok(loaded),
+        Some(SeedProof::Proposed(ballot)) => Some(*ballot),
+        Some(SeedProof::Saved(_)) => None,
+    };
+    let mut seeded = load_files(disk, trust, shared, ballot).map_err(describe_error)?;
+    match seeded.damaged_files.pop() {
+        Some((_, error)) if seeded.saved == 0 && seeded.staged.is_none() => Err(describe_seed_error(error)),
+        _ => Ok(seeded),
+    }
+}
+
+fn load_files(
+    disk: &dyn Disk,
+    trust: &Trust,
+    shared: &SharedList,
+    ballot: Option<Delegated<Ballot>>,
+) -> Result<Loaded, HistoryError> {
+    let mut loader = Loader::open(disk, trust)?;
+    let mut list = loader.rebuild_list(None, RECENT_VERSION_COUNT);
+    let saved = list.as_ref().map_or(0, |list| list.get_base_id().number);
+    let staged = ballot.and_then(|ballot| {
+        let id = get_proposal(&ballot).map(|proposal| proposal.version).filter(|id| id.number == saved + 1)?;
+        let kind = FileKind::select_staged(id.number);
+        let (signed, file_size) = loader.stage_version(&mut list, id, kind)?;
+        Some((Staged { id, signed, file: FileName::new(id, kind), file_size }, ballot))
+    });
+    let summary = list.as_ref().map(List::summarize).unwrap_or_default();
+    *shared.lock_list() = list;
+    Ok(Loaded { history: loader.history, saved, staged, summary, damaged_files: loader.damaged_files })
+}

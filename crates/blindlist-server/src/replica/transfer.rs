@@ -1,0 +1,189 @@
+//! Building, downloading and verifying the objects of the replication lanes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindlist_link::{Download, FrameWriter, Object};
+use blindlist_protocol::messages::replication::HistoryObject;
+use blindlist_protocol::{CertifiedManifest, Delegated, Manifest, Trust, VersionId, decode, decode_prefix, encode};
+use blindlist_runtime::{Disk, Task, Time};
+use blindlist_table::{PopularSites, get_max_delta_size, get_max_snapshot_size};
+
+use super::files::{BEFORE_ANY_EXPIRY, FileKind, FileName, HistoryError, VersionFile, check_field};
+use super::history::History;
+use super::jobs::Jobs;
+use super::list::List;
+use super::objects::{BuildTask, create_object};
+
+/// A file that could not be read, and why.
+pub(crate) type ReadFailure = (FileName, HistoryError);
+
+/// Starts the job that builds the object `name`, if `history` suggests that this node has it.
+pub(crate) fn build_object(jobs: &Jobs, history: &History, name: HistoryObject) -> Option<BuildTask<ReadFailure>> {
+    let is_valid_range = |first: u64, last: u64| first <= last && last - first < HistoryObject::MAX_VERSION_COUNT;
+    Some(match name {
+        HistoryObject::Certificates { first, last } if is_valid_range(first, last) => {
+            let get_certified = |number| Some(Arc::clone(&history.get_entry(number)?.certified));
+            let certified: Vec<_> = (first..=last).map(get_certified).collect::<Option<_>>()?;
+            jobs.spawn_disk(move |_| Ok(create_object(encode(&certified.iter().map(|value| &**value).collect::<Vec<_>>()))))
+        }
+        HistoryObject::Deltas { first, last } if is_valid_range(first, last.number) => {
+            let versions = list_versions(history, first, last)?;
+            jobs.spawn_disk(move |disk| read_deltas(disk, &versions))
+        }
+        HistoryObject::Snapshot(version) => {
+            jobs.spawn_disk(move |disk| read_file(disk, FileName::new(version, FileKind::Snapshot)).map(create_object))
+        }
+        _ => return None,
+    })
+}
+
+/// Returns the saved versions from the number `first` on, followed by `last`.
+fn list_versions(history: &History, first: u64, last: VersionId) -> Option<Vec<VersionId>> {
+    (first..last.number).map(|number| history.get_id(number)).chain([Some(last)]).collect()
+}
+
+fn read_file(disk: &dyn Disk, file: FileName) -> Result<Vec<u8>, ReadFailure> {
+    file.read_or_remove(disk).map_err(|error| (file, error))
+}
+
+fn read_deltas(disk: &dyn Disk, versions: &[VersionId]) -> Result<Object, ReadFailure> {
+    let mut bytes = Vec::new();
+    for &version in versions {
+        let file = read_file(disk, FileName::new(version, FileKind::Delta))?;
+        bytes.extend(encode(&file.len()));
+        bytes.extend(file);
+        if bytes.len() >= HistoryObject::DELTA_BATCH_SIZE {
+            break;
+        }
+    }
+    Ok(create_object(bytes))
+}
+
+/// A downloaded delta file or snapshot file that matches its signed manifest.
+pub(crate) struct VerifiedFile {
+    pub id: VersionId,
+    pub signed: Delegated<Manifest>,
+    pub bytes: Vec<u8>,
+    /// The contents of a snapshot, which verifying it has built.
+    pub list: Option<List>,
+}
+
+impl VerifiedFile {
+    pub fn get_name(&self) -> FileName {
+        FileName::new(self.id, if self.list.is_some() { FileKind::Snapshot } else { FileKind::Delta })
+    }
+}
+
+/// The verified contents of one object.
+#[derive(Default)]
+pub(crate) struct Contents {
+    pub certificates: Vec<CertifiedManifest>,
+    pub files: Vec<VerifiedFile>,
+}
+
+/// Checks that `bytes` are the object `name`. `versions` are those of a [`HistoryObject::Deltas`].
+fn verify_object(
+    trust: &Trust,
+    name: HistoryObject,
+    versions: &[VersionId],
+    bytes: Vec<u8>,
+) -> Result<Contents, HistoryError> {
+    let mut contents = Contents::default();
+    match name {
+        HistoryObject::Certificates { first, last } => {
+            contents.certificates = decode(&bytes)?;
+            let numbers = contents.certificates.iter().map(|certified| certified.manifest.get_unverified().number);
+            check_field(first, "number", numbers.eq(first..=last))?;
+            for certified in &contents.certificates {
+                certified.verify(trust, BEFORE_ANY_EXPIRY)?;
+            }
+        }
+        HistoryObject::Deltas { first, .. } => {
+            let mut rest = bytes.as_slice();
+            for &id in versions {
+                let (size, tail) = decode_prefix(rest)?;
+                let file;
+                (file, rest) = tail.split_at_checked(size).ok_or(HistoryError::Checksum)?;
+                let signed = VersionFile::decode_version(trust, FileKind::Delta, id, file)?.signed;
+                contents.files.push(VerifiedFile { id, signed, bytes: file.to_vec(), list: None });
+                if rest.is_empty() {
+                    break;
+                }
+            }
+            check_field(first, "size", rest.is_empty())?;
+        }
+        HistoryObject::Snapshot(id) => {
+            let file = VersionFile::decode_version(trust, FileKind::Snapshot, id, &bytes)?;
+            let list = Some(List::from_snapshot(trust, &file)?);
+            contents.files.push(VerifiedFile { id, signed: file.signed, bytes, list });
+        }
+    }
+    Ok(contents)
+}
+
+/// The download of one object, until it has been verified.
+pub(crate) struct Transfer {
+    pub name: HistoryObject,
+    /// The peers that are asked, as a bit for each peer index.
+    pub sources: u32,
+    versions: Vec<VersionId>,
+    download: Download,
+    last_progress: Time,
+    verification: Option<Task<Result<Contents, HistoryError>>>,
+}
+
+impl Transfer {
+    /// Returns `None` if `history` lacks a certificate that names one of the versions of `name`.
+    pub fn new(trust: &Trust, history: &History, name: HistoryObject, now: Time) -> Option<Self> {
+        let file_overhead = PopularSites::MAX_ENCODED_SIZE + CertifiedManifest::MAX_SIZE;
+        let (max_size, versions) = match name {
+            HistoryObject::Certificates { .. } => {
+                (HistoryObject::MAX_VERSION_COUNT as usize * CertifiedManifest::MAX_SIZE, Vec::new())
+            }
+            HistoryObject::Deltas { first, last } => (
+                HistoryObject::DELTA_BATCH_SIZE + get_max_delta_size(trust.geometry()) + file_overhead,
+                list_versions(history, first, last)?,
+            ),
+            HistoryObject::Snapshot(_) => (get_max_snapshot_size(trust.geometry()) + file_overhead, Vec::new()),
+        };
+        let download = Download::new(encode(&name), max_size);
+        Some(Self { name, sources: 0, versions, download, last_progress: now, verification: None })
+    }
+
+    pub fn is_requesting(&self, peer_index: usize) -> bool {
+        self.sources >> peer_index & 1 == 1 && self.verification.is_none()
+    }
+
+    /// Returns whether no chunk has arrived for `timeout`.
+    pub fn is_stalled(&self, now: Time, timeout: Duration) -> bool {
+        self.verification.is_none() && now - self.last_progress > timeout
+    }
+
+    pub fn write_request(&mut self, writer: &mut FrameWriter<'_>, peer_index: usize, lane_bytes: usize) {
+        self.download.write_request(writer, peer_index, lane_bytes);
+    }
+
+    pub fn handle_chunk(&mut self, now: Time, peer_index: usize, body: &[u8]) {
+        if self.is_requesting(peer_index) {
+            self.download.handle_chunk(peer_index, body);
+            self.last_progress = now;
+        }
+    }
+
+    /// Verifies the object once it has arrived. After an error the download starts again with another source.
+    pub fn poll_contents(&mut self, jobs: &Jobs, trust: &Arc<Trust>, now: Time) -> Option<Result<Contents, HistoryError>> {
+        if let Some(object) = self.download.take_complete() {
+            let (trust, name, versions) = (Arc::clone(trust), self.name, self.versions.clone());
+            self.verification = Some(jobs.spawn_compute(move || {
+                verify_object(&trust, name, &versions, object.verify().map_err(|_| HistoryError::Checksum)?)
+            }));
+        }
+        let result = Task::take_finished(&mut self.verification)?;
+        if result.is_err() {
+            self.download.restart();
+            self.last_progress = now;
+        }
+        Some(result)
+    }
+}

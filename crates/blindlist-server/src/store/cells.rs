@@ -1,0 +1,182 @@
+//! A store's links to the workers and frontends of its operator.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindlist_link::{FRAME_LANE_REQUEST, LaneSender, LinkCounters, Object, PeerConfig, PeerLinks, Schedule};
+use blindlist_protocol::messages::control::{
+    ControlShapes, FreshnessGrant, FreshnessRequest, SliceAssignment, Vouch, WorkerStatus,
+};
+use blindlist_protocol::messages::{Message, ObjectName};
+use blindlist_protocol::{
+    ConfigError, NodeConfig, NodeId, NodeSecret, Operator, OperatorSettings, Role, Topology, Trust, VersionId, decode,
+};
+use blindlist_runtime::{Now, Random, Time, Transmit};
+
+use crate::replica::peers::create_schedule;
+
+/// The control ticks of silence after which a worker or frontend counts as unresponsive.
+const SILENCE_TICKS: u32 = 10;
+
+/// A worker or frontend.
+struct Member {
+    link_index: usize,
+    lane: LaneSender,
+    status: WorkerStatus,
+    request: Option<FreshnessRequest>,
+}
+
+/// What a store that has caught up tells the members of its cells.
+pub(super) struct Announcement {
+    pub assignment: SliceAssignment,
+    pub vouches: Vec<Vouch>,
+}
+
+pub(super) struct Cells {
+    operator: Operator,
+    pub settings: OperatorSettings,
+    shapes: ControlShapes,
+    links: PeerLinks,
+    schedule: Schedule,
+    members: BTreeMap<NodeId, Member>,
+    nodes_by_link: BTreeMap<usize, NodeId>,
+}
+
+impl Cells {
+    pub fn new(
+        config: &NodeConfig,
+        secret: &NodeSecret,
+        trust: Arc<Trust>,
+        mut random: Box<dyn Random>,
+        now: Now,
+    ) -> Result<Self, ConfigError> {
+        let topology = config.get_topology()?;
+        let schedule = create_schedule(now, topology.settings.control_interval(), &mut *random);
+        let (identity, prologue) = (secret.create_identity(), trust.get_prologue());
+        let mut cells = Self {
+            operator: config.get_operator()?,
+            settings: topology.settings.clone(),
+            shapes: ControlShapes::new(&topology.settings)?,
+            links: PeerLinks::new(config.node.into(), identity, prologue, trust, random, 0, Vec::new()),
+            schedule,
+            members: BTreeMap::new(),
+            nodes_by_link: BTreeMap::new(),
+        };
+        cells.set_topology(topology);
+        Ok(cells)
+    }
+
+    /// Adds and removes links to match `topology`. The links of unchanged members keep their sessions.
+    pub fn set_topology(&mut self, topology: &Topology) {
+        let mut addresses: BTreeMap<NodeId, SocketAddr> = BTreeMap::new();
+        let get_node = |role, index| NodeId::new(self.operator, role, index);
+        for cell in &topology.cells {
+            addresses.extend(cell.iter_workers().map(|(index, address)| (get_node(Role::Worker, index), address)));
+            addresses.extend(cell.iter_frontends().map(|(index, peer)| (get_node(Role::Frontend, index), peer.internal)));
+        }
+        self.members.retain(|node, member| {
+            let is_kept = self.links.get_config(member.link_index).map(|link| &link.address) == addresses.get(node);
+            if !is_kept {
+                self.links.remove_peer(member.link_index);
+            }
+            is_kept
+        });
+        for (node, address) in addresses {
+            let shape = if node.role == Role::Worker { self.shapes.store_to_worker } else { self.shapes.store_to_frontend };
+            let config = PeerConfig { id: node.into(), address, shape, interval: self.schedule.get_interval() };
+            self.members.entry(node).or_insert_with(|| Member {
+                link_index: self.links.add_peer(config),
+                lane: LaneSender::new(),
+                status: WorkerStatus::default(),
+                request: None,
+            });
+        }
+        self.nodes_by_link = self.members.iter().map(|(&node, member)| (member.link_index, node)).collect();
+    }
+
+    pub fn get_next_deadline(&self) -> Time {
+        self.schedule.get_next_deadline()
+    }
+
+    pub fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        let Some((link_index, frames)) = self.links.handle_datagram(now, source, datagram) else { return };
+        let Some(member) = self.nodes_by_link.get(&link_index).and_then(|node| self.members.get_mut(node)) else {
+            return;
+        };
+        for (kind, body) in frames {
+            match kind {
+                FRAME_LANE_REQUEST => member.lane.handle_request(body),
+                WorkerStatus::KIND => member.status = WorkerStatus::decode_frame(body).unwrap_or_default(),
+                FreshnessRequest::KIND => {
+                    let Ok(request) = FreshnessRequest::decode_frame(body) else { continue };
+                    let is_newer = |last: FreshnessRequest| {
+                        last.incarnation != request.incarnation || last.send_time < request.send_time
+                    };
+                    if member.request.is_none_or(is_newer) {
+                        member.request = Some(request);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Sends the tick that is due, if any. `resolve` gets a member, its link's index and the object that it requests.
+    pub fn send_due_tick(
+        &mut self,
+        now: Now,
+        output: &mut dyn Transmit,
+        create_announcement: impl FnOnce() -> Option<Announcement>,
+        mut resolve: impl FnMut(NodeId, usize, ObjectName) -> Option<Object>,
+    ) {
+        if self.schedule.poll_tick(now.time).is_none() {
+            return;
+        }
+        let announcement = create_announcement();
+        for (&node, member) in &mut self.members {
+            self.links.send_tick(now, member.link_index, output, |writer| {
+                let Some(Announcement { assignment, vouches }) = &announcement else { return };
+                match (node.role, member.request) {
+                    (Role::Worker, _) => assignment.write_frame(writer),
+                    (_, Some(request)) => FreshnessGrant { request, vouches: vouches.clone() }.write_frame(writer),
+                    (_, None) => false,
+                };
+                member.lane.write_chunks(writer, |name| resolve(node, member.link_index, decode(name).ok()?));
+            });
+        }
+    }
+
+    pub fn get_silence_timeout(&self) -> Duration {
+        self.schedule.get_interval() * SILENCE_TICKS
+    }
+
+    fn iter_responsive(&self, role: Role, now: Now) -> impl Iterator<Item = (&NodeId, &Member)> {
+        let timeout = self.get_silence_timeout();
+        let members = self.members.iter();
+        members.filter(move |(node, member)| node.role == role && self.links.get_silence(member.link_index, now) < timeout)
+    }
+
+    pub fn count_responsive(&self, role: Role, now: Now) -> usize {
+        self.iter_responsive(role, now).count()
+    }
+
+    /// Returns whether every partition that can be decoded for the version `parent` can be decoded for `staged` too.
+    pub fn can_serve_successor(&self, parent: VersionId, staged: VersionId, now: Now) -> bool {
+        let shard_count = self.settings.data_shards + self.settings.parity_shards;
+        let mut holder_counts: BTreeMap<usize, [usize; 2]> = BTreeMap::new();
+        for (node, member) in self.iter_responsive(Role::Worker, now) {
+            let counts = holder_counts.entry(node.index as usize / shard_count).or_default();
+            for (count, version) in counts.iter_mut().zip([parent, staged]) {
+                *count += usize::from(member.status.held.contains(&version.get_key()));
+            }
+        }
+        let required = self.settings.data_shards;
+        holder_counts.values().all(|&[parent_count, staged_count]| parent_count < required || staged_count >= required)
+    }
+
+    pub fn get_counters(&self) -> LinkCounters {
+        *self.links.get_counters()
+    }
+}

@@ -1,0 +1,212 @@
+//! The store: keeps versions durably, signs receipts, feeds its operator's workers and vouches for freshness.
+
+mod acceptor;
+mod cells;
+mod freshness;
+mod slices;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindlist_link::LinkCounters;
+use blindlist_protocol::messages::control::{SliceAssignment, Vouch};
+use blindlist_protocol::{ConfigError, MAX_LIVE_VERSIONS, NodeConfig, NodeSecret, Operator, Role, VersionId};
+use blindlist_runtime::{Node, Now, SocketIndex, Task, Time, Transmit};
+use serde::Serialize;
+
+use self::acceptor::{Acceptor, DurableState};
+use self::cells::{Announcement, Cells};
+use self::slices::SliceServer;
+use crate::replica::startup::{Loaded, load_directory};
+use crate::replica::{Replica, ReplicaStatus};
+use crate::{Resources, StartError, create_coding};
+
+/// An update is large if one lane needs more than the freshness bound divided by this to carry it to a worker.
+const LARGE_UPDATE_DIVISOR: u32 = 20;
+/// Workers get this long for a large update, plus its transfer time multiplied by [`STAGING_TIMEOUT_FACTOR`].
+const MIN_STAGING_TIMEOUT: Duration = Duration::from_secs(10);
+const STAGING_TIMEOUT_FACTOR: u32 = 3;
+
+/// The state of a [`Store`]. No field depends on lookups.
+#[derive(Clone, Debug, Serialize)]
+pub struct StoreStatus {
+    /// Whether the store has caught up since its start. Only then does it vote, sign, vouch and feed workers.
+    pub is_caught_up: bool,
+    /// The newest saved version that the store holds.
+    pub saved_version: Option<u64>,
+    /// Whether a large staged version waits for the workers before the store votes for it.
+    pub is_waiting_for_workers: bool,
+    /// The workers that were heard within the last ten control ticks.
+    pub responsive_worker_count: usize,
+    /// The frontends that were heard within the last ten control ticks.
+    pub responsive_frontend_count: usize,
+    /// The size of the objects that workers and frontends are downloading.
+    pub control_backlog_bytes: u64,
+    /// Dropped datagrams and handshakes on the links to workers and frontends.
+    pub control_links: LinkCounters,
+    /// The history, the disk and the replication links.
+    pub replica: ReplicaStatus,
+}
+
+/// One of the three stores of an operator.
+pub struct Store {
+    config: NodeConfig,
+    secret: NodeSecret,
+    operator: Operator,
+    start_time: Time,
+    load_task: Option<Task<Result<(DurableState, Loaded), String>>>,
+    /// `None` until the data directory has been loaded.
+    acceptor: Option<Acceptor>,
+    replica: Replica,
+    cells: Cells,
+    slices: SliceServer,
+    /// The staged version, and until when the store's vote for it waits for the workers.
+    staging_deadline: Option<(VersionId, Time)>,
+    exit_reason: Option<String>,
+}
+
+impl Store {
+    /// Checks the configuration and starts to load the data directory. The links run from the first tick.
+    pub fn new(config: &NodeConfig, secret: NodeSecret, mut resources: Resources, now: Now) -> Result<Self, StartError> {
+        let trust = config.validate(Role::Store, &secret, now.unix_seconds)?;
+        let coding = create_coding(&trust, &config.get_topology()?.settings)?;
+        let replica = Replica::new(config, &secret, trust, &mut resources, now)?;
+        let cells = Cells::new(config, &secret, Arc::clone(&replica.trust), resources.random, now)?;
+        let (disk, trust, list) = (resources.disk, Arc::clone(&replica.trust), replica.pipeline.list.clone());
+        // Loading is mostly table work, and nothing else uses the disk before it ends.
+        let load_task = replica.jobs.spawn_compute(move || {
+            let state = DurableState::read(&*disk).map_err(|error| format!("cannot read the state file: {error}"))?;
+            let loaded = load_directory(&*disk, &trust, now, &list, state.staged.clone())?;
+            Ok((state, loaded))
+        });
+        Ok(Self {
+            config: config.clone(),
+            secret,
+            operator: config.get_operator()?,
+            start_time: now.time,
+            load_task: Some(load_task),
+            acceptor: None,
+            replica,
+            cells,
+            slices: SliceServer::new(coding),
+            staging_deadline: None,
+            exit_reason: None,
+        })
+    }
+
+    /// Adopts the cells of `config`. Any other change needs a restart, and is an error that changes nothing.
+    pub fn reload(&mut self, config: &NodeConfig, now: Now) -> Result<(), ConfigError> {
+        config.validate(Role::Store, &self.secret, now.unix_seconds)?;
+        let topology = config.get_topology()?;
+        let mut expected = NodeConfig { directory: config.directory.clone(), ..self.config.clone() };
+        expected.topology.iter_mut().for_each(|expected| expected.cells.clone_from(&topology.cells));
+        if *config != expected {
+            return Err(ConfigError::Invalid("only topology.cells can change while a store runs".into()));
+        }
+        self.cells.set_topology(topology);
+        self.config = expected;
+        Ok(())
+    }
+
+    /// Returns the state of the store.
+    pub fn get_status(&self, now: Now) -> StoreStatus {
+        StoreStatus {
+            is_caught_up: self.acceptor.as_ref().is_some_and(|acceptor| acceptor.is_caught_up),
+            saved_version: Some(self.replica.pipeline.saved).filter(|&number| number > 0),
+            is_waiting_for_workers: self.staging_deadline.is_some_and(|(_, deadline)| now.time < deadline),
+            responsive_worker_count: self.cells.count_responsive(Role::Worker, now),
+            responsive_frontend_count: self.cells.count_responsive(Role::Frontend, now),
+            control_backlog_bytes: self.slices.get_total_size(),
+            control_links: self.cells.get_counters(),
+            replica: self.replica.get_status(now),
+        }
+    }
+
+    fn finish_loading(&mut self) {
+        match Task::take_finished(&mut self.load_task) {
+            Some(Ok((state, loaded))) => {
+                let staged = self.replica.install_loaded(loaded);
+                let secret = self.secret.clone();
+                self.acceptor = Some(Acceptor::new(secret, self.operator, self.start_time, &self.replica, state, staged));
+            }
+            Some(Err(reason)) => self.exit_reason = Some(reason),
+            None => {}
+        }
+    }
+
+    /// Returns whether the store may vote for the staged version.
+    ///
+    /// The first receipt starts the expiry of the parent version, so a large update reaches the workers before that.
+    fn update_staging_deadline(&mut self, now: Now) -> bool {
+        let pipeline = &self.replica.pipeline;
+        let is_caught_up = self.acceptor.as_ref().is_some_and(|acceptor| acceptor.is_caught_up);
+        let staged = pipeline.get_staged_id().filter(|_| is_caught_up);
+        self.staging_deadline.take_if(|(version, _)| Some(*version) != staged);
+        let (Some(staged), Some(parent)) = (staged, self.replica.history().get_id(pipeline.saved)) else { return true };
+        let (_, deadline) = self.staging_deadline.get_or_insert_with(|| {
+            let row_count = pipeline.summary.staged_row_count;
+            let transfer_time = self.slices.estimate_transfer_time(&self.cells.settings, row_count);
+            let max_transfer_time = self.replica.trust.generation().freshness() / LARGE_UPDATE_DIVISOR;
+            let is_large = row_count.is_none() || transfer_time > max_transfer_time;
+            let timeout = MIN_STAGING_TIMEOUT + transfer_time * STAGING_TIMEOUT_FACTOR;
+            (staged, if is_large { now.time + timeout } else { now.time })
+        });
+        // A store that has just started has not heard its workers yet.
+        let has_heard_workers = now.time - self.start_time > self.cells.get_silence_timeout();
+        if now.time < *deadline && has_heard_workers && self.cells.can_serve_successor(parent, staged, now) {
+            *deadline = now.time;
+        }
+        now.time >= *deadline
+    }
+}
+
+fn create_announcement(replica: &Replica, acceptor: &Acceptor, now: Now) -> Announcement {
+    let pipeline = &replica.pipeline;
+    let numbers = (pipeline.saved + 1).saturating_sub(MAX_LIVE_VERSIONS as u64)..=pipeline.saved;
+    let live: Vec<_> = replica.history().iter_entries(numbers).map(|entry| entry.id).collect();
+    let create_vouch =
+        |&version: &VersionId| Vouch { version, validity_ms: acceptor.freshness.get_validity_ms(version.number, now.time) };
+    let vouches = live.iter().map(create_vouch).filter(|vouch| vouch.validity_ms > 0).collect();
+    let (patch_floor, slice_floor) = (pipeline.summary.patch_floor, pipeline.summary.slice_floor);
+    Announcement { assignment: SliceAssignment { live, staged: pipeline.get_staged_id(), patch_floor, slice_floor }, vouches }
+}
+
+impl Node for Store {
+    fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
+        match socket {
+            0 => self.cells.handle_datagram(now, source, datagram),
+            _ => self.replica.handle_datagram(now, source, datagram),
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
+        let acceptor = self.acceptor.as_ref();
+        self.replica.send_due_tick(now, output, || Some(acceptor?.create_report(now)));
+        self.cells.send_due_tick(
+            now,
+            output,
+            || Some(create_announcement(&self.replica, acceptor.filter(|acceptor| acceptor.is_caught_up)?, now)),
+            |node, link_index, name| self.slices.request_object(&self.replica, now.time, node, link_index, name),
+        );
+        self.finish_loading();
+        if self.acceptor.is_some() {
+            self.replica.collect_results(now);
+        }
+        let may_vote = self.update_staging_deadline(now);
+        if let Some(acceptor) = &mut self.acceptor {
+            let proposed = acceptor.advance(&mut self.replica, now, may_vote);
+            self.replica.pursue_version(now, proposed);
+            self.slices.advance(&self.replica, now.time);
+        }
+        self.replica.schedule_poll(now);
+    }
+
+    fn get_next_deadline(&self) -> Time {
+        self.replica.get_next_deadline().min(self.cells.get_next_deadline())
+    }
+
+    fn get_exit_reason(&self) -> Option<String> {
+        self.exit_reason.clone()
+    }
+}
