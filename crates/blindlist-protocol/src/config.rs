@@ -4,7 +4,6 @@ use std::fmt::Display;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
-use blindlist_link::derive_public_key;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -93,7 +92,7 @@ impl NodeConfig {
         }
         let delegation = trust.verify_delegation(&secret.delegation, unix_seconds)?;
         let has_delegated_keys = delegation.verifying_key == secret.signing_key.derive_verifying_key()
-            && delegation.link_key.0 == derive_public_key(secret.link_key.expose_bytes());
+            && delegation.link_key == secret.link_key.derive_link_key();
         if delegation.node != self.node || !has_delegated_keys {
             return Err(ConfigError::Invalid(format!("the secret keys are not delegated to {}", self.node)));
         }

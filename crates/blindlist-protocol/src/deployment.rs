@@ -57,22 +57,20 @@ impl Deployment {
             });
             allocate_address(node, purpose)
         };
-        let replication = Replication {
-            interval_ms: spec.replication_interval_ms,
-            lane_bytes: spec.replication_lane_bytes,
-            datagram_size: spec.settings.datagram_size,
-            retention_seconds: spec.retention_seconds,
-            publishers: (0..spec.publisher_count)
+        let replication = spec.create_replication(
+            (0..spec.publisher_count)
                 .map(|index| allocate(NodeId::new_publisher(index), SocketPurpose::Replication))
                 .collect(),
-            stores: Operator::BOTH.map(|operator| {
+            Operator::BOTH.map(|operator| {
                 std::array::from_fn(|index| {
                     allocate(NodeId::new(operator, Role::Store, index), SocketPurpose::Replication)
                 })
             }),
-        };
+        );
         let topologies = Operator::BOTH.map(|operator| {
-            create_topology(spec, &mut |role, index, purpose| allocate(NodeId::new(operator, role, index), purpose))
+            create_topology(spec, 0..spec.cell_count, &mut |role, index, purpose| {
+                allocate(NodeId::new(operator, role, index), purpose)
+            })
         });
         let directories = Operator::BOTH.map(|operator| {
             let directory =
@@ -105,14 +103,16 @@ impl Deployment {
     }
 }
 
-fn create_topology(
+/// Returns a topology with the settings of `spec` and the cells `cell_indices`, whose addresses come from `allocate`.
+pub fn create_topology(
     spec: &DeploymentSpec,
+    cell_indices: impl Iterator<Item = usize>,
     allocate: &mut dyn FnMut(Role, usize, SocketPurpose) -> SocketAddr,
 ) -> Topology {
     let worker_count = spec.settings.get_worker_count();
-    let frontend_count = spec.settings.groups_per_cell * usize::from(spec.generation.frontends_per_client);
+    let frontend_count = spec.settings.get_frontend_count(&spec.generation);
     let stores = std::array::from_fn(|index| allocate(Role::Store, index, SocketPurpose::Internal));
-    let cells = (0..spec.cell_count).map(|index| Cell {
+    let cells = cell_indices.map(|index| Cell {
         index,
         workers: (index * worker_count..(index + 1) * worker_count)
             .map(|node_index| allocate(Role::Worker, node_index, SocketPurpose::Internal))

@@ -34,6 +34,11 @@ impl SecretKey {
     pub fn derive_verifying_key(&self) -> PublicKey {
         ByteArray(SigningKey::from_bytes(self.expose_bytes()).verifying_key().to_bytes())
     }
+
+    /// Returns the X25519 public key of this key.
+    pub fn derive_link_key(&self) -> PublicKey {
+        ByteArray(derive_public_key(self.expose_bytes()))
+    }
 }
 
 impl Drop for SecretKey {
@@ -94,7 +99,7 @@ impl NodeSecret {
         let delegation = Delegation {
             node,
             verifying_key: signing_key.derive_verifying_key(),
-            link_key: ByteArray(derive_public_key(link_key.expose_bytes())),
+            link_key: link_key.derive_link_key(),
             not_after,
         };
         Self { signing_key, link_key, ticket_key, delegation: Signed::sign(delegation, root) }

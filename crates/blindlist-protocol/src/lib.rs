@@ -16,7 +16,7 @@ mod trust;
 mod version;
 
 pub use config::{ClientConfig, ConfigError, NodeConfig, Replication};
-pub use deployment::{Deployment, SocketPurpose};
+pub use deployment::{Deployment, SocketPurpose, create_topology};
 pub use encoding::{ByteArray, DecodeError, Digest, decode, decode_prefix, encode};
 pub use generation::{CLIENT_DATAGRAM_SIZE, Generation};
 pub use keys::{Delegation, NodeSecret, PublicKey, SecretKey};

@@ -1,10 +1,12 @@
 //! The standard sets of parameters.
 
+use std::net::SocketAddr;
+
 use blindlist_table::RECORD_SIZE;
 use serde::{Deserialize, Serialize};
 
 use crate::config::check_range;
-use crate::{ConfigError, Generation, OperatorSettings};
+use crate::{ConfigError, Generation, OperatorSettings, Replication, STORE_COUNT};
 
 /// A named set of parameters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,11 +44,11 @@ pub struct DeploymentSpec {
     pub cell_count: usize,
     /// The addresses at which a publisher may run.
     pub publisher_count: usize,
-    /// See [`Replication::interval_ms`](crate::Replication::interval_ms).
+    /// See [`Replication::interval_ms`].
     pub replication_interval_ms: u32,
-    /// See [`Replication::lane_bytes`](crate::Replication::lane_bytes).
+    /// See [`Replication::lane_bytes`].
     pub replication_lane_bytes: usize,
-    /// See [`Replication::retention_seconds`](crate::Replication::retention_seconds).
+    /// See [`Replication::retention_seconds`].
     pub retention_seconds: u64,
 }
 
@@ -141,6 +143,22 @@ impl DeploymentSpec {
         self.settings.worker_lane_bytes =
             compute_lane_bytes(slice_bytes, worker_seconds, self.settings.control_interval_ms);
         self.replication_lane_bytes = compute_lane_bytes(table_bytes, store_seconds, self.replication_interval_ms);
+    }
+
+    /// Returns the replication settings of this spec, with the given sockets.
+    pub fn create_replication(
+        &self,
+        publishers: Vec<SocketAddr>,
+        stores: [[SocketAddr; STORE_COUNT]; 2],
+    ) -> Replication {
+        Replication {
+            interval_ms: self.replication_interval_ms,
+            lane_bytes: self.replication_lane_bytes,
+            datagram_size: self.settings.datagram_size,
+            retention_seconds: self.retention_seconds,
+            publishers,
+            stores,
+        }
     }
 
     /// Checks every value.

@@ -45,6 +45,11 @@ impl OperatorSettings {
         2 * self.row_ranges * (self.data_shards + self.parity_shards)
     }
 
+    /// Returns the frontends of one cell.
+    pub fn get_frontend_count(&self, generation: &Generation) -> usize {
+        self.groups_per_cell * usize::from(generation.frontends_per_client)
+    }
+
     /// Returns `batch_interval_ms` as a duration.
     pub fn batch_interval(&self) -> Duration {
         Duration::from_millis(self.batch_interval_ms.into())
@@ -148,6 +153,9 @@ pub struct Topology {
 }
 
 impl Topology {
+    /// The highest index of a cell.
+    pub const MAX_CELL_INDEX: usize = 4095;
+
     /// Returns the cell with `cell_index`.
     pub fn find_cell(&self, cell_index: usize) -> Option<&Cell> {
         self.cells.iter().find(|cell| cell.index == cell_index)
@@ -170,11 +178,11 @@ impl Topology {
     pub fn validate(&self, generation: &Generation) -> Result<(), ConfigError> {
         self.settings.validate(generation)?;
         let worker_count = self.settings.get_worker_count();
-        let frontend_count = self.settings.groups_per_cell * usize::from(generation.frontends_per_client);
+        let frontend_count = self.settings.get_frontend_count(generation);
         let mut indices = BTreeSet::new();
         check_range("the number of cells", self.cells.len(), 1..=1024)?;
         for cell in &self.cells {
-            check_range("a cell's index", cell.index, 0..=4095)?;
+            check_range("a cell's index", cell.index, 0..=Self::MAX_CELL_INDEX)?;
             check_range("the number of a cell's workers", cell.workers.len(), worker_count..=worker_count)?;
             check_range("the number of a cell's frontends", cell.frontends.len(), frontend_count..=frontend_count)?;
             if !indices.insert(cell.index) {
