@@ -1,0 +1,257 @@
+//! The client handle and its functions.
+
+use std::ffi::{CStr, OsStr, c_char};
+use std::fs::File;
+use std::mem::MaybeUninit;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, PoisonError, mpsc};
+use std::time::Duration;
+
+use blindlist_client::{CallerId, CheckEvent, CheckUpdate, Client, ClientOptions, FilterError, StartError, read_clock};
+
+use crate::error::{BlindlistCode, Error, run_guarded};
+use crate::event::{BlindlistEvent, create_event};
+
+/// The most submitted checks whose final event has not been received.
+pub const BLINDLIST_MAX_PENDING_CHECKS: usize = 65536;
+
+/// A running client: one thread and one UDP socket.
+pub struct BlindlistClient {
+    client: Client,
+    event_sender: mpsc::Sender<CheckEvent>,
+    events: Mutex<mpsc::Receiver<CheckEvent>>,
+    pending_count: AtomicUsize,
+}
+
+/// A client's state.
+#[repr(C)]
+pub struct BlindlistStatus {
+    /// The version that checks are answered from, or 0 if there is no fresh one.
+    pub version: u64,
+    /// The version of the prefilter, or 0 if there is none.
+    pub filter_version: u64,
+    /// The lookups that wait for a slot. It depends on the user's activity and must stay on the device.
+    pub queued_lookups: usize,
+    /// The most lookups that may wait. A URL needs up to 30.
+    pub queue_capacity: usize,
+    /// Whether both operators have admitted the client and are responding.
+    pub is_connected: bool,
+    /// Whether the program should call `blindlist_install_filter_file`.
+    pub needs_filter_file: bool,
+}
+
+fn report_null_pointer(name: &str) -> Error {
+    Error::new(BlindlistCode::InvalidArgument, format_args!("{name} is NULL"))
+}
+
+/// # Safety
+///
+/// `client` is NULL or a running client.
+unsafe fn borrow_client<'a>(client: *const BlindlistClient) -> Result<&'a BlindlistClient, Error> {
+    // SAFETY: the caller's obligation.
+    unsafe { client.as_ref() }.ok_or_else(|| report_null_pointer("client"))
+}
+
+/// # Safety
+///
+/// `data` is NULL or readable for `size` bytes.
+unsafe fn borrow_bytes<'a>(name: &str, data: *const c_char, size: usize) -> Result<&'a [u8], Error> {
+    if data.is_null() {
+        return Err(report_null_pointer(name));
+    }
+    if isize::try_from(size).is_err() {
+        return Err(Error::new(BlindlistCode::InvalidArgument, format_args!("{name}_size {size} exceeds PTRDIFF_MAX")));
+    }
+    // SAFETY: the caller's obligation, and the checks above.
+    Ok(unsafe { std::slice::from_raw_parts(data.cast(), size) })
+}
+
+/// # Safety
+///
+/// `output` is NULL or writable.
+unsafe fn borrow_output<'a, T>(name: &str, output: *mut T) -> Result<&'a mut MaybeUninit<T>, Error> {
+    // SAFETY: the caller's obligation; `MaybeUninit<T>` has the layout of `T` and needs no initialized memory.
+    unsafe { output.cast::<MaybeUninit<T>>().as_mut() }.ok_or_else(|| report_null_pointer(name))
+}
+
+/// Starts a client from `config`, the text of a client TOML file. Checks may be submitted at once.
+///
+/// Start it at boot and keep it running: the start and the end of its links are visible on the network.
+///
+/// # Safety
+///
+/// `config` is readable for `config_size` bytes, and `client` is writable.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn blindlist_start_client(
+    config: *const c_char,
+    config_size: usize,
+    client: *mut *mut BlindlistClient,
+) -> BlindlistCode {
+    run_guarded(|| {
+        // SAFETY: the caller's obligations.
+        let (text, output) =
+            unsafe { (borrow_bytes("config", config, config_size)?, borrow_output("client", client)?) };
+        let config = toml::from_slice(text).map_err(|error| Error::new(BlindlistCode::InvalidConfig, error))?;
+        let client = Client::start(&config, ClientOptions::default()).map_err(|error| match error {
+            StartError::Config(_) => Error::new(BlindlistCode::InvalidConfig, error),
+            StartError::Io(_) => Error::new(BlindlistCode::Io, error),
+        })?;
+        let (event_sender, events) = mpsc::channel();
+        let client = BlindlistClient { client, event_sender, events: events.into(), pending_count: 0.into() };
+        output.write(Box::into_raw(Box::new(client)));
+        Ok(())
+    })
+}
+
+/// Stops and frees `client`. Events that have not been received are discarded.
+///
+/// # Safety
+///
+/// `client` is NULL or a running client, and no other call with it is in progress or follows.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn blindlist_stop_client(client: *mut BlindlistClient) {
+    run_guarded(|| {
+        // SAFETY: `blindlist_start_client` boxed it, and the caller gives up the only reference.
+        drop((!client.is_null()).then(|| unsafe { Box::from_raw(client) }));
+        Ok(())
+    });
+}
+
+/// Checks `url` and blocks until its final event, which is stored in `event`.
+///
+/// Each value of `caller`, such as a keyed hash of the initiating site, has its own queue share and cache.
+///
+/// # Safety
+///
+/// `client` is a running client, `url` is readable for `url_size` bytes, and `event` is writable.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn blindlist_check_url(
+    client: *const BlindlistClient,
+    caller: u64,
+    url: *const c_char,
+    url_size: usize,
+    event: *mut *mut BlindlistEvent,
+) -> BlindlistCode {
+    run_guarded(|| {
+        // SAFETY: the caller's obligations.
+        let (handle, url, output) =
+            unsafe { (borrow_client(client)?, borrow_bytes("url", url, url_size)?, borrow_output("event", event)?) };
+        output.write(create_event(0, CheckUpdate::Final(handle.client.check_url(CallerId(caller), url))));
+        Ok(())
+    })
+}
+
+/// Starts a check of `url` without blocking.
+///
+/// `blindlist_receive_event` then returns at most one suspected event and exactly one final event with `check_id`.
+///
+/// # Safety
+///
+/// `client` is a running client, and `url` is readable for `url_size` bytes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn blindlist_submit_check(
+    client: *const BlindlistClient,
+    caller: u64,
+    check_id: u64,
+    url: *const c_char,
+    url_size: usize,
+) -> BlindlistCode {
+    run_guarded(|| {
+        // SAFETY: the caller's obligations.
+        let (handle, url) = unsafe { (borrow_client(client)?, borrow_bytes("url", url, url_size)?) };
+        let increment = |count| (count < BLINDLIST_MAX_PENDING_CHECKS).then_some(count + 1);
+        handle.pending_count.fetch_update(Relaxed, Relaxed, increment).map_err(|count| {
+            Error::new(BlindlistCode::TooManyPendingChecks, format_args!("{count} checks are pending"))
+        })?;
+        handle.client.checker().submit_check(read_clock(), CallerId(caller), check_id, url, &handle.event_sender);
+        Ok(())
+    })
+}
+
+/// Waits up to `timeout_ms` for the next event of a submitted check, and stores it in `event`.
+///
+/// Concurrent calls run one after the other, so receive on one thread.
+///
+/// # Safety
+///
+/// `client` is a running client, and `event` is writable.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn blindlist_receive_event(
+    client: *const BlindlistClient,
+    timeout_ms: u32,
+    event: *mut *mut BlindlistEvent,
+) -> BlindlistCode {
+    run_guarded(|| {
+        // SAFETY: the caller's obligations.
+        let (handle, output) = unsafe { (borrow_client(client)?, borrow_output("event", event)?) };
+        let events = handle.events.lock().unwrap_or_else(PoisonError::into_inner);
+        let CheckEvent { check_id, update, .. } = events
+            .recv_timeout(Duration::from_millis(timeout_ms.into()))
+            .map_err(|_| Error::new(BlindlistCode::Timeout, format_args!("no event within {timeout_ms} ms")))?;
+        if matches!(update, CheckUpdate::Final(_)) {
+            handle.pending_count.fetch_sub(1, Relaxed);
+        }
+        output.write(create_event(check_id, update));
+        Ok(())
+    })
+}
+
+/// Stores the state of `client` in `status`.
+///
+/// # Safety
+///
+/// `client` is a running client, and `status` is writable.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn blindlist_get_status(
+    client: *const BlindlistClient,
+    status: *mut BlindlistStatus,
+) -> BlindlistCode {
+    run_guarded(|| {
+        // SAFETY: the caller's obligations.
+        let (handle, output) = unsafe { (borrow_client(client)?, borrow_output("status", status)?) };
+        let status = handle.client.checker().get_status(read_clock());
+        output.write(BlindlistStatus {
+            version: status.version.unwrap_or(0),
+            filter_version: status.filter_version.unwrap_or(0),
+            queued_lookups: status.queued_lookups,
+            queue_capacity: status.queue_capacity,
+            is_connected: status.is_connected,
+            needs_filter_file: status.needs_filter_file,
+        });
+        Ok(())
+    })
+}
+
+/// Verifies and installs the static prefilter file at `path`, and stores the version that it leads to in `version`.
+///
+/// Install the snapshot, then each following delta. Download them when `needs_filter_file` is set, and never because
+/// of a check: the time of a download is visible on the network.
+///
+/// # Safety
+///
+/// `client` is a running client, `path` is NUL-terminated, and `version` is writable.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn blindlist_install_filter_file(
+    client: *const BlindlistClient,
+    path: *const c_char,
+    version: *mut u64,
+) -> BlindlistCode {
+    run_guarded(|| {
+        if path.is_null() {
+            return Err(report_null_pointer("path"));
+        }
+        // SAFETY: the caller's obligations, and the check above.
+        let (handle, path, output) =
+            unsafe { (borrow_client(client)?, CStr::from_ptr(path), borrow_output("version", version)?) };
+        let result = File::open(OsStr::from_bytes(path.to_bytes()))
+            .map_err(FilterError::Io)
+            .and_then(|file| handle.client.checker().install_filter_file(read_clock(), file));
+        output.write(result.map_err(|error| match error {
+            FilterError::Io(_) => Error::new(BlindlistCode::Io, error),
+            _ => Error::new(BlindlistCode::InvalidFilterFile, error),
+        })?);
+        Ok(())
+    })
+}

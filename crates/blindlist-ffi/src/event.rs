@@ -1,0 +1,138 @@
+//! The C form of a check's updates.
+
+use std::ffi::c_char;
+
+use blindlist_client::{CheckResult, CheckUpdate, Match, ThreatType};
+
+/// UTF-8 text. It is not NUL-terminated.
+#[repr(C)]
+pub struct BlindlistText {
+    /// The first byte.
+    pub data: *const c_char,
+    /// The size in bytes.
+    pub size: usize,
+}
+
+impl BlindlistText {
+    fn new(text: &str) -> Self {
+        let data = if text.is_empty() { c"".as_ptr() } else { text.as_ptr().cast() };
+        Self { data, size: text.len() }
+    }
+}
+
+/// The category of a list entry.
+#[repr(C)]
+#[allow(missing_docs, reason = "the names are those of the list format")]
+pub enum BlindlistThreatType {
+    Malware = 1,
+    Phishing = 2,
+    Unwanted = 3,
+    Other = 4,
+}
+
+/// A list entry that covers the checked URL.
+#[repr(C)]
+pub struct BlindlistMatch {
+    /// The expression of the URL that is listed.
+    pub expression: BlindlistText,
+    /// The category.
+    pub threat_type: BlindlistThreatType,
+    /// The publisher's free text. Display it as text.
+    pub detail: BlindlistText,
+}
+
+impl BlindlistMatch {
+    fn new(found: &Match) -> Self {
+        let threat_type = match found.threat_type {
+            ThreatType::Malware => BlindlistThreatType::Malware,
+            ThreatType::Phishing => BlindlistThreatType::Phishing,
+            ThreatType::Unwanted => BlindlistThreatType::Unwanted,
+            ThreatType::Other => BlindlistThreatType::Other,
+        };
+        Self {
+            expression: BlindlistText::new(&found.expression),
+            threat_type,
+            detail: BlindlistText::new(&found.detail),
+        }
+    }
+}
+
+/// What an event says. Every value other than `BLINDLIST_VERDICT_SUSPECTED` is final.
+#[repr(C)]
+pub enum BlindlistVerdict {
+    /// There is no answer. This never means that the URL is safe.
+    Refused = 0,
+    /// No expression of the URL is listed.
+    NotListed = 1,
+    /// At least one expression of the URL is listed.
+    Listed = 2,
+    /// The prefilter matched. The final event follows.
+    Suspected = 3,
+}
+
+/// An update of a check. It and everything that it points to are valid until `blindlist_free_event`.
+#[repr(C)]
+pub struct BlindlistEvent {
+    /// The value given to `blindlist_submit_check`, or 0 from `blindlist_check_url`.
+    pub check_id: u64,
+    /// The kind of update.
+    pub verdict: BlindlistVerdict,
+    /// Whether the prefilter matched and no answer has confirmed or cleared the match. A refusal can have it set.
+    pub is_suspected: bool,
+    /// The list version of an answer, otherwise 0.
+    pub version: u64,
+    /// The listed expressions, most specific first.
+    pub matches: *const BlindlistMatch,
+    /// The length of `matches`; 0 unless the URL is listed.
+    pub match_count: usize,
+    /// Empty unless the check is refused: a stable code, a colon and an explanation.
+    pub reason: BlindlistText,
+}
+
+/// An event with the heap memory that it points to. `event` is first, so the two have one address.
+#[repr(C)]
+struct OwnedEvent {
+    event: BlindlistEvent,
+    memory: (Vec<Match>, Vec<BlindlistMatch>, String),
+}
+
+/// Returns an event that the caller must pass to [`blindlist_free_event`].
+pub(crate) fn create_event(check_id: u64, update: CheckUpdate) -> *mut BlindlistEvent {
+    use BlindlistVerdict::{Listed, NotListed, Refused, Suspected};
+    let (verdict, is_suspected, version, matches, reason) = match update {
+        CheckUpdate::Suspected => (Suspected, true, 0, Vec::new(), String::new()),
+        CheckUpdate::Final(CheckResult::Listed { version, matches }) => {
+            (Listed, false, version, matches, String::new())
+        }
+        CheckUpdate::Final(CheckResult::NotListed { version }) => {
+            (NotListed, false, version, Vec::new(), String::new())
+        }
+        CheckUpdate::Final(CheckResult::Refused { reason, suspected }) => {
+            (Refused, suspected, 0, Vec::new(), reason.to_string())
+        }
+    };
+    let views: Vec<_> = matches.iter().map(BlindlistMatch::new).collect();
+    let event = BlindlistEvent {
+        check_id,
+        verdict,
+        is_suspected,
+        version,
+        matches: views.as_ptr(),
+        match_count: views.len(),
+        reason: BlindlistText::new(&reason),
+    };
+    Box::into_raw(Box::new(OwnedEvent { event, memory: (matches, views, reason) })).cast()
+}
+
+/// Frees `event`. Events may outlive their client.
+///
+/// # Safety
+///
+/// `event` is NULL, or came from this library and has not been freed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn blindlist_free_event(event: *mut BlindlistEvent) {
+    if !event.is_null() {
+        // SAFETY: every event comes from `create_event`, which boxes an `OwnedEvent`.
+        drop(unsafe { Box::from_raw(event.cast::<OwnedEvent>()) });
+    }
+}

@@ -1,0 +1,13 @@
+//! The C ABI of [`blindlist_client`]. `include/blindlist.h` is generated from this crate.
+//!
+//! Events are pulled from a queue, so no code of the embedding program ever runs on the link thread.
+
+#![allow(unsafe_code)]
+
+mod client;
+mod error;
+mod event;
+
+pub use client::*;
+pub use error::{BlindlistCode, blindlist_get_last_error};
+pub use event::*;

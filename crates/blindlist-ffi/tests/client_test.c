@@ -1,0 +1,142 @@
+// Exercises the whole C ABI against a running cluster whose list is extension/test/list.jsonl.
+//
+// Usage: client_test CLIENT_TOML [FILTER_SNAPSHOT]
+
+#include <blindlist.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+#define EXPECT(condition)                                                                                  \
+  do {                                                                                                     \
+    if (!(condition)) {                                                                                    \
+      fprintf(stderr, "line %d: expected %s; last error: %s\n", __LINE__, #condition,                      \
+              blindlist_get_last_error());                                                                 \
+      exit(1);                                                                                             \
+    }                                                                                                      \
+  } while (0)
+
+static const char *const LISTED_URL = "https://www.phishing.test/login?user=1";
+static const char *const UNLISTED_URL = "https://unlisted.test/";
+enum { EVENT_TIMEOUT_MS = 60000, POLL_INTERVAL_MS = 50, MAX_CONFIG_SIZE = 1 << 20 };
+
+static bool has_prefix(BlindlistText text, const char *prefix) {
+  return text.size >= strlen(prefix) && memcmp(text.data, prefix, strlen(prefix)) == 0;
+}
+
+static bool is_equal(BlindlistText text, const char *expected) {
+  return text.size == strlen(expected) && has_prefix(text, expected);
+}
+
+static BlindlistClient *start_client(const char *path) {
+  static char config[MAX_CONFIG_SIZE];
+  FILE *file = fopen(path, "rb");
+  EXPECT(file != NULL);
+  size_t size = fread(config, 1, sizeof config, file);
+  fclose(file);
+  BlindlistClient *client = NULL;
+  EXPECT(blindlist_start_client(config, size, &client) == BLINDLIST_CODE_OK);
+  return client;
+}
+
+static void wait_until_ready(const BlindlistClient *client, bool has_filter) {
+  for (int elapsed_ms = 0;; elapsed_ms += POLL_INTERVAL_MS) {
+    BlindlistStatus status;
+    BlindlistEvent *event = NULL;
+    EXPECT(blindlist_get_status(client, &status) == BLINDLIST_CODE_OK);
+    if (status.is_connected && status.version > 0 && status.filter_version == (has_filter ? status.version : 0)) {
+      return;
+    }
+    EXPECT(elapsed_ms < EVENT_TIMEOUT_MS);
+    EXPECT(blindlist_receive_event(client, POLL_INTERVAL_MS, &event) == BLINDLIST_CODE_TIMEOUT);
+  }
+}
+
+static BlindlistEvent *receive_event(const BlindlistClient *client) {
+  BlindlistEvent *event = NULL;
+  EXPECT(blindlist_receive_event(client, EVENT_TIMEOUT_MS, &event) == BLINDLIST_CODE_OK);
+  return event;
+}
+
+static void expect_phishing_match(const BlindlistEvent *event) {
+  EXPECT(event->verdict == BLINDLIST_VERDICT_LISTED && event->version > 0 && event->match_count == 1);
+  EXPECT(event->matches[0].threat_type == BLINDLIST_THREAT_TYPE_PHISHING);
+  EXPECT(is_equal(event->matches[0].expression, "phishing.test/"));
+  EXPECT(is_equal(event->matches[0].detail, "Imitates the sign-in page of Example Bank"));
+}
+
+static void test_invalid_arguments(const BlindlistClient *client, const char *config_path) {
+  BlindlistClient *other = NULL;
+  BlindlistEvent *event = NULL;
+  uint64_t version = 0;
+  EXPECT(blindlist_start_client("trust = 1", 9, &other) == BLINDLIST_CODE_INVALID_CONFIG && other == NULL);
+  EXPECT(blindlist_start_client("\xff\0", 2, &other) == BLINDLIST_CODE_INVALID_CONFIG);
+  EXPECT(blindlist_check_url(NULL, 0, "a", 1, &event) == BLINDLIST_CODE_INVALID_ARGUMENT);
+  EXPECT(strcmp(blindlist_get_last_error(), "client is NULL") == 0);
+  EXPECT(blindlist_check_url(client, 0, "a", 1, NULL) == BLINDLIST_CODE_INVALID_ARGUMENT);
+  EXPECT(blindlist_submit_check(client, 0, 0, NULL, 0) == BLINDLIST_CODE_INVALID_ARGUMENT);
+  EXPECT(blindlist_submit_check(client, 0, 0, "a", SIZE_MAX) == BLINDLIST_CODE_INVALID_ARGUMENT);
+  EXPECT(blindlist_install_filter_file(client, "", &version) == BLINDLIST_CODE_IO);
+  EXPECT(blindlist_install_filter_file(client, config_path, &version) == BLINDLIST_CODE_INVALID_FILTER_FILE);
+  blindlist_free_event(NULL);
+  blindlist_stop_client(NULL);
+}
+
+static void test_blocking_checks(const BlindlistClient *client) {
+  BlindlistEvent *event = NULL;
+  EXPECT(blindlist_check_url(client, 1, LISTED_URL, strlen(LISTED_URL), &event) == BLINDLIST_CODE_OK);
+  expect_phishing_match(event);
+  blindlist_free_event(event);
+
+  EXPECT(blindlist_check_url(client, 1, UNLISTED_URL, strlen(UNLISTED_URL), &event) == BLINDLIST_CODE_OK);
+  EXPECT(event->verdict == BLINDLIST_VERDICT_NOT_LISTED && event->version > 0 && event->match_count == 0);
+  blindlist_free_event(event);
+
+  static char long_url[3 << 20];
+  memset(long_url, 'a', sizeof long_url);
+  EXPECT(blindlist_check_url(client, 1, long_url, sizeof long_url, &event) == BLINDLIST_CODE_OK);
+  EXPECT(event->verdict == BLINDLIST_VERDICT_REFUSED && has_prefix(event->reason, "url_too_long: "));
+  blindlist_free_event(event);
+}
+
+static void test_asynchronous_check(const BlindlistClient *client, bool has_filter) {
+  EXPECT(blindlist_submit_check(client, 2, 77, LISTED_URL, strlen(LISTED_URL)) == BLINDLIST_CODE_OK);
+  if (has_filter) {
+    BlindlistEvent *provisional = NULL;
+    EXPECT(blindlist_receive_event(client, 0, &provisional) == BLINDLIST_CODE_OK);
+    EXPECT(provisional->check_id == 77 && provisional->verdict == BLINDLIST_VERDICT_SUSPECTED);
+    blindlist_free_event(provisional);
+  }
+  BlindlistEvent *event = receive_event(client);
+  EXPECT(event->check_id == 77);
+  expect_phishing_match(event);
+  blindlist_free_event(event);
+}
+
+static void test_pending_limit(const BlindlistClient *client) {
+  size_t size = strlen(UNLISTED_URL);
+  for (uint64_t check_id = 0; check_id < BLINDLIST_MAX_PENDING_CHECKS; check_id++) {
+    EXPECT(blindlist_submit_check(client, 1, check_id, UNLISTED_URL, size) == BLINDLIST_CODE_OK);
+  }
+  EXPECT(blindlist_submit_check(client, 1, 0, UNLISTED_URL, size) == BLINDLIST_CODE_TOO_MANY_PENDING_CHECKS);
+  blindlist_free_event(receive_event(client));
+  EXPECT(blindlist_submit_check(client, 1, 0, UNLISTED_URL, size) == BLINDLIST_CODE_OK);
+}
+
+int main(int argc, char **argv) {
+  EXPECT(argc == 2 || argc == 3);
+  bool has_filter = argc == 3;
+  BlindlistClient *client = start_client(argv[1]);
+  if (has_filter) {
+    uint64_t version = 0;
+    EXPECT(blindlist_install_filter_file(client, argv[2], &version) == BLINDLIST_CODE_OK && version > 0);
+  }
+  wait_until_ready(client, has_filter);
+  test_invalid_arguments(client, argv[1]);
+  test_blocking_checks(client);
+  test_asynchronous_check(client, has_filter);
+  test_pending_limit(client);
+  blindlist_stop_client(client);
+  printf("client_test passed %s a prefilter\n", has_filter ? "with" : "without");
+  return 0;
+}
