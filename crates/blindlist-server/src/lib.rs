@@ -5,9 +5,17 @@
 
 mod frontend;
 mod operator_links;
+mod publisher;
+mod replica;
 mod resources;
+mod store;
 mod worker;
 
 pub use frontend::{DirectorySummary, Frontend, FrontendCounters, FrontendReport, MarginHistogram};
+pub use publisher::{Outcome, Publication, PublicationId, PublishError, Publisher, PublisherStatus, create_seed_file};
+pub use replica::{
+    HistoryError, PeerStatus, ReplicaStatus, SEED_FILE_NAME, export_seed_file, list_saved_versions, read_saved_version,
+};
 pub use resources::{Resources, StartError, create_coding};
+pub use store::{Store, StoreStatus};
 pub use worker::{EvaluatorCounters, Worker, WorkerOptions, WorkerReport};

@@ -62,7 +62,7 @@ pub struct ReplicaReport {
 
 impl Message for ReplicaReport {
     const KIND: u8 = 64;
-    const MAX_SIZE: usize = 990;
+    const MAX_SIZE: usize = 940;
 }
 
 /// The name of an object that a store or publisher pulls through its lane.

@@ -78,7 +78,12 @@ impl Author {
         Ok((outcome, draft))
     }
 
-    fn stage_first_version(&mut self, list: &mut Option<List>, mut table: Table, delta: Delta) -> Result<Draft, HistoryError> {
+    fn stage_first_version(
+        &mut self,
+        list: &mut Option<List>,
+        mut table: Table,
+        delta: Delta,
+    ) -> Result<Draft, HistoryError> {
         self.try_seeds(None, |seed| Ok(table.apply_delta(&delta, seed).map(drop)?))?;
         drop(delta);
         let prefilter = build_prefilter(&self.trust, &table, &self.popular_sites.clone().unwrap_or_default())?;
@@ -90,13 +95,17 @@ impl Author {
 
     fn stage_successor(&mut self, list: &mut List, delta: &Delta) -> Result<Draft, HistoryError> {
         let current_sites = list.get_base_prefilter().map(|state| state.popular_sites());
-        let new_sites = self.popular_sites.clone().filter(|sites| current_sites.is_some_and(|current| current != sites));
+        let new_sites =
+            self.popular_sites.clone().filter(|sites| current_sites.is_some_and(|current| current != sites));
         self.try_seeds(Some(list.table().seed()), |seed| list.stage_delta(delta, seed, new_sites.as_ref()))?;
         let (popular_sites, payload) = (&new_sites.map(|sites| sites.encode()).unwrap_or_default(), delta.as_bytes());
         let digest = VersionFile::compute_delta_digest(popular_sites, payload);
         let signed = self.sign_manifest(list.get_base_id(), list.table(), digest, list.describe_prefilter());
         list.name_staged(signed.clone());
-        Ok(Draft { bytes: VersionFile { signed: signed.clone(), popular_sites, payload }.encode(FileKind::Delta), signed })
+        Ok(Draft {
+            bytes: VersionFile { signed: signed.clone(), popular_sites, payload }.encode(FileKind::Delta),
+            signed,
+        })
     }
 
     /// Calls `apply` with the `current` seed, and then with random ones for as long as an insertion fails.
@@ -115,7 +124,13 @@ impl Author {
         result.unwrap_or(Err(TableError::InsertionFailed.into()))
     }
 
-    fn sign_manifest(&self, parent: VersionId, table: &Table, delta: Digest, filter: Option<FilterDigests>) -> Delegated<Manifest> {
+    fn sign_manifest(
+        &self,
+        parent: VersionId,
+        table: &Table,
+        delta: Digest,
+        filter: Option<FilterDigests>,
+    ) -> Delegated<Manifest> {
         let manifest = Manifest {
             generation: self.trust.generation_digest(),
             number: parent.number + 1,

@@ -87,7 +87,9 @@ fn encode_files(list: &List, versions: &[Arc<CertifiedManifest>]) -> Files {
 fn remove_old_deltas(disk: &dyn Disk, newest: u64) -> io::Result<()> {
     let is_old = |name: &&String| {
         let number = name.trim_matches(|character: char| !character.is_ascii_digit()).parse::<u64>();
-        number.is_ok_and(|number| **name == FilterFile::get_delta_name(number) && number < newest.saturating_sub(KEPT_DELTA_COUNT))
+        number.is_ok_and(|number| {
+            **name == FilterFile::get_delta_name(number) && number < newest.saturating_sub(KEPT_DELTA_COUNT)
+        })
     };
     disk.list_files()?.iter().filter(is_old).try_for_each(|name| disk.remove_file(name))
 }

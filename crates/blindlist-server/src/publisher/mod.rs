@@ -81,7 +81,12 @@ pub struct Publisher {
 
 impl Publisher {
     /// Checks the configuration and starts to load the data directory. The links run from the first tick.
-    pub fn new(config: &NodeConfig, secret: NodeSecret, mut resources: Resources, now: Now) -> Result<Self, StartError> {
+    pub fn new(
+        config: &NodeConfig,
+        secret: NodeSecret,
+        mut resources: Resources,
+        now: Now,
+    ) -> Result<Self, StartError> {
         let trust = config.validate(Role::Publisher, &secret, now.unix_seconds)?;
         let replica = Replica::new(config, &secret, trust, &mut resources, now)?;
         let (disk, trust, list) = (resources.disk, Arc::clone(&replica.trust), replica.pipeline.list.clone());
@@ -143,7 +148,11 @@ impl Publisher {
             epoch: self.proposer.as_ref().and_then(Proposer::get_epoch),
             saved_version: Some(self.replica.pipeline.saved).filter(|&number| number > 0),
             pending_publication_count: self.queue.len() + active_count,
-            filter_file_version: self.filter_files.as_ref().map(|files| files.written_version).filter(|&number| number > 0),
+            filter_file_version: self
+                .filter_files
+                .as_ref()
+                .map(|files| files.written_version)
+                .filter(|&number| number > 0),
             replica: self.replica.get_status(now),
         }
     }
@@ -207,7 +216,9 @@ impl Publisher {
 
     /// Returns the time since the newest version was saved. Only the wall clocks tell that for an earlier leader's.
     fn update_version_age(&mut self, now: Now, is_leader: bool) -> Duration {
-        if let Some(manifest) = self.replica.get_saved_manifest().filter(|manifest| manifest.number != self.last_version.0) {
+        if let Some(manifest) =
+            self.replica.get_saved_manifest().filter(|manifest| manifest.number != self.last_version.0)
+        {
             let age_seconds = if is_leader { 0 } else { now.unix_seconds.saturating_sub(manifest.issue_time + 1) };
             self.last_version = (manifest.number, Duration::from_secs(age_seconds), now.time);
         }
@@ -239,7 +250,8 @@ impl Publisher {
             let mut staging = None;
             let result = author.stage_publication(list, publication).map(|(outcome, draft)| {
                 let version = draft.as_ref().map(|draft| draft.signed.get_unverified().compute_id());
-                staging = draft.map(|draft| Staging::new(draft.signed, FileKind::select_staged(outcome.version), draft.bytes));
+                staging = draft
+                    .map(|draft| Staging::new(draft.signed, FileKind::select_staged(outcome.version), draft.bytes));
                 (outcome, version)
             });
             *preparation.lock().expect("no code panics while it holds the lock") = Some(result);

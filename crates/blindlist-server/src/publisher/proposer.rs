@@ -72,7 +72,8 @@ impl Proposer {
             _ => {}
         }
         let counter = ((highest >> COUNTER_SHIFT) + 1).max(now.unix_seconds.min(MAX_CLOCK_COUNTER));
-        self.state.promise = counter << COUNTER_SHIFT | u64::from(own_index) << RANDOM_BITS | random.next_below(1 << RANDOM_BITS);
+        self.state.promise =
+            counter << COUNTER_SHIFT | u64::from(own_index) << RANDOM_BITS | random.next_below(1 << RANDOM_BITS);
         (self.fence, self.proposal, self.is_leader) = (Some(self.sign_ballot(None)), None, false);
         EpochChange::Renewed
     }

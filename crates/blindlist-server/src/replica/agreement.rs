@@ -66,7 +66,9 @@ impl State {
         proposals
             .filter(|proposal| proposal.version.number == self.saved + 1)
             // The quorum rules already imply this. It also holds when more disks are lost than they allow for.
-            .filter(|Proposal { version, .. }| self.receipt.is_none_or(|id| id.number != version.number || id == *version))
+            .filter(|Proposal { version, .. }| {
+                self.receipt.is_none_or(|id| id.number != version.number || id == *version)
+            })
             .max_by_key(|proposal| proposal.epoch)
     }
 
@@ -158,7 +160,8 @@ impl View {
                 state.covers(&report.state) && !(needs_complete_disk && report.recovery == Recovery::Incomplete)
             };
             let is_selected = |&(source, peer): &(Operator, usize)| {
-                (source, peer) != (operator, index) && self.stores[source.index()][peer].as_ref().is_some_and(is_covered)
+                (source, peer) != (operator, index)
+                    && self.stores[source.index()][peer].as_ref().is_some_and(is_covered)
             };
             (0..STORE_COUNT).map(|peer| (source, peer)).filter(is_selected).collect()
         };

@@ -117,7 +117,8 @@ impl Archive {
         let first_kept = self.coverage.find_snapshot(floor);
         self.is_complete = first_kept.is_some();
         self.start_removal(jobs, saved, first_kept.unwrap_or(0));
-        let unwritten = self.history.iter_entries(0..=saved).rev().filter(|entry| !entry.has_file(FileKind::Certificate));
+        let unwritten =
+            self.history.iter_entries(0..=saved).rev().filter(|entry| !entry.has_file(FileKind::Certificate));
         let files: VersionFiles = (unwritten.take(if self.repair.is_none() { CERTIFICATES_PER_WRITE } else { 0 }))
             .map(|entry| (FileName::new(entry.id, FileKind::Certificate), encode_certificate_file(&entry.certified)))
             .collect();

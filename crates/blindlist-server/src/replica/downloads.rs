@@ -43,8 +43,9 @@ impl Downloads {
 
     /// Returns the transfers that share the lane from `peer_index`. A newer version suspends the backfill.
     fn select_transfers(&mut self, peer_index: usize) -> [Option<&mut Transfer>; 2] {
-        let [certificates, forward, backfill] = [&mut self.certificates[peer_index], &mut self.forward, &mut self.backfill]
-            .map(|transfer| transfer.as_mut().filter(|transfer| transfer.is_requesting(peer_index)));
+        let [certificates, forward, backfill] =
+            [&mut self.certificates[peer_index], &mut self.forward, &mut self.backfill]
+                .map(|transfer| transfer.as_mut().filter(|transfer| transfer.is_requesting(peer_index)));
         [certificates, forward.or(backfill)]
     }
 

@@ -167,7 +167,10 @@ impl<'a> VersionFile<'a> {
     }
 
     pub fn encode(&self, kind: FileKind) -> Vec<u8> {
-        seal_file(kind.as_str(), &[&encode(&(&self.signed, self.popular_sites.len())), self.popular_sites, self.payload])
+        seal_file(
+            kind.as_str(),
+            &[&encode(&(&self.signed, self.popular_sites.len())), self.popular_sites, self.payload],
+        )
     }
 
     /// Checks the checksum, the signature and a delta's digest. Only the roots authenticate a snapshot's payload.

@@ -88,10 +88,6 @@ impl History {
         self.get_entry(number).map(|entry| entry.id)
     }
 
-    pub fn has_file(&self, number: u64, kind: FileKind) -> bool {
-        self.get_entry(number).is_some_and(|entry| entry.has_file(kind))
-    }
-
     pub fn get_newest_number(&self) -> u64 {
         self.entries.keys().next_back().copied().unwrap_or(0)
     }

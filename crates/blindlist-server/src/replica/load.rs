@@ -66,7 +66,12 @@ impl<'a> Loader<'a> {
     }
 
     /// Stages the file of `version` in `list`, and returns its manifest and size unless it is unusable.
-    pub fn stage_version(&mut self, list: &mut Option<List>, version: VersionId, kind: FileKind) -> Option<(Delegated<Manifest>, usize)> {
+    pub fn stage_version(
+        &mut self,
+        list: &mut Option<List>,
+        version: VersionId,
+        kind: FileKind,
+    ) -> Option<(Delegated<Manifest>, usize)> {
         let file = FileName::new(version, kind);
         let result = self.disk.read_file(&file.to_string()).map_err(HistoryError::from).and_then(|bytes| {
             let contents = VersionFile::decode_version(self.trust, kind, version, &bytes)?;

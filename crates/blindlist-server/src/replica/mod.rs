@@ -24,8 +24,8 @@ use std::time::Duration;
 
 use blindlist_protocol::messages::replication::{Ballot, HistoryObject, ReplicaReport};
 use blindlist_protocol::{
-    CertifiedManifest, ConfigError, Delegated, Manifest, NodeConfig, NodeId, NodeSecret, Operator, Receipt, Role, Trust,
-    VersionId, decode,
+    CertifiedManifest, ConfigError, Delegated, Manifest, NodeConfig, NodeId, NodeSecret, Operator, Receipt, Role,
+    Trust, VersionId, decode,
 };
 use blindlist_runtime::{Now, Time, Transmit};
 
@@ -145,7 +145,9 @@ impl Replica {
         self.peers.send_tick(now, output, report.as_ref(), |peer_index, lane, writer| {
             self.downloads.write_requests(writer, peer_index);
             let objects = &mut self.objects;
-            lane.write_chunks(writer, |name| objects.request_object(&self.jobs, now.time, peer_index, decode(name).ok()?));
+            lane.write_chunks(writer, |name| {
+                objects.request_object(&self.jobs, now.time, peer_index, decode(name).ok()?)
+            });
         });
     }
 

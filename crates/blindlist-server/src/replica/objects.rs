@@ -77,7 +77,8 @@ impl<K: Copy + Ord, E: Send + 'static> ObjectCache<K, E> {
             jobs.drop_value(entry);
         }
         while self.builds.len() < self.max_build_count {
-            let queued = self.entries.iter().filter(|(key, entry)| entry.object.is_none() && !self.builds.contains_key(key));
+            let queued =
+                self.entries.iter().filter(|(key, entry)| entry.object.is_none() && !self.builds.contains_key(key));
             let Some((&key, _)) = queued.min_by_key(|(_, entry)| entry.first_request) else { break };
             match build(key) {
                 Some(task) => drop(self.builds.insert(key, task)),
@@ -89,6 +90,10 @@ impl<K: Copy + Ord, E: Send + 'static> ObjectCache<K, E> {
 
     /// Returns the size of the objects that peers are downloading.
     pub fn get_total_size(&self) -> u64 {
-        self.entries.values().filter_map(|entry| entry.object.as_ref()).map(|object| object.get_bytes().len() as u64).sum()
+        self.entries
+            .values()
+            .filter_map(|entry| entry.object.as_ref())
+            .map(|object| object.get_bytes().len() as u64)
+            .sum()
     }
 }

@@ -113,7 +113,11 @@ impl Pipeline {
     }
 
     /// Discards the staged version, runs `stage` on the list, and writes the version that it has staged, if any.
-    pub fn start_staging(&mut self, jobs: &Jobs, stage: impl FnOnce(&mut Option<List>) -> Option<Staging> + Send + 'static) {
+    pub fn start_staging(
+        &mut self,
+        jobs: &Jobs,
+        stage: impl FnOnce(&mut Option<List>) -> Option<Staging> + Send + 'static,
+    ) {
         debug_assert!(self.is_idle(), "one version is staged at a time");
         let (list, has_saved_version) = (self.list.clone(), self.saved > 0);
         self.staged = None;
@@ -183,7 +187,9 @@ impl Pipeline {
         }
         let is_usable = |file: &VerifiedFile| {
             let is_saved_snapshot = file.list.is_some() && archive.history.get_id(file.id.number) == Some(file.id);
-            (Some(file.id) == next || is_saved_snapshot) && file.id.number > self.saved && Some(file.id) != self.get_staged_id()
+            (Some(file.id) == next || is_saved_snapshot)
+                && file.id.number > self.saved
+                && Some(file.id) != self.get_staged_id()
         };
         match self.inbox.values().find(|file| is_usable(file)).map(|file| file.id) {
             Some(id) => self.stage_download(jobs, id),
@@ -201,7 +207,9 @@ impl Pipeline {
                 return Some(Staging::new(signed, FileKind::Snapshot, bytes));
             }
             let list = list.as_mut()?;
-            if let Err(error) = VersionFile::decode(&trust, FileKind::Delta, &bytes).and_then(|file| list.stage_file(&file)) {
+            if let Err(error) =
+                VersionFile::decode(&trust, FileKind::Delta, &bytes).and_then(|file| list.stage_file(&file))
+            {
                 tracing::error!(version = id.number, "the publisher signed an invalid version: {error}");
                 *rejected.lock().expect("no code panics while it holds the lock") = Some(id);
                 return None;
@@ -225,18 +233,15 @@ impl Pipeline {
     }
 
     fn advance_snapshot(&mut self, jobs: &mut Jobs, archive: &mut Archive, now: Time) {
-        match &mut self.snapshot {
-            Some(SnapshotJob::Encoding(file, task)) => {
-                let Some(bytes) = task.take_result() else { return };
-                let write = bytes.map(|bytes| HistoryWrite::start(jobs, now, vec![(*file, bytes)]));
-                self.snapshot = write.map(SnapshotJob::Writing);
-            }
-            Some(SnapshotJob::Writing(write)) => {
-                if write.poll_completion(jobs, &mut archive.history, now) {
-                    self.snapshot = None;
-                }
-            }
-            None => {}
+        self.snapshot.take_if(|job| match job {
+            SnapshotJob::Encoding(..) => false,
+            SnapshotJob::Writing(write) => write.poll_completion(jobs, &mut archive.history, now),
+        });
+        if let Some(SnapshotJob::Encoding(file, task)) = &self.snapshot
+            && let Some(bytes) = task.take_result()
+        {
+            self.snapshot =
+                bytes.map(|bytes| SnapshotJob::Writing(HistoryWrite::start(jobs, now, vec![(*file, bytes)])));
         }
     }
 }

@@ -123,9 +123,8 @@ impl Planner<'_> {
         if top <= oldest {
             return self.history.get_id(oldest).map(HistoryObject::Snapshot);
         }
-        let is_missing = |number: &u64| {
-            self.history.get_entry(*number).is_some_and(|entry| !entry.has_file(FileKind::Delta))
-        };
+        let is_missing =
+            |number: &u64| self.history.get_entry(*number).is_some_and(|entry| !entry.has_file(FileKind::Delta));
         let first = ((oldest + 1).max(top.saturating_sub(BATCH_SPAN))..=top).rev().take_while(is_missing).last()?;
         Some(HistoryObject::Deltas { first, last: self.history.get_id(top)? })
     }

@@ -25,7 +25,9 @@ pub(crate) fn build_object(jobs: &Jobs, history: &History, name: HistoryObject) 
         HistoryObject::Certificates { first, last } if is_valid_range(first, last) => {
             let get_certified = |number| Some(Arc::clone(&history.get_entry(number)?.certified));
             let certified: Vec<_> = (first..=last).map(get_certified).collect::<Option<_>>()?;
-            jobs.spawn_disk(move |_| Ok(create_object(encode(&certified.iter().map(|value| &**value).collect::<Vec<_>>()))))
+            jobs.spawn_disk(move |_| {
+                Ok(create_object(encode(&certified.iter().map(|value| &**value).collect::<Vec<_>>())))
+            })
         }
         HistoryObject::Deltas { first, last } if is_valid_range(first, last.number) => {
             let versions = list_versions(history, first, last)?;
@@ -172,7 +174,12 @@ impl Transfer {
     }
 
     /// Verifies the object once it has arrived. After an error the download starts again with another source.
-    pub fn poll_contents(&mut self, jobs: &Jobs, trust: &Arc<Trust>, now: Time) -> Option<Result<Contents, HistoryError>> {
+    pub fn poll_contents(
+        &mut self,
+        jobs: &Jobs,
+        trust: &Arc<Trust>,
+        now: Time,
+    ) -> Option<Result<Contents, HistoryError>> {
         if let Some(object) = self.download.take_complete() {
             let (trust, name, versions) = (Arc::clone(trust), self.name, self.versions.clone());
             self.verification = Some(jobs.spawn_compute(move || {

@@ -146,7 +146,8 @@ impl Acceptor {
 
     fn try_recovery(&mut self, replica: &Replica, now: Now) {
         let index = self.secret.get_node().index as usize;
-        let Some(witnesses) = self.create_view(replica, now, false).find_recovery_witnesses(self.operator, index) else {
+        let Some(witnesses) = self.create_view(replica, now, false).find_recovery_witnesses(self.operator, index)
+        else {
             return;
         };
         let get_report = |(operator, index)| replica.peers.get_report(NodeId::new(operator, Role::Store, index));
@@ -180,7 +181,8 @@ impl Acceptor {
         }
         if next.staged != current.staged {
             state.staged = next.staged.and_then(|proposal| {
-                let is_match = |ballot: &Ballot| (ballot.epoch, ballot.version) == (proposal.epoch, Some(proposal.version));
+                let is_match =
+                    |ballot: &Ballot| (ballot.epoch, ballot.version) == (proposal.epoch, Some(proposal.version));
                 replica.peers.find_ballot(is_match).cloned()
             });
         }

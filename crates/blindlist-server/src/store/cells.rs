@@ -74,7 +74,8 @@ impl Cells {
         let get_node = |role, index| NodeId::new(self.operator, role, index);
         for cell in &topology.cells {
             addresses.extend(cell.iter_workers().map(|(index, address)| (get_node(Role::Worker, index), address)));
-            addresses.extend(cell.iter_frontends().map(|(index, peer)| (get_node(Role::Frontend, index), peer.internal)));
+            addresses
+                .extend(cell.iter_frontends().map(|(index, peer)| (get_node(Role::Frontend, index), peer.internal)));
         }
         self.members.retain(|node, member| {
             let is_kept = self.links.get_config(member.link_index).map(|link| &link.address) == addresses.get(node);
@@ -84,7 +85,8 @@ impl Cells {
             is_kept
         });
         for (node, address) in addresses {
-            let shape = if node.role == Role::Worker { self.shapes.store_to_worker } else { self.shapes.store_to_frontend };
+            let shape =
+                if node.role == Role::Worker { self.shapes.store_to_worker } else { self.shapes.store_to_frontend };
             let config = PeerConfig { id: node.into(), address, shape, interval: self.schedule.get_interval() };
             self.members.entry(node).or_insert_with(|| Member {
                 link_index: self.links.add_peer(config),
@@ -155,7 +157,8 @@ impl Cells {
     fn iter_responsive(&self, role: Role, now: Now) -> impl Iterator<Item = (&NodeId, &Member)> {
         let timeout = self.get_silence_timeout();
         let members = self.members.iter();
-        members.filter(move |(node, member)| node.role == role && self.links.get_silence(member.link_index, now) < timeout)
+        members
+            .filter(move |(node, member)| node.role == role && self.links.get_silence(member.link_index, now) < timeout)
     }
 
     pub fn count_responsive(&self, role: Role, now: Now) -> usize {

@@ -68,7 +68,12 @@ pub struct Store {
 
 impl Store {
     /// Checks the configuration and starts to load the data directory. The links run from the first tick.
-    pub fn new(config: &NodeConfig, secret: NodeSecret, mut resources: Resources, now: Now) -> Result<Self, StartError> {
+    pub fn new(
+        config: &NodeConfig,
+        secret: NodeSecret,
+        mut resources: Resources,
+        now: Now,
+    ) -> Result<Self, StartError> {
         let trust = config.validate(Role::Store, &secret, now.unix_seconds)?;
         let coding = create_coding(&trust, &config.get_topology()?.settings)?;
         let replica = Replica::new(config, &secret, trust, &mut resources, now)?;
@@ -128,7 +133,8 @@ impl Store {
             Some(Ok((state, loaded))) => {
                 let staged = self.replica.install_loaded(loaded);
                 let secret = self.secret.clone();
-                self.acceptor = Some(Acceptor::new(secret, self.operator, self.start_time, &self.replica, state, staged));
+                self.acceptor =
+                    Some(Acceptor::new(secret, self.operator, self.start_time, &self.replica, state, staged));
             }
             Some(Err(reason)) => self.exit_reason = Some(reason),
             None => {}
@@ -165,11 +171,16 @@ fn create_announcement(replica: &Replica, acceptor: &Acceptor, now: Now) -> Anno
     let pipeline = &replica.pipeline;
     let numbers = (pipeline.saved + 1).saturating_sub(MAX_LIVE_VERSIONS as u64)..=pipeline.saved;
     let live: Vec<_> = replica.history().iter_entries(numbers).map(|entry| entry.id).collect();
-    let create_vouch =
-        |&version: &VersionId| Vouch { version, validity_ms: acceptor.freshness.get_validity_ms(version.number, now.time) };
+    let create_vouch = |&version: &VersionId| Vouch {
+        version,
+        validity_ms: acceptor.freshness.get_validity_ms(version.number, now.time),
+    };
     let vouches = live.iter().map(create_vouch).filter(|vouch| vouch.validity_ms > 0).collect();
     let (patch_floor, slice_floor) = (pipeline.summary.patch_floor, pipeline.summary.slice_floor);
-    Announcement { assignment: SliceAssignment { live, staged: pipeline.get_staged_id(), patch_floor, slice_floor }, vouches }
+    Announcement {
+        assignment: SliceAssignment { live, staged: pipeline.get_staged_id(), patch_floor, slice_floor },
+        vouches,
+    }
 }
 
 impl Node for Store {

@@ -58,7 +58,11 @@ impl SliceServer {
             cache.advance(&replica.jobs, now, |(name, worker_index)| {
                 let (list, spec) = (replica.pipeline.list.clone(), self.coding.get_slice_spec(worker_index));
                 Some(replica.jobs.spawn_compute(move || {
-                    list.lock_list().as_ref().and_then(|list| encode_object(list, &spec, name)).map(create_object).ok_or(())
+                    list.lock_list()
+                        .as_ref()
+                        .and_then(|list| encode_object(list, &spec, name))
+                        .map(create_object)
+                        .ok_or(())
                 }))
             });
         }
@@ -89,7 +93,8 @@ fn encode_object(list: &List, spec: &SliceSpec, name: ObjectName) -> Option<Vec<
             Some(slice)
         }
         ObjectName::SlicePatches { base, target } => {
-            let patches: Vec<_> = list.get_diffs(base, target)?.iter().map(|diff| encode_slice_patch(diff, spec)).collect();
+            let patches: Vec<_> =
+                list.get_diffs(base, target)?.iter().map(|diff| encode_slice_patch(diff, spec)).collect();
             Some(encode(&patches))
         }
         ObjectName::FilterDelta(number) => list.get_filter_delta(number).map(<[u8]>::to_vec),

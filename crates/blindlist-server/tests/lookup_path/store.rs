@@ -52,6 +52,7 @@ impl History {
             record_count: table.record_count(),
             delta: Digest::compute(delta.as_bytes()),
             filter: trust.generation().prefilter_bits.map(|_| FilterDigests {
+                popular_sites: Digest::default(),
                 filter: ByteArray(filter.filter().digest()),
                 delta: Digest::compute(&filter_delta),
                 delta_size: filter_delta.len() as u64,

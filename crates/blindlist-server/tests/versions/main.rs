@@ -1,0 +1,5 @@
+//! Simulated stores and publishers.
+
+mod cluster;
+mod publishing;
+mod recovery;
