@@ -68,6 +68,8 @@ pub struct PublisherSection {
     pub allow_public_suffixes: bool,
     /// Receives the static prefilter files, for a web server to host.
     pub filter_directory: Option<PathBuf>,
+    /// Popular hosts or URLs, one per line, which the prefilter must not match by a prefix collision.
+    pub popular_sites_file: Option<PathBuf>,
 }
 
 /// A node's configuration with every referenced file read.
@@ -91,7 +93,11 @@ impl NodeFile {
         paths.extend(optional_paths.into_iter().flatten());
         if let Some(publisher) = &mut file.publisher {
             paths.push(&mut publisher.api_socket);
-            paths.extend([&mut publisher.feed_directory, &mut publisher.filter_directory].into_iter().flatten());
+            paths.extend(
+                [&mut publisher.feed_directory, &mut publisher.filter_directory, &mut publisher.popular_sites_file]
+                    .into_iter()
+                    .flatten(),
+            );
         }
         paths.into_iter().for_each(|relative| *relative = resolve_path(path, relative));
         Ok(file)
@@ -190,7 +196,9 @@ fn write_toml_with_mode(path: &Path, value: &impl Serialize, mode: u32) -> Resul
     let text = Zeroizing::new(toml::to_string_pretty(value).map_err(|error| report_invalid_file(path, error))?);
     let write = || {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?.write_all(text.as_bytes())
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()
     };
     write().map_err(wrap_file_error("write", path))
 }

@@ -200,8 +200,8 @@ fn create_node_file(node: NodeId, entry: &ProcessEntry, spec: &DeploymentSpec, p
         publisher: (node.role == Role::Publisher).then(|| PublisherSection {
             api_socket: paths.get_run_file(name, "sock"),
             feed_directory: plan.options.feed_directory.clone(),
-            allow_public_suffixes: false,
             filter_directory: spec.generation.prefilter_bits.map(|_| paths.get_filter_directory()),
+            ..PublisherSection::default()
         }),
     }
 }

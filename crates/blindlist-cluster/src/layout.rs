@@ -46,15 +46,26 @@ impl Layout {
         Self { root: ROOT_FROM_CONFIG.into() }
     }
 
+    /// Returns everything that belongs to a cluster other than its logs. Other files may share the directory.
+    pub fn list_owned_paths(&self) -> [PathBuf; 8] {
+        ["cluster.toml", "first-version.seed", "public", "nodes", "roots", "data", "filters", "run"]
+            .map(|name| self.root.join(name))
+    }
+
     /// Undoes a failed creation as far as possible. The caller reports the error of the creation.
-    pub fn remove_files(&self, keep_root: bool) {
-        for name in ["public", "nodes", "roots", "seed"] {
-            let _ = std::fs::remove_dir_all(self.root.join(name));
+    pub fn remove_files(&self) {
+        for path in self.list_owned_paths() {
+            let _ = std::fs::remove_file(&path).or_else(|_| std::fs::remove_dir_all(&path));
         }
-        let _ = std::fs::remove_file(self.get_cluster_file());
-        if !keep_root {
-            let _ = std::fs::remove_dir(&self.root);
-        }
+    }
+
+    pub fn get_seed_file(&self) -> PathBuf {
+        self.root.join("first-version.seed")
+    }
+
+    /// The marker is outside the node's data directory, so that a wiped node is not seeded again.
+    pub fn get_seed_marker(&self, name: ProcessName) -> PathBuf {
+        self.get_data_directory(name).with_extension("seeded")
     }
 
     pub fn get_cluster_file(&self) -> PathBuf {

@@ -2,6 +2,7 @@
 //!
 //! `docs/configuration.md` describes the files and the APIs.
 
+pub mod agent_api;
 mod cluster;
 pub mod config;
 mod error;
@@ -14,6 +15,7 @@ mod ports;
 mod process;
 mod process_name;
 pub mod publisher_api;
+mod saved_versions;
 mod status;
 pub mod synthetic;
 
@@ -23,4 +25,5 @@ pub use generate::{ClusterOptions, InitialList, LOOPBACK_DATAGRAM_SIZE};
 pub use placement::{Host, Placement};
 pub use process::{OWNER_VARIABLE, ProcessIdentity, ProcessState};
 pub use process_name::ProcessName;
+pub use saved_versions::StoreDirectories;
 pub use status::{ClusterStatus, ProcessStatus};

@@ -70,16 +70,44 @@ impl LocalCluster {
 
     /// Waits until every process that [`start_all`](Self::start_all) starts is ready. Fails if one has exited.
     pub fn wait_until_ready(&self, timeout: Duration) -> Result<(), ClusterError> {
-        let mut pending = self.get_default_processes();
-        let all = pending.clone();
+        self.wait_for_processes(&self.get_default_processes(), timeout)
+    }
+
+    /// Waits until each of `names` is ready. Fails if one has exited.
+    pub fn wait_for_processes(&self, names: &[ProcessName], timeout: Duration) -> Result<(), ClusterError> {
+        self.wait_for_reports(names, timeout, "be ready", |report| report.health.is_ready)
+    }
+
+    /// Waits until the agent answers from `version` or a later one. Returns at once if no agent runs.
+    pub fn wait_for_agent_version(&self, version: u64, timeout: Duration) -> Result<(), ClusterError> {
+        let agent = Some(ProcessName::Agent).filter(|&name| self.get_state(name) == ProcessState::Running);
+        let condition = format!("use version {version}");
+        self.wait_for_reports(agent.as_slice(), timeout, &condition, |report| report.health.version >= Some(version))
+    }
+
+    /// Waits until each of `names` has accepted its configuration and bound its sockets. Fails if one has exited.
+    pub fn wait_until_listening(&self, names: &[ProcessName], timeout: Duration) -> Result<(), ClusterError> {
+        self.wait_for_reports(names, timeout, "respond", |_| true)
+    }
+
+    fn wait_for_reports(
+        &self,
+        names: &[ProcessName],
+        timeout: Duration,
+        condition: &str,
+        is_met: impl Fn(&StatusReport) -> bool,
+    ) -> Result<(), ClusterError> {
+        let mut pending = names.iter().peekable();
         self.wait_until(timeout, || {
-            all.iter().try_for_each(|&name| self.check_running(name))?;
-            // Stopping at the first process that is not ready keeps the polling cheap.
-            while let Some(&name) = pending.last() {
-                if !self.get_process_status(name)?.report.is_some_and(|report| report.health.is_ready) {
-                    return Ok(Some(format!("{name} to be ready (log: {})", self.get_log_path(name).display())));
+            names.iter().try_for_each(|&name| self.check_running(name))?;
+            // Stopping at the first unmet condition keeps the polling cheap.
+            while let Some(&&name) = pending.peek() {
+                let status = self.get_process_status(name)?;
+                // A paused process cannot make progress, and whoever paused it will resume it.
+                if status.state != ProcessState::Paused && !status.report.as_ref().is_some_and(&is_met) {
+                    return Ok(Some(format!("{name} to {condition} (log: {})", self.get_log_path(name).display())));
                 }
-                pending.pop();
+                pending.next();
             }
             Ok(None)
         })

@@ -24,6 +24,12 @@ impl FileDisk {
         Ok(Self { path, directory })
     }
 
+    /// Opens an existing `directory` without locking it, in order to read the files of a node that may be running.
+    pub fn open_unlocked(directory: impl AsRef<Path>) -> io::Result<Self> {
+        let path = std::path::absolute(directory)?;
+        Ok(Self { directory: add_path(&path, File::open(&path))?, path })
+    }
+
     fn access_file<T>(&self, name: &str, operation: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
         if matches!(name, "" | "." | "..") || name.contains('/') {
             return Err(io::Error::new(ErrorKind::InvalidInput, format!("name {name:?} is not a plain file name")));

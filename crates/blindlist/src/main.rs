@@ -1,7 +1,13 @@
 //! The `blindlist` command line. `docs/commands.md` describes every command.
 
+mod agent;
 mod commands;
+mod import;
+mod machine;
 mod output;
+mod roles;
+mod service;
+mod signals;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;

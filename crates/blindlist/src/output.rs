@@ -43,7 +43,6 @@ pub fn print_progress(line: impl Display) {
 }
 
 /// Escapes the characters of untrusted `text` that could control a terminal or reorder what it displays.
-#[expect(dead_code)]
 pub fn escape_text(text: &str) -> String {
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {

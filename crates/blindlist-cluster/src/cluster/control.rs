@@ -116,7 +116,7 @@ impl LocalCluster {
     }
 
     /// Returns the selected processes without standby publishers, which would fence the active one.
-    pub(crate) fn get_default_processes(&self) -> Vec<ProcessName> {
+    pub fn get_default_processes(&self) -> Vec<ProcessName> {
         let publisher = self.find_publisher();
         self.get_process_names()
             .into_iter()
@@ -145,7 +145,8 @@ impl LocalCluster {
         })
     }
 
-    fn start_processes(&self, names: &[ProcessName]) -> Result<Vec<ProcessName>, ClusterError> {
+    /// Like [`start_all`](Self::start_all), for `names`.
+    pub fn start_processes(&self, names: &[ProcessName]) -> Result<Vec<ProcessName>, ClusterError> {
         for &name in names {
             if let (Some(host), None) = (&self.find_entry(name)?.host, &self.selected_host) {
                 return Err(ClusterError::InvalidRequest(format!("{name} is placed on host {host}; select a host")));
@@ -155,8 +156,9 @@ impl LocalCluster {
         let lock_path = self.layout.get_run_directory().join("lock");
         let lock = create_file(&lock_path).and_then(|file| file.lock().map(|()| file));
         let _lock = lock.map_err(wrap_file_error("lock", &lock_path))?;
-        let stopped: Vec<_> =
-            names.iter().copied().filter(|&name| self.get_state(name) == ProcessState::Stopped).collect();
+        let is_stopped = |name: &ProcessName| names.contains(name) && self.get_state(*name) == ProcessState::Stopped;
+        let stopped: Vec<_> = self.iter_entries().map(|entry| entry.name).filter(is_stopped).collect();
+        self.seed_processes(&stopped)?;
         if let Err(error) = stopped.iter().try_for_each(|&name| self.spawn_process(name)) {
             self.stop_processes(&stopped)?;
             return Err(error);

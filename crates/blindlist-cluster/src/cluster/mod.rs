@@ -1,8 +1,10 @@
 //! A cluster directory: its creation, its contents and its publisher.
 
 mod control;
+mod seed;
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,7 +18,7 @@ use crate::error::wrap_file_error;
 use crate::generate::write_configuration;
 use crate::layout::{ClusterFile, FORMAT_VERSION, Layout, ProcessEntry};
 use crate::publisher_api::{PublishOptions, PublishReport, publish_changes};
-use crate::{ClusterError, ClusterOptions, ProcessName, ProcessState};
+use crate::{ClusterError, ClusterOptions, InitialList, ProcessName, ProcessState};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -34,25 +36,38 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Writes keys, configuration and the first version to the new or empty `directory`. Starts nothing.
+    /// Writes keys, configuration and the first version to `directory`. Starts nothing.
     ///
     /// `spec` is used as it is; on loopback, set its `datagram_size` to [`crate::LOOPBACK_DATAGRAM_SIZE`].
     pub fn create(directory: &Path, spec: &DeploymentSpec, options: ClusterOptions) -> Result<Self, ClusterError> {
-        let existed = directory.exists();
-        if existed && fs::read_dir(directory).map_err(wrap_file_error("read", directory))?.next().is_some() {
-            let message = format!("{} is not empty; expected a new or empty directory", directory.display());
-            return Err(ClusterError::InvalidRequest(message));
+        let layout = Layout { root: std::path::absolute(directory).map_err(wrap_file_error("resolve", directory))? };
+        if let Some(path) = layout.list_owned_paths().iter().find(|path| path.symlink_metadata().is_ok()) {
+            return Err(ClusterError::InvalidRequest(format!("cannot create a cluster: {} exists", path.display())));
         }
-        let layout = Layout { root: directory.to_owned() };
-        let binary_path = options.binary_path.clone();
+        let existed = directory.exists();
         let write = || {
-            let file = write_configuration(&layout, spec, &options)?;
-            write_toml(&layout.get_cluster_file(), &file)
+            let mut cluster = Self::new(layout.clone(), write_configuration(&layout, spec, &options)?);
+            cluster.binary_path = options.binary_path;
+            if let InitialList::Changes(changes) = options.initial_list {
+                cluster.write_seed_file(changes, &layout.get_seed_file())?;
+            }
+            write_toml(&layout.get_cluster_file(), &cluster.file).map(|()| cluster)
         };
-        write().inspect_err(|_| layout.remove_files(existed))?;
-        let mut cluster = Self::open(directory)?;
-        cluster.binary_path = binary_path;
-        Ok(cluster)
+        write().inspect_err(|_| {
+            layout.remove_files();
+            if !existed {
+                let _ = fs::remove_dir(directory);
+            }
+        })
+    }
+
+    fn new(layout: Layout, file: ClusterFile) -> Self {
+        Self { layout, file, binary_path: None, selected_host: None, is_owned: false, interrupt_flag: Arc::default() }
+    }
+
+    /// Removes the keys, the configuration and the data of a stopped cluster. The logs stay.
+    pub fn discard_files(self) {
+        self.layout.remove_files();
     }
 
     /// Returns whether `directory` holds a cluster.
@@ -71,14 +86,7 @@ impl LocalCluster {
             let message = format!("format_version is {}; expected {FORMAT_VERSION}", file.format_version);
             return Err(report_invalid_file(&layout.get_cluster_file(), message));
         }
-        Ok(Self {
-            layout,
-            file,
-            binary_path: None,
-            selected_host: None,
-            is_owned: false,
-            interrupt_flag: Arc::default(),
-        })
+        Ok(Self::new(layout, file))
     }
 
     /// Sets the `blindlist` executable. The default is the current executable.
@@ -153,6 +161,11 @@ impl LocalCluster {
     /// Returns the directory in which the publisher keeps the static prefilter files.
     pub fn get_filter_directory(&self) -> PathBuf {
         self.layout.get_filter_directory()
+    }
+
+    /// Returns the UDP sockets of a process. A frontend's public socket is first.
+    pub fn get_addresses(&self, name: impl Into<ProcessName>) -> Result<&[SocketAddr], ClusterError> {
+        Ok(&self.find_entry(name.into())?.addresses)
     }
 
     /// Returns the configuration file of a process.

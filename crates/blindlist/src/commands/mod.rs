@@ -1,22 +1,73 @@
 //! The subcommands. Each module has an `Arguments` type and a `run` function.
 
+mod audit;
+mod bench;
+mod check;
+mod cluster;
+mod demo;
 mod explain;
+mod export;
+mod publish;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Subcommand;
 
+use crate::{agent, roles};
+
 #[derive(Subcommand)]
 pub enum Command {
+    /// Start a cluster sized to this machine, check URLs through an update and a worker crash, and stop
+    Demo(demo::Arguments),
+    /// Run all roles as background processes
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Check URLs through the running agent
+    Check(check::Arguments),
+    /// Replace or update the list
+    Publish(publish::Arguments),
+    /// Publish a new version with the contents of an earlier one
+    Rollback(publish::RollbackArguments),
+    /// Print the records of a saved version
+    Export(export::Arguments),
     /// Print the canonical form and the expressions of a URL, offline
     Explain(explain::Arguments),
+    /// Measure this machine
+    #[command(subcommand)]
+    Bench(bench::Command),
+    /// Check packet captures for constant traffic
+    Audit(audit::Arguments),
+    /// Run a frontend in the foreground
+    Frontend(roles::NodeArguments),
+    /// Run a worker in the foreground
+    Worker(roles::WorkerArguments),
+    /// Run a store in the foreground
+    Store(roles::NodeArguments),
+    /// Run a publisher in the foreground
+    Publisher(roles::NodeArguments),
+    /// Run an agent in the foreground
+    Agent(agent::Arguments),
 }
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
+        let succeed = |()| ExitCode::SUCCESS;
         match self {
+            Self::Demo(arguments) => demo::run(arguments),
+            Self::Cluster(command) => cluster::run(command),
+            Self::Check(arguments) => check::run(arguments),
+            Self::Publish(arguments) => publish::run(arguments),
+            Self::Rollback(arguments) => publish::run_rollback(arguments),
+            Self::Export(arguments) => export::run(arguments),
             Self::Explain(arguments) => explain::run(arguments),
+            Self::Bench(command) => bench::run(command),
+            Self::Audit(arguments) => audit::run(arguments),
+            Self::Frontend(arguments) => roles::run_frontend(arguments).map(succeed),
+            Self::Worker(arguments) => roles::run_worker(arguments).map(succeed),
+            Self::Store(arguments) => roles::run_store(arguments).map(succeed),
+            Self::Publisher(arguments) => roles::run_publisher(arguments).map(succeed),
+            Self::Agent(arguments) => agent::run_agent(arguments).map(succeed),
         }
     }
 }

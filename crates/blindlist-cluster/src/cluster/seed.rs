@@ -1,0 +1,74 @@
+//! The first version, which reaches the stores and the publisher as a seed file.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use blindlist_protocol::{NodeId, Role, Trust};
+use blindlist_runtime::SeededRandom;
+use blindlist_server::{SEED_FILE_NAME, create_seed_file};
+use blindlist_table::Change;
+
+use super::LocalCluster;
+use crate::config::NodeFile;
+use crate::error::wrap_file_error;
+use crate::synthetic::create_synthetic_record;
+use crate::{ClusterError, ProcessName};
+
+impl LocalCluster {
+    /// Writes the seed file of `changes` to `path`. It depends on nothing else but the cluster directory.
+    pub(super) fn write_seed_file(&self, changes: Vec<Change>, path: &Path) -> Result<(), ClusterError> {
+        let publisher = NodeFile::load(&self.get_config_path(NodeId::new_publisher(0)))?;
+        let (trust, time) = (Trust::new(&publisher.config.trust)?, self.file.creation_time);
+        let bytes = create_seed_file(&trust, &publisher.secret, changes, &mut SeededRandom::new(time), time)
+            .map_err(|error| ClusterError::Refused(error.to_string()))?;
+        replace_file(path, |temporary_path| File::create(temporary_path)?.write_all(&bytes))
+            .map_err(wrap_file_error("write", path))
+    }
+
+    /// Puts the seed file into the data directory of each of `names` that starts for the first time.
+    pub(super) fn seed_processes(&self, names: &[ProcessName]) -> Result<(), ClusterError> {
+        let needs_seed = |name: &ProcessName| {
+            (name.has_role(Role::Store) || name.has_role(Role::Publisher))
+                && !self.layout.get_seed_marker(*name).exists()
+        };
+        let names: Vec<_> = names.iter().copied().filter(needs_seed).collect();
+        if names.is_empty() {
+            return Ok(());
+        }
+        let source = match self.file.synthetic_count {
+            Some(count) => {
+                let path = self.layout.get_data_root().join(SEED_FILE_NAME);
+                self.write_seed_file((0..count).map(create_synthetic_record).map(Change::Upsert).collect(), &path)?;
+                path
+            }
+            None => self.layout.get_seed_file(),
+        };
+        for name in names {
+            let path = self.get_data_directory(name).join(SEED_FILE_NAME);
+            // Without the file, which a copy of the directory may omit, the node catches up over its links.
+            if source.exists() {
+                let link = |link: &Path| fs::hard_link(&source, link).or_else(|_| fs::copy(&source, link).map(drop));
+                replace_file(&path, link).map_err(wrap_file_error("write", &path))?;
+            }
+            let marker = self.layout.get_seed_marker(name);
+            replace_file(&marker, |path| File::create(path).map(drop)).map_err(wrap_file_error("write", &marker))?;
+        }
+        if self.file.synthetic_count.is_some() || !self.file.processes.iter().any(|entry| needs_seed(&entry.name)) {
+            // It only occupies space from here on.
+            let _ = fs::remove_file(source);
+        }
+        Ok(())
+    }
+}
+
+/// Lets `create` make a temporary file, and moves that to `path` durably.
+fn replace_file(path: &Path, create: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+    let (directory, temporary_path) = (path.parent().unwrap_or(path), path.with_added_extension("tmp"));
+    fs::create_dir_all(directory)?;
+    let _ = fs::remove_file(&temporary_path);
+    create(&temporary_path)?;
+    File::open(&temporary_path)?.sync_all()?;
+    fs::rename(temporary_path, path)?;
+    File::open(directory)?.sync_all()
+}

@@ -1,0 +1,85 @@
+//! Reading saved versions from the data directories of stores, which may be running.
+
+use std::path::PathBuf;
+
+use blindlist_protocol::{Operator, Role, SavedVersion, Trust};
+use blindlist_runtime::FileDisk;
+use blindlist_server::{HistoryError, export_seed_file, list_saved_versions, read_saved_version};
+use blindlist_table::Table;
+
+use crate::{ClusterError, LocalCluster};
+
+/// A running store may replace a file between the listing of its directory and the read.
+const READ_ATTEMPT_COUNT: usize = 2;
+
+/// The data directories of some stores of one deployment.
+#[derive(Debug)]
+pub struct StoreDirectories {
+    /// The directories. A missing or corrupt one is skipped.
+    pub paths: Vec<PathBuf>,
+    /// Verifies what they hold.
+    pub trust: Trust,
+}
+
+impl StoreDirectories {
+    /// Returns the saved versions that any of the stores holds, in ascending order.
+    pub fn list_versions(&self) -> Vec<SavedVersion> {
+        let mut versions: Vec<_> = self.open_disks().into_iter().flat_map(|(_, versions)| versions).collect();
+        versions.sort_by_key(SavedVersion::id);
+        versions.dedup();
+        versions
+    }
+
+    /// Returns the contents of the version `number`, by default the newest that any of the stores holds.
+    pub fn read_version(&self, number: Option<u64>) -> Result<Table, ClusterError> {
+        self.read_from_any_store(number, |disk| Ok(read_saved_version(disk, &self.trust, number)?.1))
+    }
+
+    /// Like [`read_version`](Self::read_version), as a seed file for an empty store or publisher.
+    pub fn read_seed_file(&self, number: Option<u64>) -> Result<Vec<u8>, ClusterError> {
+        self.read_from_any_store(number, |disk| export_seed_file(disk, &self.trust, number))
+    }
+
+    fn read_from_any_store<T>(
+        &self,
+        number: Option<u64>,
+        read: impl Fn(&FileDisk) -> Result<T, HistoryError>,
+    ) -> Result<T, ClusterError> {
+        let disks = self.open_disks();
+        let numbers = || disks.iter().flat_map(|(_, versions)| versions).map(|version| version.id().number);
+        let (Some(oldest), Some(newest)) = (numbers().min(), numbers().max()) else {
+            return Err(ClusterError::InvalidRequest(format!("no saved version is in {:?}", self.paths)));
+        };
+        let number = number.unwrap_or(newest);
+        let mut cause = format!("the stores hold versions {oldest} to {newest}");
+        let holders = disks.iter().filter(|(_, versions)| versions.iter().any(|version| version.id().number == number));
+        for (disk, _) in std::iter::repeat_n(holders, READ_ATTEMPT_COUNT).flatten() {
+            match read(disk) {
+                Ok(value) => return Ok(value),
+                Err(error) => cause = error.to_string(),
+            }
+        }
+        Err(ClusterError::InvalidRequest(format!("cannot read version {number}: {cause}")))
+    }
+
+    /// Returns each readable directory with its versions.
+    fn open_disks(&self) -> Vec<(FileDisk, Vec<SavedVersion>)> {
+        let open = |path| {
+            let disk = FileDisk::open_unlocked(path).ok()?;
+            let versions = list_saved_versions(&disk, &self.trust).ok()?;
+            Some((disk, versions))
+        };
+        self.paths.iter().filter_map(open).collect()
+    }
+}
+
+impl LocalCluster {
+    /// Returns the directories of the stores of `operator`, by default of both operators.
+    pub fn get_store_directories(&self, operator: Option<Operator>) -> Result<StoreDirectories, ClusterError> {
+        let nodes = self.iter_entries().filter_map(|entry| entry.name.get_node());
+        let stores =
+            nodes.filter(|node| node.role == Role::Store && operator.is_none_or(|side| node.party == side.into()));
+        let paths = stores.map(|node| self.get_data_directory(node)).collect();
+        Ok(StoreDirectories { paths, trust: Trust::new(&self.read_client_config()?.trust)? })
+    }
+}

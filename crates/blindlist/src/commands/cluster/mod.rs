@@ -1,0 +1,162 @@
+//! `cluster`: all roles as background processes.
+
+pub mod creation;
+mod status;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use blindlist_cluster::config::read_toml;
+use blindlist_cluster::{LocalCluster, ProcessName};
+use clap::Subcommand;
+
+use self::creation::CreationArguments;
+use crate::output::{print_line, print_progress};
+use crate::signals::watch_interrupts;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start every role and one agent on loopback, creating DIR if needed, and wait until a check can be answered
+    Up {
+        /// The cluster directory
+        #[arg(long)]
+        dir: PathBuf,
+        #[command(flatten)]
+        wait: WaitArguments,
+        #[command(flatten)]
+        creation: Box<CreationArguments>,
+    },
+    /// Write keys and configuration without starting anything, for loopback or for separate machines
+    Generate {
+        /// The cluster directory to create
+        #[arg(long)]
+        dir: PathBuf,
+        /// A TOML file that assigns every process to a host
+        #[arg(long, value_name = "FILE", requires = "base_port")]
+        placement: Option<PathBuf>,
+        #[command(flatten)]
+        creation: Box<CreationArguments>,
+    },
+    /// Show every process and the saved version
+    Status {
+        #[command(flatten)]
+        target: TargetArguments,
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Start the processes that are not running
+    Start {
+        #[command(flatten)]
+        target: TargetArguments,
+        /// Keep the data directories under this directory
+        #[arg(long, value_name = "PATH")]
+        data_root: Option<PathBuf>,
+        /// Wait until the processes are ready; the default unless --host or NAME is given
+        #[arg(long)]
+        wait: bool,
+        /// Return once the processes have started
+        #[arg(long, conflicts_with = "wait")]
+        no_wait: bool,
+        #[command(flatten)]
+        timeout: WaitArguments,
+        /// Start only these processes, such as a-worker-0
+        #[arg(value_name = "NAME")]
+        names: Vec<ProcessName>,
+    },
+    /// Stop the processes; the data stays
+    Down {
+        #[command(flatten)]
+        target: TargetArguments,
+        /// Stop only these processes
+        #[arg(value_name = "NAME")]
+        names: Vec<ProcessName>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct TargetArguments {
+    /// The cluster directory
+    #[arg(long)]
+    dir: PathBuf,
+    /// Only the processes that the placement puts on this host
+    #[arg(long, value_name = "NAME")]
+    host: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct WaitArguments {
+    /// The longest wait for the processes to be ready
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    timeout: u32,
+}
+
+impl TargetArguments {
+    fn open_cluster(&self) -> Result<LocalCluster> {
+        let mut cluster = LocalCluster::open(&self.dir)?;
+        self.host.as_deref().map_or(Ok(()), |host| cluster.select_host(host))?;
+        Ok(cluster)
+    }
+}
+
+impl WaitArguments {
+    fn get_timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout.into())
+    }
+}
+
+pub fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Up { dir, wait, creation } => start_cluster(dir, &creation, wait.get_timeout())?,
+        Command::Generate { dir, placement, creation } => {
+            let cluster = creation.create_cluster(&dir, placement.as_deref().map(read_toml).transpose()?)?;
+            print_line(format_args!("generated {} processes in {}", cluster.get_process_names().len(), dir.display()))?;
+        }
+        Command::Status { target, json } => status::print_status(&target.open_cluster()?.get_status(), json)?,
+        Command::Start { target, data_root, wait, no_wait, timeout, names } => {
+            let cluster = target.open_cluster()?;
+            data_root.map_or(Ok(()), |path| cluster.set_data_root(&path))?;
+            let started = if names.is_empty() { cluster.start_all()? } else { cluster.start_processes(&names)? };
+            print_progress(format_args!("started {} processes", started.len()));
+            if wait || !(no_wait || target.host.is_some() || !names.is_empty()) {
+                let names = if names.is_empty() { cluster.get_default_processes() } else { names };
+                cluster.wait_for_processes(&names, timeout.get_timeout())?;
+            } else {
+                cluster.wait_until_listening(&started, timeout.get_timeout())?;
+            }
+        }
+        Command::Down { target, names } => {
+            let cluster = target.open_cluster()?;
+            cluster.stop_processes(&if names.is_empty() { cluster.get_process_names() } else { names })?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn start_cluster(directory: PathBuf, creation: &CreationArguments, timeout: Duration) -> Result<()> {
+    let is_new = !LocalCluster::is_cluster_directory(&directory);
+    let mut cluster = if is_new { creation.create_cluster(&directory, None)? } else { LocalCluster::open(&directory)? };
+    if !is_new {
+        print_progress("restarting from the stored data; the options for a new cluster have no effect");
+    }
+    cluster.set_interrupt_flag(watch_interrupts()?);
+    let mut started = Vec::new();
+    let result = cluster.start_all().and_then(|names| {
+        print_progress(format_args!("started {} processes; waiting until they are ready", names.len()));
+        started = names;
+        cluster.wait_until_ready(timeout)
+    });
+    if let Err(error) = result {
+        cluster.stop_processes(&started)?;
+        if is_new {
+            // Otherwise a second attempt would ignore its corrected options.
+            cluster.discard_files();
+        }
+        return Err(error.into());
+    }
+    let version = cluster.get_status().saved_version.unwrap_or_default();
+    print_progress(format_args!("ready at version {version}; try: blindlist check --dir {} URL", directory.display()));
+    Ok(())
+}

@@ -1,0 +1,161 @@
+//! `demo`: a whole cluster through an update and a crash, with every answer and the traffic checked.
+
+mod traffic;
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use blindlist_client::{CheckReport, CheckResult, Match};
+use blindlist_cluster::agent_api::CheckStream;
+use blindlist_cluster::config::WorkerSection;
+use blindlist_cluster::publisher_api::PublishOptions;
+use blindlist_cluster::synthetic::{create_synthetic_record, get_synthetic_expression};
+use blindlist_cluster::{ClusterOptions, InitialList, LOOPBACK_DATAGRAM_SIZE, LocalCluster, ProcessName};
+use blindlist_protocol::{NodeId, Operator, Role};
+use blindlist_table::{Change, Record, ThreatType};
+use blindlist_url::hash_expression;
+
+use self::traffic::TrafficMeter;
+use super::check::describe_report;
+use crate::machine::{choose_demo_spec, count_cpus, select_backend};
+use crate::output::{print_line, print_progress};
+use crate::signals::watch_interrupts;
+
+const TIMEOUT: Duration = Duration::from_secs(180);
+const ADDED_EXPRESSION: &str = "new-lure.example/login";
+/// The index of the synthetic record that the update removes.
+const REMOVED_INDEX: u64 = 1;
+/// The listed URLs, and the unlisted ones, that are checked in each phase besides those shown.
+const BULK_COUNT: u64 = 40;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The workers' scan kernel [default: the fastest that the CPU supports]
+    #[arg(long, value_name = "NAME")]
+    backend: Option<String>,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let interrupt_flag = watch_interrupts()?;
+    let backend = select_backend(arguments.backend.as_deref())?;
+    let (record_count, mut spec) = choose_demo_spec(backend)?;
+    spec.settings.datagram_size = LOOPBACK_DATAGRAM_SIZE;
+    let directory =
+        tempfile::Builder::new().prefix("blindlist-demo-").tempdir().context("cannot create a temporary directory")?;
+    let worker = WorkerSection { threads: None, backend: arguments.backend };
+    let options =
+        ClusterOptions { initial_list: InitialList::Synthetic(record_count), worker, ..ClusterOptions::default() };
+    let mut cluster = LocalCluster::create(directory.path(), &spec, options)?;
+    cluster.stop_on_drop();
+    cluster.set_interrupt_flag(interrupt_flag);
+
+    print_line(format_args!(
+        "Two operators serve {record_count} records from {} processes on {} CPUs, with the {backend} kernel.\n\
+         The agent sends {} slots, real or dummy, to each operator every {} ms.",
+        cluster.get_process_names().len(),
+        count_cpus(),
+        spec.generation.slots_per_request,
+        spec.generation.request_interval_ms,
+    ))?;
+    print_progress("starting the cluster");
+    cluster.start_all()?;
+    cluster.wait_until_ready(TIMEOUT)?;
+    run_phases(&cluster, record_count, spec.generation.request_interval())?;
+    cluster.stop_all()?;
+    print_line("\nEvery answer was correct, none was refused, and the traffic did not change.")?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn run_phases(cluster: &LocalCluster, record_count: u64, request_interval: Duration) -> Result<()> {
+    let victim = NodeId::new(Operator::A, Role::Worker, 0);
+    let mut meter = TrafficMeter::new(cluster, victim.into(), request_interval);
+    let mut list = List { cluster, record_count, version: 1, is_updated: false };
+    meter.measure_phase("idle", || Ok(()))?;
+
+    print_line("\n1. Check listed and unlisted URLs.")?;
+    meter.measure_phase("checking", || list.check_urls())?;
+
+    print_line(format_args!("\n2. Add {ADDED_EXPRESSION} and remove {}.", get_synthetic_expression(REMOVED_INDEX)))?;
+    meter.measure_phase("updating", || list.publish_update().and_then(|()| list.check_urls()))?;
+
+    print_line(format_args!("\n3. Kill {victim} with SIGKILL."))?;
+    meter.measure_phase("worker killed", || {
+        cluster.kill_process(victim).map_err(Into::into).and_then(|()| list.check_urls())
+    })?;
+
+    print_line(format_args!("\n4. Compare the traffic of these phases (servers: all but {victim})."))?;
+    meter.print_comparison()
+}
+
+/// What the cluster is expected to serve.
+struct List<'a> {
+    cluster: &'a LocalCluster,
+    record_count: u64,
+    version: u64,
+    is_updated: bool,
+}
+
+impl List<'_> {
+    fn publish_update(&mut self) -> Result<()> {
+        let changes =
+            [Change::Upsert(create_added_record()), Change::Delete(create_synthetic_record(REMOVED_INDEX).hash())];
+        self.version =
+            self.cluster.publish(&changes, PublishOptions { timeout: TIMEOUT, ..PublishOptions::default() })?.version;
+        self.is_updated = true;
+        print_line(format_args!("   Both operators have saved version {}.", self.version))?;
+        Ok(self.cluster.wait_for_agent_version(self.version, TIMEOUT)?)
+    }
+
+    /// Returns URLs, each with the expression and the record that must match it.
+    fn create_cases(&self) -> Vec<(String, Option<(String, Record)>)> {
+        let create_listed_case = |index, path| {
+            let expression = get_synthetic_expression(index);
+            let is_listed = !(self.is_updated && index == REMOVED_INDEX);
+            (format!("https://{expression}{path}"), is_listed.then(|| (expression, create_synthetic_record(index))))
+        };
+        let added_entry = self.is_updated.then(|| (ADDED_EXPRESSION.to_owned(), create_added_record()));
+        let mut cases = vec![
+            create_listed_case(0, "files/setup.exe"),
+            create_listed_case(REMOVED_INDEX, ""),
+            (format!("https://{ADDED_EXPRESSION}"), added_entry),
+            ("https://www.example.org/news".to_owned(), None),
+        ];
+        for step in 1..=BULK_COUNT {
+            cases.push(create_listed_case((self.record_count - 1) * step / BULK_COUNT, ""));
+            cases.push((format!("https://unlisted-{step}.example/"), None));
+        }
+        cases
+    }
+
+    fn check_urls(&self) -> Result<()> {
+        let cases = self.create_cases();
+        let socket = self.cluster.get_api_socket(ProcessName::Agent);
+        let reports: Vec<_> = CheckStream::from_urls(&socket, cases.iter().map(|case| case.0.as_str())).collect();
+        ensure!(reports.len() == cases.len(), "{} results for {} URLs", reports.len(), cases.len());
+        let shown_count = cases.len() - 2 * BULK_COUNT as usize;
+        reports[..shown_count]
+            .iter()
+            .try_for_each(|report| print_line(format_args!("   {}", describe_report(report))))?;
+        for ((url, entry), actual) in cases.into_iter().zip(reports) {
+            let version = self.version;
+            let result = entry.map_or(CheckResult::NotListed { version }, |(expression, record)| {
+                let found = Match { expression, threat_type: record.threat_type(), detail: record.detail().to_owned() };
+                CheckResult::Listed { version, matches: vec![found] }
+            });
+            let expected = CheckReport::new(url, &result);
+            ensure!(
+                actual == expected,
+                "got `{}`; expected `{}`",
+                describe_report(&actual),
+                describe_report(&expected)
+            );
+        }
+        print_line(format_args!("   These and {} more answers match the list.", 2 * BULK_COUNT))
+    }
+}
+
+fn create_added_record() -> Record {
+    Record::new(hash_expression(ADDED_EXPRESSION), ThreatType::Phishing, "added by the demo")
+        .expect("the detail is short")
+}

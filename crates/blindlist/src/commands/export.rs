@@ -1,0 +1,73 @@
+//! `export`: the records of a saved version.
+
+use std::io::{BufWriter, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use blindlist_cluster::config::{NodeFile, read_toml};
+use blindlist_cluster::local_socket::write_message;
+use blindlist_cluster::{LocalCluster, StoreDirectories};
+use blindlist_protocol::{Operator, Trust};
+use blindlist_table::ThreatType;
+use serde::Serialize;
+
+use crate::output::convert_output_error;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum OperatorArgument {
+    A,
+    B,
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The cluster directory
+    #[arg(long, required_unless_present = "config")]
+    dir: Option<PathBuf>,
+    /// The configuration file of a store on this machine, instead of --dir
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["dir", "operator"])]
+    config: Option<PathBuf>,
+    /// Read only this operator's stores
+    #[arg(long, value_enum)]
+    operator: Option<OperatorArgument>,
+    /// The version [default: the newest saved one]
+    #[arg(long, value_name = "N")]
+    version: Option<u64>,
+    /// Write a signed seed file, from which an empty store or publisher starts, instead of printing the records
+    #[arg(long, value_name = "FILE")]
+    seed_file: Option<PathBuf>,
+}
+
+#[derive(Serialize)]
+struct ExportLine<'a> {
+    #[serde(with = "hex")]
+    hash: [u8; 32],
+    threat_type: ThreatType,
+    detail: &'a str,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let stores = if let Some(path) = &arguments.config {
+        let file = NodeFile::read(path)?;
+        StoreDirectories { trust: Trust::new(&read_toml(&file.trust_file)?)?, paths: vec![file.data_directory] }
+    } else {
+        let cluster = LocalCluster::open(&arguments.dir.context("expected --dir or --config")?)?;
+        cluster.get_store_directories(arguments.operator.map(|operator| Operator::BOTH[operator as usize]))?
+    };
+    if let Some(path) = &arguments.seed_file {
+        let bytes = stores.read_seed_file(arguments.version)?;
+        std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let table = stores.read_version(arguments.version)?;
+    let mut records: Vec<_> = table.iter_records().collect();
+    records.sort_unstable();
+    let mut output = BufWriter::new(std::io::stdout().lock());
+    let result = records.iter().try_for_each(|record| {
+        let line = ExportLine { hash: record.hash(), threat_type: record.threat_type(), detail: record.detail() };
+        write_message(&mut output, &line)
+    });
+    result.and_then(|()| output.flush()).map_err(convert_output_error)?;
+    Ok(ExitCode::SUCCESS)
+}

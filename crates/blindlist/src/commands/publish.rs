@@ -1,0 +1,148 @@
+//! `publish` and `rollback`: new versions through the publisher's local API.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use blindlist_cluster::config::{NodeFile, read_toml};
+use blindlist_cluster::publisher_api::{PublishOptions, PublishReport, publish_changes};
+use blindlist_cluster::{LocalCluster, StoreDirectories};
+use blindlist_feed::{FileSummary, ImportMode, SkippedEntry};
+use blindlist_protocol::{Trust, TrustAnchors};
+use blindlist_table::Change;
+use serde::Serialize;
+
+use crate::import::{ImportArguments, import_with_progress};
+use crate::output::{print_json, print_progress};
+
+const AGENT_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+struct PublisherArguments {
+    /// The cluster directory
+    #[arg(long, required_unless_present = "config")]
+    dir: Option<PathBuf>,
+    /// The configuration file of a publisher on this machine, instead of --dir
+    #[arg(long, value_name = "FILE", conflicts_with = "dir")]
+    config: Option<PathBuf>,
+    /// Report the effect without writing a version
+    #[arg(long)]
+    dry_run: bool,
+    /// The longest wait for the version to be saved
+    #[arg(long, value_name = "SECONDS", default_value_t = 1800, value_parser = clap::value_parser!(u64).range(1..1 << 32))]
+    timeout: u64,
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    publisher: PublisherArguments,
+    /// Apply the files as changes instead of replacing the list
+    #[arg(long)]
+    update: bool,
+    /// Accept an update file without entries
+    #[arg(long, requires = "update")]
+    allow_empty: bool,
+    #[command(flatten)]
+    import: ImportArguments,
+    /// List or feed files; the format is detected
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct RollbackArguments {
+    #[command(flatten)]
+    publisher: PublisherArguments,
+    /// The saved version whose contents the new version gets
+    #[arg(long, value_name = "N")]
+    to: u64,
+    /// A store's data directory, or a copy of it, that holds that version; required with --config
+    #[arg(long, value_name = "DIR", required_unless_present = "dir")]
+    store_directory: Option<PathBuf>,
+}
+
+/// The fields that both commands print.
+#[derive(Serialize)]
+struct Summary {
+    #[serde(flatten)]
+    report: PublishReport,
+    dry_run: bool,
+}
+
+#[derive(Serialize)]
+struct ImportSummary<'a> {
+    #[serde(flatten)]
+    summary: Summary,
+    skipped: u64,
+    duplicates: u64,
+    files: &'a [FileSummary],
+    skipped_entries: &'a [SkippedEntry],
+}
+
+impl PublisherArguments {
+    /// Returns the publisher's socket and what it trusts.
+    fn find_publisher(&self) -> Result<(PathBuf, Trust)> {
+        let path = match &self.dir {
+            Some(directory) => {
+                LocalCluster::open(directory).map(|cluster| cluster.get_config_path(cluster.find_publisher()))?
+            }
+            None => self.config.clone().context("expected --dir or --config")?,
+        };
+        let file = NodeFile::read(&path)?;
+        let section = file.publisher.with_context(|| format!("{} lacks the [publisher] section", path.display()))?;
+        Ok((section.api_socket, Trust::new(&read_toml::<TrustAnchors>(&file.trust_file)?)?))
+    }
+
+    fn submit_changes(&self, socket: &Path, changes: &[Change], replace: bool) -> Result<Summary> {
+        let options = PublishOptions { replace, dry_run: self.dry_run, timeout: Duration::from_secs(self.timeout) };
+        if !self.dry_run {
+            print_progress(format_args!(
+                "publishing {} entries; waiting for both operators to save them",
+                changes.len()
+            ));
+        }
+        let report = publish_changes(socket, changes, options)?;
+        if let Some(directory) = self.dir.as_deref().filter(|_| !self.dry_run) {
+            // The version is saved either way. The wait lets a check that follows this command see it.
+            let wait = |cluster: LocalCluster| cluster.wait_for_agent_version(report.version, AGENT_TIMEOUT);
+            if let Err(error) = LocalCluster::open(directory).and_then(wait) {
+                print_progress(format_args!(
+                    "version {} is saved, but checks do not use it yet: {error}",
+                    report.version
+                ));
+            }
+        }
+        Ok(Summary { report, dry_run: self.dry_run })
+    }
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let (socket, trust) = arguments.publisher.find_publisher()?;
+    let mode = if arguments.update { ImportMode::Update } else { ImportMode::Replace };
+    let mut options = arguments.import.create_options(mode, trust.generation().max_records);
+    options.allow_empty_update = arguments.allow_empty;
+    let import = import_with_progress(&arguments.files, &options)?;
+    print_json(&ImportSummary {
+        summary: arguments.publisher.submit_changes(&socket, &import.changes, !arguments.update)?,
+        skipped: import.skipped_count,
+        duplicates: import.duplicate_count,
+        files: &import.files,
+        skipped_entries: &import.skipped,
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn run_rollback(arguments: RollbackArguments) -> Result<ExitCode> {
+    let (socket, trust) = arguments.publisher.find_publisher()?;
+    let stores = match (arguments.store_directory, &arguments.publisher.dir) {
+        (None, Some(directory)) => LocalCluster::open(directory)?.get_store_directories(None)?,
+        (directory, _) => StoreDirectories { paths: Vec::from_iter(directory), trust },
+    };
+    let table = stores.read_version(Some(arguments.to))?;
+    let changes: Vec<_> = table.iter_records().map(Change::Upsert).collect();
+    drop(table);
+    print_json(&arguments.publisher.submit_changes(&socket, &changes, true)?)?;
+    Ok(ExitCode::SUCCESS)
+}

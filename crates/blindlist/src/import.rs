@@ -1,0 +1,50 @@
+//! Feed import with a progress bar and a report of skipped entries.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use blindlist_feed::{Import, ImportMode, ImportOptions, import_files};
+use blindlist_table::ThreatType;
+use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::output::{escape_text, print_progress};
+
+/// The skipped entries that are shown on stderr.
+const MAX_SHOWN_ENTRIES: usize = 20;
+
+#[derive(clap::Args, Default)]
+pub struct ImportArguments {
+    /// The threat type of entries whose feed states none: malware, phishing, unwanted or other [default: other]
+    #[arg(long, value_name = "TYPE")]
+    threat_type: Option<ThreatType>,
+    /// Accept entries that block a whole public suffix, such as co.uk/
+    #[arg(long)]
+    allow_public_suffixes: bool,
+}
+
+impl ImportArguments {
+    pub fn create_options(&self, mode: ImportMode, max_records: u64) -> ImportOptions {
+        let mut options = ImportOptions::new(mode, max_records);
+        options.default_threat_type = self.threat_type.unwrap_or(options.default_threat_type);
+        options.allow_public_suffixes = self.allow_public_suffixes;
+        options
+    }
+}
+
+/// Imports `paths`, and reports progress and skipped entries on stderr.
+pub fn import_with_progress(paths: &[PathBuf], options: &ImportOptions) -> Result<Import> {
+    let total_size = paths.iter().filter_map(|path| path.metadata().ok()).map(|metadata| metadata.len()).sum();
+    let style = ProgressStyle::with_template("importing {wide_bar} {bytes}/{total_bytes}, {eta} left")?;
+    let bar = ProgressBar::new(total_size).with_style(style);
+    let result = import_files(paths, options, &|size| bar.set_position(size));
+    bar.finish_and_clear();
+    let import = result?;
+    let shown_entries = &import.skipped[..import.skipped.len().min(MAX_SHOWN_ENTRIES)];
+    for entry in shown_entries {
+        print_progress(format_args!("skipped {}", escape_text(&entry.to_string())));
+    }
+    if import.skipped_count > shown_entries.len() as u64 {
+        print_progress(format_args!("skipped {} more entries", import.skipped_count - shown_entries.len() as u64));
+    }
+    Ok(import)
+}

@@ -1,0 +1,124 @@
+//! The server roles as foreground processes.
+
+mod feed_watcher;
+mod operator;
+mod publisher;
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use blindlist_cluster::config::{LoadedNode, NodeFile};
+use blindlist_cluster::management::Health;
+use blindlist_protocol::{NodeConfig, Role, Trust};
+use blindlist_runtime::{FileDisk, Node, Now, OsRandom, Priority, ThreadExecutor, read_clock};
+use blindlist_server::Resources;
+use serde::Serialize;
+
+pub use self::operator::{WorkerArguments, run_frontend, run_store, run_worker};
+pub use self::publisher::run_publisher;
+use crate::service::Service;
+
+/// The link thread takes status snapshots on a timer, so that management requests do not affect its timing.
+const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    /// The node's TOML configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Use this directory instead of the file's data_directory
+    #[arg(long, value_name = "DIR")]
+    data_directory: Option<PathBuf>,
+}
+
+/// A server state machine, as its process manages it.
+trait ManagedNode: Node {
+    type Status: Serialize + Send + Sync + 'static;
+
+    fn create_snapshot(&self, now: Now) -> Self::Status;
+
+    fn get_health(status: &Self::Status) -> Health;
+
+    fn apply_config(&mut self, _config: &NodeConfig, _now: Now) -> Result<()> {
+        bail!("this role reads its configuration only at start")
+    }
+}
+
+/// A process between reading its configuration and running its node.
+struct NodeProcess {
+    config_path: PathBuf,
+    loaded: LoadedNode,
+    trust: Trust,
+    service: Service,
+}
+
+impl NodeProcess {
+    /// Validates the configuration, and then takes the sockets and the data directory.
+    fn open(arguments: NodeArguments, role: Role) -> Result<(Self, Resources)> {
+        let mut loaded = NodeFile::load(&arguments.config)?;
+        let LoadedNode { file, config, secret } = &mut loaded;
+        let trust = config.validate(role, secret, read_clock().unix_seconds)?;
+        let mut addresses = config.get_addresses()?;
+        addresses.iter_mut().for_each(|address| address.set_ip(file.bind_ip.unwrap_or(address.ip())));
+        let service = Service::new(config.node.into(), &addresses, file.partition_file.clone())?;
+        if let Some(data_directory) = arguments.data_directory {
+            file.data_directory = data_directory;
+        }
+        let resources = Resources {
+            disk: Arc::new(FileDisk::open(&file.data_directory).context("cannot open data_directory")?),
+            disk_executor: Arc::new(ThreadExecutor::new("disk", Priority::Background)),
+            compute_executor: Arc::new(ThreadExecutor::new("compute", Priority::Background)),
+            random: Box::new(OsRandom),
+        };
+        Ok((Self { config_path: arguments.config, loaded, trust, service }, resources))
+    }
+
+    /// Runs `node` until a signal stops it.
+    fn run<N: ManagedNode>(self, mut node: N, mut between_steps: impl FnMut(&mut N)) -> Result<()> {
+        let new_configs = self.watch_config()?;
+        let snapshot = Arc::new(Mutex::new(Arc::new(node.create_snapshot(read_clock()))));
+        let shared_snapshot = Arc::clone(&snapshot);
+        let get_status = move || {
+            let status = Arc::clone(&shared_snapshot.lock().expect("the snapshot lock is held only to copy a pointer"));
+            (N::get_health(&status), serde_json::to_value(&*status).unwrap_or_default())
+        };
+        self.service.serve_management(self.loaded.file.management_address, Box::new(get_status))?;
+        let mut next_snapshot_time = read_clock().time;
+        self.service.run_node(&mut node, |node| {
+            between_steps(node);
+            let now = read_clock();
+            if now.time < next_snapshot_time {
+                return;
+            }
+            next_snapshot_time = now.time + SNAPSHOT_INTERVAL;
+            if let Ok(config) = new_configs.try_recv() {
+                log_reload_result(node.apply_config(&config, now));
+            }
+            if let Ok(mut snapshot) = snapshot.try_lock() {
+                *snapshot = Arc::new(node.create_snapshot(now));
+            }
+        })
+    }
+
+    /// Reads and validates the configuration after each `SIGHUP`.
+    fn watch_config(&self) -> Result<mpsc::Receiver<NodeConfig>> {
+        let (sender, receiver) = mpsc::channel();
+        let (path, secret) = (self.config_path.clone(), self.loaded.secret.clone());
+        let load_config = move || -> Result<()> {
+            let config = NodeFile::load(&path)?.config;
+            config.validate(secret.get_node().role, &secret, read_clock().unix_seconds)?;
+            Ok(sender.send(config)?)
+        };
+        self.service.handle_reload(move || load_config().unwrap_or_else(|error| log_reload_result(Err(error))))?;
+        Ok(receiver)
+    }
+}
+
+fn log_reload_result(result: Result<()>) {
+    match result {
+        Ok(()) => tracing::info!("reloaded the configuration"),
+        Err(error) => tracing::warn!("kept the previous configuration: {error:#}"),
+    }
+}

@@ -1,0 +1,94 @@
+//! The roles of an operator.
+
+use std::num::NonZeroUsize;
+
+use anyhow::Result;
+use blindlist_cluster::management::Health;
+use blindlist_protocol::{NodeConfig, Role};
+use blindlist_runtime::{Now, lower_thread_priority, read_clock};
+use blindlist_scan::Scanner;
+use blindlist_server::{Frontend, FrontendReport, Store, StoreStatus, Worker, WorkerOptions, WorkerReport};
+
+use super::{ManagedNode, NodeArguments, NodeProcess};
+use crate::machine::{count_cpus, select_backend};
+
+#[derive(clap::Args)]
+pub struct WorkerArguments {
+    #[command(flatten)]
+    node: NodeArguments,
+    /// Use this many scan threads instead of the file's worker.threads
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+}
+
+pub fn run_worker(arguments: WorkerArguments) -> Result<()> {
+    let (process, resources) = NodeProcess::open(arguments.node, Role::Worker)?;
+    let section = process.loaded.file.worker.clone().unwrap_or_default();
+    let backend = select_backend(section.backend.as_deref())?;
+    let thread_count = arguments.threads.or(section.threads).map_or_else(count_cpus, NonZeroUsize::get);
+    tracing::info!("scanning with backend {backend} on {thread_count} threads");
+    let options = WorkerOptions { backend, scanner: Scanner::new(thread_count, lower_thread_priority) };
+    let worker = Worker::new(&process.loaded.config, process.loaded.secret.clone(), resources, options, read_clock())?;
+    process.run(worker, |_| {})
+}
+
+impl ManagedNode for Worker {
+    type Status = WorkerReport;
+
+    fn create_snapshot(&self, now: Now) -> WorkerReport {
+        self.get_status(now)
+    }
+
+    fn get_health(status: &WorkerReport) -> Health {
+        Health { is_ready: status.is_caught_up, version: status.held_versions.iter().copied().max() }
+    }
+
+    fn apply_config(&mut self, config: &NodeConfig, _now: Now) -> Result<()> {
+        Ok(self.reload(config)?)
+    }
+}
+
+pub fn run_frontend(arguments: NodeArguments) -> Result<()> {
+    let (process, resources) = NodeProcess::open(arguments, Role::Frontend)?;
+    let frontend = Frontend::new(&process.loaded.config, process.loaded.secret.clone(), resources, read_clock())?;
+    process.run(frontend, |_| {})
+}
+
+impl ManagedNode for Frontend {
+    type Status = FrontendReport;
+
+    fn create_snapshot(&self, now: Now) -> FrontendReport {
+        self.get_status(now)
+    }
+
+    fn get_health(status: &FrontendReport) -> Health {
+        let version = status.versions.iter().map(|version| version.number).max();
+        Health { is_ready: version.is_some() && status.spare_shard_count >= 0, version }
+    }
+
+    fn apply_config(&mut self, config: &NodeConfig, now: Now) -> Result<()> {
+        Ok(self.reload(config, now)?)
+    }
+}
+
+pub fn run_store(arguments: NodeArguments) -> Result<()> {
+    let (process, resources) = NodeProcess::open(arguments, Role::Store)?;
+    let store = Store::new(&process.loaded.config, process.loaded.secret.clone(), resources, read_clock())?;
+    process.run(store, |_| {})
+}
+
+impl ManagedNode for Store {
+    type Status = StoreStatus;
+
+    fn create_snapshot(&self, now: Now) -> StoreStatus {
+        self.get_status(now)
+    }
+
+    fn get_health(status: &StoreStatus) -> Health {
+        Health { is_ready: status.is_caught_up, version: status.saved_version }
+    }
+
+    fn apply_config(&mut self, config: &NodeConfig, now: Now) -> Result<()> {
+        Ok(self.reload(config, now)?)
+    }
+}

@@ -1,0 +1,65 @@
+//! The management HTTP endpoint. It is read-only.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use axum::extract::State;
+use axum::routing::get;
+use axum::{Json, Router};
+use blindlist_cluster::ProcessName;
+use blindlist_cluster::management::{Health, StatusReport, Traffic};
+use blindlist_runtime::{Driver, DriverCounters, PartitionSwitch, Time, read_clock};
+use tokio::runtime::Handle;
+
+/// Returns a role's health and its own status. It runs on the management thread.
+pub type StatusSource = Box<dyn Fn() -> (Health, serde_json::Value) + Send + Sync>;
+
+struct Reporter {
+    name: ProcessName,
+    start_time: Time,
+    counters: Arc<DriverCounters>,
+    partition: PartitionSwitch,
+    source: StatusSource,
+}
+
+impl Reporter {
+    fn create_report(&self) -> StatusReport {
+        let (health, details) = (self.source)();
+        let counters = &self.counters;
+        let traffic = Traffic {
+            uptime_ms: (read_clock().time - self.start_time).as_millis() as u64,
+            sent_datagrams: counters.sent_datagrams.load(Relaxed),
+            sent_bytes: counters.sent_bytes.load(Relaxed),
+            received_datagrams: counters.received_datagrams.load(Relaxed),
+            received_bytes: counters.received_bytes.load(Relaxed),
+            send_errors: counters.send_errors.load(Relaxed),
+            socket_drops: counters.socket_drops.load(Relaxed),
+            max_lateness_microseconds: counters.max_lateness_nanoseconds.load(Relaxed) / 1000,
+        };
+        let is_partitioned = self.partition.is_partitioned();
+        StatusReport { name: self.name, pid: std::process::id(), health, is_partitioned, traffic, details }
+    }
+}
+
+pub(super) fn create_router(name: ProcessName, driver: &Driver, source: StatusSource) -> Router {
+    let (counters, partition) = (driver.get_counters(), driver.get_partition_switch());
+    let reporter = Reporter { name, start_time: read_clock().time, counters, partition, source };
+    Router::new().route("/status", get(get_status)).with_state(Arc::new(reporter))
+}
+
+async fn get_status(State(reporter): State<Arc<Reporter>>) -> Json<StatusReport> {
+    Json(reporter.create_report())
+}
+
+/// Serves `router` on `runtime` and returns the bound address.
+pub(super) fn serve_router(runtime: &Handle, address: SocketAddr, router: Router) -> io::Result<SocketAddr> {
+    let listener = TcpListener::bind(address)?;
+    listener.set_nonblocking(true)?;
+    let _context = runtime.enter();
+    let listener = tokio::net::TcpListener::from_std(listener)?;
+    let address = listener.local_addr()?;
+    runtime.spawn(axum::serve(listener, router).into_future());
+    Ok(address)
+}

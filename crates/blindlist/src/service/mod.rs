@@ -1,0 +1,108 @@
+//! What every long-running process has: sockets, signal handlers and a management endpoint.
+
+mod local_api;
+mod management;
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use blindlist_cluster::{OWNER_VARIABLE, ProcessIdentity, ProcessName, ProcessState};
+use blindlist_runtime::{Driver, Node, raise_thread_priority};
+use tokio::runtime::Handle;
+use tokio::signal::unix::SignalKind;
+
+pub use self::local_api::serve_local_api;
+pub use self::management::StatusSource;
+use crate::signals::{handle_signal, start_runtime, watch_interrupts_on};
+
+const OWNER_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Linux's `SIGURG`, for which Tokio has no constructor.
+const PARTITION_SIGNAL: SignalKind = SignalKind::from_raw(rustix::process::Signal::URG.as_raw());
+
+/// The surroundings of one [`Node`].
+pub struct Service {
+    name: ProcessName,
+    driver: Driver,
+    runtime: Handle,
+    stop_flag: Arc<AtomicBool>,
+}
+
+impl Service {
+    /// Installs the signal handlers and binds the UDP sockets.
+    pub fn new(name: ProcessName, addresses: &[SocketAddr], partition_file: Option<PathBuf>) -> Result<Self> {
+        let runtime = start_runtime()?;
+        let stop_flag = watch_interrupts_on(&runtime)?;
+        let driver = Driver::bind(addresses).with_context(|| format!("cannot bind the UDP sockets {addresses:?}"))?;
+        if let Some(path) = partition_file {
+            let switch = driver.get_partition_switch();
+            let update_switch = move || switch.set_partitioned(path.exists());
+            handle_signal(&runtime, PARTITION_SIGNAL, update_switch.clone())?;
+            // On the handler's thread, so that an older reading cannot overwrite a newer one.
+            runtime.block_on(runtime.spawn(async move { update_switch() }))?;
+        }
+        let service = Self { name, driver, runtime, stop_flag };
+        service.watch_owner()?;
+        Ok(service)
+    }
+
+    /// Calls `handler`, off the link thread, after each `SIGHUP`.
+    pub fn handle_reload(&self, handler: impl FnMut() + Send + 'static) -> Result<()> {
+        handle_signal(&self.runtime, SignalKind::hangup(), handler)
+    }
+
+    /// Serves the management endpoint at `address`, by default a free loopback port.
+    pub fn serve_management(&self, address: Option<SocketAddr>, source: StatusSource) -> Result<()> {
+        let address = address.unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
+        let router = management::create_router(self.name, &self.driver, source);
+        let address = management::serve_router(&self.runtime, address, router)
+            .with_context(|| format!("cannot bind management_address {address}"))?;
+        tracing::info!(
+            "{} started: UDP {:?}, management http://{address}/status",
+            self.name,
+            self.driver.local_addresses()
+        );
+        Ok(())
+    }
+
+    /// Runs `node` on this thread until a signal stops it. `between_steps` must be quick and independent of demand.
+    pub fn run_node<N: Node>(mut self, node: &mut N, mut between_steps: impl FnMut(&mut N)) -> Result<()> {
+        // Last, because threads that this one starts would inherit the priority.
+        if !raise_thread_priority() {
+            tracing::info!("real-time scheduling is not permitted; sends may be late while all CPUs are busy");
+        }
+        while !self.stop_flag.load(Ordering::Relaxed) {
+            self.driver.run_once(node).context("the socket driver failed")?;
+            if let Some(reason) = node.get_exit_reason() {
+                bail!(reason);
+            }
+            between_steps(node);
+        }
+        tracing::info!("{} stopped", self.name);
+        Ok(())
+    }
+
+    fn watch_owner(&self) -> Result<()> {
+        let Ok(pid) = std::env::var(OWNER_VARIABLE) else { return Ok(()) };
+        let owner = pid.parse().ok().and_then(ProcessIdentity::find);
+        let owner =
+            owner.with_context(|| format!("{OWNER_VARIABLE} is {pid:?}; expected the pid of a running process"))?;
+        let stop_flag = Arc::clone(&self.stop_flag);
+        self.runtime.spawn(async move {
+            while owner.get_state() != ProcessState::Stopped {
+                tokio::time::sleep(OWNER_POLL_INTERVAL).await;
+            }
+            stop_flag.store(true, Ordering::Relaxed);
+        });
+        Ok(())
+    }
+}
+
+/// Runs `body` on a new thread called `name`.
+pub fn spawn_thread(name: &str, body: impl FnOnce() + Send + 'static) -> Result<()> {
+    std::thread::Builder::new().name(name.into()).spawn(body).with_context(|| format!("cannot start thread {name}"))?;
+    Ok(())
+}

@@ -1,0 +1,8 @@
+//! Tests of the `blindlist` executable, with real processes, sockets and files.
+
+mod bad_input;
+mod faults;
+mod harness;
+mod lifecycle;
+mod offline;
+mod prefilter;

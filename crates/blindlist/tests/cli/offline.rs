@@ -1,0 +1,80 @@
+//! Commands that need no running cluster, and the demo.
+
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+
+use crate::harness::{Fixture, create_command, find_processes, run_command, wait_until};
+
+#[test]
+fn explain_prints_canonical_form_and_expressions() {
+    let outcome = run_command(&mut create_command("explain --json HTTP://A.b.example./x/../1.html#top"), b"");
+    let expressions = ["a.b.example/1.html", "a.b.example/", "b.example/1.html", "b.example/"];
+    let expected = json!({ "canonical": "http://a.b.example/1.html", "expressions": expressions });
+    assert_eq!(outcome.expect_exit_code(0).parse_lines(), [expected]);
+    run_command(&mut create_command("explain http:///"), b"").expect_error("invalid URL");
+}
+
+#[test]
+fn bench_scan_reports_verified_lookups() {
+    let arguments = "bench scan --records 5000 --batch 16 --threads 2 --seconds 0 --json --backend";
+    let outcome = run_command(create_command(arguments).arg("portable"), b"").expect_exit_code(0);
+    let report = &outcome.parse_lines()[0];
+    assert_eq!((&report["backend"], &report["table_bytes"]), (&json!("portable"), &json!(2 << 20)));
+    assert!(report["slots_per_second"].as_f64().unwrap() > 0.0 && report["verified_lookups"] == 16, "{report}");
+    run_command(create_command(arguments).arg("unknown"), b"").expect_error("unknown backend");
+}
+
+#[test]
+fn closed_stdout_ends_a_command_without_a_message() {
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let fixture = Fixture::new();
+    fixture.run("cluster generate").expect_exit_code(0);
+    // The output exceeds the pipe's buffer, in case a child of another test holds the read end for a moment.
+    let input = "example.org\n".repeat(10_000);
+    let outcome = run_command(fixture.create_command("check -").stdout(writer), input.as_bytes());
+    assert_eq!(outcome.expect_exit_code(141).stderr, "");
+}
+
+#[test]
+fn secret_files_are_private_and_a_readable_one_is_refused() {
+    let fixture = Fixture::new();
+    fixture.run("cluster generate").expect_exit_code(0);
+    let directory = fixture.cluster_directory.join("nodes/a-store-0");
+    let secret_path = directory.join("secret.toml");
+    assert_eq!(secret_path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    let run_role = |role| run_command(create_command(role).arg("--config").arg(directory.join("config.toml")), b"");
+    run_role("worker").expect_error("expected a worker");
+    std::fs::set_permissions(&secret_path, PermissionsExt::from_mode(0o644)).unwrap();
+    run_role("store").expect_error("expected 0600");
+}
+
+#[test]
+fn demo_succeeds_and_leaves_nothing_behind() {
+    for arguments in ["demo", "demo --backend portable"] {
+        let directory = tempfile::tempdir().unwrap();
+        let outcome = run_command(create_command(arguments).env("TMPDIR", directory.path()), b"").expect_exit_code(0);
+        assert!(outcome.stdout.contains("worker killed") && outcome.stdout.contains("LISTED"), "{}", outcome.stdout);
+        assert_no_demo_remains(directory.path());
+    }
+}
+
+#[test]
+fn interrupted_demo_cleans_up() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut child = create_command("demo").env("TMPDIR", directory.path()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    lines.next().unwrap().unwrap();
+    wait_until("the demo has started processes", || !find_processes(directory.path()).is_empty());
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    assert_eq!(child.wait().unwrap().code(), Some(2));
+    assert_no_demo_remains(directory.path());
+}
+
+fn assert_no_demo_remains(directory: &std::path::Path) {
+    assert_eq!(find_processes(directory), [""; 0]);
+    assert!(directory.read_dir().unwrap().all(|entry| !entry.unwrap().path().is_dir()));
+}

@@ -1,0 +1,58 @@
+//! The agent with a prefilter.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::{Shutdown, TcpListener};
+
+use blindlist_cluster::ProcessName;
+use blindlist_cluster::local_socket::connect_socket;
+use serde_json::Value;
+
+use crate::harness::{Fixture, TIMEOUT};
+
+#[test]
+fn api_reports_suspected_first_and_the_filter_follows_updates() {
+    let fixture = Fixture::start_cluster("--synthetic 100 --prefilter");
+    let mut stream = connect_socket(&fixture.open_cluster().get_api_socket(ProcessName::Agent)).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    stream.write_all(b"{\"id\":5,\"url\":\"listed-3.example\",\"caller\":\"tab\"}\nGET / HTTP/1.1\n").unwrap();
+    stream.shutdown(Shutdown::Write).unwrap();
+    let events: Vec<Value> =
+        BufReader::new(stream).lines().map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect();
+    assert_eq!(
+        events.iter().map(|event| &event["event"]).collect::<Vec<_>>(),
+        ["hello", "suspected", "result", "error"]
+    );
+    assert!(events[1]["id"] == 5 && events[2]["id"] == 5 && events[2]["status"] == "listed", "{events:?}");
+
+    fixture.write_file("update.txt", "added.example\n");
+    fixture.run_json("publish --update update.txt");
+    assert_eq!(fixture.check_urls("added.example listed-3.example example.org"), ["listed", "listed", "not_listed"]);
+}
+
+#[test]
+fn agent_loads_the_filter_over_http() {
+    let fixture = Fixture::new();
+    fixture.run("cluster generate --synthetic 100 --prefilter").expect_exit_code(0);
+    let cluster = fixture.open_cluster();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let config_path = cluster.get_config_path(ProcessName::Agent);
+    let source = format!("http://{}/", listener.local_addr().unwrap());
+    std::fs::write(&config_path, std::fs::read_to_string(&config_path).unwrap().replace("../../filters", &source))
+        .unwrap();
+    let filter_directory = cluster.get_filter_directory();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            let header: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+            let body = std::fs::read(filter_directory.join(header[0].split(['/', ' ']).nth(2).unwrap()));
+            let status = if body.is_ok() { "200 OK" } else { "404 Not Found" };
+            let _ =
+                write!(stream, "HTTP/1.0 {status}\r\n\r\n").and_then(|()| stream.write_all(&body.unwrap_or_default()));
+        }
+    });
+    let mut command = fixture.create_command("cluster up");
+    crate::harness::run_command(command.env("NO_PROXY", "127.0.0.1"), b"").expect_exit_code(0);
+    let report = cluster.get_process_status(ProcessName::Agent).unwrap().report.unwrap();
+    assert_eq!(report.details["filter_version"], 1);
+    assert!(report.details.get("queued_lookups").is_none(), "the management endpoint must not show activity");
+}
