@@ -1,1 +1,25 @@
-//! Deterministic simulator with one checker per promise.
+//! Runs the production state machines of a whole deployment on virtual time, with one checker per promise.
+//!
+//! [`run_seed`] draws a topology, a workload and a fault schedule from one seed. A scenario test drives a
+//! [`Simulation`] itself. `docs/simulator.md` describes the faults and the checkers.
+
+mod adversary;
+mod checkers;
+mod cluster;
+mod faults;
+mod parameters;
+mod planted;
+mod process;
+mod publication;
+mod run;
+mod simulation;
+mod workload;
+
+pub use adversary::Attack;
+pub use checkers::{Promise, Statistics, Trace, Violation};
+pub use cluster::Cluster;
+pub use faults::{DiskFault, Fault, FaultId, HostFault, Schedule};
+pub use parameters::Parameters;
+pub use planted::PlantedBug;
+pub use run::{SeedFailure, run_seed, run_seeds};
+pub use simulation::Simulation;

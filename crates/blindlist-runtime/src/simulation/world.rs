@@ -162,6 +162,11 @@ impl World {
         self.hosts[id].state
     }
 
+    /// Returns how often the process of host `id` has been started.
+    pub fn get_start_count(&self, id: HostId) -> u64 {
+        self.hosts[id].start_count
+    }
+
     /// Returns why the last process of host `id` failed to start or exited by itself.
     pub fn get_exit_reason(&self, id: HostId) -> Option<&str> {
         self.hosts[id].exit_reason.as_deref()
@@ -197,6 +202,12 @@ impl World {
             let arrival_time = self.time + self.network.draw_delay();
             self.events.push(arrival_time, receiver, Event::Arrival(Datagram { socket, source, bytes: buffer }));
         }
+    }
+
+    /// Returns the time and the host of the next event.
+    pub fn peek_event(&self) -> Option<(Time, HostId)> {
+        let &Reverse((time, _, index)) = self.events.heap.peek()?;
+        self.events.events[index].as_ref().map(|&(host, _)| (time, host))
     }
 
     /// Processes the next event and returns its host, or advances to `end` if no event is due by then.

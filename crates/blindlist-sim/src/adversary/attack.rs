@@ -1,0 +1,194 @@
+//! What a malicious operator does to the frames of its client links.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use blindlist_link::{FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, FrameWriter, LaneSender, Object, SessionId};
+use blindlist_protocol::messages::client::{FragmentHeader, ListedVersion, ResponseStatus, SlotHeader};
+use blindlist_protocol::messages::{Message, ObjectName};
+use blindlist_protocol::{
+    ByteArray, CertifiedManifest, Delegated, MAX_LIVE_VERSIONS, Manifest, NodeSecret, Receipt, VersionId, decode,
+    encode,
+};
+use blindlist_runtime::Random;
+use blindlist_table::RECORD_SIZE;
+use zerocopy::FromBytes;
+
+const MAX_RECORDED_FRAME_COUNT: usize = 256;
+
+/// The kind and body of a frame.
+pub(super) type Frame = (u8, Vec<u8>);
+
+/// A behaviour of a malicious operator. None may cause anything worse than refusals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Attack {
+    /// Flips one bit in every record of every share.
+    AlterShares,
+    /// Answers from the version before the named one.
+    AnswerFromOldVersion,
+    /// Keeps listing the versions of the attack's start, with the largest validity.
+    InflateValidity,
+    /// Lists a version that does not exist, and answers every lane request with a manifest that it signed itself.
+    ForgeManifest,
+    /// Sends earlier shares, of any client, under current sequence numbers, and earlier statuses.
+    ReplayResponses,
+    /// Overwrites random bytes of frames, truncates frames and changes their kinds.
+    CorruptFrames,
+}
+
+impl Attack {
+    /// Every attack.
+    pub const ALL: [Self; 6] = [
+        Self::AlterShares,
+        Self::AnswerFromOldVersion,
+        Self::InflateValidity,
+        Self::ForgeManifest,
+        Self::ReplayResponses,
+        Self::CorruptFrames,
+    ];
+}
+
+/// One malicious frontend's memory.
+pub(super) struct Attacker {
+    secret: NodeSecret,
+    random: Box<dyn Random>,
+    /// The versions that were listed before the attack.
+    frozen_versions: BTreeSet<u64>,
+    /// Responses from before the attack, oldest first.
+    recorded_frames: VecDeque<Frame>,
+    lanes: BTreeMap<SessionId, LaneSender>,
+}
+
+impl Attacker {
+    pub fn new(secret: NodeSecret, random: Box<dyn Random>) -> Self {
+        Self {
+            secret,
+            random,
+            frozen_versions: BTreeSet::new(),
+            recorded_frames: VecDeque::new(),
+            lanes: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the number of frames that it changed.
+    pub fn rewrite_request(&mut self, attack: Option<Attack>, session: SessionId, frames: &mut [Frame]) -> u64 {
+        let mut changed_count = 0;
+        for (kind, body) in frames {
+            match (attack, *kind) {
+                (Some(Attack::AnswerFromOldVersion), SlotHeader::KIND) => {
+                    if let Ok((header, _)) = SlotHeader::mut_from_prefix(body) {
+                        header.version = header.version.get().saturating_sub(1).into();
+                        changed_count += 1;
+                    }
+                }
+                (Some(Attack::ForgeManifest), FRAME_LANE_REQUEST) => {
+                    self.lanes.entry(session).or_default().handle_request(body);
+                }
+                _ => {}
+            }
+        }
+        changed_count
+    }
+
+    /// Returns the number of frames that it changed.
+    pub fn rewrite_response(&mut self, attack: Option<Attack>, session: SessionId, frames: &mut Vec<Frame>) -> u64 {
+        let Some(attack) = attack else {
+            self.lanes.remove(&session);
+            self.record_frames(frames);
+            return 0;
+        };
+        if attack == Attack::ForgeManifest {
+            frames.retain(|(kind, _)| *kind != FRAME_LANE_CHUNK);
+        }
+        let mut changed_count = 0;
+        for frame in frames {
+            let original = frame.clone();
+            self.rewrite_frame(attack, frame);
+            changed_count += u64::from(*frame != original);
+        }
+        changed_count
+    }
+
+    pub fn write_forged_chunks(&mut self, attack: Option<Attack>, session: SessionId, writer: &mut FrameWriter<'_>) {
+        if let Some(lane) = self.lanes.get_mut(&session).filter(|_| attack == Some(Attack::ForgeManifest)) {
+            lane.write_chunks(writer, |name| match decode(name).ok()? {
+                ObjectName::CertifiedManifest(number) => {
+                    Some(Object::new(Arc::new(encode(&forge_manifest(number, &self.secret)))))
+                }
+                _ => None,
+            });
+        }
+    }
+
+    fn record_frames(&mut self, frames: &[Frame]) {
+        self.recorded_frames.extend(frames.iter().cloned());
+        self.recorded_frames.drain(..self.recorded_frames.len().saturating_sub(MAX_RECORDED_FRAME_COUNT));
+        let mut statuses = frames.iter().filter(|(kind, _)| *kind == ResponseStatus::KIND);
+        if let Some(Ok(status)) = statuses.next().map(|(_, body)| ResponseStatus::decode_frame(body)) {
+            self.frozen_versions = status.versions.iter().map(|version| version.number).collect();
+        }
+    }
+
+    fn rewrite_frame(&mut self, attack: Attack, (kind, body): &mut Frame) {
+        const HEADER_SIZE: usize = size_of::<FragmentHeader>();
+        match (attack, *kind) {
+            (Attack::AlterShares, FragmentHeader::KIND) => {
+                let start = HEADER_SIZE + self.random.next_below(RECORD_SIZE as u64) as usize;
+                body.iter_mut().skip(start).step_by(RECORD_SIZE).for_each(|byte| *byte ^= 1);
+            }
+            (Attack::InflateValidity | Attack::ForgeManifest, ResponseStatus::KIND) => {
+                let Ok(mut status) = ResponseStatus::decode_frame(body) else { return };
+                let numbers: Vec<u64> = if attack == Attack::InflateValidity {
+                    self.frozen_versions.iter().copied().collect()
+                } else {
+                    let invented = status.versions.last().map_or(1, |version| version.number + 1);
+                    status.versions.iter().map(|version| version.number).chain([invented]).collect()
+                };
+                let listed = &numbers[numbers.len().saturating_sub(MAX_LIVE_VERSIONS)..];
+                status.versions =
+                    listed.iter().map(|&number| ListedVersion { number, validity_ms: u32::MAX }).collect();
+                *body = encode(&status);
+            }
+            (Attack::ReplayResponses, _) => {
+                let start = self.random.next_below(self.recorded_frames.len() as u64) as usize;
+                let is_similar = |(other_kind, other): &&Frame| other_kind == kind && other.len() == body.len();
+                if let Some((_, recorded)) = self.recorded_frames.range(start..).find(is_similar) {
+                    let kept_size = if *kind == FragmentHeader::KIND { HEADER_SIZE } else { 0 };
+                    body[kept_size..].copy_from_slice(&recorded[kept_size..]);
+                }
+            }
+            (Attack::CorruptFrames, _) => {
+                // Headers and whole statuses lie within the first bytes.
+                let offset = self.random.next_below(body.len().min(64) as u64) as usize;
+                match self.random.next_below(8) {
+                    0 => body.truncate(offset),
+                    1 => *kind = 1 + self.random.next_below(24) as u8,
+                    2 | 3 => body.iter_mut().skip(offset).take(1).for_each(|byte| *byte = self.random.next_u64() as u8),
+                    4 => body.iter_mut().skip(offset).take(8).for_each(|byte| *byte = 0xff),
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Returns the manifest of an empty list, with the manifest and all receipts signed by `secret`.
+fn forge_manifest(number: u64, secret: &NodeSecret) -> CertifiedManifest {
+    let zero = ByteArray::default();
+    let manifest = Manifest {
+        generation: zero,
+        number,
+        epoch: 1,
+        parent: VersionId::default(),
+        issue_time: 0,
+        seed: zero,
+        roots: [zero; 2],
+        record_count: 0,
+        delta: zero,
+        filter: None,
+    };
+    let receipt = Delegated::sign(Receipt { version: manifest.compute_id(), incarnation: 1 }, secret);
+    let certificate = [(); 2].map(|()| [(); 2].map(|()| receipt.clone()));
+    CertifiedManifest { manifest: Delegated::sign(manifest, secret), certificate }
+}

@@ -1,0 +1,9 @@
+//! Nodes that hold an operator's keys and do not follow the protocol.
+
+mod attack;
+mod proxy;
+mod worker;
+
+pub use attack::Attack;
+pub(crate) use proxy::{Interception, ObservedFrame, ProxiedFrontend};
+pub(crate) use worker::LyingWorker;

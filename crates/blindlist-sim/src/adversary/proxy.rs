@@ -1,0 +1,194 @@
+//! A frontend whose operator reads, and may rewrite, the plaintext of its client links.
+//!
+//! The proxy ends each client's session with the frontend's own keys, and opens a session of its own to the unmodified
+//! production frontend behind it.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindlist_link::{ClientLink, Frames, Listener, ListenerLimits, SessionId, Shape};
+use blindlist_protocol::{CLIENT_DATAGRAM_SIZE, NodeId, NodeSecret, Operator, Trust};
+use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
+use blindlist_server::Frontend;
+
+use super::attack::{Attack, Attacker, Frame};
+use crate::cluster::PUBLIC_SOCKET;
+
+/// Holds the frames of one client datagram beside a handshake message.
+const UPSTREAM_SHAPE: Shape = Shape { datagram_size: 2 * CLIENT_DATAGRAM_SIZE, datagram_count: 1 };
+const LIMITS: ListenerLimits = ListenerLimits { max_sessions: 256, handshakes_per_second: 1000, pending_capacity: 256 };
+const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A decrypted frame from a client.
+pub(crate) struct ObservedFrame {
+    pub operator: Operator,
+    pub client_address: SocketAddr,
+    pub kind: u8,
+    pub body: Vec<u8>,
+}
+
+/// What the proxies share with the simulation.
+#[derive(Default)]
+pub(crate) struct Interception {
+    /// The current behaviour of each operator. `None` forwards everything unchanged.
+    pub attacks: [Option<Attack>; 2],
+    pub frames: Vec<ObservedFrame>,
+    /// Frames that an attack changed.
+    pub rewritten_frame_count: u64,
+}
+
+/// Collects the datagrams for `captured_socket` and passes the others on.
+struct SplitOutput<'a> {
+    captured_socket: SocketIndex,
+    captured: Vec<(SocketAddr, Shape, Vec<u8>)>,
+    other: Option<&'a mut dyn Transmit>,
+}
+
+impl Transmit for SplitOutput<'_> {
+    fn allocate_datagrams(
+        &mut self,
+        socket: SocketIndex,
+        destination: SocketAddr,
+        datagram_size: usize,
+        datagram_count: usize,
+    ) -> &mut [u8] {
+        if let Some(other) = self.other.as_mut().filter(|_| socket != self.captured_socket) {
+            return other.allocate_datagrams(socket, destination, datagram_size, datagram_count);
+        }
+        let shape = Shape { datagram_size, datagram_count };
+        &mut self.captured.push_mut((destination, shape, vec![0; shape.get_total_size()])).2
+    }
+}
+
+struct Upstream {
+    session: SessionId,
+    link: ClientLink,
+}
+
+pub(crate) struct ProxiedFrontend {
+    pub frontend: Frontend,
+    node: NodeId,
+    operator: Operator,
+    trust: Arc<Trust>,
+    listener: Listener,
+    /// By the address under which the frontend sees the session.
+    upstreams: BTreeMap<SocketAddr, Upstream>,
+    attacker: Attacker,
+    shared: Rc<RefCell<Interception>>,
+    random: Box<dyn Random>,
+}
+
+fn copy_frames(frames: Frames<'_>) -> impl Iterator<Item = Frame> {
+    frames.map(|(kind, body)| (kind, body.to_vec()))
+}
+
+impl ProxiedFrontend {
+    pub fn new(
+        frontend: Frontend,
+        secret: &NodeSecret,
+        trust: Arc<Trust>,
+        shared: Rc<RefCell<Interception>>,
+        mut random: Box<dyn Random>,
+    ) -> Self {
+        let node = secret.get_node();
+        Self {
+            frontend,
+            node,
+            operator: node.party.operator().expect("a frontend belongs to an operator"),
+            listener: Listener::new(
+                secret.create_identity(),
+                trust.get_prologue(),
+                random.fork(),
+                PUBLIC_SOCKET,
+                LIMITS,
+            ),
+            attacker: Attacker::new(secret.clone(), random.fork()),
+            trust,
+            upstreams: BTreeMap::new(),
+            shared,
+            random,
+        }
+    }
+
+    fn forward_request(&mut self, now: Now, session: SessionId, frames: &[Frame]) {
+        let address = SocketAddr::from((Ipv4Addr::from_bits(0xac10_0000 + session.index), session.generation as u16));
+        let upstream = self.upstreams.entry(address).or_insert_with(|| {
+            let (prologue, trust) = (self.trust.get_prologue(), self.trust.clone());
+            Upstream { session, link: ClientLink::new(address, self.node.into(), UPSTREAM_SHAPE, 1, prologue, trust) }
+        });
+        let mut output = SplitOutput { captured_socket: 0, captured: Vec::new(), other: None };
+        upstream.link.send_tick(now, &mut *self.random, 0, &mut output, |writer| {
+            frames.iter().for_each(|(kind, body)| _ = writer.push_bytes(*kind, body));
+        });
+        for (_, _, mut datagram) in output.captured {
+            self.frontend.handle_datagram(now, PUBLIC_SOCKET, address, &mut datagram);
+        }
+    }
+
+    fn forward_response(
+        &mut self,
+        now: Now,
+        address: SocketAddr,
+        shape: Shape,
+        bytes: &mut [u8],
+        output: &mut dyn Transmit,
+    ) {
+        let Some(upstream) = self.upstreams.get_mut(&address) else { return };
+        let mut frames = Vec::new();
+        for datagram in bytes.chunks_mut(shape.datagram_size) {
+            frames.extend(upstream.link.handle_datagram(now, address, datagram).into_iter().flat_map(copy_frames));
+        }
+        if frames.is_empty() {
+            return;
+        }
+        let mut shared = self.shared.borrow_mut();
+        let attack = shared.attacks[self.operator.index()];
+        shared.rewritten_frame_count += self.attacker.rewrite_response(attack, upstream.session, &mut frames);
+        self.listener.send_tick(now, upstream.session, shape, output, |writer| {
+            frames.iter().for_each(|(kind, body)| _ = writer.push_bytes(*kind, body));
+            self.attacker.write_forged_chunks(attack, upstream.session, writer);
+        });
+    }
+}
+
+impl Node for ProxiedFrontend {
+    fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
+        if socket != PUBLIC_SOCKET {
+            return self.frontend.handle_datagram(now, socket, source, datagram);
+        }
+        let Some((session, frames)) = self.listener.handle_datagram(now, source, datagram) else { return };
+        let mut frames: Vec<_> = copy_frames(frames).collect();
+        {
+            let (operator, shared) = (self.operator, &mut *self.shared.borrow_mut());
+            let observe = |(kind, body): Frame| ObservedFrame { operator, client_address: source, kind, body };
+            shared.frames.extend(frames.iter().cloned().map(observe));
+            let attack = shared.attacks[operator.index()];
+            shared.rewritten_frame_count += self.attacker.rewrite_request(attack, session, &mut frames);
+        }
+        self.forward_request(now, session, &frames);
+    }
+
+    fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
+        let mut split = SplitOutput { captured_socket: PUBLIC_SOCKET, captured: Vec::new(), other: Some(&mut *output) };
+        self.frontend.handle_timeout(now, &mut split);
+        for (address, shape, mut bytes) in split.captured {
+            self.forward_response(now, address, shape, &mut bytes, output);
+        }
+        self.listener.send_handshake_replies(now, output);
+        self.upstreams.retain(|_, upstream| {
+            let is_active = self.listener.get_silence(upstream.session, now) < SESSION_TIMEOUT;
+            if !is_active {
+                self.listener.close_session(upstream.session);
+            }
+            is_active
+        });
+    }
+
+    fn get_next_deadline(&self) -> Time {
+        self.frontend.get_next_deadline()
+    }
+}

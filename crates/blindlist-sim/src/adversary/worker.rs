@@ -1,0 +1,105 @@
+//! A worker that keeps its links and its schedule, claims every assigned version, and answers with random bytes.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use blindlist_link::{PeerConfig, PeerLinks, Schedule};
+use blindlist_protocol::messages::batch::{KeyHeader, SlotAddress, get_answer_shape};
+use blindlist_protocol::messages::control::{ControlShapes, SliceAssignment, WorkerStatus};
+use blindlist_protocol::messages::{Message, push_frame};
+use blindlist_protocol::{ConfigError, NodeConfig, NodeId, NodeSecret, Role, STORE_COUNT, Trust, VersionId};
+use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
+use blindlist_server::create_coding;
+use zerocopy::FromBytes;
+
+pub(crate) struct LyingWorker {
+    /// The stores, then the frontends.
+    links: PeerLinks,
+    control_schedule: Schedule,
+    batch_schedule: Schedule,
+    status: WorkerStatus,
+    /// The slots to answer in the next tick, for each frontend.
+    pending_slots: Vec<Vec<SlotAddress>>,
+    answer: Vec<u8>,
+    random: Box<dyn Random>,
+}
+
+impl LyingWorker {
+    pub fn new(
+        config: &NodeConfig,
+        secret: &NodeSecret,
+        mut random: Box<dyn Random>,
+        now: Now,
+    ) -> Result<Self, ConfigError> {
+        let trust = Trust::new(&config.trust)?;
+        let (operator, topology, (cell, _)) = (config.get_operator()?, config.get_topology()?, config.get_cell()?);
+        let settings = &topology.settings;
+        let answer_size = create_coding(&trust, settings)?.slice_answer_size();
+        let control = (Role::Store, ControlShapes::new(settings)?.worker_to_store, settings.control_interval());
+        let batch =
+            (Role::Frontend, get_answer_shape(trust.generation(), settings, answer_size)?, settings.batch_interval());
+        let stores = topology.stores.into_iter().enumerate().map(|(index, address)| (control, index, address));
+        let frontends = cell.iter_frontends().map(|(index, addresses)| (batch, index, addresses.internal));
+        let peers = stores.chain(frontends).map(|((role, shape, interval), index, address)| PeerConfig {
+            id: NodeId::new(operator, role, index).into(),
+            address,
+            shape,
+            interval,
+        });
+        let (identity, prologue) = (secret.create_identity(), trust.get_prologue());
+        Ok(Self {
+            links: PeerLinks::new(
+                config.node.into(),
+                identity,
+                prologue,
+                Arc::new(trust),
+                random.fork(),
+                0,
+                peers.collect(),
+            ),
+            control_schedule: Schedule::new(now.time, settings.control_interval()),
+            batch_schedule: Schedule::new(now.time, settings.batch_interval()),
+            status: WorkerStatus::default(),
+            pending_slots: vec![Vec::new(); cell.frontends.len()],
+            answer: vec![0; answer_size],
+            random,
+        })
+    }
+}
+
+impl Node for LyingWorker {
+    fn handle_datagram(&mut self, now: Now, _: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
+        let Some((peer_index, frames)) = self.links.handle_datagram(now, source, datagram) else { return };
+        for (kind, body) in frames {
+            if let (SliceAssignment::KIND, Ok(assignment)) = (kind, SliceAssignment::decode_frame(body)) {
+                self.status.held = assignment.live.iter().chain(&assignment.staged).map(VersionId::get_key).collect();
+            } else if let (KeyHeader::KIND, Ok((header, _))) = (kind, KeyHeader::ref_from_prefix(body)) {
+                self.pending_slots[peer_index - STORE_COUNT].push(header.address);
+            }
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
+        if self.batch_schedule.poll_tick(now.time).is_some() {
+            for (index, slots) in self.pending_slots.iter_mut().enumerate() {
+                let slots = std::mem::take(slots);
+                self.links.send_tick(now, STORE_COUNT + index, output, |writer| {
+                    self.status.write_frame(writer);
+                    for address in &slots {
+                        self.random.fill_bytes(&mut self.answer);
+                        push_frame(writer, SlotAddress::KIND, address, &self.answer);
+                    }
+                });
+            }
+        }
+        if self.control_schedule.poll_tick(now.time).is_some() {
+            for index in 0..STORE_COUNT {
+                self.links.send_tick(now, index, output, |writer| _ = self.status.write_frame(writer));
+            }
+        }
+    }
+
+    fn get_next_deadline(&self) -> Time {
+        self.control_schedule.get_next_deadline().min(self.batch_schedule.get_next_deadline())
+    }
+}

@@ -1,0 +1,41 @@
+//! P2 and P4: an answer is exact for the version that it names, and that version is fresh.
+
+use std::time::Duration;
+
+use blindlist_client::Match;
+use blindlist_runtime::Time;
+use blindlist_url::{CanonicalUrl, hash_expression};
+
+use super::Ledger;
+
+/// Compares the `matches` of `url` with the contents of `version`.
+pub(crate) fn check_answer(ledger: &Ledger, url: &str, version: u64, matches: &[Match]) -> Result<(), String> {
+    let list = ledger.get_list(version).ok_or_else(|| format!("{url} was answered from unsaved version {version}"))?;
+    let expressions = CanonicalUrl::parse(url.as_bytes()).map(|url| url.get_expressions()).unwrap_or_default();
+    let find_match = |expression: String| {
+        let record = list.get(&hash_expression(&expression))?;
+        Some(Match { expression, threat_type: record.threat_type(), detail: record.detail().to_owned() })
+    };
+    let expected: Vec<_> = expressions.into_iter().filter_map(find_match).collect();
+    if matches == expected {
+        Ok(())
+    } else {
+        Err(format!("{url} in version {version} gave {matches:?}; expected {expected:?}"))
+    }
+}
+
+/// Returns how long the successor of `version` had been saved at `answer_time`, which `bound` limits.
+pub(crate) fn check_freshness(
+    ledger: &Ledger,
+    version: u64,
+    answer_time: Time,
+    bound: Duration,
+) -> Result<Duration, String> {
+    let staleness = ledger.get_save_time(version + 1).map_or(Duration::ZERO, |save_time| answer_time - save_time);
+    if staleness > bound {
+        return Err(format!(
+            "an answer used version {version} {staleness:?} after its successor was saved; the bound is {bound:?}"
+        ));
+    }
+    Ok(staleness)
+}

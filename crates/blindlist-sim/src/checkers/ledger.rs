@@ -1,0 +1,97 @@
+//! The ground truth: each saved version, its contents, and when it was saved.
+
+use std::collections::BTreeMap;
+
+use blindlist_protocol::{Operator, Role, STORE_QUORUM, SavedVersion, VersionId};
+use blindlist_runtime::Time;
+use blindlist_runtime::simulation::HostId;
+use blindlist_server::read_saved_version;
+use blindlist_table::{Record, Table};
+
+use crate::Cluster;
+use crate::publication::Publications;
+
+/// Records by hash.
+pub(crate) type List = BTreeMap<[u8; 32], Record>;
+
+pub(crate) fn copy_list(table: &Table) -> List {
+    table.iter_records().map(|record| (record.hash(), record)).collect()
+}
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    /// Version `n` is at index `n - 1`.
+    versions: Vec<(SavedVersion, List)>,
+    /// When both operators had confirmed each version, which may be before any node knows it.
+    save_times: Vec<Time>,
+}
+
+impl Ledger {
+    /// Returns the number of the newest version that some node holds with its certificate.
+    pub fn get_newest_number(&self) -> u64 {
+        self.versions.len() as u64
+    }
+
+    pub fn get_version(&self, number: u64) -> Option<&SavedVersion> {
+        Some(&self.versions.get(number.checked_sub(1)? as usize)?.0)
+    }
+
+    pub fn get_list(&self, number: u64) -> Option<&List> {
+        Some(&self.versions.get(number.checked_sub(1)? as usize)?.1)
+    }
+
+    pub fn get_save_time(&self, number: u64) -> Option<Time> {
+        self.save_times.get(number.checked_sub(1)? as usize).copied()
+    }
+
+    /// Records the versions that were saved since the last call, and checks that each is what was published.
+    pub fn update(&mut self, cluster: &Cluster, publications: &Publications) -> Result<(), String> {
+        let mut saved_numbers = Vec::new();
+        let confirmed_numbers = Operator::BOTH.map(|operator| {
+            let mut receipts = [0; 3];
+            for (receipt, host) in receipts.iter_mut().zip(cluster.list_nodes(operator, Role::Store)) {
+                let Some(status) = cluster.get_store_status(host) else { continue };
+                *receipt = status.saved_version.unwrap_or(0);
+                saved_numbers.push((host, status.saved_version));
+            }
+            receipts.sort_unstable();
+            receipts[receipts.len() - STORE_QUORUM]
+        });
+        for host in cluster.list_role(Role::Publisher) {
+            saved_numbers.extend(cluster.get_publisher_status(host).map(|status| (host, status.saved_version)));
+        }
+        let mut confirmed_number = confirmed_numbers[0].min(confirmed_numbers[1]);
+        for (host, saved_number) in saved_numbers {
+            confirmed_number = confirmed_number.max(saved_number.unwrap_or(0));
+            while saved_number > Some(self.get_newest_number())
+                && self.read_next_version(cluster, host, publications)?
+            {}
+        }
+        self.save_times.resize(self.save_times.len().max(confirmed_number as usize), cluster.get_time());
+        Ok(())
+    }
+
+    /// Returns whether the disk of `host` holds the next version.
+    fn read_next_version(
+        &mut self,
+        cluster: &Cluster,
+        host: HostId,
+        publications: &Publications,
+    ) -> Result<bool, String> {
+        let number = self.get_newest_number() + 1;
+        let disk = cluster.world.get_disk(host);
+        let Ok((version, table)) = read_saved_version(&**disk, &cluster.environment.trust, Some(number)) else {
+            return Ok(false);
+        };
+        let parent = self.get_version(number - 1).map_or(VersionId::default(), SavedVersion::id);
+        if version.manifest().parent != parent {
+            return Err(format!("version {number} at {} does not descend from the saved one", cluster.get_name(host)));
+        }
+        let list = copy_list(&table);
+        publications
+            .check_successor(self.get_list(number - 1).unwrap_or(&List::new()), &list)
+            .map_err(|error| format!("version {number} {error}"))?;
+        self.versions.push((version, list));
+        Ok(true)
+    }
+}

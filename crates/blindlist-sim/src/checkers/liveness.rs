@@ -1,0 +1,46 @@
+//! Liveness: no refusal while the faults are tolerated, and recovery without a person after all others.
+
+use blindlist_client::Refusal;
+use blindlist_protocol::Role;
+use blindlist_runtime::Time;
+use blindlist_runtime::simulation::HostId;
+
+use crate::Cluster;
+use crate::workload::PendingCheck;
+
+/// Fails if `check` was submitted at or after `strict_since`, from when no refusal is expected.
+pub(crate) fn check_no_refusal(
+    cluster: &Cluster,
+    strict_since: Option<Time>,
+    check: &PendingCheck,
+    reason: Refusal,
+) -> Result<(), String> {
+    if strict_since.is_some_and(|start| check.submit_time >= start) {
+        let age = cluster.get_time() - check.submit_time;
+        return Err(format!("{} refused {} after {age:?}: {reason}", cluster.get_name(check.client), check.url));
+    }
+    Ok(())
+}
+
+/// Returns a host that does not serve, or that lacks the version `number`. One serving publisher suffices.
+pub(crate) fn find_unrecovered_host(cluster: &Cluster, number: u64) -> Option<HostId> {
+    let has_leader = || cluster.list_role(Role::Publisher).into_iter().any(|host| cluster.is_serving(host));
+    let is_recovered = |host| match cluster.get_node_id(host).map(|node| node.role) {
+        Some(Role::Publisher) => has_leader(),
+        _ if !cluster.is_serving(host) => false,
+        Some(Role::Store) => cluster
+            .get_store_status(host)
+            .is_some_and(|status| status.replica.is_history_complete && status.saved_version >= Some(number)),
+        Some(Role::Worker) => {
+            cluster.get_worker_status(host).is_some_and(|status| status.held_versions.last() >= Some(&number))
+        }
+        Some(Role::Frontend) => cluster
+            .get_frontend_status(host)
+            .is_some_and(|status| status.versions.iter().any(|version| version.number >= number)),
+        None => cluster.get_client_status(host).is_some_and(|status| {
+            let has_filter = cluster.generation().prefilter_bits.is_none() || status.filter_version >= Some(number);
+            status.version >= Some(number) && has_filter
+        }),
+    };
+    cluster.list_hosts().into_iter().find(|&host| !is_recovered(host))
+}

@@ -1,0 +1,253 @@
+//! The hosts of a deployment and their state.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use blindlist_client::ClientStatus;
+use blindlist_link::Shape;
+use blindlist_protocol::{Deployment, Generation, NodeId, Operator, Party, Role, SocketPurpose, Trust};
+use blindlist_runtime::simulation::{HostId, HostState, START_UNIX_SECONDS, SentDatagrams, World};
+use blindlist_runtime::{Random, SocketIndex, Time};
+use blindlist_server::{FrontendReport, PublisherStatus, StoreStatus, WorkerReport};
+
+use crate::Parameters;
+use crate::process::{ClientProcess, Environment, Process};
+
+pub(crate) const PUBLIC_SOCKET: SocketIndex = 1;
+const CREDENTIAL_LIFETIME_SECONDS: u64 = 365 * 24 * 3600;
+/// The flags, connection ID and counter at the start of every datagram.
+const CLEARTEXT_HEADER_SIZE: usize = 13;
+
+/// The datagrams that one host sent to one destination at one instant.
+pub(crate) struct SendRecord {
+    pub host: HostId,
+    pub time: Time,
+    /// The sender's monotonic clock.
+    pub local_time: Time,
+    pub source: SocketAddr,
+    pub destination: SocketAddr,
+    pub shape: Shape,
+    pub cleartext_header: [u8; CLEARTEXT_HEADER_SIZE],
+}
+
+/// What the send observer has collected since it was last emptied.
+#[derive(Default)]
+pub(crate) struct SendLog {
+    pub records: Vec<SendRecord>,
+    /// While it is `Some`, the first datagram of each record is copied here.
+    pub datagrams: Option<Vec<(SocketAddr, SocketAddr, Vec<u8>)>>,
+}
+
+impl SendLog {
+    fn record_send(&mut self, sent: &SentDatagrams<'_>) {
+        let SentDatagrams { host, time, source, destination, datagram_size, .. } = *sent;
+        let shape = Shape { datagram_size, datagram_count: sent.bytes.len() / datagram_size };
+        let cleartext_header = sent.bytes.first_chunk().copied().unwrap_or_default();
+        let local_time = sent.now.time;
+        self.records.push(SendRecord { host, time, local_time, source, destination, shape, cleartext_header });
+        if let Some(datagrams) = &mut self.datagrams {
+            datagrams.push((source, destination, sent.bytes[..datagram_size].to_vec()));
+        }
+    }
+}
+
+/// The servers and clients of a simulation, each on its own host. Servers have the lower host IDs.
+pub struct Cluster {
+    pub(crate) world: World,
+    pub(crate) environment: Rc<Environment>,
+    pub(crate) send_log: Rc<RefCell<SendLog>>,
+    /// The host and purpose of each server socket.
+    pub(crate) sockets: BTreeMap<SocketAddr, (HostId, SocketPurpose)>,
+    nodes: Vec<NodeId>,
+    /// When each process last started or resumed, if it is running.
+    running_since: Vec<Option<Time>>,
+}
+
+fn get_server_address(node: NodeId, purpose: SocketPurpose) -> SocketAddr {
+    SocketAddr::from(([10, node.party as u8, node.role as u8, node.index as u8], 7000 + purpose as u16))
+}
+
+pub(crate) fn get_client_address(host: HostId, port: u16) -> SocketAddr {
+    SocketAddr::from(([192, 168, host as u8, 1], port))
+}
+
+impl Cluster {
+    /// Returns the cluster with every host down.
+    pub(crate) fn new(parameters: Parameters, random: &mut dyn Random) -> Self {
+        let mut purposes = BTreeMap::new();
+        let allocate_address = |node, purpose| {
+            purposes.insert(get_server_address(node, purpose), purpose);
+            get_server_address(node, purpose)
+        };
+        let not_after = START_UNIX_SECONDS + CREDENTIAL_LIFETIME_SECONDS;
+        let deployment =
+            Deployment::generate(&parameters.spec, not_after, random, allocate_address).expect("the spec is valid");
+        let nodes: Vec<_> = deployment.secrets.keys().copied().collect();
+        let host_count = nodes.len() + parameters.client_count;
+        let environment = Rc::new(Environment {
+            parameters,
+            trust: Arc::new(Trust::new(&deployment.trust).expect("the generated anchors are valid")),
+            deployment,
+            interception: Rc::default(),
+            lying_workers: RefCell::default(),
+            filter_disk: Arc::default(),
+        });
+        let mut world = World::new(random.next_u64());
+        let mut sockets = BTreeMap::new();
+        for host in 0..host_count {
+            let (node, environment) = (nodes.get(host).copied(), Rc::clone(&environment));
+            let addresses = node.map_or(vec![get_client_address(host, 1024)], |node| {
+                environment.deployment.get_node_config(node).get_addresses().expect("every node has addresses")
+            });
+            sockets.extend(addresses.iter().filter_map(|&address| Some((address, (host, *purposes.get(&address)?)))));
+            world.add_host(&addresses, move |context| {
+                match node {
+                    Some(node) => environment.start_server(node, context),
+                    None => environment.start_client(context),
+                }
+                .map_err(|error| error.to_string())
+            });
+        }
+        let send_log = Rc::<RefCell<SendLog>>::default();
+        let log = Rc::clone(&send_log);
+        world.set_send_observer(move |sent| log.borrow_mut().record_send(sent));
+        Self { world, environment, send_log, sockets, nodes, running_since: vec![None; host_count] }
+    }
+
+    /// Returns the parameters.
+    pub fn parameters(&self) -> &Parameters {
+        &self.environment.parameters
+    }
+
+    /// Returns the configuration generation.
+    pub fn generation(&self) -> &Generation {
+        &self.parameters().spec.generation
+    }
+
+    /// Returns the simulation's time.
+    pub fn get_time(&self) -> Time {
+        self.world.get_time()
+    }
+
+    /// Returns every host.
+    pub fn list_hosts(&self) -> Vec<HostId> {
+        (0..self.running_since.len()).collect()
+    }
+
+    /// Returns the hosts of the clients.
+    pub fn list_clients(&self) -> Vec<HostId> {
+        (self.nodes.len()..self.running_since.len()).collect()
+    }
+
+    /// Returns the hosts of the servers that satisfy `condition`, ordered by party, role and index.
+    pub fn find_servers(&self, condition: impl Fn(NodeId) -> bool) -> Vec<HostId> {
+        (0..self.nodes.len()).filter(|&host| condition(self.nodes[host])).collect()
+    }
+
+    /// Returns the hosts of both operators' nodes of `role`, or those of the publishers.
+    pub fn list_role(&self, role: Role) -> Vec<HostId> {
+        self.find_servers(|node| node.role == role)
+    }
+
+    /// Returns the hosts of the nodes of `role` at `operator`, by node index.
+    pub fn list_nodes(&self, operator: Operator, role: Role) -> Vec<HostId> {
+        self.find_servers(|node| node.party == Party::from(operator) && node.role == role)
+    }
+
+    /// Returns the name of the server on `host`, or `None` for a client.
+    pub fn get_node_id(&self, host: HostId) -> Option<NodeId> {
+        self.nodes.get(host).copied()
+    }
+
+    /// Returns `a-worker-3` or `client-0`.
+    pub fn get_name(&self, host: HostId) -> String {
+        self.get_node_id(host).map_or_else(|| format!("client-{}", host - self.nodes.len()), |node| node.to_string())
+    }
+
+    /// Returns when the process of `host` last started or resumed, if it is running.
+    pub fn get_running_since(&self, host: HostId) -> Option<Time> {
+        self.running_since[host].filter(|_| self.world.get_state(host) == HostState::Running)
+    }
+
+    /// Returns how often the process of `host` has been started.
+    pub fn get_start_count(&self, host: HostId) -> u64 {
+        self.world.get_start_count(host)
+    }
+
+    /// Returns why the last process of `host` failed to start or exited by itself.
+    pub fn get_exit_reason(&self, host: HostId) -> Option<&str> {
+        self.world.get_exit_reason(host)
+    }
+
+    /// Returns the names of the files on the disk of `host`.
+    pub fn list_files(&self, host: HostId) -> Vec<String> {
+        self.world.get_disk(host).get_image().into_keys().collect()
+    }
+
+    /// Returns the status of the publisher on `host`, unless it is down.
+    pub fn get_publisher_status(&self, host: HostId) -> Option<PublisherStatus> {
+        let Process::Publisher(publisher) = self.world.get_node(host)? else { return None };
+        Some(publisher.get_status(self.world.read_clock(host)))
+    }
+
+    /// Returns the status of the store on `host`, unless it is down.
+    pub fn get_store_status(&self, host: HostId) -> Option<StoreStatus> {
+        let Process::Store(store) = self.world.get_node(host)? else { return None };
+        Some(store.get_status(self.world.read_clock(host)))
+    }
+
+    /// Returns the status of the worker on `host`, unless it is down or lying.
+    pub fn get_worker_status(&self, host: HostId) -> Option<WorkerReport> {
+        let Process::Worker(worker) = self.world.get_node(host)? else { return None };
+        Some(worker.get_status(self.world.read_clock(host)))
+    }
+
+    /// Returns the status of the frontend on `host`, unless it is down.
+    pub fn get_frontend_status(&self, host: HostId) -> Option<FrontendReport> {
+        Some(self.world.get_node::<Process>(host)?.as_frontend()?.get_status(self.world.read_clock(host)))
+    }
+
+    /// Returns the status of the client on `host`, unless it is down.
+    pub fn get_client_status(&self, host: HostId) -> Option<ClientStatus> {
+        let client = self.get_client(host)?;
+        Some(client.checker.get_status(client.read_clock(self.world.read_clock(host))))
+    }
+
+    /// Returns whether the process of `host` runs and reports that it can do its job.
+    pub fn is_serving(&self, host: HostId) -> bool {
+        let is_serving = || match self.get_node_id(host).map(|node| node.role) {
+            Some(Role::Publisher) => Some(self.get_publisher_status(host)?.is_leader),
+            Some(Role::Store) => Some(self.get_store_status(host)?.is_caught_up),
+            Some(Role::Worker) => Some(self.get_worker_status(host)?.is_caught_up),
+            Some(Role::Frontend) => self
+                .get_frontend_status(host)
+                .map(|status| !status.versions.is_empty() && status.spare_shard_count >= 0),
+            None => self.get_client_status(host).map(|status| status.is_connected && status.version.is_some()),
+        };
+        self.get_running_since(host).is_some() && is_serving() == Some(true)
+    }
+
+    pub(crate) fn get_client(&self, host: HostId) -> Option<&ClientProcess> {
+        let Process::Client(client) = self.world.get_node(host)? else { return None };
+        Some(client)
+    }
+
+    /// Starts the process of `host` if it is down, or resumes it.
+    pub(crate) fn run_host(&mut self, host: HostId) {
+        let state = self.world.get_state(host);
+        match state {
+            HostState::Running => return,
+            HostState::Down => self.world.start_host(host),
+            HostState::Paused | HostState::Suspended => self.world.resume_host(host),
+        }
+        self.running_since[host] = Some(self.get_time());
+        self.world.with_node(host, |process, now| {
+            if let (HostState::Suspended, Process::Client(client)) = (state, process) {
+                client.handle_wake(now);
+            }
+        });
+    }
+}

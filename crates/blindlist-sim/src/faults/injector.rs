@@ -1,0 +1,229 @@
+//! Applies the active faults to the cluster, and restarts processes as a service manager does.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindlist_protocol::Role;
+use blindlist_runtime::simulation::{Crash, DiskImage, HostId, HostState, NetworkConditions};
+use blindlist_runtime::{Random, Time};
+
+use super::flood::Flood;
+use super::{DiskFault, Fault, HostFault};
+use crate::Cluster;
+use crate::cluster::get_client_address;
+use crate::parameters::choose;
+
+/// How long after its exit a process is started again.
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+const IMAGE_INTERVAL: Duration = Duration::from_secs(4);
+const MIN_JOB_DURATION: Duration = Duration::from_micros(100);
+const NORMAL_JOB_DURATION: Duration = Duration::from_millis(20);
+
+/// Names an active fault.
+pub type FaultId = u64;
+
+pub(crate) struct Injector {
+    random: Box<dyn Random>,
+    active: BTreeMap<FaultId, Fault>,
+    fault_count: u64,
+    /// When each host that is down may start.
+    restart_times: BTreeMap<HostId, Time>,
+    /// Earlier contents of each host's disk.
+    images: BTreeMap<HostId, Vec<DiskImage>>,
+    next_image_time: Time,
+    /// The hosts that have lost data, each with the file that was damaged, until they have restored it.
+    damage: BTreeMap<HostId, DiskImage>,
+    /// The publisher host that the service manager keeps running.
+    primary_publisher: HostId,
+    pub flood: Flood,
+}
+
+impl Injector {
+    pub fn new(cluster: &mut Cluster, random: Box<dyn Random>) -> Self {
+        let mut injector = Self {
+            random,
+            active: BTreeMap::new(),
+            fault_count: 0,
+            restart_times: cluster.list_hosts().into_iter().map(|host| (host, Time(0))).collect(),
+            images: BTreeMap::new(),
+            next_image_time: Time(0),
+            damage: BTreeMap::new(),
+            primary_publisher: cluster.list_role(Role::Publisher)[0],
+            flood: Flood::default(),
+        };
+        for host in cluster.list_hosts() {
+            cluster.world.set_clock_drift(host, injector.random.next_below(1001) as i32 - 500);
+        }
+        injector.apply_faults(cluster);
+        injector
+    }
+
+    pub fn start_fault(&mut self, cluster: &mut Cluster, fault: Fault) -> FaultId {
+        match &fault {
+            Fault::Hosts(hosts, fault) => hosts.iter().for_each(|&host| self.start_host_fault(cluster, host, *fault)),
+            Fault::SecondPublisher => {
+                let standby =
+                    cluster.list_role(Role::Publisher).into_iter().find(|&host| host != self.primary_publisher);
+                self.primary_publisher = standby.expect("the deployment has two publisher addresses");
+                self.restart_times.insert(self.primary_publisher, Time(0));
+            }
+            _ => {}
+        }
+        self.fault_count += 1;
+        self.active.insert(self.fault_count, fault);
+        self.apply_faults(cluster);
+        self.fault_count
+    }
+
+    pub fn end_fault(&mut self, cluster: &mut Cluster, id: FaultId) {
+        if let Some(Fault::Hosts(hosts, fault)) = self.active.remove(&id) {
+            for host in hosts {
+                match fault {
+                    HostFault::WrongAnswers => cluster.world.crash_host(host, Crash::Kill),
+                    HostFault::CrashInJob(..) => cluster.world.get_disk(host).fail_after(None),
+                    HostFault::FullDisk(_) => cluster.world.get_disk(host).set_free_size(None),
+                    _ => {}
+                }
+                self.restart_times.insert(host, Time(0));
+            }
+        }
+        self.apply_faults(cluster);
+    }
+
+    pub fn iter_active(&self) -> impl Iterator<Item = (FaultId, &Fault)> {
+        self.active.iter().map(|(&id, fault)| (id, fault))
+    }
+
+    pub fn iter_host_faults(&self, host: HostId) -> impl Iterator<Item = HostFault> {
+        self.active.values().filter_map(move |fault| match fault {
+            Fault::Hosts(hosts, fault) if hosts.contains(&host) => Some(*fault),
+            _ => None,
+        })
+    }
+
+    /// Returns whether the store on `host` has lost data and has not restored all of it.
+    pub fn is_damaged(&self, host: HostId) -> bool {
+        self.damage.contains_key(&host)
+    }
+
+    /// Does one step's work: restarts, the flood, and the bookkeeping of disks.
+    pub fn advance(&mut self, cluster: &mut Cluster) {
+        self.damage.retain(|&host, damaged_files| {
+            let is_restored = cluster
+                .get_store_status(host)
+                .is_some_and(|status| status.is_caught_up && status.replica.is_history_complete);
+            !is_restored || {
+                let image = cluster.world.get_disk(host).get_durable_image();
+                damaged_files.iter().any(|(name, contents)| image.get(name) == Some(contents))
+            }
+        });
+        if cluster.get_time() >= self.next_image_time {
+            self.next_image_time = cluster.get_time() + IMAGE_INTERVAL;
+            for host in cluster.list_hosts().into_iter().filter(|host| !self.damage.contains_key(host)) {
+                self.images.entry(host).or_default().push(cluster.world.get_disk(host).get_durable_image());
+            }
+        }
+        self.flood.record_datagrams(cluster, &mut *self.random);
+        if self.active.values().any(|fault| matches!(fault, Fault::Flood)) {
+            self.flood.send_datagrams(cluster, &mut *self.random);
+        }
+        cluster.list_hosts().into_iter().for_each(|host| self.supervise_host(cluster, host));
+    }
+
+    fn start_host_fault(&mut self, cluster: &mut Cluster, host: HostId, fault: HostFault) {
+        let world = &mut cluster.world;
+        match fault {
+            HostFault::Crash(crash, disk_fault) => {
+                world.crash_host(host, crash);
+                self.damage_disk(cluster, host, disk_fault);
+            }
+            HostFault::CrashInJob(crash, operation_count) => world.crash_host_after(host, crash, operation_count),
+            HostFault::FullDisk(free_size) => world.get_disk(host).set_free_size(Some(free_size)),
+            HostFault::CorruptFile => self.damage_disk(cluster, host, DiskFault::Corrupt),
+            HostFault::WrongAnswers => {
+                world.crash_host(host, Crash::Kill);
+                self.restart_times.insert(host, Time(0));
+            }
+            HostFault::Rebind => world.rebind_socket(host, 0, get_client_address(host, 2000 + self.fault_count as u16)),
+            _ => {}
+        }
+    }
+
+    fn damage_disk(&mut self, cluster: &Cluster, host: HostId, fault: DiskFault) {
+        let disk = cluster.world.get_disk(host);
+        let mut damaged_files = DiskImage::new();
+        match fault {
+            DiskFault::Current => return,
+            DiskFault::Empty => disk.wipe(),
+            DiskFault::Old => disk.restore_image(&choose(&mut *self.random, &self.images[&host])),
+            DiskFault::Corrupt => {
+                let name = disk.corrupt_file(&mut *self.random);
+                damaged_files.extend(name.and_then(|name| disk.get_image().remove_entry(&name)));
+            }
+        }
+        if cluster.get_node_id(host).is_some_and(|node| node.role == Role::Store) {
+            self.damage.entry(host).or_default().extend(damaged_files);
+        }
+    }
+
+    /// Sets everything that is a function of the set of active faults.
+    fn apply_faults(&mut self, cluster: &mut Cluster) {
+        let hosts = cluster.list_hosts();
+        let mut attacks = [None; 2];
+        cluster.world.heal_partitions();
+        cluster.world.set_network_conditions(NetworkConditions::default());
+        for fault in self.active.values() {
+            match fault {
+                Fault::OneWayPartition(senders, receivers) => cluster.world.partition_one_way(senders, receivers),
+                Fault::Partition(first, second) => cluster.world.partition_both_ways(first, second),
+                Fault::Network(conditions) => cluster.world.set_network_conditions(conditions.clone()),
+                Fault::Attack(operator, attack) => attacks[operator.index()] = Some(*attack),
+                _ => {}
+            }
+        }
+        cluster.environment.interception.borrow_mut().attacks = attacks;
+        cluster.environment.lying_workers.borrow_mut().clear();
+        for &host in &hosts {
+            let (mut job_duration, mut clock_offset) = (NORMAL_JOB_DURATION, 0);
+            for fault in self.iter_host_faults(host) {
+                match fault {
+                    HostFault::DropIncoming => cluster.world.partition_one_way(&hosts, &[host]),
+                    HostFault::DropOutgoing => cluster.world.partition_one_way(&[host], &hosts),
+                    HostFault::Isolate => cluster.world.partition_both_ways(&[host], &hosts),
+                    HostFault::SlowJobs(duration) => job_duration = duration,
+                    HostFault::ClockStep(seconds) => clock_offset = seconds,
+                    HostFault::WrongAnswers => {
+                        cluster.environment.lying_workers.borrow_mut().extend(cluster.get_node_id(host))
+                    }
+                    _ => {}
+                }
+            }
+            cluster.world.set_job_duration(host, MIN_JOB_DURATION..=job_duration);
+            cluster.world.set_wall_clock_offset(host, clock_offset);
+            self.supervise_host(cluster, host);
+        }
+    }
+
+    fn supervise_host(&mut self, cluster: &mut Cluster, host: HostId) {
+        let has_fault = |condition: fn(HostFault) -> bool| self.iter_host_faults(host).any(condition);
+        if cluster.world.get_state(host) != HostState::Down {
+            if has_fault(|fault| fault == HostFault::Suspend) {
+                cluster.world.suspend_host(host);
+            } else if has_fault(|fault| fault == HostFault::Pause) {
+                cluster.world.pause_host(host);
+            } else {
+                cluster.run_host(host);
+            }
+            self.restart_times.remove(&host);
+            return;
+        }
+        let is_held_down = has_fault(|fault| matches!(fault, HostFault::Crash(..) | HostFault::CrashInJob(..)));
+        let is_standby = host != self.primary_publisher
+            && cluster.get_node_id(host).is_some_and(|node| node.role == Role::Publisher);
+        let now = cluster.get_time();
+        if !is_held_down && !is_standby && now >= *self.restart_times.entry(host).or_insert(now + RESTART_DELAY) {
+            self.restart_times.remove(&host);
+            cluster.run_host(host);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Deployments that are cheap to simulate: the smallest table, long ticks and a short freshness bound.
+
+use blindlist_protocol::{DeploymentSpec, Generation, OperatorSettings};
+use blindlist_runtime::Random;
+
+use crate::PlantedBug;
+
+/// What a [`Simulation`](crate::Simulation) consists of.
+#[derive(Clone, Debug)]
+pub struct Parameters {
+    /// The topology and the timing.
+    pub spec: DeploymentSpec,
+    /// The number of clients.
+    pub client_count: usize,
+    /// The share of each client's slots that its checks need. At 0 the clients are idle.
+    pub load: f64,
+    /// Whether both operators decrypt their client links, which the key tests and the attacks need.
+    pub is_intercepted: bool,
+    /// A bug to plant, so that a test can show that a checker finds it.
+    pub planted_bug: Option<PlantedBug>,
+}
+
+pub(crate) fn choose<T: Clone>(random: &mut dyn Random, options: &[T]) -> T {
+    options[random.next_below(options.len() as u64) as usize].clone()
+}
+
+impl Default for Parameters {
+    /// Two clients on a 250 ms tick, one group of two frontends, 2 + 1 coding and a freshness bound of 15 s.
+    fn default() -> Self {
+        let generation = Generation {
+            number: 1,
+            suite: Generation::SUITE,
+            max_records: 4000,
+            request_interval_ms: 250,
+            slots_per_request: 3,
+            deadline_ms: 1500,
+            frontends_per_client: 2,
+            client_lane_bytes: 1000,
+            prefilter_bits: None,
+            freshness_ms: 15_000,
+            publish_interval_ms: 12_000,
+            min_version_interval_ms: 2000,
+        };
+        let settings = OperatorSettings {
+            data_shards: 2,
+            parity_shards: 1,
+            row_ranges: 1,
+            groups_per_cell: 1,
+            // A restarted client takes a new lease while its old one runs out.
+            leases_per_group: 6,
+            batch_interval_ms: 250,
+            reply_delay_ms: 750,
+            reply_timeout_ms: 1000,
+            control_interval_ms: 500,
+            worker_lane_bytes: 12_000,
+            frontend_lane_bytes: 2000,
+            datagram_size: 16_000,
+        };
+        let spec = DeploymentSpec {
+            generation,
+            settings,
+            cell_count: 1,
+            publisher_count: 2,
+            replication_interval_ms: 250,
+            replication_lane_bytes: 4000,
+            retention_seconds: 7 * 24 * 3600,
+        };
+        Self { spec, client_count: 2, load: 0.2, is_intercepted: false, planted_bug: None }
+    }
+}
+
+impl Parameters {
+    /// Varies the coding, the frontend groups, the tick, the prefilter and the datagram size.
+    pub fn draw(random: &mut dyn Random) -> Self {
+        let mut parameters = Self { client_count: choose(random, &[1, 2, 2]), ..Self::default() };
+        if random.next_below(4) == 0 {
+            parameters.use_long_tick();
+        }
+        let DeploymentSpec { generation, settings, cell_count, .. } = &mut parameters.spec;
+        (settings.data_shards, settings.parity_shards) =
+            choose(random, &[(1, 1), (1, 2), (2, 1), (2, 1), (2, 2), (3, 1)]);
+        match random.next_below(16) {
+            0 => settings.datagram_size = 1400,
+            1 => (generation.max_records, settings.row_ranges) = (12_000, choose(random, &[1, 2])),
+            2 => *cell_count = 2,
+            3 | 4 => generation.prefilter_bits = Some(choose(random, &[16, 40])),
+            5 | 6 => settings.groups_per_cell = 2,
+            _ => {}
+        }
+        parameters
+    }
+
+    /// Switches to the form of profile `fleet`: a tick of several batches, one frontend per client and a prefilter.
+    pub fn use_long_tick(&mut self) {
+        let DeploymentSpec { generation, settings, .. } = &mut self.spec;
+        generation.request_interval_ms = 1000;
+        generation.frontends_per_client = 1;
+        generation.client_lane_bytes = 2000;
+        generation.prefilter_bits = Some(40);
+        generation.min_version_interval_ms = 4000;
+        generation.freshness_ms = 20_000;
+        settings.groups_per_cell = 2;
+    }
+}

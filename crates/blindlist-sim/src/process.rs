@@ -1,0 +1,190 @@
+//! Starts the process of each host from the deployment's configuration.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindlist_client::{Checker, ClientNode, ClientOptions};
+use blindlist_protocol::{Deployment, NodeId, Role, Trust};
+use blindlist_runtime::simulation::{HostContext, SimulatedDisk};
+use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
+use blindlist_scan::{Backend, Scanner};
+use blindlist_server::{Frontend, Publisher, Resources, StartError, Store, Worker, WorkerOptions};
+
+use crate::adversary::{Interception, LyingWorker, ProxiedFrontend};
+use crate::planted::{RepeatingRandom, UnsyncedDisk};
+use crate::{Parameters, PlantedBug};
+
+/// What the hosts' factories share with the simulation.
+pub(crate) struct Environment {
+    pub parameters: Parameters,
+    pub deployment: Deployment,
+    pub trust: Arc<Trust>,
+    pub interception: Rc<RefCell<Interception>>,
+    /// The workers that return wrong data from their next start.
+    pub lying_workers: RefCell<BTreeSet<NodeId>>,
+    /// The web server with the static prefilter files.
+    pub filter_disk: Arc<SimulatedDisk>,
+}
+
+pub(crate) enum Process {
+    Publisher(Box<Publisher>),
+    Store(Box<Store>),
+    Worker(Box<Worker>),
+    LyingWorker(Box<LyingWorker>),
+    Frontend(Box<Frontend>),
+    ProxiedFrontend(Box<ProxiedFrontend>),
+    Client(Box<ClientProcess>),
+}
+
+impl Environment {
+    pub fn start_server(&self, node: NodeId, context: HostContext) -> Result<Process, StartError> {
+        let (config, secret) = (self.deployment.get_node_config(node), self.deployment.secrets[&node].clone());
+        let (disk_executor, compute_executor, now) =
+            (context.create_executor(), context.create_executor(), context.now);
+        let HostContext { mut disk, mut random, .. } = context;
+        if let Some(bug) = self.parameters.planted_bug.filter(|_| node.role == Role::Store) {
+            disk = Arc::new(UnsyncedDisk { disk, bug });
+        }
+        let resources = Resources { disk, disk_executor, compute_executor, random: random.fork() };
+        Ok(match node.role {
+            Role::Publisher => {
+                let publisher = Publisher::new(&config, secret, resources, now)?;
+                Process::Publisher(Box::new(publisher.with_filter_disk(self.filter_disk.clone())))
+            }
+            Role::Store => Process::Store(Box::new(Store::new(&config, secret, resources, now)?)),
+            Role::Worker if self.lying_workers.borrow().contains(&node) => {
+                Process::LyingWorker(Box::new(LyingWorker::new(&config, &secret, random, now)?))
+            }
+            Role::Worker => {
+                let options = WorkerOptions { backend: Backend::detect(), scanner: Scanner::new(1, || ()) };
+                Process::Worker(Box::new(Worker::new(&config, secret, resources, options, now)?))
+            }
+            Role::Frontend if self.parameters.is_intercepted => {
+                let frontend = Frontend::new(&config, secret.clone(), resources, now)?;
+                let (trust, shared) = (Arc::clone(&self.trust), Rc::clone(&self.interception));
+                Process::ProxiedFrontend(Box::new(ProxiedFrontend::new(frontend, &secret, trust, shared, random)))
+            }
+            Role::Frontend => Process::Frontend(Box::new(Frontend::new(&config, secret, resources, now)?)),
+        })
+    }
+
+    pub fn start_client(&self, context: HostContext) -> Result<Process, StartError> {
+        let (bug, mut random) = (self.parameters.planted_bug, context.random);
+        if bug == Some(PlantedBug::RepeatedSeed) {
+            random = Box::new(RepeatingRandom { random, previous: Vec::new() });
+        }
+        let config = self.deployment.get_client_config();
+        let (node, checker) = ClientNode::new(&config, ClientOptions::default(), random, context.now)?;
+        let client = ClientProcess { node, checker, bug, clock_lag: Duration::ZERO, last_time: context.now };
+        Ok(Process::Client(Box::new(client)))
+    }
+}
+
+impl Process {
+    pub fn as_frontend(&self) -> Option<&Frontend> {
+        match self {
+            Self::Frontend(frontend) => Some(frontend),
+            Self::ProxiedFrontend(proxy) => Some(&proxy.frontend),
+            _ => None,
+        }
+    }
+}
+
+/// Evaluates `$call` with `$node` bound to the state machine in `$process`.
+macro_rules! dispatch {
+    ($process:expr, $node:ident => $call:expr) => {
+        match $process {
+            Process::Publisher($node) => $call,
+            Process::Store($node) => $call,
+            Process::Worker($node) => $call,
+            Process::LyingWorker($node) => $call,
+            Process::Frontend($node) => $call,
+            Process::ProxiedFrontend($node) => $call,
+            Process::Client($node) => $call,
+        }
+    };
+}
+
+impl Node for Process {
+    fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
+        dispatch!(self, node => node.handle_datagram(now, socket, source, datagram));
+    }
+
+    fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
+        dispatch!(self, node => node.handle_timeout(now, output));
+    }
+
+    fn get_next_deadline(&self) -> Time {
+        dispatch!(self, node => node.get_next_deadline())
+    }
+
+    fn get_exit_reason(&self) -> Option<String> {
+        dispatch!(self, node => node.get_exit_reason())
+    }
+}
+
+/// A production client, which behaves as it is unless `bug` concerns clients.
+pub(crate) struct ClientProcess {
+    node: ClientNode,
+    pub checker: Checker,
+    bug: Option<PlantedBug>,
+    /// The suspended time that a faulty clock has not counted.
+    clock_lag: Duration,
+    last_time: Now,
+}
+
+impl ClientProcess {
+    /// Returns the clock reading that the client sees at the true reading `now`.
+    pub fn read_clock(&self, now: Now) -> Now {
+        Now { time: Time(now.time.0 - self.clock_lag.as_nanos() as u64), ..now }
+    }
+
+    pub fn handle_wake(&mut self, now: Now) {
+        if self.bug == Some(PlantedBug::ClockStopsInSuspend) {
+            self.clock_lag += now.time - self.last_time.time;
+        }
+    }
+
+    fn has_demand_bug(&self, bug: PlantedBug) -> bool {
+        self.bug == Some(bug) && self.checker.get_status(self.last_time).queued_lookups > 0
+    }
+}
+
+impl Node for ClientProcess {
+    fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
+        self.node.handle_datagram(self.read_clock(now), socket, source, datagram);
+    }
+
+    fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
+        self.last_time = now;
+        if self.has_demand_bug(PlantedBug::DemandDependentSend) {
+            self.node.handle_timeout(now, &mut PaddedOutput(output));
+        } else {
+            self.node.handle_timeout(self.read_clock(now), output);
+        }
+    }
+
+    fn get_next_deadline(&self) -> Time {
+        let delay = Duration::from_micros(20) * self.has_demand_bug(PlantedBug::DemandDependentTiming).into();
+        self.node.get_next_deadline() + self.clock_lag + delay
+    }
+}
+
+/// Adds one datagram of zeros to each tick.
+struct PaddedOutput<'a>(&'a mut dyn Transmit);
+
+impl Transmit for PaddedOutput<'_> {
+    fn allocate_datagrams(
+        &mut self,
+        socket: SocketIndex,
+        destination: SocketAddr,
+        size: usize,
+        count: usize,
+    ) -> &mut [u8] {
+        &mut self.0.allocate_datagrams(socket, destination, size, count + 1)[..size * count]
+    }
+}

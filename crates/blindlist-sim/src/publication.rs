@@ -1,0 +1,158 @@
+//! The list updates that the simulation submits, and the check that saved versions are made of exactly those.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindlist_protocol::Role;
+use blindlist_runtime::simulation::{HostId, draw_duration};
+use blindlist_runtime::{Random, Time};
+use blindlist_server::{Publication, PublicationId};
+use blindlist_table::{Change, Record, ThreatType};
+use blindlist_url::hash_expression;
+
+use crate::Cluster;
+use crate::checkers::{Ledger, List};
+use crate::parameters::choose;
+use crate::process::Process;
+
+pub(crate) const SITE_COUNT: u64 = 8;
+/// Every update lists this expression. As in each of its records, the detail is the index of the update.
+const MARKER: &str = "marker.test/";
+
+/// Returns the expressions that updates list and clients check.
+pub(crate) fn list_expressions() -> Vec<String> {
+    let expand_site = |site| {
+        ["site{}.test/", "site{}.test/page", "www.site{}.test/", "www.site{}.test/page"]
+            .map(|form| form.replace("{}", &format!("{site}")))
+    };
+    (0..SITE_COUNT).flat_map(expand_site).collect()
+}
+
+fn find_update_index(list: &List) -> Option<usize> {
+    list.get(&hash_expression(MARKER))?.detail().parse().ok()
+}
+
+pub(crate) struct Publications {
+    random: Box<dyn Random>,
+    updates: Vec<Publication>,
+    /// The index of the update that each publisher process has accepted and not finished.
+    pending: BTreeMap<HostId, (PublicationId, usize)>,
+    start_counts: BTreeMap<HostId, u64>,
+    interval: Option<Duration>,
+    next_time: Time,
+    /// The extra records of an update that is submitted again until a publisher reports it saved.
+    requested: Option<usize>,
+    acknowledged_count: u64,
+}
+
+impl Publications {
+    /// The first version is requested from the start.
+    pub fn new(random: Box<dyn Random>) -> Self {
+        Self {
+            random,
+            updates: Vec::new(),
+            pending: BTreeMap::new(),
+            start_counts: BTreeMap::new(),
+            interval: None,
+            next_time: Time::MAX,
+            requested: Some(0),
+            acknowledged_count: 0,
+        }
+    }
+
+    pub fn set_interval(&mut self, now: Time, interval: Option<Duration>) {
+        self.interval = interval;
+        self.next_time = interval
+            .map_or(Time::MAX, |interval| now + draw_duration(&mut *self.random, &(Duration::ZERO..=2 * interval)));
+    }
+
+    pub fn request_update(&mut self, extra_record_count: usize) {
+        self.requested = Some(extra_record_count);
+    }
+
+    /// Returns the number of updates that a publisher has reported as saved.
+    pub fn count_acknowledged(&self) -> u64 {
+        self.acknowledged_count
+    }
+
+    /// Checks that `list` is `parent` unchanged, or `parent` with one submitted update applied.
+    pub fn check_successor(&self, parent: &List, list: &List) -> Result<(), String> {
+        if list == parent {
+            return Ok(());
+        }
+        let update =
+            find_update_index(list).and_then(|index| self.updates.get(index)).ok_or("is no submitted update")?;
+        let mut expected = if update.replace { List::new() } else { parent.clone() };
+        for change in &update.changes {
+            match change {
+                Change::Upsert(record) => expected.insert(record.hash(), record.clone()),
+                Change::Delete(hash) => expected.remove(hash),
+            };
+        }
+        if *list == expected { Ok(()) } else { Err("differs from its parent with its update applied".to_owned()) }
+    }
+
+    /// Collects outcomes, checks each reported version against `ledger`, and submits the update that is due.
+    pub fn advance(&mut self, cluster: &mut Cluster, ledger: &Ledger) -> Result<(), String> {
+        if cluster.get_time() >= self.next_time {
+            self.set_interval(cluster.get_time(), self.interval);
+            self.requested.get_or_insert(if self.random.next_below(20) == 0 { 100 } else { 0 });
+        }
+        // Each running publisher gets its own update, so that two of them compete for one version number.
+        for host in cluster.list_role(Role::Publisher) {
+            // A process that has been replaced has no outcome for its update, which may or may not be saved.
+            if cluster.get_start_count(host)
+                != self.start_counts.insert(host, cluster.get_start_count(host)).unwrap_or(0)
+            {
+                self.pending.remove(&host);
+            }
+            cluster.world.with_node(host, |process, _| self.serve_publisher(host, process, ledger)).transpose()?;
+        }
+        Ok(())
+    }
+
+    fn serve_publisher(&mut self, host: HostId, process: &mut Process, ledger: &Ledger) -> Result<(), String> {
+        let Process::Publisher(publisher) = process else { return Ok(()) };
+        while let Some((id, result)) = publisher.poll_outcome() {
+            let pending = self.pending.remove(&host).filter(|&(expected, _)| expected == id);
+            let (_, index) = pending.ok_or("the publisher reported an unknown publication")?;
+            let Ok(outcome) = result else { continue };
+            if ledger.get_list(outcome.version).and_then(find_update_index) != Some(index) {
+                return Err(format!(
+                    "update {index} was reported saved as version {}, which it is not",
+                    outcome.version
+                ));
+            }
+            self.acknowledged_count += 1;
+            self.requested = None;
+        }
+        if let Some(extra_record_count) = self.requested.filter(|_| !self.pending.contains_key(&host)) {
+            let update = self.draw_update(extra_record_count);
+            tracing::info!("submitting update {} to host {host}", self.updates.len());
+            self.pending.insert(host, (publisher.submit_publication(update.clone()), self.updates.len()));
+            self.updates.push(update);
+        }
+        Ok(())
+    }
+
+    /// Changes about half of the expressions, so that a mix of two versions is a wrong answer.
+    fn draw_update(&mut self, extra_record_count: usize) -> Publication {
+        let (random, index) = (&mut *self.random, self.updates.len());
+        let mut changes = Vec::new();
+        let extra = (0..extra_record_count).map(|extra_index| format!("extra{extra_index}.test/"));
+        let expressions = list_expressions().into_iter().map(|expression| (expression, 4));
+        for (expression, option_count) in
+            expressions.chain(extra.chain([MARKER.to_owned()]).map(|expression| (expression, 1)))
+        {
+            let hash = hash_expression(&expression);
+            let record =
+                Record::new(hash, choose(random, &ThreatType::ALL), &index.to_string()).expect("the detail is short");
+            match random.next_below(option_count) {
+                0 => changes.push(Change::Upsert(record)),
+                1 => changes.push(Change::Delete(hash)),
+                _ => {}
+            }
+        }
+        Publication { changes, replace: random.next_below(5) == 0, dry_run: false }
+    }
+}

@@ -1,0 +1,121 @@
+//! One whole run from one seed, and many runs in parallel.
+
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+use std::thread;
+use std::time::Duration;
+
+use blindlist_runtime::{Random, SeededRandom, Time};
+
+use crate::faults::Scheduler;
+use crate::parameters::choose;
+use crate::{Cluster, Parameters, Promise, Schedule, Simulation, Statistics, Violation};
+
+const FAULT_PERIOD: Duration = Duration::from_secs(36);
+const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A seed whose run broke a promise or panicked.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("seed {seed}: {reason}")]
+pub struct SeedFailure {
+    /// The seed.
+    pub seed: u64,
+    /// The violation or the panic message.
+    pub reason: String,
+}
+
+/// Runs the topology, workload and fault schedule of `seed`.
+///
+/// One in eight seeds is run again with idle clients, and everything observable must be identical in both runs.
+pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
+    let mut random = SeededRandom::new(seed);
+    let schedule = choose(
+        &mut random,
+        &[
+            Schedule::Tolerated,
+            Schedule::Unrestricted,
+            Schedule::Replication,
+            Schedule::Unrestricted,
+            Schedule::Tolerated,
+            Schedule::Replication,
+            Schedule::Malicious,
+        ],
+    );
+    let has_idle_twin = random.next_below(8) == 0;
+    let mut parameters = Parameters::draw(&mut random);
+    parameters.is_intercepted = schedule == Schedule::Malicious || (has_idle_twin && random.next_below(2) == 0);
+    tracing::info!("{schedule:?} schedule with {parameters:?}");
+    let run_seed = random.next_u64();
+    let busy = run_schedule(run_seed, parameters.clone(), schedule)?;
+    let mut statistics = busy.statistics().clone();
+    statistics.add_count(&format!("seeds {schedule:?}"), 1);
+    if has_idle_twin {
+        let idle = run_schedule(run_seed, Parameters { load: 0.0, ..parameters }, schedule)?;
+        if let Some(time) = busy.trace().find_difference(idle.trace()) {
+            let message = "the observable traffic of busy clients differs from that of idle clients".to_owned();
+            return Err(Violation { promise: Promise::Privacy, time, message });
+        }
+        statistics.add_count("seeds compared with idle clients", 1);
+    }
+    Ok(statistics)
+}
+
+fn run_schedule(seed: u64, parameters: Parameters, schedule: Schedule) -> Result<Simulation, Violation> {
+    let mut random = SeededRandom::new(!seed);
+    let mut simulation = Simulation::new(seed, parameters);
+    // Some runs have faults from the very first start.
+    if schedule == Schedule::Tolerated || random.next_below(4) != 0 {
+        simulation.wait_for_recovery()?;
+    }
+    simulation.allow_refusals(schedule != Schedule::Tolerated);
+    simulation.set_update_interval(Some(UPDATE_INTERVAL));
+    let mut scheduler = Scheduler::new(schedule, random.fork());
+    let end = simulation.cluster().get_time() + FAULT_PERIOD;
+    while simulation.cluster().get_time() < end {
+        scheduler.advance(&mut simulation);
+        simulation.run_step()?;
+    }
+    simulation.finish()?;
+    Ok(simulation)
+}
+
+/// Runs `seeds` on `thread_count` threads, calls `report_failure` for each that fails, and sums the others' counts.
+pub fn run_seeds(seeds: Range<u64>, thread_count: usize, report_failure: impl Fn(SeedFailure) + Sync) -> Statistics {
+    let (seeds, total) = (Mutex::new(seeds), Mutex::new(Statistics::default()));
+    let take_seed = || seeds.lock().expect("no panic holds the lock").next();
+    let run_remaining_seeds = || {
+        while let Some(seed) = take_seed() {
+            match catch_unwind(AssertUnwindSafe(|| run_seed(seed))) {
+                Ok(Ok(statistics)) => total.lock().expect("no panic holds the lock").merge(&statistics),
+                Ok(Err(violation)) => report_failure(SeedFailure { seed, reason: violation.to_string() }),
+                Err(panic) => {
+                    let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+                    report_failure(SeedFailure { seed, reason: format!("panic: {}", message.unwrap_or("no message")) });
+                }
+            }
+        }
+    };
+    thread::scope(|scope| {
+        for _ in 0..thread_count {
+            // A pool of one keeps the table code's parallel loops on the thread of their seed.
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be created");
+            scope.spawn(move || pool.install(run_remaining_seeds));
+        }
+    });
+    total.into_inner().expect("no panic holds the lock")
+}
+
+/// Advances the world by `duration`. If logging is on, each event is in a span with its time and host.
+pub(crate) fn run_world(cluster: &mut Cluster, duration: Duration) {
+    let end = cluster.get_time() + duration;
+    if !tracing::enabled!(tracing::Level::INFO) {
+        return cluster.world.run_for(duration);
+    }
+    while let Some((time, host)) = cluster.world.peek_event().filter(|&(time, _)| time <= end) {
+        let seconds = (time - Time(0)).as_secs_f64();
+        tracing::info_span!("event", at = %format_args!("{seconds:.3} {}", cluster.get_name(host)))
+            .in_scope(|| cluster.world.run_step(end));
+    }
+    cluster.world.run_step(end);
+}

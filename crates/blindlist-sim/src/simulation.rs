@@ -1,0 +1,352 @@
+//! A cluster with its workload, its faults and its checkers, advanced in steps.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindlist_client::CheckResult;
+use blindlist_protocol::Role;
+use blindlist_runtime::simulation::HostId;
+use blindlist_runtime::{Random, SeededRandom, Time};
+
+use crate::checkers::{self, Ledger, PrivacyChecker, TrafficChecker};
+use crate::faults::{Injector, VICTIM_ADDRESS};
+use crate::publication::Publications;
+use crate::workload::{PendingCheck, Workload, install_filter_files};
+use crate::{Cluster, Fault, FaultId, Parameters, Promise, Statistics, Trace, Violation};
+
+/// Faults, checks and publications start between steps. Within a step, events run at their exact times.
+pub(crate) const STEP: Duration = Duration::from_millis(61);
+const FILTER_POLL_STEP_COUNT: u64 = 16;
+/// An empty worker needs about 15 s at the lane rate of [`Parameters`], and is left out for 60 s after wrong answers.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
+
+/// A running deployment. Every method that advances time runs every checker, and stops at the first violation.
+pub struct Simulation {
+    cluster: Cluster,
+    pub(crate) injector: Injector,
+    workload: Workload,
+    publications: Publications,
+    ledger: Ledger,
+    traffic: TrafficChecker,
+    privacy: PrivacyChecker,
+    random: Box<dyn Random>,
+    step_count: u64,
+    /// Checks that are submitted from this time on must not be refused.
+    strict_since: Option<Time>,
+    /// The results of the checks that [`Self::check_url`] waits for.
+    awaited_results: BTreeMap<u64, Option<CheckResult>>,
+    victim_byte_count: u64,
+    statistics: Statistics,
+}
+
+impl Simulation {
+    /// Starts every process with an empty disk.
+    pub fn new(seed: u64, parameters: Parameters) -> Self {
+        let mut random = SeededRandom::new(seed);
+        let mut cluster = Cluster::new(parameters, &mut *random.fork());
+        // The flood replays the clients' first handshakes.
+        cluster.send_log.borrow_mut().datagrams = Some(Vec::new());
+        Self {
+            injector: Injector::new(&mut cluster, random.fork()),
+            workload: Workload::new(random.fork()),
+            publications: Publications::new(random.fork()),
+            ledger: Ledger::default(),
+            traffic: TrafficChecker::new(&cluster),
+            privacy: PrivacyChecker::new(cluster.environment.trust.geometry()),
+            random: random.fork(),
+            step_count: 0,
+            strict_since: None,
+            awaited_results: BTreeMap::new(),
+            victim_byte_count: 0,
+            statistics: Statistics::default(),
+            cluster,
+        }
+    }
+
+    /// Starts a simulation and runs it until every host serves the first version.
+    pub fn start(seed: u64, parameters: Parameters) -> Result<Self, Violation> {
+        let mut simulation = Self::new(seed, parameters);
+        simulation.wait_for_recovery()?;
+        Ok(simulation)
+    }
+
+    /// Returns the hosts.
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Returns the counts so far.
+    pub fn statistics(&self) -> &Statistics {
+        &self.statistics
+    }
+
+    /// Returns everything that operators and the network have seen, other than ciphertext and keys.
+    pub fn trace(&self) -> &Trace {
+        &self.privacy.trace
+    }
+
+    /// Returns the number of the newest saved version.
+    pub fn get_saved_version(&self) -> u64 {
+        self.ledger.get_newest_number()
+    }
+
+    /// Sets whether checks that are submitted from now on may be refused.
+    pub fn allow_refusals(&mut self, is_allowed: bool) {
+        self.strict_since = (!is_allowed).then(|| self.cluster.get_time());
+    }
+
+    /// Sets the mean time between list updates. `None` stops them, which leaves the publisher's periodic versions.
+    pub fn set_update_interval(&mut self, interval: Option<Duration>) {
+        self.publications.set_interval(self.cluster.get_time(), interval);
+    }
+
+    /// Submits a list update as soon as a publisher accepts one, with `extra_record_count` further records.
+    pub fn request_update(&mut self, extra_record_count: usize) {
+        self.publications.request_update(extra_record_count);
+    }
+
+    /// Starts `fault`.
+    pub fn start_fault(&mut self, fault: Fault) -> FaultId {
+        if let Fault::Hosts(hosts, fault) = &fault {
+            let names: Vec<_> = hosts.iter().map(|&host| self.cluster.get_name(host)).collect();
+            tracing::info!("starting {fault:?} on {names:?}");
+        } else {
+            tracing::info!("starting {fault:?}");
+        }
+        self.statistics.add_count(&format!("fault {}", fault.get_kind()), 1);
+        let id = self.injector.start_fault(&mut self.cluster, fault);
+        tracing::debug!("that is fault {id}");
+        self.observe_faults();
+        id
+    }
+
+    /// Ends the fault `id`.
+    pub fn end_fault(&mut self, id: FaultId) {
+        tracing::info!("ending fault {id}");
+        self.injector.end_fault(&mut self.cluster, id);
+    }
+
+    /// Ends every fault.
+    pub fn end_all_faults(&mut self) {
+        let ids: Vec<_> = self.injector.iter_active().map(|(id, _)| id).collect();
+        ids.into_iter().for_each(|id| self.end_fault(id));
+    }
+
+    /// Runs for `duration` with `fault`.
+    pub fn run_with_fault(&mut self, fault: Fault, duration: Duration) -> Result<(), Violation> {
+        let id = self.start_fault(fault);
+        self.run_for(duration)?;
+        self.end_fault(id);
+        Ok(())
+    }
+
+    /// Runs for `duration`.
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        (0..duration.div_duration_f64(STEP).ceil() as u64).try_for_each(|_| self.run_step())
+    }
+
+    /// Runs until `condition` holds. It is a liveness violation, described by `goal`, if that exceeds `timeout`.
+    pub fn wait_until(
+        &mut self,
+        goal: &str,
+        timeout: Duration,
+        mut condition: impl FnMut(&Self) -> bool,
+    ) -> Result<(), Violation> {
+        let end = self.cluster.get_time() + timeout;
+        while !condition(self) {
+            if self.cluster.get_time() >= end {
+                return self.attribute(Promise::Liveness, Err(format!("no {goal} within {timeout:?}")));
+            }
+            self.run_step()?;
+        }
+        Ok(())
+    }
+
+    /// Runs until every host serves a version that is at least as new as the newest one now.
+    pub fn wait_for_recovery(&mut self) -> Result<(), Violation> {
+        let (number, start) = (self.get_saved_version().max(1), self.cluster.get_time());
+        let find_host = |simulation: &Self| checkers::find_unrecovered_host(&simulation.cluster, number);
+        let result = self.wait_until("recovery", RECOVERY_TIMEOUT, |simulation| find_host(simulation).is_none());
+        self.statistics.add_count("max recovery ms", (self.cluster.get_time() - start).as_millis() as u64);
+        result.map_err(|mut violation| {
+            if let Some(host) = find_host(self).filter(|_| violation.promise == Promise::Liveness) {
+                violation.message += &format!("; {} does not serve version {number}", self.cluster.get_name(host));
+            }
+            violation
+        })
+    }
+
+    /// Publishes an update, and runs until the publisher reports it saved and every host serves it.
+    pub fn publish_update(&mut self) -> Result<(), Violation> {
+        let acknowledged_count = self.publications.count_acknowledged();
+        self.request_update(0);
+        self.wait_until("saved update", RECOVERY_TIMEOUT, |simulation| {
+            simulation.publications.count_acknowledged() > acknowledged_count
+        })?;
+        self.wait_for_recovery()
+    }
+
+    /// Submits `url` to the running `client` and runs until it has a result.
+    pub fn check_url(&mut self, client: HostId, url: &str) -> Result<CheckResult, Violation> {
+        let id = self.workload.submit_check(&self.cluster, client, url.to_owned()).expect("the client is running");
+        self.awaited_results.insert(id, None);
+        self.wait_until("result", RECOVERY_TIMEOUT, |simulation| simulation.awaited_results[&id].is_some())?;
+        Ok(self.awaited_results.remove(&id).flatten().expect("the result has arrived"))
+    }
+
+    /// Ends all faults, and checks recovery, a new version, answers without refusals, the stored history and the keys.
+    pub fn finish(&mut self) -> Result<(), Violation> {
+        self.end_all_faults();
+        self.set_update_interval(None);
+        self.wait_for_recovery()?;
+        self.publish_update()?;
+        self.strict_since.get_or_insert(self.cluster.get_time());
+        for client in
+            self.cluster.list_clients().into_iter().filter(|_| self.cluster.parameters().load > 0.0).collect::<Vec<_>>()
+        {
+            self.workload.submit_check(&self.cluster, client, "https://www.site0.test/page".to_owned());
+        }
+        let number = self.get_saved_version();
+        let client = self.cluster.get_client(self.cluster.list_clients()[0]).expect("every client has recovered");
+        self.run_for(client.checker.get_check_timeout() + 2 * self.cluster.generation().request_interval())?;
+        let sample_number = 1 + self.random.next_below(number);
+        self.attribute(
+            Promise::Durability,
+            checkers::check_stored_history(&self.cluster, &self.ledger, number, sample_number),
+        )?;
+        let keys = self.privacy.check_keys(|number| self.ledger.get_version(number), &self.workload.hashes);
+        let [real_count, dummy_count] = self.attribute(Promise::Privacy, keys)?;
+        let rewritten_frame_count = self.cluster.environment.interception.borrow().rewritten_frame_count;
+        for (name, count) in [
+            ("real slots with tested keys", real_count),
+            ("dummy slots with tested keys", dummy_count),
+            ("frames rewritten by an operator", rewritten_frame_count),
+            ("link ticks", self.traffic.checked_tick_count),
+            ("saved versions", number),
+            ("simulated seconds", (self.cluster.get_time() - Time(0)).as_secs()),
+        ] {
+            self.statistics.add_count(name, count);
+        }
+        Ok(())
+    }
+
+    /// Advances by one step and runs every checker.
+    pub(crate) fn run_step(&mut self) -> Result<(), Violation> {
+        self.observe_faults();
+        self.workload.submit_checks(&self.cluster);
+        let running_since: Vec<_> =
+            self.cluster.list_hosts().into_iter().map(|host| self.cluster.get_running_since(host)).collect();
+        crate::run::run_world(&mut self.cluster, STEP);
+        self.step_count += 1;
+        self.check_traffic(&running_since)?;
+        self.check_versions()?;
+        self.check_results()?;
+        if self.step_count.is_multiple_of(FILTER_POLL_STEP_COUNT) {
+            install_filter_files(&self.cluster);
+        }
+        self.injector.advance(&mut self.cluster);
+        Ok(())
+    }
+
+    fn attribute<T>(&self, promise: Promise, result: Result<T, String>) -> Result<T, Violation> {
+        result.map_err(|message| Violation { promise, time: self.cluster.get_time(), message })
+    }
+
+    /// Passes the active faults on to the workload, the send log and the traffic checker.
+    fn observe_faults(&mut self) {
+        let has_sessions =
+            |host: &HostId| self.cluster.get_node_id(*host).is_none_or(|node| node.role == Role::Frontend);
+        // The first steps hold the clients' handshakes, which the flood replays.
+        let mut records_datagrams = self.step_count < 8;
+        self.workload.overload_factor = 0;
+        for (_, fault) in self.injector.iter_active() {
+            let can_end_sessions = match fault {
+                Fault::Hosts(hosts, fault) => hosts.iter().any(has_sessions) && fault.can_interrupt_links(),
+                Fault::Partition(first, second) | Fault::OneWayPartition(first, second) => {
+                    first.iter().any(has_sessions) && second.iter().any(has_sessions)
+                }
+                Fault::Network(_) | Fault::Attack(..) => true,
+                Fault::Flood => {
+                    records_datagrams = true;
+                    self.traffic.flood_time = Some(self.cluster.get_time());
+                    false
+                }
+                Fault::Overload(factor) => {
+                    self.workload.overload_factor = *factor;
+                    false
+                }
+                Fault::SecondPublisher => false,
+            };
+            if can_end_sessions {
+                self.traffic.session_fault_time = self.cluster.get_time();
+            }
+        }
+        self.cluster.send_log.borrow_mut().datagrams = records_datagrams.then(Vec::new);
+    }
+
+    fn check_traffic(&mut self, running_since: &[Option<Time>]) -> Result<(), Violation> {
+        for send in self.cluster.send_log.borrow_mut().records.drain(..) {
+            self.privacy.record_send(&send);
+            let result = if send.destination == VICTIM_ADDRESS {
+                self.victim_byte_count += send.shape.get_total_size() as u64;
+                let is_amplified = self.victim_byte_count > self.injector.flood.forged_byte_count;
+                if is_amplified { Err("a forged address received more bytes than it sent".to_owned()) } else { Ok(()) }
+            } else {
+                self.traffic.check_send(&self.cluster, &send, running_since[send.host].expect("the sender was running"))
+            };
+            self.attribute(Promise::ConstantTraffic, result)?;
+        }
+        for frame in self.cluster.environment.interception.borrow_mut().frames.drain(..) {
+            self.privacy.record_frame(self.cluster.get_time(), &frame);
+        }
+        self.attribute(Promise::ConstantTraffic, self.traffic.check_silence(&self.cluster))
+    }
+
+    fn check_versions(&mut self) -> Result<(), Violation> {
+        let known_number = self.get_saved_version();
+        let result = self.ledger.update(&self.cluster, &self.publications);
+        self.attribute(Promise::Durability, result)?;
+        for version in (known_number + 1..).map_while(|number| self.ledger.get_version(number)) {
+            tracing::info!("version {} is saved", version.id().number);
+            let result = checkers::check_durable_copies(&self.cluster, version, |host| self.injector.is_damaged(host));
+            self.attribute(Promise::Durability, result)?;
+        }
+        let result = self.publications.advance(&mut self.cluster, &self.ledger);
+        self.attribute(Promise::Durability, result)
+    }
+
+    fn check_results(&mut self) -> Result<(), Violation> {
+        loop {
+            let next = self.workload.take_result(&self.cluster);
+            let Some((id, check, result, time)) = self.attribute(Promise::Overload, next)? else { break };
+            self.check_result(&check, &result, time)?;
+            self.awaited_results.entry(id).and_modify(|awaited| *awaited = Some(result));
+        }
+        self.attribute(Promise::Overload, checkers::check_queues(&self.cluster, &self.workload))
+    }
+
+    fn check_result(&mut self, check: &PendingCheck, result: &CheckResult, time: Time) -> Result<(), Violation> {
+        let (version, matches, name) = match result {
+            CheckResult::Listed { version, matches } => (*version, &matches[..], "answers listed"),
+            CheckResult::NotListed { version } => (*version, &[][..], "answers not listed"),
+            CheckResult::Refused { reason, .. } => {
+                self.statistics.add_count("refusals", 1);
+                self.statistics
+                    .add_count(&format!("refusals {}", reason.to_string().split(':').next().unwrap_or_default()), 1);
+                return self.attribute(
+                    Promise::Liveness,
+                    checkers::check_no_refusal(&self.cluster, self.strict_since, check, *reason),
+                );
+            }
+        };
+        self.attribute(Promise::ExactAnswers, checkers::check_answer(&self.ledger, &check.url, version, matches))?;
+        let bound = self.cluster.generation().freshness();
+        let staleness =
+            self.attribute(Promise::Freshness, checkers::check_freshness(&self.ledger, version, time, bound))?;
+        self.statistics
+            .add_count("max staleness, in 1/1000 of the bound", (1000.0 * staleness.div_duration_f64(bound)) as u64);
+        self.statistics.add_count("answers", 1);
+        self.statistics.add_count(name, 1);
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! The clients' link checks. They draw from their own generator, so the load changes nothing else in a run.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc::{self, Receiver, Sender};
+
+use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate};
+use blindlist_protocol::FilterFile;
+use blindlist_runtime::simulation::{HostId, draw_bool};
+use blindlist_runtime::{Disk, Random, Time};
+use blindlist_url::hash_expression;
+
+use crate::Cluster;
+use crate::publication::{SITE_COUNT, list_expressions};
+use crate::simulation::STEP;
+
+pub(crate) const CALLER_COUNT: usize = 2;
+/// The mean of the two URL forms' 1 and 4 expressions.
+const MEAN_LOOKUP_COUNT: f64 = 2.5;
+/// The normal load has at most this many unfinished checks for each client, so that its bursts fit the queue.
+const MAX_NORMAL_PENDING_COUNT: usize = 3;
+
+pub(crate) struct PendingCheck {
+    pub client: HostId,
+    pub url: String,
+    pub submit_time: Time,
+}
+
+pub(crate) struct Workload {
+    random: Box<dyn Random>,
+    /// By check ID, which is the order of submission.
+    pending: BTreeMap<u64, PendingCheck>,
+    check_count: u64,
+    events: (Sender<CheckEvent>, Receiver<CheckEvent>),
+    /// The hash of every expression that may need a slot.
+    pub hashes: BTreeSet<[u8; 32]>,
+    /// Lookups of never-repeated sites that are offered in addition, as a multiple of each client's slots.
+    pub overload_factor: u32,
+}
+
+impl Workload {
+    pub fn new(random: Box<dyn Random>) -> Self {
+        let hashes = list_expressions().iter().map(|expression| hash_expression(expression)).collect();
+        Self { random, pending: BTreeMap::new(), check_count: 0, events: mpsc::channel(), hashes, overload_factor: 0 }
+    }
+
+    /// Submits one step's checks to each running client.
+    pub fn submit_checks(&mut self, cluster: &Cluster) {
+        let (generation, load) = (cluster.generation(), cluster.parameters().load);
+        let slot_count = f64::from(generation.slots_per_request) * STEP.div_duration_f64(generation.request_interval());
+        for client in cluster.list_clients().into_iter().filter(|_| load > 0.0) {
+            let pending_count = self.pending.values().filter(|check| check.client == client).count();
+            // With a prefilter only listed expressions need a slot, so the same rate of checks is a lighter load.
+            if draw_bool(&mut *self.random, load * slot_count / MEAN_LOOKUP_COUNT)
+                && pending_count < MAX_NORMAL_PENDING_COUNT
+            {
+                let url = self.draw_url();
+                self.submit_check(cluster, client, url);
+            }
+            let mut extra_count = f64::from(self.overload_factor) * slot_count;
+            while draw_bool(&mut *self.random, extra_count) {
+                extra_count -= 1.0;
+                let expression = format!("unique{}.test/", self.check_count);
+                self.hashes.insert(hash_expression(&expression));
+                self.submit_check(cluster, client, format!("http://{expression}"));
+            }
+        }
+    }
+
+    /// Submits `url` if `client` is running, and returns the ID of the check.
+    pub fn submit_check(&mut self, cluster: &Cluster, client: HostId, url: String) -> Option<u64> {
+        let process = cluster.get_running_since(client).and(cluster.get_client(client))?;
+        self.check_count += 1;
+        let now = process.read_clock(cluster.world.read_clock(client));
+        let caller = CallerId(self.check_count % CALLER_COUNT as u64);
+        process.checker.submit_check(now, caller, self.check_count, url.as_bytes(), &self.events.0);
+        self.pending.insert(self.check_count, PendingCheck { client, url, submit_time: cluster.get_time() });
+        Some(self.check_count)
+    }
+
+    /// Returns the next finished check with its ID, its result and the simulation time of that result.
+    pub fn take_result(&mut self, cluster: &Cluster) -> Result<Option<(u64, PendingCheck, CheckResult, Time)>, String> {
+        for event in self.events.1.try_iter() {
+            let CheckUpdate::Final(result) = event.update else { continue };
+            let check =
+                self.pending.remove(&event.check_id).ok_or(format!("check {} has two results", event.check_id))?;
+            let age = cluster
+                .get_client(check.client)
+                .map(|process| process.read_clock(cluster.world.read_clock(check.client)).time - event.time);
+            // Results are collected in every step, so a larger age would be an error of the client's own clock.
+            let time = Time(cluster.get_time().0.saturating_sub(age.unwrap_or(STEP).min(STEP).as_nanos() as u64));
+            return Ok(Some((event.check_id, check, result, time)));
+        }
+        Ok(None)
+    }
+
+    pub fn find_oldest_pending(&self, client: HostId) -> Option<&PendingCheck> {
+        self.pending.values().find(|check| check.client == client)
+    }
+
+    /// Returns a URL of a site with a popularity of about 1/rank.
+    fn draw_url(&mut self) -> String {
+        let bound = 1 + self.random.next_below(SITE_COUNT);
+        let site = self.random.next_below(bound);
+        match self.random.next_below(2) {
+            0 => format!("http://site{site}.test/"),
+            _ => format!("https://www.site{site}.test/page"),
+        }
+    }
+}
+
+/// Gives each client that asks for one the next static prefilter file, as an agent does.
+pub(crate) fn install_filter_files(cluster: &Cluster) {
+    let disk = &cluster.environment.filter_disk;
+    for host in cluster.list_clients().into_iter().filter(|&host| cluster.get_running_since(host).is_some()) {
+        let Some(status) = cluster.get_client_status(host).filter(|status| status.needs_filter_file) else { continue };
+        let Some(client) = cluster.get_client(host) else { continue };
+        let now = client.read_clock(cluster.world.read_clock(host));
+        let install = |name: &str| client.checker.install_filter_file(now, &disk.read_file(name).ok()?[..]).ok();
+        let install_delta = |parent_number| install(&FilterFile::get_delta_name(parent_number));
+        let mut number = status.filter_version.and_then(install_delta).or_else(|| install(FilterFile::SNAPSHOT_NAME));
+        while let Some(parent_number) = number {
+            number = install_delta(parent_number);
+        }
+    }
+}
