@@ -130,7 +130,12 @@ impl DeploymentSpec {
         };
         match profile {
             Profile::Small => spec.set_recovery_targets(30, 120),
-            Profile::Reference | Profile::Fleet => spec.set_recovery_targets(120, 900),
+            Profile::Reference | Profile::Fleet => {
+                spec.set_recovery_targets(120, 900);
+                // 1 MB/s carries 10,000 changes of the largest size in under 3 s, also for a short list.
+                spec.replication_lane_bytes =
+                    spec.replication_lane_bytes.max(1000 * spec.replication_interval_ms as usize);
+            }
         }
         spec.validate().map(|()| spec)
     }

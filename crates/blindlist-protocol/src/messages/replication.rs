@@ -24,7 +24,7 @@ impl Signable for Ballot {
 }
 
 /// How far the state in a [`ReplicaReport`] can be relied on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Recovery {
     /// The store found its disk empty or damaged, and has not caught up since.
     #[default]

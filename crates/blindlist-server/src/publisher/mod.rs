@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use blindlist_protocol::{NodeConfig, NodeSecret, Role, VersionId};
+use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, VersionId};
 use blindlist_runtime::{Disk, Node, Now, Random, SocketIndex, Task, Time, Transmit};
 use blindlist_table::PopularSites;
 use serde::Serialize;
@@ -118,6 +118,11 @@ impl Publisher {
     pub fn with_popular_sites(mut self, popular_sites: PopularSites) -> Self {
         self.popular_sites = Some(popular_sites);
         self
+    }
+
+    /// Adopts the stores' addresses in `config`. Any other change is an error that changes nothing.
+    pub fn reload(&mut self, config: &NodeConfig, now: Now) -> Result<(), ConfigError> {
+        self.replica.reload(config, &self.secret, now)
     }
 
     /// Queues `publication`. Publications take effect in order, and each gets one result from

@@ -22,7 +22,7 @@ pub(crate) struct Proposal {
 }
 
 /// What a node has committed to. A store reports a state only once it is durable.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct State {
     /// The highest epoch seen. The store votes in no lower one.
     pub promise: u64,
@@ -43,7 +43,7 @@ pub(crate) struct Holdings {
 }
 
 /// A node's state as another node received it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Report {
     pub state: State,
     pub recovery: Recovery,

@@ -51,7 +51,7 @@ pub(crate) struct Archive {
     pub coverage: Coverage,
     /// Whether every version within its retention can be rebuilt.
     pub is_complete: bool,
-    retention_seconds: u64,
+    pub retention_seconds: u64,
     /// The newest saved version and the history's change count from which `coverage` was computed.
     covered_state: (u64, u64),
     repair: Option<HistoryWrite>,
@@ -60,6 +60,8 @@ pub(crate) struct Archive {
     removal: Option<Task<io::Result<()>>>,
     scrub: Option<Task<Result<(), ReadFailure>>>,
     scrubbed_file: Option<FileName>,
+    /// The first scrub skips the files that this process has loaded or written.
+    is_first_scrub: bool,
     next_scrub: Time,
 }
 
@@ -76,6 +78,7 @@ impl Archive {
             removal: None,
             scrub: None,
             scrubbed_file: None,
+            is_first_scrub: true,
             next_scrub: Time(0),
         }
     }
@@ -146,7 +149,8 @@ impl Archive {
         if self.scrub.is_some() || now < self.next_scrub {
             return;
         }
-        self.scrubbed_file = self.history.find_next_file(self.scrubbed_file);
+        self.scrubbed_file = self.history.find_next_file(self.scrubbed_file, self.is_first_scrub);
+        self.is_first_scrub &= self.scrubbed_file.is_some();
         let read_file = |file: FileName| {
             jobs.spawn_disk(move |disk| file.read_or_remove(disk).map(drop).map_err(|error| (file, error)))
         };

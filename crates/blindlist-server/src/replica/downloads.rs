@@ -37,8 +37,8 @@ impl Downloads {
         Self { trust, lane_bytes, stall_timeout, certificates, forward: None, backfill: None, rejected_object_count: 0 }
     }
 
-    pub fn count_active(&self) -> usize {
-        self.certificates.iter().chain([&self.forward, &self.backfill]).flatten().count()
+    pub fn iter_transfers(&self) -> impl Iterator<Item = &Transfer> {
+        self.certificates.iter().chain([&self.forward, &self.backfill]).flatten()
     }
 
     /// Returns the transfers that share the lane from `peer_index`. A newer version suspends the backfill.

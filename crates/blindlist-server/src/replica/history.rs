@@ -97,11 +97,12 @@ impl History {
         self.entries.range(numbers).map(|(_, entry)| entry)
     }
 
-    /// Returns the first durable file that sorts after `previous`.
-    pub fn find_next_file(&self, previous: Option<FileName>) -> Option<FileName> {
+    /// Returns the first durable file, or the first unread one, that sorts after `previous`.
+    pub fn find_next_file(&self, previous: Option<FileName>, is_unread_only: bool) -> Option<FileName> {
+        let is_selected = |size: Option<usize>| size.is_some_and(|size| size == 0 || !is_unread_only);
         self.iter_entries(previous.map_or(0, |file| file.number)..=u64::MAX)
             .flat_map(|entry| {
-                let kinds = FileKind::ALL.into_iter().filter(|&kind| entry.has_file(kind));
+                let kinds = FileKind::ALL.into_iter().filter(move |&kind| is_selected(entry.file_sizes[kind as usize]));
                 kinds.map(|kind| FileName::new(entry.id, kind))
             })
             .find(|&file| Some(file) > previous)
@@ -137,9 +138,11 @@ impl History {
     /// Returns the lowest version number that a node with the version `saved` must keep.
     pub fn get_retention_floor(&self, saved: u64, retention_seconds: u64, unix_seconds: u64) -> u64 {
         // Both this node's clock and the publisher's must agree that the time has passed, so one step deletes nothing.
-        let now = self.get_entry(saved).map_or(0, |entry| entry.manifest().issue_time).min(unix_seconds);
-        let mut entries = self.iter_entries(0..=saved).rev();
-        let expired = entries.find(|entry| entry.manifest().issue_time.saturating_add(retention_seconds) < now);
+        let newest_time = self.get_entry(saved).map_or(0, |entry| entry.manifest().issue_time);
+        let cutoff = newest_time.min(unix_seconds).saturating_sub(retention_seconds);
+        // An issue time from a clock that was behind expires no earlier version, and one that was ahead retains none.
+        let plausible = self.iter_entries(0..=saved).filter(|entry| entry.manifest().issue_time <= newest_time);
+        let expired = plausible.take_while(|entry| entry.manifest().issue_time < cutoff).last();
         // The parent of that version was saved before it was issued, so the parent's predecessors are past retention.
         let floor = expired.map_or(0, |entry| entry.id.number - 1);
         floor.min(saved.saturating_sub(RECENT_VERSION_COUNT)).max(1)

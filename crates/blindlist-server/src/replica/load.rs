@@ -32,14 +32,18 @@ impl<'a> Loader<'a> {
                 Ok(()) => {}
             }
         }
-        files.into_iter().for_each(|file| loader.history.set_file_size(file, Some(0)));
+        for file in files.into_iter().filter(|file| file.kind != FileKind::Certificate) {
+            loader.history.set_file_size(file, Some(0));
+        }
         Ok(loader)
     }
 
     fn read_certificate(&mut self, file: FileName) -> Result<(), HistoryError> {
-        let (certified, saved) = decode_certificate_file(self.trust, &self.disk.read_file(&file.to_string())?)?;
+        let bytes = self.disk.read_file(&file.to_string())?;
+        let (certified, saved) = decode_certificate_file(self.trust, &bytes)?;
         check_field(file.number, "file name", FileName::new(saved.id(), file.kind) == file)?;
         self.history.insert_certificate(certified);
+        self.history.set_file_size(file, Some(bytes.len()));
         self.versions.insert(file.number, saved);
         Ok(())
     }

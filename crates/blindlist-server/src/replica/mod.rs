@@ -24,8 +24,8 @@ use std::time::Duration;
 
 use blindlist_protocol::messages::replication::{Ballot, HistoryObject, ReplicaReport};
 use blindlist_protocol::{
-    CertifiedManifest, ConfigError, Delegated, Manifest, NodeConfig, NodeId, NodeSecret, Operator, Receipt, Role,
-    Trust, VersionId, decode,
+    CertifiedManifest, ConfigError, Delegated, Manifest, NodeConfig, NodeId, NodeSecret, Operator, Receipt,
+    Replication, Role, Trust, VersionId, decode,
 };
 use blindlist_runtime::{Now, Time, Transmit};
 
@@ -43,15 +43,20 @@ use self::plan::Planner;
 pub use self::seed::SEED_FILE_NAME;
 use self::startup::Loaded;
 pub use self::status::{PeerStatus, ReplicaStatus};
-use self::transfer::{Contents, ReadFailure, build_object};
+use self::transfer::{Contents, ReadFailure, Transfer, build_object};
 use crate::Resources;
 
 /// How often results are collected while a job runs. Nothing is sent at these times.
 const JOB_POLL_INTERVAL: Duration = Duration::from_millis(3);
 const MAX_CONCURRENT_READS: usize = 4;
 
+/// A publisher needs only the newest version.
+fn get_retention_seconds(node: NodeId, replication: &Replication) -> u64 {
+    if node.role == Role::Store { replication.retention_seconds } else { 0 }
+}
+
 pub(crate) struct Replica {
-    node: NodeId,
+    config: NodeConfig,
     pub trust: Arc<Trust>,
     pub jobs: Jobs,
     pub peers: Peers,
@@ -71,22 +76,30 @@ impl Replica {
         now: Now,
     ) -> Result<Self, ConfigError> {
         let (trust, replication) = (Arc::new(trust), config.get_replication()?);
-        // A publisher needs only the newest version.
-        let (socket, retention_seconds) =
-            if config.node.role == Role::Store { (1, replication.retention_seconds) } else { (0, 0) };
+        let socket = config.get_addresses()?.len() - 1;
         let peers = Peers::new(config, secret, Arc::clone(&trust), socket, resources.random.fork(), now)?;
         let stall_timeout = 2 * peers.get_silence_timeout();
         Ok(Self {
-            node: config.node,
+            config: config.clone(),
             jobs: Jobs::new(resources),
             pipeline: Pipeline::new(Arc::clone(&trust)),
-            archive: Archive::new(retention_seconds),
+            archive: Archive::new(get_retention_seconds(config.node, replication)),
             downloads: Downloads::new(Arc::clone(&trust), peers.peer_count(), replication.lane_bytes, stall_timeout),
             objects: ObjectCache::new(MAX_CONCURRENT_READS),
             wake_time: now.time,
             peers,
             trust,
         })
+    }
+
+    /// Adopts the peer addresses and the retention of `config`, unless it has a change that needs a restart.
+    pub fn reload(&mut self, config: &NodeConfig, secret: &NodeSecret, now: Now) -> Result<(), ConfigError> {
+        config.validate(self.config.node.role, secret, now.unix_seconds)?;
+        self.config.check_reload(config)?;
+        let replication = config.get_replication()?;
+        self.peers.update_addresses(replication);
+        self.archive.retention_seconds = get_retention_seconds(config.node, replication);
+        Ok(())
     }
 
     /// Adopts what the data directory holds, and returns the ballot of the staged version.
@@ -183,7 +196,7 @@ impl Replica {
         let collect_receipts = |operator: Operator| {
             let quorum = view.find_quorum(operator, |state| state.receipt == Some(staged.id))?;
             let [first, second] = quorum.map(|index| match NodeId::new(operator, Role::Store, index) {
-                node if node == self.node => own_receipt,
+                node if node == self.config.node => own_receipt,
                 node => self.peers.get_receipt(node, now),
             });
             Some([first?.clone(), second?.clone()])
@@ -206,7 +219,7 @@ impl Replica {
             saved,
             staged: self.pipeline.get_staged_id(),
             next,
-            needs_backfill: self.node.role == Role::Store && !self.archive.is_complete,
+            needs_backfill: self.config.node.role == Role::Store && !self.archive.is_complete,
             sources: self.peers.iter_responsive(now).collect(),
         };
         let is_ready = [self.pipeline.is_idle(), self.archive.can_store_files()];
@@ -220,10 +233,13 @@ impl Replica {
             oldest_version: self.archive.coverage.snapshots.first().copied(),
             is_history_complete: self.archive.is_complete,
             record_count: manifest.map_or(0, |manifest| manifest.record_count),
+            issue_time: manifest.map(|manifest| manifest.issue_time),
             list_age_seconds: manifest.map(|manifest| now.unix_seconds.saturating_sub(manifest.issue_time)),
             versions_behind: self.history().get_newest_number().saturating_sub(self.pipeline.saved),
-            download_count: self.downloads.count_active(),
-            lane_backlog_bytes: self.objects.get_total_size(),
+            download_count: self.downloads.iter_transfers().count(),
+            lane_backlog_bytes: self.downloads.iter_transfers().map(Transfer::get_missing_size).sum(),
+            served_object_bytes: self.objects.get_total_size(),
+            skipped_tick_count: self.peers.get_skipped_tick_count(),
             peers: self.peers.list_statuses(now),
             disk_error_count: self.jobs.disk_error_count,
             damaged_file_count: self.jobs.damaged_file_count,

@@ -10,7 +10,8 @@ use blindlist_link::{
 use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::replication::{Ballot, Recovery, ReplicaReport, compute_replication_shape};
 use blindlist_protocol::{
-    ConfigError, Delegated, NodeConfig, NodeId, NodeSecret, Operator, Party, Receipt, Role, STORE_COUNT, Trust,
+    ConfigError, Delegated, NodeConfig, NodeId, NodeSecret, Operator, Party, Receipt, Replication, Role, STORE_COUNT,
+    Trust,
 };
 use blindlist_runtime::{Now, Random, SocketIndex, Time, Transmit};
 
@@ -34,6 +35,15 @@ pub(crate) fn get_proposal(ballot: &Delegated<Ballot>) -> Option<Proposal> {
     Some(Proposal { epoch, version: version? })
 }
 
+/// Returns the peers of the node `local`: the other stores and, if it is a store, the publishers.
+fn list_peers(local: NodeId, replication: &Replication) -> Vec<(NodeId, SocketAddr)> {
+    let stores = Operator::BOTH.into_iter().flat_map(|operator| {
+        (0..).map(move |index| NodeId::new(operator, Role::Store, index)).zip(replication.stores[operator.index()])
+    });
+    let publishers = (0..).map(NodeId::new_publisher).zip(replication.publishers.iter().copied());
+    stores.chain(publishers.filter(|_| local.role == Role::Store)).filter(|&(node, _)| node != local).collect()
+}
+
 struct Peer {
     node: NodeId,
     lane: LaneSender,
@@ -47,7 +57,7 @@ pub(crate) struct Peers {
     trust: Arc<Trust>,
     links: PeerLinks,
     schedule: Schedule,
-    /// The other stores, then the publishers if this node is a store. The indices are those of `links`.
+    /// The indices are those of `links`.
     peers: Vec<Peer>,
     pub rejected_report_count: u64,
 }
@@ -62,15 +72,7 @@ impl Peers {
         now: Now,
     ) -> Result<Self, ConfigError> {
         let replication = config.get_replication()?;
-        let mut addresses: Vec<(NodeId, SocketAddr)> = Vec::new();
-        for operator in Operator::BOTH {
-            let stores = replication.stores[operator.index()].into_iter().enumerate();
-            addresses.extend(stores.map(|(index, address)| (NodeId::new(operator, Role::Store, index), address)));
-        }
-        if config.node.role == Role::Store {
-            addresses.extend((0..).map(NodeId::new_publisher).zip(replication.publishers.iter().copied()));
-        }
-        addresses.retain(|&(node, _)| node != config.node);
+        let addresses = list_peers(config.node, replication);
         let shape = compute_replication_shape(replication)?;
         let interval = Duration::from_millis(replication.interval_ms.into());
         let schedule = create_schedule(now, interval, &mut *random);
@@ -81,6 +83,16 @@ impl Peers {
         let create_peer = |(node, _)| Peer { node, lane: LaneSender::new(), report: None, verification_budget: 0 };
         let peers = addresses.into_iter().map(create_peer).collect();
         Ok(Self { node: config.node, trust, links, schedule, peers, rejected_report_count: 0 })
+    }
+
+    pub fn update_addresses(&mut self, replication: &Replication) {
+        for (index, (_, address)) in list_peers(self.node, replication).into_iter().enumerate() {
+            self.links.set_address(index, address);
+        }
+    }
+
+    pub fn get_skipped_tick_count(&self) -> u64 {
+        self.schedule.get_skipped_tick_count()
     }
 
     pub fn peer_count(&self) -> usize {

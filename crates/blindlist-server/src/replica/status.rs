@@ -28,14 +28,20 @@ pub struct ReplicaStatus {
     pub is_history_complete: bool,
     /// The records of the newest saved version.
     pub record_count: u64,
+    /// The Unix time at which the newest saved version was issued.
+    pub issue_time: Option<u64>,
     /// The time since the newest saved version was issued, by the wall clocks.
     pub list_age_seconds: Option<u64>,
     /// The saved versions that the node knows of and has yet to apply.
     pub versions_behind: u64,
     /// The objects that the node is downloading.
     pub download_count: usize,
-    /// The size of the objects that other stores and publishers are downloading from the node.
+    /// The bytes that those downloads still lack.
     pub lane_backlog_bytes: u64,
+    /// The size of the objects that other stores and publishers are downloading from the node.
+    pub served_object_bytes: u64,
+    /// Ticks of the replication links that were not sent because the process was late.
+    pub skipped_tick_count: u64,
     /// The other ends of the replication links.
     pub peers: Vec<PeerStatus>,
     /// Failed writes and removals.

@@ -153,6 +153,10 @@ impl Transfer {
         Some(Self { name, sources: 0, versions, download, last_progress: now, verification: None })
     }
 
+    pub fn get_missing_size(&self) -> u64 {
+        self.download.get_missing_size()
+    }
+
     pub fn is_requesting(&self, peer_index: usize) -> bool {
         self.sources >> peer_index & 1 == 1 && self.verification.is_none()
     }

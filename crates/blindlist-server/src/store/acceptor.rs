@@ -87,6 +87,10 @@ impl Acceptor {
         Self { secret, operator, start_time, durable, pending: None, is_caught_up: false, receipt: None, freshness }
     }
 
+    pub fn get_receipt_number(&self) -> Option<u64> {
+        Some(self.receipt.as_ref()?.get_unverified().version.number)
+    }
+
     fn get_recovery(&self) -> Recovery {
         match (self.is_caught_up, self.durable.is_complete) {
             (true, _) => Recovery::CaughtUp,

@@ -68,7 +68,7 @@ impl Cells {
         Ok(cells)
     }
 
-    /// Adds and removes links to match `topology`. The links of unchanged members keep their sessions.
+    /// Adds and removes links to match `topology`. The remaining links keep their sessions.
     pub fn set_topology(&mut self, topology: &Topology) {
         let mut addresses: BTreeMap<NodeId, SocketAddr> = BTreeMap::new();
         let get_node = |role, index| NodeId::new(self.operator, role, index);
@@ -78,11 +78,11 @@ impl Cells {
                 .extend(cell.iter_frontends().map(|(index, peer)| (get_node(Role::Frontend, index), peer.internal)));
         }
         self.members.retain(|node, member| {
-            let is_kept = self.links.get_config(member.link_index).map(|link| &link.address) == addresses.get(node);
-            if !is_kept {
-                self.links.remove_peer(member.link_index);
+            match addresses.get(node) {
+                Some(&address) => self.links.set_address(member.link_index, address),
+                None => self.links.remove_peer(member.link_index),
             }
-            is_kept
+            addresses.contains_key(node)
         });
         for (node, address) in addresses {
             let shape =

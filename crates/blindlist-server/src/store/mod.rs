@@ -35,6 +35,8 @@ pub struct StoreStatus {
     pub is_caught_up: bool,
     /// The newest saved version that the store holds.
     pub saved_version: Option<u64>,
+    /// The version of the newest receipt that this process has signed.
+    pub receipt_version: Option<u64>,
     /// Whether a large staged version waits for the workers before the store votes for it.
     pub is_waiting_for_workers: bool,
     /// The workers that were heard within the last ten control ticks.
@@ -42,7 +44,7 @@ pub struct StoreStatus {
     /// The frontends that were heard within the last ten control ticks.
     pub responsive_frontend_count: usize,
     /// The size of the objects that workers and frontends are downloading.
-    pub control_backlog_bytes: u64,
+    pub control_object_bytes: u64,
     /// Dropped datagrams and handshakes on the links to workers and frontends.
     pub control_links: LinkCounters,
     /// The history, the disk and the replication links.
@@ -51,7 +53,6 @@ pub struct StoreStatus {
 
 /// One of the three stores of an operator.
 pub struct Store {
-    config: NodeConfig,
     secret: NodeSecret,
     operator: Operator,
     start_time: Time,
@@ -86,7 +87,6 @@ impl Store {
             Ok((state, loaded))
         });
         Ok(Self {
-            config: config.clone(),
             secret,
             operator: config.get_operator()?,
             start_time: now.time,
@@ -100,17 +100,10 @@ impl Store {
         })
     }
 
-    /// Adopts the cells of `config`. Any other change needs a restart, and is an error that changes nothing.
+    /// Adopts the cells, peer addresses and retention of `config`. Any other change is an error that changes nothing.
     pub fn reload(&mut self, config: &NodeConfig, now: Now) -> Result<(), ConfigError> {
-        config.validate(Role::Store, &self.secret, now.unix_seconds)?;
-        let topology = config.get_topology()?;
-        let mut expected = NodeConfig { directory: config.directory.clone(), ..self.config.clone() };
-        expected.topology.iter_mut().for_each(|expected| expected.cells.clone_from(&topology.cells));
-        if *config != expected {
-            return Err(ConfigError::Invalid("only topology.cells can change while a store runs".into()));
-        }
-        self.cells.set_topology(topology);
-        self.config = expected;
+        self.replica.reload(config, &self.secret, now)?;
+        self.cells.set_topology(config.get_topology()?);
         Ok(())
     }
 
@@ -119,10 +112,11 @@ impl Store {
         StoreStatus {
             is_caught_up: self.acceptor.as_ref().is_some_and(|acceptor| acceptor.is_caught_up),
             saved_version: Some(self.replica.pipeline.saved).filter(|&number| number > 0),
+            receipt_version: self.acceptor.as_ref().and_then(Acceptor::get_receipt_number),
             is_waiting_for_workers: self.staging_deadline.is_some_and(|(_, deadline)| now.time < deadline),
             responsive_worker_count: self.cells.count_responsive(Role::Worker, now),
             responsive_frontend_count: self.cells.count_responsive(Role::Frontend, now),
-            control_backlog_bytes: self.slices.get_total_size(),
+            control_object_bytes: self.slices.get_total_size(),
             control_links: self.cells.get_counters(),
             replica: self.replica.get_status(now),
         }
