@@ -20,6 +20,11 @@ pub trait Disk: Send + Sync {
     /// Makes the contents of the file `name` durable.
     fn sync_file(&self, name: &str) -> io::Result<()>;
 
+    /// Writes the file `name` like [`write_file`](Self::write_file) and makes its contents durable.
+    fn write_synced_file(&self, name: &str, parts: &[&[u8]]) -> io::Result<()> {
+        self.write_file(name, parts).and_then(|()| self.sync_file(name))
+    }
+
     /// Renames `from` to `to`, replacing it.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
 
@@ -32,7 +37,7 @@ pub trait Disk: Send + Sync {
     /// Replaces the file `name` atomically and durably with the concatenation of `parts`.
     fn save_file(&self, name: &str, parts: &[&[u8]]) -> io::Result<()> {
         let temporary_name = format!("{name}.tmp");
-        let result = self.write_file(&temporary_name, parts).and_then(|()| self.sync_file(&temporary_name));
+        let result = self.write_synced_file(&temporary_name, parts);
         if result.is_err() {
             // Frees the space of a partial file on a full disk. The first error is the one to report.
             let _ = self.remove_file(&temporary_name);

@@ -39,6 +39,12 @@ impl FileDisk {
     }
 }
 
+fn create_file(path: &Path, parts: &[&[u8]]) -> io::Result<File> {
+    let mut file = File::create(path)?;
+    parts.iter().try_for_each(|part| file.write_all(part))?;
+    Ok(file)
+}
+
 fn add_path<T>(path: &Path, result: io::Result<T>) -> io::Result<T> {
     result.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
 }
@@ -85,10 +91,12 @@ impl Disk for FileDisk {
     }
 
     fn write_file(&self, name: &str, parts: &[&[u8]]) -> io::Result<()> {
-        self.access_file(name, |path| {
-            let mut file = File::create(path)?;
-            parts.iter().try_for_each(|part| file.write_all(part))
-        })
+        self.access_file(name, |path| create_file(path, parts).map(drop))
+    }
+
+    /// Linux guarantees to report a write-back error only to the descriptors that were open when it occurred.
+    fn write_synced_file(&self, name: &str, parts: &[&[u8]]) -> io::Result<()> {
+        self.access_file(name, |path| create_file(path, parts)?.sync_all())
     }
 
     fn sync_file(&self, name: &str) -> io::Result<()> {
