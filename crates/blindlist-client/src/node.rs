@@ -166,7 +166,9 @@ impl ClientNode {
         let lead = (Duration::from_millis(2) + Duration::from_micros(20) * self.slots.get_slot_count() as u32)
             .min(interval / 8);
         let window = (interval / 8).min(MAX_SEND_WINDOW);
-        let start = now.max(self.schedule.get_deadline(tick));
+        // The wake-up latency depends on CPU load, so it moves the send time only if the keys would be late otherwise.
+        let tick_time = self.schedule.get_deadline(tick);
+        let start = if now - tick_time <= lead / 2 { tick_time } else { now };
         let send_time = start + lead + Duration::from_nanos(self.random.next_below(window.as_nanos() as u64));
         self.step = Step::Collecting { retry_time: now, cutoff: start + lead / 2, send_time };
     }

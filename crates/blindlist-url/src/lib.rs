@@ -120,6 +120,12 @@ impl CanonicalUrl {
         expressions
     }
 
+    /// Returns the element at `index` of [`get_expressions`](Self::get_expressions) without building the others.
+    pub fn get_expression(&self, index: usize) -> Option<String> {
+        let paths = self.get_path_prefixes();
+        Some([*self.get_host_suffixes().get(index / paths.len())?, paths[index % paths.len()]].concat())
+    }
+
     fn get_host_suffixes(&self) -> Vec<&str> {
         let host = self.host();
         let mut suffixes = Vec::with_capacity(MAX_SUFFIX_LABEL_COUNT);

@@ -65,8 +65,10 @@ impl Check {
 
     pub(super) fn record_answer(&mut self, hash: &Hash, answer: &Answer) {
         let (Some(record), Some(url)) = (answer, &self.url) else { return };
-        if let Some(index) = self.hashes.iter().position(|candidate| candidate == hash) {
-            let expression = url.get_expressions().swap_remove(index);
+        // This runs on the link thread, where building every expression of a long URL would delay the next request.
+        if let Some(index) = self.hashes.iter().position(|candidate| candidate == hash)
+            && let Some(expression) = url.get_expression(index)
+        {
             self.matches
                 .push((index, Match { expression, threat_type: record.threat_type(), detail: record.detail().into() }));
         }

@@ -241,7 +241,7 @@ impl CheckQueue {
         let new_count =
             needed.iter().filter(|&&hash| !caller.waiters.contains_key(&(self.version.number, hash))).count();
         let is_full = new_count > 0 && caller.queue.len() + new_count > share
-            || caller.check_weight + check.get_weight() > 2 * self.capacity + SPARE_WEIGHT;
+            || caller.check_weight > 0 && caller.check_weight + check.get_weight() > 2 * self.capacity + SPARE_WEIGHT;
         is_full.then_some(Refusal::QueueFull)
     }
 

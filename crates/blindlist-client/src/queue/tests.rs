@@ -75,6 +75,15 @@ impl Fixture {
 }
 
 #[test]
+fn idle_caller_may_check_a_url_whose_canonical_form_exceeds_the_weight_limit() {
+    let mut fixture = Fixture::new(30);
+    fixture.submit(0, 0, &format!("http://a.test/{}", "é".repeat(1_000_000)));
+    let lookups = fixture.take_lookups(30);
+    fixture.answer(&lookups);
+    assert_eq!(fixture.take_outcomes(), [(0, Ok(1))]);
+}
+
+#[test]
 fn slots_and_cache_are_shared_within_a_caller_only() {
     let mut fixture = Fixture::new(10);
     for (id, caller) in [(1, 0), (2, 0), (3, 1)] {
