@@ -41,6 +41,7 @@ pub(super) struct ClientSet {
     lease_timeout: Duration,
     sweep_tick_count: usize,
     sweep_index: usize,
+    eviction_index: usize,
     /// The batch tick after the last one that ran.
     next_tick: u64,
 }
@@ -75,6 +76,7 @@ impl ClientSet {
             lease_timeout: generation.get_lease_timeout(),
             sweep_tick_count: SWEEP_PERIOD_MS.div_ceil(settings.batch_interval_ms) as usize,
             sweep_index: 0,
+            eviction_index: 0,
             next_tick: 0,
         }
     }
@@ -190,6 +192,17 @@ impl ClientSet {
             }
         }
         removed
+    }
+
+    /// Removes and returns the next session without a lease, in cyclic order, other than the one at `kept_index`.
+    pub fn evict_unadmitted_session(&mut self, kept_index: u32) -> Option<SessionId> {
+        let id = (0..self.sessions.len()).find_map(|_| {
+            self.eviction_index = (self.eviction_index + 1) % self.sessions.len();
+            let session = self.sessions[self.eviction_index].as_ref()?;
+            (session.lease_index.is_none() && session.id.index != kept_index).then_some(session.id)
+        })?;
+        self.remove_session(id.index);
+        Some(id)
     }
 
     /// Queues one waiting request of each session in the phase of `tick`, up to a queue of `max_queue_length`.

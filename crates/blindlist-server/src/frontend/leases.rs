@@ -70,6 +70,10 @@ impl LeaseTable {
         }
     }
 
+    pub fn get_capacity(&self) -> usize {
+        self.holders.len()
+    }
+
     pub fn count_leases(&self) -> usize {
         self.holders.len() - self.free_indices.len()
     }

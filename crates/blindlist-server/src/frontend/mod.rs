@@ -196,6 +196,23 @@ impl Frontend {
         }
     }
 
+    fn handle_client_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
+        let Some((id, frames)) = self.listener.handle_datagram(now, source, datagram) else { return };
+        self.clients.touch_session(now.time, id);
+        for (frame_index, (kind, body)) in frames.enumerate() {
+            // A header has as few as 6 bytes and can move a lease, so a datagram full of them would be costly.
+            let is_misplaced = kind == RequestHeader::KIND && frame_index > 0;
+            let is_malformed = is_misplaced || self.handle_client_frame(now, id.index, kind, body).is_none();
+            self.counters.malformed_frames += u64::from(is_malformed);
+        }
+        // One session always stays free, so that sessions without a lease cannot lock out a client that reconnects.
+        if self.listener.get_session_count() >= self.clients.leases.get_capacity() + SPARE_SESSION_COUNT
+            && let Some(evicted) = self.clients.evict_unadmitted_session(id.index)
+        {
+            self.listener.close_session(evicted);
+        }
+    }
+
     /// Returns `None` if the frame is malformed.
     fn handle_client_frame(&mut self, now: Now, session_index: u32, kind: u8, body: &[u8]) -> Option<()> {
         match kind {
@@ -351,12 +368,7 @@ fn load_directory(config: &NodeConfig, trust: &Trust, now: Now) -> Result<(Direc
 impl Node for Frontend {
     fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
         if socket == PUBLIC_SOCKET {
-            let Some((id, frames)) = self.listener.handle_datagram(now, source, datagram) else { return };
-            self.clients.touch_session(now.time, id);
-            for (kind, body) in frames {
-                self.counters.malformed_frames +=
-                    u64::from(self.handle_client_frame(now, id.index, kind, body).is_none());
-            }
+            self.handle_client_datagram(now, source, datagram);
         } else if let Some((peer_index, frames)) = self.links.links.handle_datagram(now, source, datagram) {
             for (kind, body) in frames {
                 let result = self.handle_peer_frame(now.time, peer_index, kind, body);

@@ -1,15 +1,20 @@
 //! The path from a client through frontends and workers, in the simulator.
 
 mod cluster;
+mod scripted_client;
 mod store;
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use blindlist_client::{Refusal, SlotCounters};
+use blindlist_client::{ClientNode, ClientOptions, Refusal, SlotCounters};
+use blindlist_protocol::messages::client::Intent;
 use blindlist_protocol::{Operator, Profile, Role, Signed};
 use blindlist_runtime::simulation::{Crash, NetworkConditions};
+use blindlist_runtime::{Node, Now, SeededRandom, SocketIndex, Transmit};
 use blindlist_server::Frontend;
 use cluster::{Cluster, SECOND, create_spec};
+use scripted_client::start_scripted_client;
 
 const TICK: Duration = Duration::from_millis(200);
 
@@ -80,7 +85,7 @@ fn workers_restart_from_their_own_disks_unless_those_are_corrupt() {
     let mut cluster = start_reference(1, 3);
     (0..3).for_each(|index| cluster.world.crash_host(cluster.get_host(Operator::A, Role::Store, index), Crash::Kill));
     let corrupt = cluster.get_host(Operator::A, Role::Worker, 0);
-    cluster.world.get_disk(corrupt).corrupt_file(&mut blindlist_runtime::SeededRandom::new(0)).unwrap();
+    cluster.world.get_disk(corrupt).corrupt_file(&mut SeededRandom::new(0)).unwrap();
     (0..8).for_each(|index| {
         cluster.world.restart_host(cluster.get_host(Operator::A, Role::Worker, index), Crash::PowerLoss)
     });
@@ -165,6 +170,52 @@ fn session_survives_a_port_change_and_recovers_from_an_address_change() {
     cluster.world.rebind_socket(cluster.clients[0].0, 0, ([10, 2, 0, 0], 2).into());
     cluster.run_checks(10, TICK);
     assert_eq!(cluster.collect_results(2 * SECOND).answer_count, 20);
+}
+
+#[test]
+fn sessions_without_a_lease_do_not_lock_out_an_admitted_client() {
+    let mut cluster = start_reference(1, 11);
+    start_scripted_client(&mut cluster, 4200, Vec::new());
+    cluster.world.run_for(4 * SECOND);
+    assert!(cluster.get_frontend_report(Operator::A, 0).client_links.handshakes_completed > 4096);
+    cluster.world.rebind_socket(cluster.clients[0].0, 0, ([10, 2, 0, 0], 2).into());
+    cluster.world.run_for(3 * SECOND);
+    assert!(cluster.get_client_status(0).is_connected);
+}
+
+#[test]
+fn frontend_handles_one_request_header_in_each_datagram() {
+    let mut cluster = Cluster::start(&create_spec(Profile::Reference, 200, 1, 8), 12);
+    start_scripted_client(&mut cluster, 1, vec![Intent::Join, Intent::Release]);
+    cluster.world.run_for(SECOND);
+    let report = cluster.get_frontend_report(Operator::A, 0);
+    assert!(report.lease_count == 1 && report.counters.malformed_frames > 0, "{report:?}");
+}
+
+#[test]
+fn send_time_does_not_follow_the_wake_up_latency() {
+    let cluster = Cluster::start(&create_spec(Profile::Reference, 200, 1, 8), 13);
+    let send_times = [0, 500].map(|latency_microseconds| {
+        let (config, random) = (cluster.deployment.get_client_config(), Box::new(SeededRandom::new(1)));
+        let (mut node, _) = ClientNode::new(&config, ClientOptions::default(), random, Now::default()).unwrap();
+        let mut run_timeout = |latency| {
+            let now = Now { time: node.get_next_deadline() + latency, unix_seconds: 0 };
+            node.handle_timeout(now, &mut NoOutput);
+            node.get_next_deadline()
+        };
+        // The first timeout precedes the first tick.
+        run_timeout(Duration::ZERO);
+        run_timeout(Duration::from_micros(latency_microseconds))
+    });
+    assert_eq!(send_times[0], send_times[1]);
+}
+
+struct NoOutput;
+
+impl Transmit for NoOutput {
+    fn allocate_datagrams(&mut self, _: SocketIndex, _: SocketAddr, _: usize, _: usize) -> &mut [u8] {
+        panic!("the client sent before its send time");
+    }
 }
 
 #[test]
