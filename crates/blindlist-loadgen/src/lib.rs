@@ -16,5 +16,6 @@ pub use error::LoadError;
 pub use history::Milliseconds;
 pub use load::{LoadOptions, LoadSummary, run_load};
 pub use measurement::{Measurement, RunOptions};
-pub use replay::{ClusterExportFunction, ReplayOptions, ReplaySummary, run_replay};
-pub use verify::{ExportFunction, Occurrences, Verification, VerifyOptions, Violation, verify_history};
+pub use replay::{ReplayOptions, ReplaySummary, run_replay};
+pub use sessions::OpenFilterFile;
+pub use verify::{ExportFunction, Occurrences, Verification, VerifyOptions, Violation, export_version, verify_history};

@@ -16,7 +16,6 @@ use blindlist_cluster::LocalCluster;
 use blindlist_cluster::config::read_toml;
 use blindlist_protocol::{Operator, Profile};
 use blindlist_runtime::read_clock;
-use blindlist_table::Record;
 use serde::Serialize;
 
 use self::faults::{FaultInjector, FaultLog};
@@ -25,14 +24,11 @@ use crate::clock::{RunClock, sleep_for};
 use crate::error::{require, wrap_file_error};
 use crate::history::{Event, HistoryFile};
 use crate::measurement::measure_streams;
-use crate::sessions::SessionPool;
+use crate::sessions::{OpenFilterFile, SessionPool};
 use crate::updater::{Updater, join_updater};
-use crate::verify::is_list_after_source;
+use crate::verify::{export_version, is_list_after_source};
 use crate::workload::Workload;
 use crate::{ExportFunction, LoadError, Measurement, Milliseconds, RunOptions, Verification, VerifyOptions, Violation};
-
-/// Returns the records of a version from one operator's stores in a local cluster, or why it cannot.
-pub type ClusterExportFunction = fn(&LocalCluster, Operator, u64) -> Result<Vec<Record>, String>;
 
 /// The parameters of a replay other than the profile.
 #[derive(Clone, Debug, clap::Args)]
@@ -81,7 +77,7 @@ impl ReplaySummary {
 pub fn run_replay(
     options: &ReplayOptions,
     profile: Profile,
-    export: ClusterExportFunction,
+    open_filter_file: OpenFilterFile,
     interrupt: &Arc<AtomicBool>,
 ) -> Result<ReplaySummary, LoadError> {
     let mut workload = Workload::read(&options.workload_dir)?;
@@ -115,12 +111,12 @@ pub fn run_replay(
     let list = cluster.is_none().then_some(&workload.sources[0].changes[..]);
     let connect = |socket_path| Updater::connect(socket_path, 0, list, run.get_timeout(), interrupt);
     let updater = run.publisher_socket.clone().map(connect).transpose()?;
-    let mut pool = SessionPool::start(&config, clients.len(), &run)?;
+    let mut pool = SessionPool::start(&config, clients.len(), &run, open_filter_file)?;
     pool.wait_until_ready(updater.as_ref().and_then(Updater::get_newest_version).unwrap_or(1), &run, interrupt)?;
     let clock = RunClock::new(run.start_unix_ms)?;
     let replay =
         Replay { workload: &workload, cluster: cluster.as_ref(), run: &run, clock, interrupt, updater, history };
-    replay.run_and_verify(pool, clients, options, export)
+    replay.run_and_verify(pool, clients, options)
 }
 
 /// A replay whose servers and clients are ready.
@@ -140,7 +136,6 @@ impl Replay<'_> {
         pool: SessionPool,
         clients: Range<u32>,
         options: &ReplayOptions,
-        export: ClusterExportFunction,
     ) -> Result<ReplaySummary, LoadError> {
         let (workload, interrupt) = (self.workload, self.interrupt);
         let count = self.run.get_submit_thread_count(clients.len());
@@ -160,7 +155,7 @@ impl Replay<'_> {
         let deadline = read_clock().time + self.run.get_timeout();
         let export = self.cluster.filter(|_| result.is_ok()).map(|cluster| {
             move |operator, version| loop {
-                let records = export(cluster, operator, version);
+                let records = export_version(cluster, operator, version);
                 if records.is_ok() || read_clock().time > deadline || !sleep_for(Duration::from_millis(250), interrupt)
                 {
                     break records;

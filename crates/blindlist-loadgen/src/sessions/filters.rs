@@ -1,8 +1,7 @@
 //! Installation of static prefilter files in the sessions that need them.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::path::Path;
+use std::io::Read;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 
@@ -13,9 +12,13 @@ use blindlist_runtime::read_clock;
 use super::{Checkers, get_poll_interval};
 use crate::clock::sleep_for;
 
+/// Opens a static prefilter file, given the value of `--filter-source` and the file's name.
+pub type OpenFilterFile = fn(&str, &str) -> Option<Box<dyn Read>>;
+
 /// Reads and verifies each file once for all sessions.
 pub(super) struct FilterInstaller {
     source: String,
+    open_file: OpenFilterFile,
     checkers: Checkers,
     snapshot: Option<VerifiedFilterFile>,
     /// By the number of the version that they apply to.
@@ -23,8 +26,8 @@ pub(super) struct FilterInstaller {
 }
 
 impl FilterInstaller {
-    pub fn new(source: String, checkers: Checkers) -> Self {
-        Self { source, checkers, snapshot: None, deltas: BTreeMap::new() }
+    pub fn new(source: String, open_file: OpenFilterFile, checkers: Checkers) -> Self {
+        Self { source, open_file, checkers, snapshot: None, deltas: BTreeMap::new() }
     }
 
     pub fn run(mut self, stop: &AtomicBool) {
@@ -43,7 +46,7 @@ impl FilterInstaller {
 
     fn fetch_new_files(&mut self, checker: &Checker) {
         let fetch_file = |name: &str| {
-            let file = File::open(Path::new(&self.source).join(name)).ok()?;
+            let file = (self.open_file)(&self.source, name)?;
             checker.verify_filter_file(read_clock(), file).inspect_err(|error| tracing::warn!("{name}: {error}")).ok()
         };
         let known_number = self.deltas.values().last().into_iter().chain(&self.snapshot).map(get_number).max();

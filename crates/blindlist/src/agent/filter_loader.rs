@@ -32,7 +32,7 @@ impl FilterSource {
         Self::Directory(resolve_path(config_path, Path::new(text)))
     }
 
-    fn open_file(&self, name: &str) -> Result<Box<dyn Read>> {
+    pub fn open_file(&self, name: &str) -> Result<Box<dyn Read>> {
         Ok(match self {
             Self::Directory(directory) => Box::new(std::fs::File::open(directory.join(name))?),
             Self::Url(url) => {

@@ -1,7 +1,7 @@
 //! The agent: one client that holds its links from boot to shutdown and answers local programs.
 
 mod api;
-mod filter_loader;
+pub mod filter_loader;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;

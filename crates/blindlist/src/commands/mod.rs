@@ -8,6 +8,7 @@ mod demo;
 mod explain;
 mod export;
 mod publish;
+mod workloads;
 
 use std::process::ExitCode;
 
@@ -36,6 +37,14 @@ pub enum Command {
     /// Measure this machine
     #[command(subcommand)]
     Bench(bench::Command),
+    /// Write a seeded workload directory
+    Workload(workloads::WorkloadArguments),
+    /// Run a workload with real clients and servers, and record and verify its history
+    Replay(workloads::ReplayArguments),
+    /// Check recorded histories against their workload
+    VerifyHistory(workloads::VerifyArguments),
+    /// Run many client sessions with generated checks against a deployment, and verify their answers
+    Load(blindlist_loadgen::LoadOptions),
     /// Check packet captures for constant traffic
     Audit(audit::Arguments),
     /// Run a frontend in the foreground
@@ -62,6 +71,10 @@ impl Command {
             Self::Export(arguments) => export::run(arguments),
             Self::Explain(arguments) => explain::run(arguments),
             Self::Bench(command) => bench::run(command),
+            Self::Workload(arguments) => workloads::run_workload(arguments),
+            Self::Replay(arguments) => workloads::run_replay(arguments),
+            Self::VerifyHistory(arguments) => workloads::run_verify_history(arguments),
+            Self::Load(options) => workloads::run_load(options),
             Self::Audit(arguments) => audit::run(arguments),
             Self::Frontend(arguments) => roles::run_frontend(arguments).map(succeed),
             Self::Worker(arguments) => roles::run_worker(arguments).map(succeed),

@@ -6,3 +6,4 @@ mod harness;
 mod lifecycle;
 mod offline;
 mod prefilter;
+mod workloads;

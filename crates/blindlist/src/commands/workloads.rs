@@ -1,0 +1,81 @@
+//! `workload`, `replay`, `verify-history` and `load`. `docs/workloads.md` describes them.
+
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use blindlist_cluster::LocalCluster;
+use blindlist_loadgen::workload::{Workload, WorkloadOptions, write_workload};
+use blindlist_loadgen::{ExportFunction, LoadOptions, ReplayOptions, VerifyOptions, export_version, verify_history};
+use serde::Serialize;
+
+use super::cluster::creation::ProfileArgument;
+use crate::agent::filter_loader::FilterSource;
+use crate::output::print_json;
+use crate::signals::watch_interrupts;
+
+#[derive(clap::Args)]
+pub struct WorkloadArguments {
+    /// The new workload directory
+    output_directory: PathBuf,
+    #[command(flatten)]
+    options: WorkloadOptions,
+}
+
+#[derive(clap::Args)]
+pub struct ReplayArguments {
+    /// The topology of the local cluster
+    #[arg(long, value_enum, default_value = "small")]
+    profile: ProfileArgument,
+    #[command(flatten)]
+    options: ReplayOptions,
+}
+
+#[derive(clap::Args)]
+pub struct VerifyArguments {
+    /// The workload directory
+    workload_dir: PathBuf,
+    /// The history files of one run
+    #[arg(required = true)]
+    history: Vec<PathBuf>,
+    /// Also compare the exports of both operators in this cluster directory
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    options: VerifyOptions,
+}
+
+pub fn run_workload(arguments: WorkloadArguments) -> Result<ExitCode> {
+    write_workload(&arguments.output_directory, &arguments.options)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn run_replay(arguments: ReplayArguments) -> Result<ExitCode> {
+    let (profile, interrupt) = (arguments.profile.into(), watch_interrupts()?);
+    let summary = blindlist_loadgen::run_replay(&arguments.options, profile, open_filter_file, &interrupt)?;
+    print_summary(&summary, summary.is_success())
+}
+
+pub fn run_verify_history(arguments: VerifyArguments) -> Result<ExitCode> {
+    let workload = Workload::read(&arguments.workload_dir)?;
+    let cluster = arguments.dir.as_deref().map(LocalCluster::open).transpose()?;
+    let export = cluster.map(|cluster| move |operator, version| export_version(&cluster, operator, version));
+    let export = export.as_ref().map(|export| export as &ExportFunction);
+    let verification = verify_history(&workload, &arguments.history, &arguments.options, false, export)?;
+    print_summary(&verification, verification.violations.is_empty())
+}
+
+pub fn run_load(options: LoadOptions) -> Result<ExitCode> {
+    let summary = blindlist_loadgen::run_load(&options, open_filter_file, &*watch_interrupts()?)?;
+    print_summary(&summary, summary.is_success())
+}
+
+fn open_filter_file(source: &str, name: &str) -> Option<Box<dyn Read>> {
+    FilterSource::new(source, Path::new("")).open_file(name).ok()
+}
+
+fn print_summary(summary: &impl Serialize, is_success: bool) -> Result<ExitCode> {
+    print_json(summary)?;
+    Ok(if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,152 @@
+//! `workload`, `replay`, `verify-history` and `load` against real clusters.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::harness::{Fixture, Outcome, create_command, find_processes, run_command, wait_until};
+
+const SMALL_WORKLOAD: &str = "workload w --records 2000 --clients 2 --slots-per-tick 64 --updated-share 0.3";
+
+/// Returns a command that runs in the fixture's directory and keeps its temporary files there.
+fn create_local_command(fixture: &Fixture, arguments: &str) -> Command {
+    let mut command = create_command(arguments);
+    command.current_dir(fixture.root.path()).env("TMPDIR", fixture.root.path());
+    command
+}
+
+fn run_local(fixture: &Fixture, arguments: &str) -> Outcome {
+    run_command(&mut create_local_command(fixture, arguments), b"")
+}
+
+#[track_caller]
+fn run_for_summary(fixture: &Fixture, arguments: &str) -> Value {
+    run_local(fixture, arguments).expect_exit_code(0).parse_lines().remove(0)
+}
+
+fn read_events(fixture: &Fixture, name: &str) -> Vec<Value> {
+    let text = fs::read_to_string(fixture.root.path().join(name)).unwrap();
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+fn count_answered_versions(events: &[Value]) -> usize {
+    let lookups = events.iter().filter(|event| event["event"] == "lookup");
+    lookups.filter_map(|event| event["version"].as_u64()).collect::<BTreeSet<_>>().len()
+}
+
+/// Starts a cluster for `client_count` clients beside its agent, and links it as `c`, since its path has a space.
+fn start_linked_cluster(client_count: u32, options: &str) -> Fixture {
+    let clients = client_count + 1;
+    let fixture = Fixture::start_cluster(&format!("--synthetic 2000 --clients {clients} {options}"));
+    std::os::unix::fs::symlink(&fixture.cluster_directory, fixture.root.path().join("c")).unwrap();
+    fixture
+}
+
+fn replay_every_fault_kind(options: &str) -> (Fixture, Value) {
+    let fixture = Fixture::new();
+    run_local(&fixture, &format!("{SMALL_WORKLOAD} --duration-ms 14000 --rate 30 --update-interval-ms 3000"))
+        .expect_exit_code(0);
+    let faults = "1000,kill,a,worker,0,1500\n1000,pause,b,worker,7,1500\n2500,kill,,publisher,0,1500\n\
+                  4000,wipe,a,store,1,1000\n4500,partition,b,frontend,0,2000\n5000,wipe,b,worker,3,500\n\
+                  5900,pause,,publisher,0,700\n8000,kill,a,frontend,1,1000\n8200,pause,a,frontend,1,1500\n\
+                  8500,partition,b,store,2,2000\n13000,kill,a,worker,5,3600000\n";
+    fixture.write_file("w/faults.csv", faults);
+    let summary = run_for_summary(&fixture, &format!("replay w --history h.jsonl {options}"));
+    assert_eq!((&summary["wrong_answers"], &summary["faults_applied"]), (&0.into(), &11.into()), "{summary}");
+    assert!(summary["verification"]["exports"].as_u64() >= Some(10), "{summary}");
+    assert!(summary["listed"].as_u64() > Some(0) && summary["not_listed"].as_u64() > Some(0), "{summary}");
+    assert!(count_answered_versions(&read_events(&fixture, "h.jsonl")) > 1, "{summary}");
+    assert_eq!(find_processes(fixture.root.path()), [""; 0]);
+    (fixture, summary)
+}
+
+#[test]
+fn replay_keeps_the_promises_through_every_fault_kind_and_a_tampered_history_fails() {
+    let (fixture, summary) = replay_every_fault_kind("");
+    let verification = run_for_summary(&fixture, "verify-history w h.jsonl");
+    assert_eq!(verification["exact_answers"], summary["verification"]["exact_answers"]);
+
+    let mut events = read_events(&fixture, "h.jsonl");
+    events.iter_mut().find(|event| event["status"] == "listed").unwrap()["matches"][0]["detail"] = "altered".into();
+    fixture.write_file("h.jsonl", events.iter().map(|event| format!("{event}\n")).collect::<String>());
+    let verification = run_local(&fixture, "verify-history w h.jsonl").expect_exit_code(1).parse_lines().remove(0);
+    assert_eq!(verification["violations"]["wrong_answer"]["count"], 1);
+}
+
+#[test]
+fn replay_with_a_prefilter_keeps_the_promises_and_records_provisional_results() {
+    let (fixture, summary) = replay_every_fault_kind("--prefilter");
+    let events = read_events(&fixture, "h.jsonl");
+    assert!(events.iter().any(|event| event["status"] == "listed" && event["suspected_ms"].is_number()), "{summary}");
+}
+
+#[test]
+fn replay_records_versions_without_changes() {
+    let fixture = Fixture::new();
+    run_local(&fixture, &format!("{SMALL_WORKLOAD} --duration-ms 8000 --rate 10 --update-interval-ms 4000"))
+        .expect_exit_code(0);
+    let settings = r#"{"client_count":2,"duration_ms":8000,"slots_per_tick":64,"publish_interval_ms":1000}"#;
+    fixture.write_file("w/workload.json", settings);
+    let summary = run_for_summary(&fixture, "replay w --history h.jsonl");
+    assert!(summary["verification"]["saved_versions"].as_u64() > Some(2), "{summary}");
+}
+
+#[test]
+fn interrupted_replay_stops_its_cluster() {
+    let fixture = Fixture::new();
+    run_local(&fixture, &format!("{SMALL_WORKLOAD} --duration-ms 600000 --rate 1")).expect_exit_code(0);
+    fixture.write_file("w/faults.csv", "0,pause,a,worker,0,600000\n0,pause,,publisher,0,600000\n");
+    let mut child = create_local_command(&fixture, "replay w --history h.jsonl --series s.jsonl").spawn().unwrap();
+    wait_until("the run has started", || {
+        fs::metadata(fixture.root.path().join("s.jsonl")).is_ok_and(|file| file.len() > 0)
+    });
+    assert!(Command::new("sh").arg("-c").arg(format!("kill -INT {}", child.id())).status().unwrap().success());
+    assert_eq!(child.wait().unwrap().code(), Some(2));
+    assert_eq!(find_processes(fixture.root.path()), [""; 0]);
+}
+
+#[test]
+fn replay_rejects_a_bad_row_before_it_starts_a_cluster() {
+    let fixture = Fixture::new();
+    run_local(&fixture, SMALL_WORKLOAD).expect_exit_code(0);
+    run_local(&fixture, SMALL_WORKLOAD).expect_error("is not empty");
+    fixture.write_file("w/lookups.csv", "0,0,a.example\n1,2,b.example\n");
+    run_local(&fixture, "replay w --history h.jsonl --cluster-dir c").expect_error("lookups.csv:2: client_index");
+    assert!(!fixture.root.path().join("c").exists());
+}
+
+#[test]
+fn two_processes_share_one_workload_against_a_running_cluster() {
+    let fixture = start_linked_cluster(2, "--slots-per-tick 96");
+    run_local(&fixture, &format!("{SMALL_WORKLOAD} --duration-ms 6000 --rate 20 --update-interval-ms 2000"))
+        .expect_exit_code(0);
+    // A common start time would need a bound on the start-up time, so the process that publishes runs second.
+    let replay =
+        |options| run_for_summary(&fixture, &format!("replay w --client-config c/public/client.toml {options}"));
+    let first = replay("--client-range 1..2 --history h1.jsonl");
+    assert!(first["verification"]["unattributed_answers"].as_u64() > Some(0), "{first}");
+    let second = replay("--client-range 0..1 --history h0.jsonl --publisher-socket c/run/publisher-0.sock");
+    run_local(&fixture, "verify-history w h0.jsonl").expect_exit_code(1);
+    let verification = run_for_summary(&fixture, "verify-history w h0.jsonl h1.jsonl --dir c");
+    let count_answers = |summary: &Value| summary["lookups"].as_u64().unwrap() - summary["refused"].as_u64().unwrap();
+    assert_eq!(verification["exact_answers"], count_answers(&first) + count_answers(&second));
+    assert_eq!(verification["exports"], 6);
+}
+
+#[test]
+fn load_verifies_many_sessions_through_updates_and_detects_another_list() {
+    let fixture = start_linked_cluster(400, "--tick-ms 2000 --slots-per-tick 401 --prefilter");
+    let load = "load --client-config c/public/client.toml --filter-source c/filters --records 2000 --rate 200";
+    let updates = "--publisher-socket c/run/publisher-0.sock --update-interval-ms 5000 --duration-ms 14000";
+    let summary = run_for_summary(&fixture, &format!("{load} --clients 300 {updates} --series s.jsonl"));
+    assert_eq!((&summary["wrong_answers"], &summary["last_step"]), (&0.into(), &2.into()), "{summary}");
+    assert!(summary["listed"].as_u64() > Some(0) && summary["slots"]["sent"].as_u64() > Some(300), "{summary}");
+    assert!(read_events(&fixture, "s.jsonl").len() >= 14);
+
+    // The list has no record from index 2000 on, and these checks expect them.
+    let load = load.replace("2000", "2000000");
+    let outcome = run_local(&fixture, &format!("{load} --clients 10 --duration-ms 2000 --listed-share 0.5"));
+    assert!(outcome.expect_exit_code(1).parse_lines()[0]["wrong_answers"].as_u64() > Some(0));
+}
