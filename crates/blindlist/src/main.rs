@@ -1,6 +1,7 @@
 //! The `blindlist` command line. `docs/commands.md` describes every command.
 
 mod agent;
+mod capacity;
 mod commands;
 mod import;
 mod machine;

@@ -7,6 +7,7 @@ mod cluster;
 mod demo;
 mod explain;
 mod export;
+mod plan;
 mod publish;
 mod workloads;
 
@@ -34,6 +35,8 @@ pub enum Command {
     Export(export::Arguments),
     /// Print the canonical form and the expressions of a URL, offline
     Explain(explain::Arguments),
+    /// Compute the machines, topology and bandwidth for a number of online clients
+    Plan(plan::Arguments),
     /// Measure this machine
     #[command(subcommand)]
     Bench(bench::Command),
@@ -70,6 +73,7 @@ impl Command {
             Self::Rollback(arguments) => publish::run_rollback(arguments),
             Self::Export(arguments) => export::run(arguments),
             Self::Explain(arguments) => explain::run(arguments),
+            Self::Plan(arguments) => plan::run(arguments),
             Self::Bench(command) => bench::run(command),
             Self::Workload(arguments) => workloads::run_workload(arguments),
             Self::Replay(arguments) => workloads::run_replay(arguments),

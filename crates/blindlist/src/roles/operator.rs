@@ -10,6 +10,7 @@ use blindlist_scan::Scanner;
 use blindlist_server::{Frontend, FrontendReport, Store, StoreStatus, Worker, WorkerOptions, WorkerReport};
 
 use super::{ManagedNode, NodeArguments, NodeProcess};
+use crate::capacity::find_scan_shortfall;
 use crate::machine::{count_cpus, select_backend};
 
 #[derive(clap::Args)]
@@ -29,6 +30,11 @@ pub fn run_worker(arguments: WorkerArguments) -> Result<()> {
     tracing::info!("scanning with backend {backend} on {thread_count} threads");
     let options = WorkerOptions { backend, scanner: Scanner::new(thread_count, lower_thread_priority) };
     let worker = Worker::new(&process.loaded.config, process.loaded.secret.clone(), resources, options, read_clock())?;
+    let config = &process.loaded.config;
+    let (generation, settings) = (config.trust.generation.get_unverified(), &config.get_topology()?.settings);
+    if let Some(shortfall) = find_scan_shortfall(generation, settings, backend, 1, thread_count.min(count_cpus()))? {
+        tracing::error!("{shortfall}");
+    }
     process.run(worker, |_| {})
 }
 

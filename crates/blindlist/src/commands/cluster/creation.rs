@@ -11,8 +11,9 @@ use blindlist_protocol::{DeploymentSpec, Profile};
 use blindlist_table::MAX_RECORDS;
 use toml::{Table, Value};
 
+use crate::capacity::find_scan_shortfall;
 use crate::import::{ImportArguments, import_with_progress};
-use crate::machine::{check_memory, fit_small_spec, select_backend};
+use crate::machine::{check_memory, count_cpus, fit_small_spec, select_backend};
 use crate::output::print_progress;
 
 const DEFAULT_PREFILTER_BITS: u8 = 40;
@@ -114,6 +115,11 @@ impl CreationArguments {
         ensure!(record_count <= max_records, "the list has {record_count} records; max_records is {max_records}");
         if placement.is_none() {
             check_memory(&spec)?;
+            let (backend, worker_count) =
+                (select_backend(self.backend.as_deref())?, 2 * spec.cell_count * settings.get_worker_count());
+            if let Some(shortfall) = find_scan_shortfall(generation, settings, backend, worker_count, count_cpus())? {
+                print_progress(format_args!("warning: {shortfall}"));
+            }
         }
         print_progress(format_args!(
             "{record_count} records, max_records {max_records}, {} workers per operator, {} slots per client every {} ms",
@@ -166,11 +172,7 @@ impl CreationArguments {
         }
         spec.cell_count = self.cells.unwrap_or(spec.cell_count);
         let settings = &mut spec.settings;
-        if let Some(data_shards) = self.data_shards {
-            // Keeps the recovery time: a slice is 1/k of a partition.
-            settings.worker_lane_bytes = settings.worker_lane_bytes * settings.data_shards / data_shards;
-            settings.data_shards = data_shards.get();
-        }
+        settings.set_data_shards(self.data_shards.map_or(settings.data_shards, NonZeroUsize::get));
         settings.parity_shards = self.parity_shards.unwrap_or(settings.parity_shards);
         let default_datagram_size = if is_loopback { LOOPBACK_DATAGRAM_SIZE } else { settings.datagram_size };
         settings.datagram_size = self.datagram_size.unwrap_or(default_datagram_size);

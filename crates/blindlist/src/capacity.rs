@@ -1,0 +1,133 @@
+//! The CPU cost of a slot, and whether a machine can hold a configuration's deadline.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use blindlist_protocol::{DeploymentSpec, Generation, OperatorSettings};
+use blindlist_scan::{Backend, BenchmarkOptions, BenchmarkReport, run_benchmark};
+use blindlist_table::{ROW_SIZE, SUBTABLE_COUNT};
+
+/// CPU seconds per slot, measured with 1,400-byte datagrams; `docs/scaling.md` has the method.
+const FRONTEND_SECONDS_PER_SLOT: f64 = 15e-6;
+/// CPU seconds per slot on each end of a link between a frontend and a worker.
+const LINK_SECONDS_PER_SLOT: f64 = 1e-6;
+/// Large enough that each thread's part of a slice outweighs the cost of starting a scan.
+const PLAN_RECORDS_PER_THREAD: u64 = 250_000;
+const PLAN_BATCH_SIZE: usize = 2048;
+/// Small enough that a worker's start is not noticeably delayed.
+const QUICK_RECORD_COUNT: u64 = 30_000;
+const QUICK_BATCH_SIZE: usize = 512;
+
+/// The CPU seconds of one operator for one slot.
+#[derive(Clone, Copy)]
+pub struct SlotCost {
+    /// The scans of all workers of a cell, parity included.
+    pub scan: f64,
+    /// All frontends of a group.
+    pub frontend: f64,
+    /// The workers' ends of their links.
+    pub worker_links: f64,
+}
+
+impl SlotCost {
+    /// `scan_rate` is the result of [`measure_scan_rate`].
+    pub fn new(spec: &DeploymentSpec, scan_rate: f64) -> Result<Self> {
+        let member_count = f64::from(spec.generation.frontends_per_client);
+        let links = member_count * spec.settings.get_worker_count() as f64 * LINK_SECONDS_PER_SLOT;
+        Ok(Self {
+            scan: get_scanned_bytes(&spec.generation, &spec.settings)? / scan_rate,
+            frontend: member_count * FRONTEND_SECONDS_PER_SLOT + links,
+            worker_links: links,
+        })
+    }
+
+    pub fn get_total(&self) -> f64 {
+        self.scan + self.frontend + self.worker_links
+    }
+}
+
+/// Returns the row bytes that a cell scans for one slot, parity included.
+fn get_scanned_bytes(generation: &Generation, settings: &OperatorSettings) -> Result<f64> {
+    let table_bytes = f64::from(generation.validate()?.row_count()) * (SUBTABLE_COUNT * ROW_SIZE) as f64;
+    Ok(table_bytes * (settings.data_shards + settings.parity_shards) as f64 / settings.data_shards as f64)
+}
+
+fn run_slice_benchmark(
+    settings: &OperatorSettings,
+    backend: Backend,
+    (record_count, batch_size, thread_count): (u64, usize, usize),
+    min_duration: Duration,
+) -> Result<BenchmarkReport> {
+    let options =
+        BenchmarkOptions { data_shard_count: settings.data_shards, min_duration, ..BenchmarkOptions::default() };
+    Ok(run_benchmark(record_count, batch_size, thread_count, backend, options)?)
+}
+
+/// Returns table bytes times slots per second on one of `thread_count` busy threads, with the slices of `spec`.
+pub fn measure_scan_rate(spec: &DeploymentSpec, backend: Backend, thread_count: usize) -> Result<f64> {
+    let record_count = spec.generation.max_records.min(PLAN_RECORDS_PER_THREAD * thread_count as u64);
+    let size = (record_count, PLAN_BATCH_SIZE, thread_count);
+    let report = run_slice_benchmark(&spec.settings, backend, size, Duration::from_secs(3))?;
+    Ok(report.slots_per_second * report.table_bytes as f64 / thread_count as f64)
+}
+
+/// Returns a description of the shortfall if `cpu_count` CPUs cannot scan the full batches of `worker_count` workers.
+///
+/// It takes the best rate of a short measurement, so it reports only what no quiet period would mend.
+pub fn find_scan_shortfall(
+    generation: &Generation,
+    settings: &OperatorSettings,
+    backend: Backend,
+    worker_count: usize,
+    cpu_count: usize,
+) -> Result<Option<String>> {
+    let report =
+        run_slice_benchmark(settings, backend, (QUICK_RECORD_COUNT, QUICK_BATCH_SIZE, 1), Duration::from_millis(20))?;
+    let scan_rate = report.max_slots_per_second * report.table_bytes as f64;
+    Ok(describe_shortfall(
+        generation,
+        settings,
+        get_scanned_bytes(generation, settings)? / scan_rate,
+        worker_count,
+        cpu_count,
+    ))
+}
+
+fn describe_shortfall(
+    generation: &Generation,
+    settings: &OperatorSettings,
+    cell_seconds_per_slot: f64,
+    worker_count: usize,
+    cpu_count: usize,
+) -> Option<String> {
+    let slot_count = settings.groups_per_cell
+        * settings.get_leases_per_batch(generation)
+        * usize::from(generation.slots_per_request);
+    let share = worker_count as f64 / settings.get_worker_count() as f64;
+    let scan_ms = 1000.0 * slot_count as f64 * cell_seconds_per_slot * share / cpu_count as f64;
+    let interval_ms = f64::from(settings.batch_interval_ms);
+    (scan_ms > interval_ms).then(|| {
+        format!(
+            "the deadline cannot hold once more than {:.0}% of the leases are taken: a full batch of {slot_count} slots takes \
+             {scan_ms:.0} ms on {cpu_count} CPUs and batch_interval_ms is {interval_ms}. It needs {:.0} CPUs",
+            100.0 * interval_ms / scan_ms,
+            (cpu_count as f64 * scan_ms / interval_ms).ceil(),
+        )
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use blindlist_protocol::Profile;
+
+    use super::*;
+
+    #[test]
+    fn shortfall_names_the_batch_time_and_the_cpus_needed() {
+        let DeploymentSpec { generation, settings, .. } = DeploymentSpec::new(Profile::Reference, 16_000_000).unwrap();
+        // 512 slots of 5 ms each, over 32 workers, are 80 ms for one worker.
+        let message = describe_shortfall(&generation, &settings, 5e-3, 1, 2).unwrap();
+        assert!(message.contains("512 slots takes 40 ms on 2 CPUs") && message.contains("needs 4 CPUs"), "{message}");
+        assert_eq!(describe_shortfall(&generation, &settings, 5e-3, 1, 4), None);
+    }
+}

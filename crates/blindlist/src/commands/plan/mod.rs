@@ -1,0 +1,108 @@
+//! `plan`: the machines, topology and bandwidth for a number of online clients.
+
+mod layout;
+mod report;
+
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use blindlist_protocol::{DeploymentSpec, Profile};
+use blindlist_table::MAX_RECORDS;
+
+use self::layout::{Hardware, Layout};
+use self::report::Report;
+use super::cluster::creation::ProfileArgument;
+use crate::capacity::measure_scan_rate;
+use crate::machine::{count_cpus, select_backend};
+use crate::output::{print_json, print_line, print_progress};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The clients that are online at the same time
+    #[arg(long, value_name = "N")]
+    clients: NonZeroU32,
+    /// The capacity of the table
+    #[arg(long, value_name = "N", default_value_t = 16_000_000, value_parser = clap::value_parser!(u64).range(1..=MAX_RECORDS))]
+    records: u64,
+    /// The coding, deadline and frontend redundancy
+    #[arg(long, value_enum, default_value = "fleet")]
+    profile: ProfileArgument,
+    /// The tick [default: the profile's]
+    #[arg(long, value_name = "MS")]
+    tick_ms: Option<u32>,
+    /// The slots of each client in a tick [default: the profile's]
+    #[arg(long, value_name = "N")]
+    slots_per_client: Option<NonZeroU32>,
+    /// k: the workers of a partition whose answers suffice [default: the profile's]
+    #[arg(long, value_name = "K")]
+    data_shards: Option<NonZeroUsize>,
+    /// m: the workers of a partition that may be slow or dead [default: the profile's]
+    #[arg(long, value_name = "M")]
+    parity_shards: Option<NonZeroUsize>,
+    /// The machines of each operator [default: the fewest that suffice]
+    #[arg(long, value_name = "N")]
+    machines: Option<NonZeroUsize>,
+    /// The CPUs of one machine [default: this machine's]
+    #[arg(long, value_name = "N")]
+    machine_cpus: Option<NonZeroUsize>,
+    /// The rate of one CPU in table terabytes times slots per second, parity not counted [default: measured here]
+    #[arg(long, value_name = "TB_PER_S")]
+    scan_rate: Option<f64>,
+    /// The largest share of a machine's CPUs to plan for
+    #[arg(long, value_name = "SHARE", default_value_t = 0.85)]
+    utilization: f64,
+    /// Write spec.toml and placement.toml for `cluster generate` to this directory
+    #[arg(long, value_name = "DIR")]
+    output: Option<PathBuf>,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+impl Arguments {
+    fn create_spec(&self) -> Result<DeploymentSpec> {
+        let profile = Profile::from(self.profile);
+        let (tick_ms, default_clients, default_slots) = profile.get_default_load();
+        let slots_per_client = self.slots_per_client.map_or(default_slots / default_clients, NonZeroU32::get);
+        let mut spec =
+            DeploymentSpec::with_load(profile, self.records, self.tick_ms.unwrap_or(tick_ms), 1, slots_per_client)?;
+        let settings = &mut spec.settings;
+        settings.set_data_shards(self.data_shards.map_or(settings.data_shards, NonZeroUsize::get));
+        settings.parity_shards = self.parity_shards.map_or(settings.parity_shards, NonZeroUsize::get);
+        spec.validate()?;
+        Ok(spec)
+    }
+}
+
+/// Exits with 1 if the given machines cannot serve the clients.
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let utilization = arguments.utilization;
+    ensure!(utilization > 0.0 && utilization <= 1.0, "--utilization is {utilization}; expected above 0 and at most 1");
+    let spec = arguments.create_spec()?;
+    let scan_rate = match arguments.scan_rate {
+        Some(terabytes) => terabytes * 1e12,
+        None => {
+            print_progress(format_args!("measuring the scan on {} CPUs", count_cpus()));
+            measure_scan_rate(&spec, select_backend(None)?, count_cpus())?
+        }
+    };
+    ensure!(scan_rate.is_normal() && scan_rate > 0.0, "--scan-rate must be a positive number");
+    let cpu_count = arguments.machine_cpus.map_or_else(count_cpus, NonZeroUsize::get);
+    let hardware = Hardware { cpu_count, scan_rate, utilization };
+    let layout = Layout::choose(spec, arguments.clients.get(), hardware, arguments.machines.map(NonZeroUsize::get))?;
+    let report = Report::new(&layout)?;
+    if let Some(directory) = &arguments.output {
+        let files =
+            [("spec.toml", toml::to_string(&layout.spec)?), ("placement.toml", toml::to_string(&report.placement)?)];
+        for (name, text) in files {
+            let path = directory.join(name);
+            std::fs::create_dir_all(directory)
+                .and_then(|()| std::fs::write(&path, text))
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+    }
+    if arguments.json { print_json(&report) } else { print_line(&report) }?;
+    Ok(if report.is_sufficient { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,184 @@
+//! The figures that follow from a layout.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::Result;
+use blindlist_cluster::Placement;
+use blindlist_link::Shape;
+use blindlist_protocol::messages::batch::{get_answer_shape, get_key_shape};
+use blindlist_protocol::messages::client::ClientLayout;
+use blindlist_protocol::messages::control::ControlShapes;
+use blindlist_protocol::{DeploymentSpec, MAX_LIVE_VERSIONS};
+use blindlist_scan::Coding;
+use blindlist_table::RECORD_SIZE;
+use serde::Serialize;
+
+use super::layout::Layout;
+
+const IPV4_UDP_HEADER_SIZE: usize = 28;
+const SECONDS_PER_DAY: f64 = 86_400.0;
+/// A recovering node is planned to pull from two stores, since the third may be down.
+const RECOVERY_SOURCE_COUNT: f64 = 2.0;
+
+/// All figures are per operator. Rates include IPv4 and UDP headers.
+#[derive(Serialize)]
+pub struct Report {
+    pub is_sufficient: bool,
+    client_count: u32,
+    slots_per_second: f64,
+    machine_count: usize,
+    machine_cpus: usize,
+    machines_per_cell: usize,
+    worker_threads: usize,
+    scan_terabytes_per_cpu_second: f64,
+    /// The busy share of the CPUs when every lease is taken.
+    peak_utilization: f64,
+    /// The share of the CPU time that is not the scan.
+    overhead_share: f64,
+    /// What the machines carry at the planned utilization.
+    max_slots_per_second: f64,
+    max_clients_per_cpu: f64,
+    link_bytes_per_second: BTreeMap<&'static str, f64>,
+    machine_send_bytes_per_second: f64,
+    worker_memory_bytes: usize,
+    worker_recovery_seconds: f64,
+    store_recovery_seconds: f64,
+    /// On the links to both operators.
+    client_bytes_per_day: f64,
+    spec: DeploymentSpec,
+    pub placement: Placement,
+}
+
+impl Report {
+    pub fn new(layout: &Layout) -> Result<Self> {
+        let DeploymentSpec { generation, settings, .. } = &layout.spec;
+        let coding =
+            Coding::new(generation.validate()?, settings.data_shards, settings.parity_shards, settings.row_ranges)?;
+        let (client, control) = (ClientLayout::new(generation)?, ControlShapes::new(settings)?);
+        let per_second = |bytes: usize, interval_ms: u32| bytes as f64 * 1000.0 / f64::from(interval_ms);
+        let get_rate = |shape: Shape, interval_ms| {
+            per_second(shape.datagram_count * (shape.datagram_size + IPV4_UDP_HEADER_SIZE), interval_ms)
+        };
+        let requests = get_rate(client.request_shape, generation.request_interval_ms);
+        let responses = get_rate(client.response_shape, generation.request_interval_ms);
+        let keys = get_rate(get_key_shape(generation, settings, client.key_size)?, settings.batch_interval_ms);
+        let answers =
+            get_rate(get_answer_shape(generation, settings, coding.slice_answer_size())?, settings.batch_interval_ms);
+        let replication = per_second(layout.spec.replication_lane_bytes, layout.spec.replication_interval_ms);
+        let frontend_bytes =
+            coding.worker_count() as f64 * (keys + answers) + f64::from(settings.leases_per_group) * responses;
+        let slice_size = coding.get_slice_spec(0).encoded_size();
+        let worker_lane = per_second(settings.worker_lane_bytes, settings.control_interval_ms);
+        let cpu_count = (layout.get_machine_count() * layout.hardware.cpu_count) as f64;
+        let max_slots_per_second = cpu_count * layout.hardware.utilization / layout.cost.get_total();
+        Ok(Self {
+            is_sufficient: layout.is_sufficient(),
+            client_count: layout.client_count,
+            slots_per_second: f64::from(layout.client_count) * layout.get_slots_per_client_second(),
+            machine_count: layout.get_machine_count(),
+            machine_cpus: layout.hardware.cpu_count,
+            machines_per_cell: layout.machines_per_cell,
+            worker_threads: layout.get_worker_threads(),
+            scan_terabytes_per_cpu_second: layout.hardware.scan_rate / 1e12,
+            peak_utilization: layout.get_peak_utilization(),
+            overhead_share: 1.0 - layout.cost.scan / layout.cost.get_total(),
+            max_slots_per_second,
+            max_clients_per_cpu: max_slots_per_second / layout.get_slots_per_client_second() / cpu_count,
+            link_bytes_per_second: BTreeMap::from([
+                ("client to frontend", requests),
+                ("frontend to client", responses),
+                ("frontend to worker", keys),
+                ("worker to frontend", answers),
+                ("store to worker", get_rate(control.store_to_worker, settings.control_interval_ms)),
+                ("store to frontend", get_rate(control.store_to_frontend, settings.control_interval_ms)),
+                ("store to store (lane)", replication),
+            ]),
+            machine_send_bytes_per_second: frontend_bytes * layout.get_frontends_per_cell() as f64
+                / layout.machines_per_cell as f64,
+            worker_memory_bytes: (MAX_LIVE_VERSIONS + 1) * slice_size,
+            worker_recovery_seconds: slice_size as f64 / worker_lane / RECOVERY_SOURCE_COUNT,
+            store_recovery_seconds: generation.max_records as f64 * RECORD_SIZE as f64
+                / replication
+                / RECOVERY_SOURCE_COUNT,
+            client_bytes_per_day: 2.0
+                * f64::from(generation.frontends_per_client)
+                * (requests + responses)
+                * SECONDS_PER_DAY,
+            spec: layout.spec.clone(),
+            placement: layout.create_placement(),
+        })
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let DeploymentSpec { generation, settings, cell_count, .. } = &self.spec;
+        let mut write_row = |label: &str, text: fmt::Arguments<'_>| writeln!(formatter, "{label:<24}{text}");
+        let verdict = if self.is_sufficient { "sufficient" } else { "NOT sufficient" };
+        write_row(
+            "load",
+            format_args!(
+                "{} clients, {:.0} slots/s, {} records",
+                self.client_count, self.slots_per_second, generation.max_records
+            ),
+        )?;
+        write_row(
+            "machines per operator",
+            format_args!("{} of {} CPUs: {verdict}", self.machine_count, self.machine_cpus),
+        )?;
+        write_row("scan rate", format_args!("{:.2} TB/s per CPU", self.scan_terabytes_per_cpu_second))?;
+        write_row(
+            "CPU use",
+            format_args!(
+                "{:.0}% with every lease taken; {:.1}% of it is not the scan",
+                100.0 * self.peak_utilization,
+                100.0 * self.overhead_share
+            ),
+        )?;
+        write_row(
+            "capacity",
+            format_args!("{:.0} slots/s, {:.0} clients per CPU", self.max_slots_per_second, self.max_clients_per_cpu),
+        )?;
+        write_row("cells", format_args!("{cell_count}, each on {} machines", self.machines_per_cell))?;
+        write_row(
+            "workers per cell",
+            format_args!(
+                "{} x ({} + {}), {} threads and {:.0} MB each",
+                2 * settings.row_ranges,
+                settings.data_shards,
+                settings.parity_shards,
+                self.worker_threads,
+                self.worker_memory_bytes as f64 / 1e6
+            ),
+        )?;
+        write_row(
+            "frontends per cell",
+            format_args!(
+                "{} groups of {}, {} leases each",
+                settings.groups_per_cell, generation.frontends_per_client, settings.leases_per_group
+            ),
+        )?;
+        for (link, rate) in &self.link_bytes_per_second {
+            write_row(link, format_args!("{:.3} kB/s per link", rate / 1e3))?;
+        }
+        write_row(
+            "one machine sends",
+            format_args!("{:.0} MB/s, without a store", self.machine_send_bytes_per_second / 1e6),
+        )?;
+        write_row(
+            "transfer after a wipe",
+            format_args!(
+                "worker {:.0} s, store at most {:.0} s",
+                self.worker_recovery_seconds, self.store_recovery_seconds
+            ),
+        )?;
+        write_row(
+            "one client",
+            format_args!("{:.1} MB per day, without static downloads", self.client_bytes_per_day / 1e6),
+        )?;
+        write!(formatter, "\nplacement of operator a; that of b is the same")?;
+        let mut hosts = self.placement.hosts.iter().filter(|(name, _)| name.starts_with("a-"));
+        hosts.try_for_each(|(name, host)| write!(formatter, "\n{name:<8}{}", host.processes.join(" ")))
+    }
+}
