@@ -126,6 +126,8 @@ pub struct AgentFile {
     pub client_file: PathBuf,
     /// The Unix socket that takes checks.
     pub api_socket: PathBuf,
+    /// The loopback address of the Safe Browsing v4 API, which every local user can reach. The default is none.
+    pub safe_browsing_address: Option<SocketAddr>,
     /// The UDP socket of the client links. The default is a free port on all interfaces.
     pub bind_address: Option<SocketAddr>,
     /// The management HTTP endpoint. The default is a free loopback port.

@@ -19,6 +19,8 @@ use crate::{ClusterError, Host, Placement, ProcessName};
 pub const LOOPBACK_DATAGRAM_SIZE: usize = 60_000;
 
 const KEY_VALIDITY_SECONDS: u64 = 10 * 365 * 24 * 3600;
+/// The UDP socket and the Safe Browsing API.
+const AGENT_SOCKET_COUNT: usize = 2;
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
 /// The first version of a cluster.
@@ -79,7 +81,7 @@ struct AddressPlan<'a> {
 impl<'a> AddressPlan<'a> {
     fn new(spec: &DeploymentSpec, options: &'a ClusterOptions) -> Result<Self, ClusterError> {
         // The set of nodes is known only to `Deployment::generate`, so a trial run enumerates them.
-        let (mut names, mut socket_count) = (BTreeSet::new(), 1);
+        let (mut names, mut socket_count) = (BTreeSet::new(), AGENT_SOCKET_COUNT);
         Deployment::generate(spec, 0, &mut OsRandom, |node, _| {
             names.insert(ProcessName::from(node));
             socket_count += 1;
@@ -157,7 +159,7 @@ pub(crate) fn write_configuration(
     if options.has_agent && (options.placement.is_none() || plan.hosts.contains_key(&ProcessName::Agent)) {
         let addresses = vec![plan.allocate_address(ProcessName::Agent)];
         let entry = plan.create_entry(ProcessName::Agent, addresses);
-        write_toml(&layout.get_config_file(entry.name), &create_agent_file(&entry, spec, &plan))?;
+        write_toml(&layout.get_config_file(entry.name), &create_agent_file(&entry, spec, &mut plan))?;
         processes.push(entry);
     }
     let synthetic_count = match options.initial_list {
@@ -206,12 +208,13 @@ fn create_node_file(node: NodeId, entry: &ProcessEntry, spec: &DeploymentSpec, p
     }
 }
 
-fn create_agent_file(entry: &ProcessEntry, spec: &DeploymentSpec, plan: &AddressPlan) -> AgentFile {
+fn create_agent_file(entry: &ProcessEntry, spec: &DeploymentSpec, plan: &mut AddressPlan) -> AgentFile {
     let (paths, address) = (Layout::new_relative(), entry.addresses[0]);
     let bind_ip = plan.get_host(entry.name).and_then(|host| host.bind_ip).unwrap_or(address.ip());
     AgentFile {
         client_file: paths.get_public_file("client"),
         api_socket: paths.get_run_file(entry.name, "sock"),
+        safe_browsing_address: Some(SocketAddr::new(LOOPBACK, plan.allocate_address(entry.name).port())),
         bind_address: Some(SocketAddr::new(bind_ip, address.port())),
         management_address: Some(entry.management_address),
         filter_source: spec.generation.prefilter_bits.map(|_| paths.get_filter_directory().display().to_string()),

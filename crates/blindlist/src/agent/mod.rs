@@ -2,6 +2,8 @@
 
 mod api;
 pub mod filter_loader;
+mod native_messaging;
+mod safe_browsing;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
@@ -16,6 +18,8 @@ use blindlist_runtime::{OsRandom, lower_thread_priority, read_clock};
 use serde_json::json;
 
 use self::filter_loader::{FilterSource, load_filter_files};
+pub use self::native_messaging::relay_messages;
+pub use self::safe_browsing::FIND_PATH;
 use crate::service::{Service, spawn_thread};
 
 #[derive(clap::Args)]
@@ -43,6 +47,9 @@ pub fn run_agent(arguments: Arguments) -> Result<()> {
         })?;
     }
     api::serve_checks(&file.api_socket, checker.clone())?;
+    if let Some(address) = file.safe_browsing_address {
+        safe_browsing::serve_safe_browsing(address, &file.api_socket)?;
+    }
     let get_status = move || describe_status(&checker.get_status(read_clock()), has_prefilter);
     service.serve_management(file.management_address, Box::new(get_status))?;
     service.run_node(&mut node, |_| {})

@@ -24,12 +24,8 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
     after_help = "Exit codes: 0 none listed, 1 some listed, 2 usage error, 3 some refused (even if others are listed)"
 )]
 pub struct Arguments {
-    /// The cluster directory
-    #[arg(long, required_unless_present = "config")]
-    dir: Option<PathBuf>,
-    /// The configuration file of an agent on this machine, instead of --dir
-    #[arg(long, value_name = "FILE", conflicts_with = "dir")]
-    config: Option<PathBuf>,
+    #[command(flatten)]
+    agent: AgentArguments,
     /// Print one JSON object per URL
     #[arg(long)]
     json: bool,
@@ -38,12 +34,29 @@ pub struct Arguments {
     urls: Vec<OsString>,
 }
 
+/// Selects an agent.
+#[derive(clap::Args)]
+pub struct AgentArguments {
+    /// The cluster directory
+    #[arg(long, required_unless_present = "config")]
+    dir: Option<PathBuf>,
+    /// The configuration file of an agent on this machine, instead of --dir
+    #[arg(long, value_name = "FILE", conflicts_with = "dir")]
+    config: Option<PathBuf>,
+}
+
+impl AgentArguments {
+    pub fn read_agent_file(self) -> Result<AgentFile> {
+        let config_path = match &self.dir {
+            Some(directory) => LocalCluster::open(directory)?.get_config_path(ProcessName::Agent),
+            None => self.config.context("expected --dir or --config")?,
+        };
+        AgentFile::read(&config_path).context("no agent is configured")
+    }
+}
+
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let config_path = match &arguments.dir {
-        Some(directory) => LocalCluster::open(directory)?.get_config_path(ProcessName::Agent),
-        None => arguments.config.context("expected --dir or --config")?,
-    };
-    let file = AgentFile::read(&config_path).context("no agent is configured")?;
+    let file = arguments.agent.read_agent_file()?;
     let (sender, receiver) = sync_channel(READ_AHEAD_COUNT);
     let input_thread = std::thread::spawn(move || {
         arguments.urls.into_iter().try_for_each(|url| match url == "-" {

@@ -7,6 +7,7 @@ mod cluster;
 mod demo;
 mod explain;
 mod export;
+mod extension;
 mod plan;
 mod publish;
 mod workloads;
@@ -37,6 +38,9 @@ pub enum Command {
     Explain(explain::Arguments),
     /// Compute the machines, topology and bandwidth for a number of online clients
     Plan(plan::Arguments),
+    /// Connect the Chromium extension to an agent
+    #[command(subcommand)]
+    Extension(extension::Command),
     /// Measure this machine
     #[command(subcommand)]
     Bench(bench::Command),
@@ -74,6 +78,7 @@ impl Command {
             Self::Export(arguments) => export::run(arguments),
             Self::Explain(arguments) => explain::run(arguments),
             Self::Plan(arguments) => plan::run(arguments),
+            Self::Extension(command) => extension::run(command),
             Self::Bench(command) => bench::run(command),
             Self::Workload(arguments) => workloads::run_workload(arguments),
             Self::Replay(arguments) => workloads::run_replay(arguments),

@@ -8,11 +8,12 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use blindlist_cluster::config::read_toml;
+use blindlist_cluster::config::{AgentFile, read_toml};
 use blindlist_cluster::{LocalCluster, ProcessName};
 use clap::Subcommand;
 
 use self::creation::CreationArguments;
+use crate::agent::FIND_PATH;
 use crate::output::{print_line, print_progress};
 use crate::signals::watch_interrupts;
 
@@ -155,6 +156,10 @@ fn start_cluster(directory: PathBuf, creation: &CreationArguments, timeout: Dura
             cluster.discard_files();
         }
         return Err(error.into());
+    }
+    let agent_file = AgentFile::read(&cluster.get_config_path(ProcessName::Agent)).ok();
+    if let Some(address) = agent_file.and_then(|file| file.safe_browsing_address) {
+        print_progress(format_args!("Safe Browsing API: http://{address}{FIND_PATH}"));
     }
     let version = cluster.get_status().saved_version.unwrap_or_default();
     print_progress(format_args!("ready at version {version}; try: blindlist check --dir {} URL", directory.display()));

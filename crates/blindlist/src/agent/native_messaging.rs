@@ -1,0 +1,109 @@
+//! The relay between Chromium's native messaging and the agent's Unix socket.
+//!
+//! Both carry the messages of [`blindlist_cluster::agent_api`]; the browser frames each with its size.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{IpAddr, Shutdown};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+
+use blindlist_cluster::agent_api::{Event, Request};
+use blindlist_cluster::local_socket::{connect_socket, read_message, write_message};
+
+/// Fits the browser's longest URL, 2 MiB, with JSON escapes.
+const MAX_FRAME_SIZE: u32 = 8 << 20;
+
+/// Relays between the standard streams and `api_socket` until either side closes.
+pub fn relay_messages(api_socket: &Path) -> io::Result<()> {
+    let mut output = io::stdout().lock();
+    let result = connect_socket(api_socket).and_then(|stream| {
+        let request_stream = stream.try_clone()?;
+        std::thread::Builder::new().name("requests".into()).spawn(move || {
+            // The shutdown ends the other direction, and the extension refuses its unanswered checks.
+            let _ = relay_requests(io::stdin().lock(), &request_stream);
+            request_stream.shutdown(Shutdown::Both)
+        })?;
+        relay_events(&stream, &mut output)
+    });
+    result.or_else(|error| {
+        write_frame(&mut output, &Event::Error { message: format!("the agent is not running: {error}") })
+    })
+}
+
+fn relay_requests(mut input: impl BufRead, mut stream: &UnixStream) -> io::Result<()> {
+    while !input.fill_buf()?.is_empty() {
+        let request = read_frame(&mut input)?;
+        write_message(&mut stream, &Request { caller: get_site(&request.caller).to_owned(), ..request })?;
+    }
+    Ok(())
+}
+
+fn relay_events(stream: &UnixStream, output: &mut impl Write) -> io::Result<()> {
+    let mut reader = BufReader::new(stream);
+    while let Some(mut event) = read_message(&mut reader)? {
+        // The browser closes the port on a message above 1 MiB, and the extension knows the URL.
+        if let Event::Result { report, .. } = &mut event {
+            report.url.clear();
+        }
+        write_frame(output, &event)?;
+    }
+    Ok(())
+}
+
+/// Returns the registrable domain of a host name, so that a site gets no more callers by using subdomains.
+fn get_site(caller: &str) -> &str {
+    psl::domain_str(caller).filter(|_| caller.parse::<IpAddr>().is_err()).unwrap_or(caller)
+}
+
+fn read_frame(input: &mut impl Read) -> io::Result<Request> {
+    let mut header = [0; 4];
+    input.read_exact(&mut header)?;
+    let size = u32::from_ne_bytes(header);
+    if size > MAX_FRAME_SIZE {
+        return Err(io::Error::other(format!("a message has {size} bytes; the maximum is {MAX_FRAME_SIZE}")));
+    }
+    let mut body = vec![0; size as usize];
+    input.read_exact(&mut body)?;
+    Ok(serde_json::from_slice(&body)?)
+}
+
+fn write_frame(output: &mut impl Write, event: &Event) -> io::Result<()> {
+    let body = serde_json::to_vec(event)?;
+    output.write_all(&[&(body.len() as u32).to_ne_bytes(), body.as_slice()].concat())?;
+    output.flush()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn encode_frame(body: &str) -> Vec<u8> {
+        [&(body.len() as u32).to_ne_bytes(), body.as_bytes()].concat()
+    }
+
+    #[test]
+    fn callers_are_partitioned_by_site() {
+        let cases = [
+            ("a.b.example.co.uk", "example.co.uk"),
+            ("a.user.github.io", "user.github.io"),
+            ("192.0.2.1", "192.0.2.1"),
+            ("[::1]", "[::1]"),
+            ("#browser", "#browser"),
+        ];
+        for (caller, expected) in cases {
+            let (stream, peer) = UnixStream::pair().unwrap();
+            let frame = encode_frame(&format!(r#"{{"id":1,"url":"a.test","caller":"{caller}"}}"#));
+            relay_requests(frame.as_slice(), &stream).unwrap();
+            let request: Request = read_message(&mut BufReader::new(peer)).unwrap().unwrap();
+            assert_eq!(request.caller, expected);
+        }
+    }
+
+    #[test]
+    fn malformed_frames_are_errors() {
+        let truncated = encode_frame(r#"{"id":1,"url":"a.test"}"#)[..10].to_vec();
+        for frame in [truncated, encode_frame("{}"), u32::MAX.to_ne_bytes().to_vec(), vec![1]] {
+            assert!(read_frame(&mut frame.as_slice()).is_err());
+        }
+    }
+}

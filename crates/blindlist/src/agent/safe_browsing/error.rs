@@ -1,0 +1,54 @@
+//! Errors in the JSON form of Google's APIs.
+
+use axum::Json;
+use axum::extract::rejection::JsonRejection;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use blindlist_client::CheckReport;
+use serde_json::json;
+
+pub(super) struct ApiError {
+    code: StatusCode,
+    message: String,
+}
+
+impl ApiError {
+    pub fn new(code: StatusCode, message: String) -> Self {
+        Self { code, message }
+    }
+
+    /// Returns the error of a request whose entry at `index` was refused.
+    pub fn from_refusal(index: usize, report: &CheckReport) -> Self {
+        let reason = report.reason.as_deref().unwrap_or_default();
+        let code = match reason.split(':').next() {
+            Some("queue_full") => StatusCode::TOO_MANY_REQUESTS,
+            Some("url_too_long" | "too_many_lookups") => StatusCode::BAD_REQUEST,
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        let state = if report.suspected { "is suspected, but was refused" } else { "was refused" };
+        Self::new(code, format!("threatEntries[{index}] {state}: {reason}"))
+    }
+}
+
+impl From<JsonRejection> for ApiError {
+    fn from(rejection: JsonRejection) -> Self {
+        let is_data_error = matches!(rejection, JsonRejection::JsonDataError(_));
+        Self::new(if is_data_error { StatusCode::BAD_REQUEST } else { rejection.status() }, rejection.body_text())
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status = match self.code {
+            StatusCode::FORBIDDEN => "PERMISSION_DENIED",
+            StatusCode::NOT_FOUND => "NOT_FOUND",
+            StatusCode::REQUEST_TIMEOUT => "DEADLINE_EXCEEDED",
+            StatusCode::TOO_MANY_REQUESTS => "RESOURCE_EXHAUSTED",
+            StatusCode::SERVICE_UNAVAILABLE => "UNAVAILABLE",
+            code if code.is_client_error() => "INVALID_ARGUMENT",
+            _ => "INTERNAL",
+        };
+        let body = json!({"error": {"code": self.code.as_u16(), "message": self.message, "status": status}});
+        (self.code, Json(body)).into_response()
+    }
+}

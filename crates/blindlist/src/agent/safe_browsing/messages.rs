@@ -1,0 +1,163 @@
+//! The request and response of `threatMatches:find`, and their relation to check results.
+
+use std::collections::BTreeSet;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use blindlist_client::{CheckReport, Match};
+use serde::{Deserialize, Serialize};
+
+const MAX_ENTRY_COUNT: usize = 500;
+/// The standard interval between list versions.
+const CACHE_DURATION: &str = "300s";
+
+/// An unknown name is an error: a misspelled filter must not hide every match.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
+enum ThreatType {
+    #[serde(rename = "THREAT_TYPE_UNSPECIFIED")]
+    Unspecified,
+    Malware,
+    SocialEngineering,
+    UnwantedSoftware,
+    PotentiallyHarmfulApplication,
+}
+
+impl From<blindlist_client::ThreatType> for ThreatType {
+    fn from(threat_type: blindlist_client::ThreatType) -> Self {
+        match threat_type {
+            blindlist_client::ThreatType::Malware => Self::Malware,
+            blindlist_client::ThreatType::Phishing => Self::SocialEngineering,
+            blindlist_client::ThreatType::Unwanted => Self::UnwantedSoftware,
+            blindlist_client::ThreatType::Other => Self::Unspecified,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
+enum PlatformType {
+    #[serde(alias = "PLATFORM_TYPE_UNSPECIFIED")]
+    AnyPlatform,
+    AllPlatforms,
+    Windows,
+    Linux,
+    Android,
+    Osx,
+    Ios,
+    Chrome,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ThreatEntry {
+    url: String,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct FindRequest {
+    #[serde(alias = "threat_info")]
+    pub threat_info: ThreatInfo,
+}
+
+/// Protobuf's JSON mapping accepts both spellings of a field name.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "camelCase")]
+pub(super) struct ThreatInfo {
+    #[serde(alias = "threat_types")]
+    threat_types: BTreeSet<ThreatType>,
+    #[serde(alias = "platform_types")]
+    platform_types: BTreeSet<PlatformType>,
+    #[serde(alias = "threat_entry_types")]
+    threat_entry_types: Vec<String>,
+    #[serde(alias = "threat_entries")]
+    threat_entries: Vec<ThreatEntry>,
+}
+
+impl ThreatInfo {
+    pub fn validate(&self) -> Result<(), String> {
+        let entry_count = self.threat_entries.len();
+        if entry_count > MAX_ENTRY_COUNT {
+            return Err(format!("threatEntries has {entry_count} entries; the maximum is {MAX_ENTRY_COUNT}"));
+        }
+        let is_url_type = |name: &String| name == "URL" || name == "THREAT_ENTRY_TYPE_UNSPECIFIED";
+        if !self.threat_entry_types.is_empty() && !self.threat_entry_types.iter().any(is_url_type) {
+            return Err("threatEntryTypes must include URL".into());
+        }
+        Ok(())
+    }
+
+    pub fn get_urls(&self) -> impl Iterator<Item = &str> {
+        self.threat_entries.iter().map(|entry| entry.url.as_str())
+    }
+
+    /// Entries of type `other` pass every filter, since existing clients have no name by which to ask for them.
+    fn includes_type(&self, threat_type: ThreatType) -> bool {
+        threat_type == ThreatType::Unspecified
+            || self.threat_types.contains(&threat_type)
+            || self.threat_types.iter().all(|&requested| requested == ThreatType::Unspecified)
+    }
+
+    /// Every entry applies to every platform.
+    fn get_platform_types(&self) -> impl Iterator<Item = PlatformType> {
+        self.platform_types.iter().copied().chain(self.platform_types.is_empty().then_some(PlatformType::AnyPlatform))
+    }
+}
+
+/// Keys and values are bytes, which protobuf's JSON mapping writes in Base64.
+#[derive(Serialize)]
+struct MetadataEntry {
+    key: String,
+    value: String,
+}
+
+#[derive(Serialize)]
+struct Metadata {
+    entries: [MetadataEntry; 2],
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct ThreatMatch {
+    threat_type: ThreatType,
+    platform_type: PlatformType,
+    threat_entry_type: &'static str,
+    threat: ThreatEntry,
+    threat_entry_metadata: Metadata,
+    cache_duration: &'static str,
+}
+
+impl ThreatMatch {
+    fn new(url: &str, found: &Match, platform_type: PlatformType) -> Self {
+        let entries = [("expression", &found.expression), ("detail", &found.detail)].map(|(key, value)| {
+            MetadataEntry { key: BASE64_STANDARD.encode(key), value: BASE64_STANDARD.encode(value) }
+        });
+        Self {
+            threat_type: found.threat_type.into(),
+            platform_type,
+            threat_entry_type: "URL",
+            threat: ThreatEntry { url: url.to_owned() },
+            threat_entry_metadata: Metadata { entries },
+            cache_duration: CACHE_DURATION,
+        }
+    }
+}
+
+#[derive(Default, Serialize)]
+pub(super) struct FindResponse {
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    matches: Vec<ThreatMatch>,
+}
+
+impl FindResponse {
+    /// Adds the most specific match of each requested threat type, once for each requested platform.
+    pub fn add_matches(&mut self, request: &ThreatInfo, report: &CheckReport) {
+        let mut reported_types = BTreeSet::new();
+        for found in &report.matches {
+            if request.includes_type(found.threat_type.into()) && reported_types.insert(found.threat_type) {
+                let platforms = request.get_platform_types();
+                self.matches.extend(platforms.map(|platform| ThreatMatch::new(&report.url, found, platform)));
+            }
+        }
+    }
+}
