@@ -1,13 +1,18 @@
 //! The files of a cluster directory.
 
+use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::ProcessName;
+use crate::config::write_toml;
+use crate::error::wrap_file_error;
+use crate::{ClusterError, ProcessName};
 
 pub(crate) const FORMAT_VERSION: u32 = 1;
+/// A directory that exists while a cluster is being created.
+const CREATION_MARKER: &str = "cluster.incomplete";
 /// The path from a process's configuration file to the cluster directory.
 const ROOT_FROM_CONFIG: &str = "../..";
 
@@ -47,15 +52,49 @@ impl Layout {
     }
 
     /// Returns everything that belongs to a cluster other than its logs. Other files may share the directory.
-    pub fn list_owned_paths(&self) -> [PathBuf; 8] {
-        ["cluster.toml", "first-version.seed", "public", "nodes", "roots", "data", "filters", "run"]
-            .map(|name| self.root.join(name))
+    fn list_owned_paths(&self) -> [PathBuf; 9] {
+        let names = [
+            "cluster.toml",
+            "first-version.seed",
+            "public",
+            "nodes",
+            "roots",
+            "data",
+            "filters",
+            "run",
+            CREATION_MARKER,
+        ];
+        names.map(|name| self.root.join(name))
+    }
+
+    /// Locks the directory for as long as the result lives, and removes what a killed creation left behind.
+    pub fn begin_creation(&self) -> Result<File, ClusterError> {
+        let lock = fs::create_dir_all(&self.root).and_then(|()| File::open(&self.root));
+        let lock = lock.and_then(|file| file.lock().map(|()| file)).map_err(wrap_file_error("create", &self.root))?;
+        let marker = self.root.join(CREATION_MARKER);
+        if marker.exists() && !self.get_cluster_file().exists() {
+            self.remove_files();
+        }
+        if let Some(path) = self.list_owned_paths().iter().find(|path| path.symlink_metadata().is_ok()) {
+            return Err(ClusterError::InvalidRequest(format!("cannot create a cluster: {} exists", path.display())));
+        }
+        fs::create_dir(&marker).map_err(wrap_file_error("create", &marker))?;
+        Ok(lock)
+    }
+
+    /// Makes `cluster.toml` appear whole.
+    pub fn finish_creation(&self, file: &ClusterFile) -> Result<(), ClusterError> {
+        let (marker, path) = (self.root.join(CREATION_MARKER), self.get_cluster_file());
+        let temporary_path = marker.join("cluster.toml");
+        write_toml(&temporary_path, file)?;
+        let result = fs::rename(temporary_path, &path).and_then(|()| fs::remove_dir(marker));
+        result.and_then(|()| File::open(&self.root)?.sync_all()).map_err(wrap_file_error("write", &path))
     }
 
     /// Undoes a failed creation as far as possible. The caller reports the error of the creation.
     pub fn remove_files(&self) {
         for path in self.list_owned_paths() {
-            let _ = std::fs::remove_file(&path).or_else(|_| std::fs::remove_dir_all(&path));
+            let _ = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
         }
     }
 

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use blindlist_protocol::{ClientConfig, DeploymentSpec, NodeId, Role};
 use blindlist_table::Change;
 
-use crate::config::{read_toml, report_invalid_file, write_toml};
+use crate::config::{read_toml, report_invalid_file};
 use crate::error::wrap_file_error;
 use crate::generate::write_configuration;
 use crate::layout::{ClusterFile, FORMAT_VERSION, Layout, ProcessEntry};
@@ -41,17 +41,15 @@ impl LocalCluster {
     /// `spec` is used as it is; on loopback, set its `datagram_size` to [`crate::LOOPBACK_DATAGRAM_SIZE`].
     pub fn create(directory: &Path, spec: &DeploymentSpec, options: ClusterOptions) -> Result<Self, ClusterError> {
         let layout = Layout { root: std::path::absolute(directory).map_err(wrap_file_error("resolve", directory))? };
-        if let Some(path) = layout.list_owned_paths().iter().find(|path| path.symlink_metadata().is_ok()) {
-            return Err(ClusterError::InvalidRequest(format!("cannot create a cluster: {} exists", path.display())));
-        }
         let existed = directory.exists();
+        let _lock = layout.begin_creation()?;
         let write = || {
             let mut cluster = Self::new(layout.clone(), write_configuration(&layout, spec, &options)?);
             cluster.binary_path = options.binary_path;
             if let InitialList::Changes(changes) = options.initial_list {
                 cluster.write_seed_file(changes, &layout.get_seed_file())?;
             }
-            write_toml(&layout.get_cluster_file(), &cluster.file).map(|()| cluster)
+            layout.finish_creation(&cluster.file).map(|()| cluster)
         };
         write().inspect_err(|_| {
             layout.remove_files();

@@ -28,6 +28,18 @@ fn bad_options_create_nothing() {
 }
 
 #[test]
+fn creation_keeps_foreign_files_and_replaces_an_incomplete_cluster() {
+    let fixture = Fixture::new();
+    let foreign_directory = fixture.cluster_directory.join("data");
+    std::fs::create_dir_all(&foreign_directory).unwrap();
+    fixture.run("cluster generate").expect_error("data exists");
+    assert!(foreign_directory.exists());
+    std::fs::create_dir(fixture.cluster_directory.join("cluster.incomplete")).unwrap();
+    fixture.run("cluster generate").expect_exit_code(0);
+    fixture.run("cluster generate").expect_error("cluster.toml exists");
+}
+
+#[test]
 fn failed_up_names_the_cause_and_leaves_nothing_running() {
     let fixture = Fixture::new();
     fixture.run("cluster generate").expect_exit_code(0);

@@ -68,14 +68,21 @@ fn versions_are_published_exported_rolled_back_and_survive_a_restart() {
 fn check_paces_long_input_streams_and_accepts_any_bytes() {
     let fixture = Fixture::start_cluster("--synthetic 1000 --clients 2 --slots-per-tick 128");
     // The agent's queue holds 480 lookups.
-    let urls: Vec<_> = (0..1200).map(|index| format!("listed-{}.example", index * 7 % 1200)).collect();
-    let outcome = run_command(&mut fixture.create_command("check --json -"), urls.join("\r\n").as_bytes());
-    let reports = outcome.expect_exit_code(1).parse_lines();
-    assert_eq!(reports.len(), urls.len());
-    for (index, (report, url)) in reports.iter().zip(&urls).enumerate() {
-        let expected = if index * 7 % 1200 < 1000 { "listed" } else { "not_listed" };
-        assert!(report["url"] == **url && report["status"] == expected, "{report}");
-    }
+    let check_urls = |url_count: usize| {
+        let urls: Vec<_> = (0..url_count).map(|index| format!("listed-{}.example", index * 7 % 1200)).collect();
+        let outcome = run_command(&mut fixture.create_command("check --json -"), urls.join("\r\n").as_bytes());
+        let reports = outcome.parse_lines();
+        assert_eq!(reports.len(), urls.len());
+        for (index, (report, url)) in reports.iter().zip(&urls).enumerate() {
+            let expected = if index * 7 % 1200 < 1000 { "listed" } else { "not_listed" };
+            assert!(report["url"] == **url && report["status"] == expected, "{report}");
+        }
+        outcome.expect_exit_code(1);
+    };
+    // Together they need more slots than the agent has within its check timeout.
+    std::thread::scope(|scope| {
+        [1200, 400, 400, 400].into_iter().for_each(|count| drop(scope.spawn(move || check_urls(count))))
+    });
 
     let input = [b"listed-1.example/\xff\0\n\n".as_slice(), &vec![b'a'; 3 << 20], b"\nexample.org"].concat();
     let reports = run_command(&mut fixture.create_command("check --json -"), &input).expect_exit_code(3).parse_lines();

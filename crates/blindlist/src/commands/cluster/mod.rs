@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use blindlist_cluster::config::{AgentFile, read_toml};
-use blindlist_cluster::{LocalCluster, ProcessName};
+use blindlist_cluster::{LocalCluster, ProcessName, ProcessState};
 use clap::Subcommand;
 
 use self::creation::CreationArguments;
@@ -55,7 +55,7 @@ pub enum Command {
         /// Keep the data directories under this directory
         #[arg(long, value_name = "PATH")]
         data_root: Option<PathBuf>,
-        /// Wait until the processes are ready; the default unless --host or NAME is given
+        /// Wait until the processes are ready; the default unless --host or NAME is given or a process is paused
         #[arg(long)]
         wait: bool,
         /// Return once the processes have started
@@ -121,7 +121,11 @@ pub fn run(command: Command) -> Result<ExitCode> {
             data_root.map_or(Ok(()), |path| cluster.set_data_root(&path))?;
             let started = if names.is_empty() { cluster.start_all()? } else { cluster.start_processes(&names)? };
             print_progress(format_args!("started {} processes", started.len()));
-            if wait || !(no_wait || target.host.is_some() || !names.is_empty()) {
+            // Readiness may depend on processes that this command does not start or resume.
+            let has_paused_process =
+                cluster.get_process_names().into_iter().any(|name| cluster.get_state(name) == ProcessState::Paused);
+            let is_whole_cluster = target.host.is_none() && names.is_empty() && !has_paused_process;
+            if wait || (is_whole_cluster && !no_wait) {
                 let names = if names.is_empty() { cluster.get_default_processes() } else { names };
                 cluster.wait_for_processes(&names, timeout.get_timeout())?;
             } else {
