@@ -22,13 +22,18 @@ Option 3 removes the shared schedule, so the two members of a group forward the 
 worker therefore de-duplicates by tag and not by batch position. That opened a hole: a client could send different keys
 to the two members and double the workers' load. A rate limit per lease in the worker closes it.
 
-## What it costs
+## The reply backlog
 
-A client with a response in every batch (`reference`) uses its link at 100%, so a late request delays all later
-responses by one batch and the delay never shrinks by itself. It grows to the largest jitter seen, and by one batch for
-each tick that the frontend skips. It is bounded by `reply_timeout_ms`; beyond that the oldest request is dropped and
-the other member covers it. Dropping at once on every skipped tick was considered and rejected: when a whole machine
-stalls, the client skips the same ticks and nothing needs to be dropped.
+A client with a response in every batch (`reference`, `small`) first had responses of exactly one request. A late
+request then delayed all later ones by a batch, and the delay never shrank: it grew to the largest delay seen, up to
+`reply_timeout_ms`. That was known and thought harmless. It was not. A frontend also waited for two spare answers, so one
+restart of one worker took the median wait in `small` from 230 to 760 ms for the rest of the run, and at that ceiling
+any jitter dropped a whole request. On separate machines without any fault, the p99 wait of the 16 `reference` clients
+ranged from 209 to 295 ms after 30 s, depending on the worst stall that each had seen.
+
+Dropping a request on purpose would reset the delay at the price of lost slots. Instead, responses have room for an
+eighth more slots (12% more bytes with a short tick, none in `fleet`), and a slot leaves as soon as it is due and has `k`
+answers. With the backlog draining, `reply_delay_ms` in `reference` could fall from 150 to 100.
 
 ## Padding is not evaluated
 

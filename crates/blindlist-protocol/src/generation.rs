@@ -64,6 +64,14 @@ impl Generation {
         Duration::from_millis(self.freshness_ms.into())
     }
 
+    /// Returns the slots that a response has room for.
+    ///
+    /// If a late slot can still be on time a tick later, that is an eighth more than a request, so that a backlog drains.
+    pub fn get_response_slot_count(&self) -> usize {
+        let slot_count = usize::from(self.slots_per_request);
+        slot_count + if self.request_interval_ms < self.deadline_ms { slot_count.div_ceil(8) } else { 0 }
+    }
+
     /// Returns how long a slot lease outlives the last request of its client.
     pub fn get_lease_timeout(&self) -> Duration {
         (4 * self.request_interval()).max(Duration::from_secs(10))

@@ -75,7 +75,7 @@ impl DeploymentSpec {
         let (data_shards, parity_shards, max_group_count, max_batch_ms, reply_delay_ms, reply_timeout_ms, deadline_ms) =
             match profile {
                 Profile::Small => (2, 1, 1, 50, 150, 700, 1000),
-                Profile::Reference => (13, 3, 4, 25, 150, 250, 400),
+                Profile::Reference => (13, 3, 4, 25, 100, 250, 400),
                 Profile::Fleet => (8, 2, 2, 100, 700, 700, 1000),
             };
         let slots_per_client = slots_per_tick / client_count;

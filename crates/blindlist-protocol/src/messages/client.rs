@@ -162,8 +162,10 @@ impl ClientLayout {
             (size_of::<SlotHeader>() + SUBTABLE_COUNT * key_size, slot_count),
             (ObjectName::get_short_request_size(), 1),
         ];
-        let response_frames =
-            [(size_of::<FragmentHeader>() + fragment_size, fragment_count * slot_count), (ResponseStatus::MAX_SIZE, 1)];
+        let response_frames = [
+            (size_of::<FragmentHeader>() + fragment_size, fragment_count * generation.get_response_slot_count()),
+            (ResponseStatus::MAX_SIZE, 1),
+        ];
         Ok(Self {
             key_size,
             answer_size,

@@ -58,11 +58,8 @@ impl ClientSet {
         let slack = u64::from(settings.reply_timeout_ms / settings.batch_interval_ms) - delay;
         let period = phases.get_phase_count();
         // With a tick longer than the slack a response has one chance to leave, so it takes the latest time.
-        let timing = if period > slack {
-            ReplyTiming { delay: delay + slack, slack: 0, period }
-        } else {
-            ReplyTiming { delay, slack, period }
-        };
+        let (delay, slack) = if period > slack { (delay + slack, 0) } else { (delay, slack) };
+        let timing = ReplyTiming { delay, slack, period, slot_count: generation.get_response_slot_count() };
         Self {
             sessions: Vec::new(),
             leases,
@@ -136,7 +133,9 @@ impl ClientSet {
             session.phase = self.phases.place_session(session_index, session.phase, self.next_tick);
         }
         let Some(request) = session.find_request(sequence) else { return };
-        let Some(slot @ None) = request.slots.get_mut(usize::from(header.slot_index.get())) else { return };
+        let slot_index = usize::from(header.slot_index.get());
+        let entry = request.slots.get_mut(slot_index).filter(|_| slot_index >= request.next_slot_index);
+        let Some(slot @ None) = entry else { return };
         let mut hasher = blake3::Hasher::new_keyed(&self.tag_key);
         let hash = hasher.update(&holder.ticket_id).update(header.as_bytes()).update(keys).finalize();
         *slot = Some(Slot {

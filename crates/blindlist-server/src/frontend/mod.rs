@@ -30,7 +30,7 @@ use zerocopy::FromBytes;
 use self::clients::ClientSet;
 use self::leases::LeaseTable;
 pub use self::margin::MarginHistogram;
-use self::session::Request;
+use self::session::DueSlot;
 use self::versions::VersionSet;
 use self::workers::WorkerPool;
 use crate::operator_links::OperatorLinks;
@@ -282,27 +282,24 @@ impl Frontend {
                 let Some(session) = self.clients.get_session(session_index) else { continue };
                 if reply_tick >= session.next_reply_tick {
                     session.next_reply_tick = reply_tick + timing.period.div_ceil(2);
-                    let request = session.take_due_request(reply_tick, timing, &self.workers);
-                    request.iter().for_each(|request| self.record_margins(request));
-                    self.send_to_client(now, session_index, &versions, request, output);
+                    let slots = session.take_due_slots(reply_tick, timing, &self.workers);
+                    slots.iter().filter(|due| due.slot.version.is_some()).for_each(|due| self.record_margin(due));
+                    self.send_to_client(now, session_index, &versions, &slots, output);
                 }
             }
         }
         for session_index in std::mem::take(&mut self.clients.status_queue) {
             let Some(session) = self.clients.get_session(session_index) else { continue };
             if std::mem::take(&mut session.is_in_status_queue) && session.phase.is_none() {
-                self.send_to_client(now, session_index, &versions, None, output);
+                self.send_to_client(now, session_index, &versions, &[], output);
             }
         }
     }
 
-    fn record_margins(&mut self, request: &Request) {
-        let Some(due_tick) = request.due_tick else { return };
-        let timeout_time = self.links.batch_schedule.get_deadline(due_tick + self.clients.timing.slack);
-        for (_, _, slot) in request.iter_slots().filter(|(_, _, slot)| slot.version.is_some()) {
-            let margin = slot.answers.decodable_time.map_or(Duration::ZERO, |time| timeout_time - time);
-            self.deadline_margin.record_margin(margin, self.reply_timeout);
-        }
+    fn record_margin(&mut self, due: &DueSlot) {
+        let timeout_time = self.links.batch_schedule.get_deadline(due.due_tick + self.clients.timing.slack);
+        let margin = due.slot.answers.decodable_time.map_or(Duration::ZERO, |time| timeout_time - time);
+        self.deadline_margin.record_margin(margin, self.reply_timeout);
     }
 
     /// Sends a response to a session that has a phase, and a lone status to any other.
@@ -311,7 +308,7 @@ impl Frontend {
         now: Now,
         session_index: u32,
         versions: &[ListedVersion],
-        request: Option<Request>,
+        slots: &[DueSlot],
         output: &mut dyn Transmit,
     ) {
         let lease_index = self.clients.get_session(session_index).and_then(|session| session.lease_index);
@@ -325,7 +322,7 @@ impl Frontend {
         };
         let shape = if session.phase.is_some() { self.layout.response_shape } else { self.layout.status_shape };
         self.listener.send_tick(now, session.id, shape, output, |writer| {
-            for (sequence, slot_index, slot) in request.iter().flat_map(Request::iter_slots) {
+            for &DueSlot { sequence, slot_index, ref slot, .. } in slots {
                 let is_decoded = self.workers.decode_share(&slot.answers, &mut self.share_buffer);
                 *if is_decoded { &mut self.counters.answered } else { &mut self.counters.refused } += 1;
                 let share = is_decoded.then_some(self.share_buffer.as_slice());

@@ -24,22 +24,21 @@ pub(super) struct Request {
     /// The batch tick from which the response may leave. It is set when the session's batch comes up.
     pub due_tick: Option<u64>,
     pub is_in_forward_queue: bool,
-    /// `None` for a slot whose datagram has not arrived.
+    /// `None` for a slot whose datagram has not arrived, or that has been answered.
     pub slots: Vec<Option<Slot>>,
+    /// The slots before this index have been answered.
+    pub next_slot_index: usize,
 }
 
-impl Request {
-    /// Returns the sequence number, index and state of each slot that has arrived.
-    pub fn iter_slots(&self) -> impl Iterator<Item = (u32, u16, &Slot)> {
-        (0..).zip(&self.slots).filter_map(|(slot_index, slot)| Some((self.sequence, slot_index, slot.as_ref()?)))
-    }
-
-    fn is_settled(&self, workers: &WorkerPool) -> bool {
-        self.slots.iter().flatten().all(|slot| slot.version.is_none() || workers.is_settled(&slot.answers))
-    }
+/// A slot on its way into a response.
+pub(super) struct DueSlot {
+    pub sequence: u32,
+    pub slot_index: u16,
+    pub due_tick: u64,
+    pub slot: Slot,
 }
 
-/// The timing of responses, in batch ticks.
+/// The timing of responses, in batch ticks, and their size.
 #[derive(Clone, Copy)]
 pub(super) struct ReplyTiming {
     /// From forwarding to the earliest response.
@@ -48,6 +47,8 @@ pub(super) struct ReplyTiming {
     pub slack: u64,
     /// Between two responses.
     pub period: u64,
+    /// The slots that one response has room for.
+    pub slot_count: usize,
 }
 
 pub(super) struct Session {
@@ -97,7 +98,13 @@ impl Session {
             self.requests.pop_front();
         }
         let slots = std::iter::repeat_with(|| None).take(slot_count).collect();
-        self.requests.push_back(Request { sequence, due_tick: None, is_in_forward_queue: false, slots });
+        self.requests.push_back(Request {
+            sequence,
+            due_tick: None,
+            is_in_forward_queue: false,
+            slots,
+            next_slot_index: 0,
+        });
         true
     }
 
@@ -108,25 +115,38 @@ impl Session {
         Some(request.sequence)
     }
 
-    /// Removes and returns the request that the response of `tick` answers, if there is one.
+    /// Removes and returns the slots that the response of `tick` answers, oldest first.
     ///
-    /// A response carries one request, so a late request delays its successors. That backlog is bounded by dropping.
-    pub fn take_due_request(&mut self, tick: u64, timing: ReplyTiming, workers: &WorkerPool) -> Option<Request> {
-        let get_lateness = |request: &Request| tick.checked_sub(request.due_tick?);
-        while get_lateness(self.requests.front()?)? > timing.slack
-            && self.requests.get(1).and_then(get_lateness).is_some()
-        {
+    /// A slot that cannot be decoded yet holds up its successors for as long as its timeout allows. The spare room in
+    /// later responses drains that backlog, and requests that are past their timeout are dropped to bound it.
+    pub fn take_due_slots(&mut self, tick: u64, timing: ReplyTiming, workers: &WorkerPool) -> Vec<DueSlot> {
+        let get_lateness = |request: Option<&Request>| tick.checked_sub(request?.due_tick?);
+        while get_lateness(self.requests.front()) > Some(timing.slack) && get_lateness(self.requests.get(1)).is_some() {
             self.requests.pop_front();
         }
-        let request = self.requests.front()?;
-        if get_lateness(request)? + timing.period <= timing.slack && !request.is_settled(workers) {
-            return None;
+        let mut due_slots = Vec::new();
+        while let Some(lateness) = get_lateness(self.requests.front()) {
+            let (request, can_wait) = (&mut self.requests[0], lateness + timing.period <= timing.slack);
+            while let Some(entry) = request.slots.get_mut(request.next_slot_index) {
+                let is_pending = |slot: &Slot| slot.version.is_some() && workers.is_pending(&slot.answers);
+                if due_slots.len() == timing.slot_count || can_wait && entry.as_ref().is_some_and(is_pending) {
+                    return due_slots;
+                }
+                let (sequence, slot_index) = (request.sequence, request.next_slot_index as u16);
+                due_slots.extend(entry.take().map(|slot| DueSlot {
+                    sequence,
+                    slot_index,
+                    due_tick: tick - lateness,
+                    slot,
+                }));
+                request.next_slot_index += 1;
+            }
+            self.requests.pop_front();
         }
-        let request = self.requests.pop_front();
         if self.requests.is_empty() {
             // A frontend holds very many sessions that are idle for most of a long tick.
             self.requests = VecDeque::new();
         }
-        request
+        due_slots
     }
 }

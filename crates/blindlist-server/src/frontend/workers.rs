@@ -140,12 +140,13 @@ impl WorkerPool {
         }
     }
 
-    /// Returns whether more time would not improve the slot: it has two spares, or every answer that can come.
-    pub fn is_settled(&self, answers: &SliceAnswers) -> bool {
-        self.usable_counts.iter().zip(&self.trusted_masks).enumerate().all(|(partition, (&usable_count, mask))| {
-            let count = answers.present.get(partition).map_or(0, |present| (present & mask).count_ones() as usize);
-            count >= usable_count.clamp(self.data_shard_count, self.data_shard_count + 2)
-        })
+    /// Returns whether the slot cannot be decoded yet although enough workers are usable.
+    pub fn is_pending(&self, answers: &SliceAnswers) -> bool {
+        let count_answers = |partition: usize| {
+            answers.present.get(partition).map_or(0, |present| (present & self.trusted_masks[partition]).count_ones())
+        };
+        (0..self.trusted_masks.len()).any(|partition| (count_answers(partition) as usize) < self.data_shard_count)
+            && self.count_spare_shards() >= 0
     }
 
     /// Writes the operator's share of a slot to `share`. Returns `false` if the slot must be refused.

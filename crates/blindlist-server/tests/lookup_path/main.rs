@@ -285,3 +285,18 @@ fn client_that_wakes_trusts_nothing_expired_and_rejoins_quickly() {
     cluster.world.resume_host(cluster.clients[0].0);
     assert_eq!(cluster.collect_results(3 * SECOND).answer_count, 1);
 }
+
+#[test]
+fn wait_returns_to_normal_after_a_stall_of_every_worker() {
+    let mut cluster = Cluster::start(&create_spec(Profile::Reference, 200, 1, 64), 11);
+    cluster.add_clients(1);
+    cluster.wait_until_ready(1, 5 * SECOND);
+    let workers: Vec<_> = (0..8).map(|index| cluster.get_host(Operator::A, Role::Worker, index)).collect();
+    workers.iter().for_each(|&host| cluster.world.set_job_duration(host, TICK * 3 / 4..=TICK * 3 / 4));
+    cluster.world.run_for(TICK / 4);
+    workers.iter().for_each(|&host| cluster.world.set_job_duration(host, Duration::ZERO..=Duration::ZERO));
+    cluster.world.run_for(2 * SECOND);
+    cluster.submit_check(0, 1);
+    // A tick for a slot, a tick for its batch, `reply_delay_ms`, and the lead time and network.
+    assert_eq!(cluster.collect_results(Duration::from_millis(25 + 25 + 100 + 15)).answer_count, 1);
+}
