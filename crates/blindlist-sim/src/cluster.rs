@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::fmt::Debug;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -228,6 +229,19 @@ impl Cluster {
             None => self.get_client_status(host).map(|status| status.is_connected && status.version.is_some()),
         };
         self.get_running_since(host).is_some() && is_serving() == Some(true)
+    }
+
+    pub(crate) fn log_statuses(&self) {
+        for host in self.list_hosts() {
+            let status: &dyn Debug = match self.get_node_id(host).map(|node| node.role) {
+                Some(Role::Publisher) => &(self.get_publisher_status(host), self.list_files(host)),
+                Some(Role::Store) => &(self.get_store_status(host), self.list_files(host)),
+                Some(Role::Worker) => &self.get_worker_status(host),
+                Some(Role::Frontend) => &self.get_frontend_status(host),
+                None => &self.get_client_status(host),
+            };
+            tracing::debug!("host {host}, {}: {status:?}; exit: {:?}", self.get_name(host), self.get_exit_reason(host));
+        }
     }
 
     pub(crate) fn get_client(&self, host: HostId) -> Option<&ClientProcess> {

@@ -21,5 +21,5 @@ pub use cluster::Cluster;
 pub use faults::{DiskFault, Fault, FaultId, HostFault, Schedule};
 pub use parameters::Parameters;
 pub use planted::PlantedBug;
-pub use run::{SeedFailure, run_seed, run_seeds};
+pub use run::{SeedFailure, compare_with_idle_run, run_seed, run_seeds};
 pub use simulation::Simulation;

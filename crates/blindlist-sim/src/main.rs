@@ -18,7 +18,7 @@ struct Arguments {
     /// The number of threads [default: one for each CPU].
     #[arg(long)]
     threads: Option<usize>,
-    /// Print faults and the nodes' logs at this level (info or debug), and use one thread.
+    /// Print faults and the nodes' logs at this level (info; debug adds every status at a failure, trace every second), and use one thread.
     #[arg(long, value_name = "LEVEL")]
     log: Option<tracing::Level>,
 }

@@ -80,7 +80,7 @@ impl Parameters {
         (settings.data_shards, settings.parity_shards) =
             choose(random, &[(1, 1), (1, 2), (2, 1), (2, 1), (2, 2), (3, 1)]);
         match random.next_below(16) {
-            0 => settings.datagram_size = 1400,
+            0 => settings.datagram_size = 1472,
             1 => (generation.max_records, settings.row_ranges) = (12_000, choose(random, &[1, 2])),
             2 => *cell_count = 2,
             3 | 4 => generation.prefilter_bits = Some(choose(random, &[16, 40])),

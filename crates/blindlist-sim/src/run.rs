@@ -47,18 +47,24 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
     parameters.is_intercepted = schedule == Schedule::Malicious || (has_idle_twin && random.next_below(2) == 0);
     tracing::info!("{schedule:?} schedule with {parameters:?}");
     let run_seed = random.next_u64();
-    let busy = run_schedule(run_seed, parameters.clone(), schedule)?;
-    let mut statistics = busy.statistics().clone();
+    let run = |parameters| run_schedule(run_seed, parameters, schedule);
+    let simulation = if has_idle_twin { compare_with_idle_run(parameters, run) } else { run(parameters) }?;
+    let mut statistics = simulation.statistics().clone();
     statistics.add_count(&format!("seeds {schedule:?}"), 1);
-    if has_idle_twin {
-        let idle = run_schedule(run_seed, Parameters { load: 0.0, ..parameters }, schedule)?;
-        if let Some(time) = busy.trace().find_difference(idle.trace()) {
-            let message = "the observable traffic of busy clients differs from that of idle clients".to_owned();
-            return Err(Violation { promise: Promise::Privacy, time, message });
-        }
-        statistics.add_count("seeds compared with idle clients", 1);
-    }
+    statistics.add_count("seeds compared with idle clients", has_idle_twin.into());
     Ok(statistics)
+}
+
+/// Calls `run` with `parameters` and again with idle clients, and returns the first run if both traces are identical.
+pub fn compare_with_idle_run(
+    parameters: Parameters,
+    run: impl Fn(Parameters) -> Result<Simulation, Violation>,
+) -> Result<Simulation, Violation> {
+    let busy = run(parameters.clone())?;
+    let idle = run(Parameters { load: 0.0, ..parameters })?;
+    let Some(time) = busy.trace().find_difference(idle.trace()) else { return Ok(busy) };
+    let message = "the observable traffic of busy clients differs from that of idle clients".to_owned();
+    Err(Violation { promise: Promise::Privacy, time, message })
 }
 
 fn run_schedule(seed: u64, parameters: Parameters, schedule: Schedule) -> Result<Simulation, Violation> {

@@ -109,20 +109,20 @@ impl Simulation {
     pub fn start_fault(&mut self, fault: Fault) -> FaultId {
         if let Fault::Hosts(hosts, fault) = &fault {
             let names: Vec<_> = hosts.iter().map(|&host| self.cluster.get_name(host)).collect();
-            tracing::info!("starting {fault:?} on {names:?}");
+            tracing::info!("{}: starting {fault:?} on {names:?}", self.format_time());
         } else {
-            tracing::info!("starting {fault:?}");
+            tracing::info!("{}: starting {fault:?}", self.format_time());
         }
         self.statistics.add_count(&format!("fault {}", fault.get_kind()), 1);
         let id = self.injector.start_fault(&mut self.cluster, fault);
-        tracing::debug!("that is fault {id}");
+        tracing::info!("that is fault {id}");
         self.observe_faults();
         id
     }
 
     /// Ends the fault `id`.
     pub fn end_fault(&mut self, id: FaultId) {
-        tracing::info!("ending fault {id}");
+        tracing::info!("{}: ending fault {id}", self.format_time());
         self.injector.end_fault(&mut self.cluster, id);
     }
 
@@ -165,15 +165,22 @@ impl Simulation {
     /// Runs until every host serves a version that is at least as new as the newest one now.
     pub fn wait_for_recovery(&mut self) -> Result<(), Violation> {
         let (number, start) = (self.get_saved_version().max(1), self.cluster.get_time());
-        let find_host = |simulation: &Self| checkers::find_unrecovered_host(&simulation.cluster, number);
-        let result = self.wait_until("recovery", RECOVERY_TIMEOUT, |simulation| find_host(simulation).is_none());
-        self.statistics.add_count("max recovery ms", (self.cluster.get_time() - start).as_millis() as u64);
-        result.map_err(|mut violation| {
-            if let Some(host) = find_host(self).filter(|_| violation.promise == Promise::Liveness) {
-                violation.message += &format!("; {} does not serve version {number}", self.cluster.get_name(host));
+        loop {
+            let (hosts, elapsed) =
+                (checkers::list_unrecovered_hosts(&self.cluster, number), self.cluster.get_time() - start);
+            if hosts.is_empty() {
+                self.statistics.add_count("max recovery ms", elapsed.as_millis() as u64);
+                return Ok(());
             }
-            violation
-        })
+            if elapsed >= RECOVERY_TIMEOUT {
+                let names: Vec<_> = hosts.into_iter().map(|host| self.cluster.get_name(host)).collect();
+                return self.attribute(
+                    Promise::Liveness,
+                    Err(format!("{names:?} do not serve version {number} after {elapsed:?}")),
+                );
+            }
+            self.run_step()?;
+        }
     }
 
     /// Publishes an update, and runs until the publisher reports it saved and every host serves it.
@@ -198,8 +205,12 @@ impl Simulation {
     pub fn finish(&mut self) -> Result<(), Violation> {
         self.end_all_faults();
         self.set_update_interval(None);
+        self.injector.restart_corrupt_stores(&mut self.cluster);
         self.wait_for_recovery()?;
         self.publish_update()?;
+        self.wait_until("repair of every store", RECOVERY_TIMEOUT, |simulation| {
+            !simulation.cluster.list_role(Role::Store).into_iter().any(|host| simulation.injector.is_damaged(host))
+        })?;
         self.strict_since.get_or_insert(self.cluster.get_time());
         for client in
             self.cluster.list_clients().into_iter().filter(|_| self.cluster.parameters().load > 0.0).collect::<Vec<_>>()
@@ -243,12 +254,22 @@ impl Simulation {
         self.check_results()?;
         if self.step_count.is_multiple_of(FILTER_POLL_STEP_COUNT) {
             install_filter_files(&self.cluster);
+            if tracing::enabled!(tracing::Level::TRACE) {
+                tracing::trace_span!("status", at = %self.format_time()).in_scope(|| self.cluster.log_statuses());
+            }
         }
         self.injector.advance(&mut self.cluster);
         Ok(())
     }
 
+    fn format_time(&self) -> String {
+        format!("{:.3}", (self.cluster.get_time() - Time(0)).as_secs_f64())
+    }
+
     fn attribute<T>(&self, promise: Promise, result: Result<T, String>) -> Result<T, Violation> {
+        if result.is_err() {
+            self.cluster.log_statuses();
+        }
         result.map_err(|message| Violation { promise, time: self.cluster.get_time(), message })
     }
 

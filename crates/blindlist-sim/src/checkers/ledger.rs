@@ -51,7 +51,7 @@ impl Ledger {
             let mut receipts = [0; 3];
             for (receipt, host) in receipts.iter_mut().zip(cluster.list_nodes(operator, Role::Store)) {
                 let Some(status) = cluster.get_store_status(host) else { continue };
-                *receipt = status.saved_version.unwrap_or(0);
+                *receipt = status.receipt_version.unwrap_or(0);
                 saved_numbers.push((host, status.saved_version));
             }
             receipts.sort_unstable();

@@ -22,8 +22,8 @@ pub(crate) fn check_no_refusal(
     Ok(())
 }
 
-/// Returns a host that does not serve, or that lacks the version `number`. One serving publisher suffices.
-pub(crate) fn find_unrecovered_host(cluster: &Cluster, number: u64) -> Option<HostId> {
+/// Returns the hosts that do not serve, or that lack the version `number`. One serving publisher suffices.
+pub(crate) fn list_unrecovered_hosts(cluster: &Cluster, number: u64) -> Vec<HostId> {
     let has_leader = || cluster.list_role(Role::Publisher).into_iter().any(|host| cluster.is_serving(host));
     let is_recovered = |host| match cluster.get_node_id(host).map(|node| node.role) {
         Some(Role::Publisher) => has_leader(),
@@ -42,5 +42,5 @@ pub(crate) fn find_unrecovered_host(cluster: &Cluster, number: u64) -> Option<Ho
             status.version >= Some(number) && has_filter
         }),
     };
-    cluster.list_hosts().into_iter().find(|&host| !is_recovered(host))
+    cluster.list_hosts().into_iter().filter(|&host| !is_recovered(host)).collect()
 }

@@ -16,7 +16,7 @@ use blindlist_runtime::Time;
 pub(crate) use self::answers::{check_answer, check_freshness};
 pub(crate) use self::durability::{check_durable_copies, check_stored_history};
 pub(crate) use self::ledger::{Ledger, List};
-pub(crate) use self::liveness::{check_no_refusal, find_unrecovered_host};
+pub(crate) use self::liveness::{check_no_refusal, list_unrecovered_hosts};
 pub(crate) use self::overload::check_queues;
 pub(crate) use self::privacy::PrivacyChecker;
 pub use self::privacy::Trace;

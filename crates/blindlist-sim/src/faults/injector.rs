@@ -45,8 +45,8 @@ impl Injector {
             active: BTreeMap::new(),
             fault_count: 0,
             restart_times: cluster.list_hosts().into_iter().map(|host| (host, Time(0))).collect(),
-            images: BTreeMap::new(),
-            next_image_time: Time(0),
+            images: cluster.list_hosts().into_iter().map(|host| (host, vec![DiskImage::new()])).collect(),
+            next_image_time: Time(0) + IMAGE_INTERVAL,
             damage: BTreeMap::new(),
             primary_publisher: cluster.list_role(Role::Publisher)[0],
             flood: Flood::default(),
@@ -106,6 +106,13 @@ impl Injector {
         self.damage.contains_key(&host)
     }
 
+    /// Restarts each store with a corrupt file. A running store finds one only in its daily scrub, or when it needs it.
+    pub fn restart_corrupt_stores(&mut self, cluster: &mut Cluster) {
+        for (&host, _) in self.damage.iter().filter(|(_, damaged_files)| !damaged_files.is_empty()) {
+            cluster.world.crash_host(host, Crash::Kill);
+        }
+    }
+
     /// Does one step's work: restarts, the flood, and the bookkeeping of disks.
     pub fn advance(&mut self, cluster: &mut Cluster) {
         self.damage.retain(|&host, damaged_files| {
@@ -123,10 +130,11 @@ impl Injector {
                 self.images.entry(host).or_default().push(cluster.world.get_disk(host).get_durable_image());
             }
         }
-        self.flood.record_datagrams(cluster, &mut *self.random);
         if self.active.values().any(|fault| matches!(fault, Fault::Flood)) {
             self.flood.send_datagrams(cluster, &mut *self.random);
         }
+        // Afterwards, so that no copy overtakes its original, which would be an attack on the path and not a flood.
+        self.flood.record_datagrams(cluster, &mut *self.random);
         cluster.list_hosts().into_iter().for_each(|host| self.supervise_host(cluster, host));
     }
 

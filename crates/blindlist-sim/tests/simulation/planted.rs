@@ -1,0 +1,48 @@
+//! Each checker finds the bug that is planted for it. `planted/run.sh` does the same for bugs in the source.
+
+use blindlist_sim::{Parameters, PlantedBug, Promise, Simulation, Violation, compare_with_idle_run};
+
+use crate::freshness::wake_client_after_updates;
+use crate::privacy::run_eventful_scenario;
+
+fn create_parameters(bug: PlantedBug) -> Parameters {
+    Parameters { planted_bug: Some(bug), ..Parameters::default() }
+}
+
+fn expect_violation<T>(result: Result<T, Violation>, promise: Promise, evidence: &str) {
+    let violation = result.err().expect("a checker reports the planted bug");
+    assert!(violation.promise == promise && violation.message.contains(evidence), "{violation}");
+}
+
+#[test]
+fn skipped_fsync_violates_durability() {
+    for bug in [PlantedBug::SkippedFileSync, PlantedBug::SkippedDirectorySync] {
+        expect_violation(Simulation::start(1, create_parameters(bug)), Promise::Durability, "durable at 0 stores");
+    }
+}
+
+#[test]
+fn send_that_depends_on_demand_violates_constant_traffic() {
+    let result = run_eventful_scenario(create_parameters(PlantedBug::DemandDependentSend));
+    expect_violation(result, Promise::ConstantTraffic, "datagram_count");
+}
+
+#[test]
+fn send_time_that_depends_on_demand_violates_privacy() {
+    let result = compare_with_idle_run(create_parameters(PlantedBug::DemandDependentTiming), run_eventful_scenario);
+    expect_violation(result, Promise::Privacy, "idle clients");
+}
+
+#[test]
+fn repeated_seed_violates_privacy() {
+    expect_violation(
+        run_eventful_scenario(create_parameters(PlantedBug::RepeatedSeed)),
+        Promise::Privacy,
+        "seed repeats",
+    );
+}
+
+#[test]
+fn clock_that_stops_in_suspend_violates_freshness() {
+    expect_violation(wake_client_after_updates(Some(PlantedBug::ClockStopsInSuspend)), Promise::Freshness, "successor");
+}

@@ -1,0 +1,41 @@
+//! Seeded topologies, workloads and fault schedules.
+
+use std::sync::Mutex;
+
+use blindlist_sim::{run_seed, run_seeds};
+
+const SEED_COUNT: u64 = 200;
+
+#[test]
+fn every_seed_keeps_every_promise() {
+    let failures = Mutex::new(Vec::new());
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let statistics =
+        run_seeds(0..SEED_COUNT, thread_count, |failure| failures.lock().unwrap().push(failure.to_string()));
+    assert_eq!(
+        failures.into_inner().unwrap(),
+        Vec::<String>::new(),
+        "rerun with `cargo run -p blindlist-sim -- SEED --log info`"
+    );
+    // The checkers had something to check, and some answers came close to the freshness bound.
+    for (name, minimum) in [
+        ("answers listed", 2000),
+        ("answers not listed", 2000),
+        ("refusals no_fresh_version", 100),
+        ("refusals queue_full", 100),
+        ("refusals verification_failed", 1),
+        ("saved versions", 4 * SEED_COUNT),
+        ("real slots with tested keys", 1000),
+        ("seeds compared with idle clients", 10),
+        ("max staleness, in 1/1000 of the bound", 800),
+    ] {
+        assert!(statistics.get_count(name) >= minimum, "{name} is below {minimum}:\n{statistics}");
+    }
+}
+
+#[test]
+fn seed_determines_the_whole_run() {
+    for seed in 0..2 {
+        assert_eq!(run_seed(seed).unwrap(), run_seed(seed).unwrap());
+    }
+}
