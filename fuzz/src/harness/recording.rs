@@ -1,0 +1,105 @@
+//! Valid scripts, recorded from a whole deployment in which every process runs in its own harness.
+//!
+//! A harness is deterministic, so replaying a script takes its node through the same states.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use blindlist_protocol::messages::Message;
+use blindlist_protocol::messages::replication::ReplicaReport;
+use blindlist_protocol::{NodeId, SavedVersion};
+use blindlist_runtime::simulation::DiskImage;
+use blindlist_server::list_saved_versions;
+
+use super::process::Process;
+use super::{Harness, Step, Subject, TRUST};
+
+const MAX_TICK_COUNT: usize = 400;
+/// The ticks in which a client's checks are answered.
+const CHECK_TICKS: usize = 10;
+
+/// Two runs: the first starts with empty disks and publishes version 1, the second restarts and publishes version 2.
+pub static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
+    let mut recording = Recording::default();
+    (1..=2).for_each(|version| recording.record_run(version));
+    recording
+});
+
+/// What the runs produced.
+#[derive(Default)]
+pub struct Recording {
+    /// Each process's disk at the start of each run.
+    pub initial_disks: BTreeMap<Subject, Vec<DiskImage>>,
+    /// Each process's steps in each run, after [`Harness::connect_peers`].
+    pub scripts: BTreeMap<Subject, Vec<Vec<u8>>>,
+    /// Each process's disk after the last run.
+    pub final_disks: BTreeMap<Subject, DiskImage>,
+    /// The published versions.
+    pub versions: Vec<SavedVersion>,
+    /// The static prefilter files that the publisher wrote.
+    pub filter_files: Vec<Vec<u8>>,
+}
+
+impl Recording {
+    fn record_run(&mut self, version: u8) {
+        let publisher = Subject::Server(NodeId::new_publisher(0));
+        let mut run = Run::default();
+        for subject in Subject::iter_all() {
+            let image = self.final_disks.remove(&subject).unwrap_or_default();
+            let mut harness = Harness::new(subject, &image);
+            harness.connect_peers();
+            run.members.insert(subject, (harness, Vec::new()));
+            self.initial_disks.entry(subject).or_default().push(image);
+        }
+        run.run_step(publisher, Step::Request(version));
+        let is_published = (0..MAX_TICK_COUNT).any(|_| {
+            run.run_tick();
+            run.members.values().all(|(harness, _)| harness.get_newest_version() == Some(version.into()))
+        });
+        assert!(is_published, "version {version} did not reach every process in {MAX_TICK_COUNT} ticks");
+        [version, version + 1].into_iter().for_each(|site| run.run_step(Subject::Client, Step::Request(site)));
+        (0..CHECK_TICKS).for_each(|_| run.run_tick());
+        for (subject, (harness, script)) in run.members {
+            self.final_disks.insert(subject, harness.disk.get_image());
+            self.scripts.entry(subject).or_default().push(script);
+            if let Process::Publisher(_, filter_disk) = &harness.process {
+                self.filter_files.extend(filter_disk.get_image().values().map(|file| file.to_vec()));
+                self.versions = list_saved_versions(&*harness.disk, &TRUST).unwrap();
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Run {
+    members: BTreeMap<Subject, (Harness, Vec<u8>)>,
+    /// By sender and receiver, without the fields that change in every tick.
+    last_reports: BTreeMap<(Subject, Subject), ReplicaReport>,
+}
+
+impl Run {
+    fn run_step(&mut self, subject: Subject, step: Step<'_>) {
+        let (harness, script) = self.members.get_mut(&subject).unwrap();
+        step.append_to(script);
+        harness.run_step(step);
+    }
+
+    fn run_tick(&mut self) {
+        for sender in Subject::iter_all() {
+            self.run_step(sender, Step::Tick);
+            for (receiver, kind, body) in self.members[&sender].0.sent_frames.clone() {
+                if kind != ReplicaReport::KIND || self.is_new_report((sender, receiver), &body) {
+                    let peer_index = self.members[&receiver].0.find_peer(sender);
+                    self.run_step(receiver, Step::Frame { peer_index, kind, body: &body });
+                }
+            }
+        }
+    }
+
+    /// Leaving out the repeated reports keeps the scripts small.
+    fn is_new_report(&mut self, link: (Subject, Subject), body: &[u8]) -> bool {
+        let report = ReplicaReport::decode_frame(body).unwrap();
+        let report = ReplicaReport { sequence: 0, validities_ms: Default::default(), ..report };
+        self.last_reports.insert(link, report.clone()) != Some(report)
+    }
+}
