@@ -180,7 +180,7 @@ impl Replica {
                 }
             }
         }
-        let build = |name| build_object(&self.jobs, &self.archive.history, name);
+        let build = |name| build_object(&self.jobs, &self.archive.history, self.pipeline.get_staged_id(), name);
         for failure in self.objects.advance(&self.jobs, now.time, build) {
             self.archive.handle_read_failure(&mut self.jobs, failure);
         }

@@ -43,7 +43,8 @@ impl<K: Copy + Ord, E: Send + 'static> ObjectCache<K, E> {
 
     /// Returns the object `key` if it is built, and otherwise queues its build.
     pub fn request_object(&mut self, jobs: &Jobs, now: Time, peer_index: usize, key: K) -> Option<Object> {
-        if !self.entries.contains_key(&key) {
+        // Taking over another peer's entry counts too, or two peers could pass any number of entries to one of them.
+        if self.entries.get(&key).is_none_or(|entry| entry.peer_index != peer_index) {
             let requested = || self.entries.iter().filter(|(_, entry)| entry.peer_index == peer_index);
             let oldest = requested().min_by_key(|(_, entry)| entry.last_request).map(|(&key, _)| key);
             if let Some(oldest) = oldest.filter(|_| requested().count() >= MAX_OBJECTS_PER_PEER) {

@@ -18,8 +18,15 @@ use super::objects::{BuildTask, create_object};
 /// A file that could not be read, and why.
 pub(crate) type ReadFailure = (FileName, HistoryError);
 
-/// Starts the job that builds the object `name`, if `history` suggests that this node has it.
-pub(crate) fn build_object(jobs: &Jobs, history: &History, name: HistoryObject) -> Option<BuildTask<ReadFailure>> {
+/// Starts the job that builds the object `name`, if `history` or the `staged` version suggests that this node has it.
+pub(crate) fn build_object(
+    jobs: &Jobs,
+    history: &History,
+    staged: Option<VersionId>,
+    name: HistoryObject,
+) -> Option<BuildTask<ReadFailure>> {
+    // A file name holds only a part of the digest, so any number of false names would each load a copy of the file.
+    let is_known = |version: VersionId| [history.get_id(version.number), staged].contains(&Some(version));
     let is_valid_range = |first: u64, last: u64| first <= last && last - first < HistoryObject::MAX_VERSION_COUNT;
     Some(match name {
         HistoryObject::Certificates { first, last } if is_valid_range(first, last) => {
@@ -29,11 +36,11 @@ pub(crate) fn build_object(jobs: &Jobs, history: &History, name: HistoryObject) 
                 Ok(create_object(encode(&certified.iter().map(|value| &**value).collect::<Vec<_>>())))
             })
         }
-        HistoryObject::Deltas { first, last } if is_valid_range(first, last.number) => {
+        HistoryObject::Deltas { first, last } if is_valid_range(first, last.number) && is_known(last) => {
             let versions = list_versions(history, first, last)?;
             jobs.spawn_disk(move |disk| read_deltas(disk, &versions))
         }
-        HistoryObject::Snapshot(version) => {
+        HistoryObject::Snapshot(version) if is_known(version) => {
             jobs.spawn_disk(move |disk| read_file(disk, FileName::new(version, FileKind::Snapshot)).map(create_object))
         }
         _ => return None,
