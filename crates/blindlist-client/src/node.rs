@@ -195,7 +195,7 @@ impl ClientNode {
     ///
     /// Returns `None` if a caller holds the lock.
     fn exchange_with_queue(&mut self, now: Time, lookup_count: usize) -> Option<Vec<Lookup>> {
-        self.slots.expire_requests(now);
+        self.slots.expire_requests(now, self.links.each_ref().map(OperatorLink::get_serving_mask));
         let mut guard = match self.shared.queue.try_lock() {
             Ok(guard) => guard,
             Err(TryLockError::Poisoned(error)) => error.into_inner(),

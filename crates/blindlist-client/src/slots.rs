@@ -9,7 +9,7 @@ use std::time::Duration;
 use blindlist_dpf::{Prg, generate_keys};
 use blindlist_link::FrameWriter;
 use blindlist_protocol::messages::client::{ClientLayout, FragmentHeader, SlotHeader};
-use blindlist_protocol::messages::push_frame;
+use blindlist_protocol::messages::{is_sequence_after, push_frame};
 use blindlist_protocol::{Operator, SavedVersion, Trust};
 use blindlist_runtime::{Random, Time};
 use blindlist_table::{Geometry, SUBTABLE_COUNT, get_candidate_rows, verify_answer};
@@ -19,6 +19,9 @@ use zeroize::Zeroize;
 
 use crate::Refusal;
 use crate::queue::{Answer, Hash, Lookup};
+
+/// The responses that may overtake a fragment in the network before it counts as lost.
+const REORDER_TOLERANCE: u32 = 2;
 
 /// What became of the slots that named a version, real and dummy alike.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +106,8 @@ pub(crate) struct SlotTracker {
     deadline: Duration,
     /// Oldest first.
     requests: VecDeque<SentRequest>,
+    /// For each operator and group member, the sequence number in its most recent fragment.
+    answered_sequences: [[u32; 2]; 2],
     /// The outcomes of real slots that the queue has not collected.
     pub outcomes: Vec<(Lookup, Result<Answer, Refusal>)>,
     pub counters: SlotCounters,
@@ -116,6 +121,7 @@ impl SlotTracker {
             slot_count: trust.generation().slots_per_request.into(),
             deadline: trust.generation().deadline(),
             requests: VecDeque::new(),
+            answered_sequences: Default::default(),
             outcomes: Vec::new(),
             counters: SlotCounters::default(),
         }
@@ -172,6 +178,7 @@ impl SlotTracker {
     /// Adds the body of a fragment frame to its slot, and verifies the slot once both shares are complete.
     pub fn handle_fragment(&mut self, now: Time, source: FrameSource, body: &[u8]) -> Option<()> {
         let (header, fragment) = FragmentHeader::ref_from_prefix(body).ok()?;
+        self.answered_sequences[source.operator.index()][source.member_index] = header.sequence.get();
         let request = self.requests.iter_mut().find(|request| request.sequence == header.sequence.get())?;
         let entry = request.slots.get_mut(usize::from(header.slot_index.get()))?;
         let slot = entry.as_mut()?;
@@ -199,10 +206,21 @@ impl SlotTracker {
         Some(())
     }
 
-    /// Gives up the slots that are half a deadline overdue, so that their lookups take new slots.
-    pub fn expire_requests(&mut self, now: Time) {
+    /// Gives up lost slots, so that their lookups take new ones. `serving_masks` is indexed by operator.
+    ///
+    /// Frontends answer in order, so a request is lost once every serving one has moved on, or half a deadline overdue.
+    pub fn expire_requests(&mut self, now: Time, serving_masks: [u8; 2]) {
+        let is_overtaken = |sequence: u32| {
+            serving_masks.iter().zip(&self.answered_sequences).all(|(&mask, sequences)| {
+                let has_moved_on =
+                    |index: usize| is_sequence_after(sequences[index], sequence.wrapping_add(REORDER_TOLERANCE));
+                mask != 0 && (0..sequences.len()).filter(|index| mask >> index & 1 == 1).all(has_moved_on)
+            })
+        };
         let is_over = |request: &mut SentRequest| {
-            now - request.send_time > self.deadline * 3 / 2 || request.slots.iter().all(Option::is_none)
+            request.slots.iter().all(Option::is_none)
+                || is_overtaken(request.sequence)
+                || now - request.send_time > self.deadline * 3 / 2
         };
         while let Some(request) = self.requests.pop_front_if(is_over) {
             for slot in request.slots.into_iter().flatten() {

@@ -300,3 +300,15 @@ fn wait_returns_to_normal_after_a_stall_of_every_worker() {
     // A tick for a slot, a tick for its batch, `reply_delay_ms`, and the lead time and network.
     assert_eq!(cluster.collect_results(Duration::from_millis(25 + 25 + 100 + 15)).answer_count, 1);
 }
+
+#[test]
+fn lost_request_is_retried_before_its_deadline() {
+    let mut cluster = start_reference(1, 12);
+    let frontends = [0, 1].map(|index| cluster.get_host(Operator::B, Role::Frontend, index));
+    cluster.world.partition_one_way(&[cluster.clients[0].0], &frontends);
+    cluster.submit_check(0, 1);
+    cluster.world.run_for(Duration::from_millis(40));
+    cluster.world.heal_partitions();
+    assert_eq!(cluster.collect_results(Duration::from_millis(400)).answer_count, 1);
+    assert_ne!(cluster.get_client_status(0).slots.lost, 0);
+}
