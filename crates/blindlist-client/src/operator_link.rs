@@ -9,7 +9,7 @@ use std::time::Duration;
 use blindlist_link::{ClientLink, FrameWriter, Frames, Shape};
 use blindlist_protocol::messages::client::{Admission, Intent, RequestHeader, ResponseStatus, Ticket};
 use blindlist_protocol::messages::{Message, is_sequence_after};
-use blindlist_protocol::{Directory, NodeId, Operator, Role, Trust};
+use blindlist_protocol::{Directory, DirectoryGroup, NodeId, Operator, Role, Trust};
 use blindlist_runtime::{Now, Random, Time, Transmit};
 
 /// The most groups that a client asks before it takes the service to be full.
@@ -110,10 +110,17 @@ impl OperatorLink {
             .filter(|&serial| serial > self.directory.serial)
     }
 
+    /// Stays in the group if it is still listed. A member that has moved gets a new session; the other is not affected.
     pub fn set_directory(&mut self, directory: Directory) {
-        let current = self.group_position.map(|position| &self.directory.groups[position]);
-        self.group_position = directory.groups.iter().position(|group| Some(group) == current);
+        let group_index = self.group_position.map(|position| self.directory.groups[position].index);
+        self.group_position = directory.groups.iter().position(|group| Some(group.index) == group_index);
         self.directory = directory;
+        let Some(group) = self.group_position.map(|position| &self.directory.groups[position]) else { return };
+        for (member_index, &address) in group.frontends.iter().enumerate() {
+            if self.members[member_index].link.get_address() != address {
+                self.members[member_index] = self.create_member(group, member_index);
+            }
+        }
     }
 
     /// Starts new sessions with the same group, after a time in which the client sent nothing.
@@ -226,20 +233,15 @@ impl OperatorLink {
             None => random.next_below(group_count as u64) as usize,
         };
         let group = &self.directory.groups[position];
-        let members = group.frontends.iter().enumerate().map(|(member_index, &address)| {
-            let node_index = group.index as usize * group.frontends.len() + member_index;
-            let node = NodeId::new(self.operator, Role::Frontend, node_index);
-            let link = ClientLink::new(
-                address,
-                node.into(),
-                self.shape,
-                self.route,
-                self.trust.get_prologue(),
-                self.trust.clone(),
-            );
-            Member { link, status: None, unanswered_since: None, is_silent: false }
-        });
-        self.members = members.collect();
+        self.members = (0..group.frontends.len()).map(|member_index| self.create_member(group, member_index)).collect();
         (self.group_position, self.ticket, self.leave_time, self.has_left) = (Some(position), None, None, false);
+    }
+
+    fn create_member(&self, group: &DirectoryGroup, member_index: usize) -> Member {
+        let node =
+            NodeId::new(self.operator, Role::Frontend, group.index as usize * group.frontends.len() + member_index);
+        let (address, prologue) = (group.frontends[member_index], self.trust.get_prologue());
+        let link = ClientLink::new(address, node.into(), self.shape, self.route, prologue, self.trust.clone());
+        Member { link, status: None, unanswered_since: None, is_silent: false }
     }
 }

@@ -1,9 +1,9 @@
 //! The TOML files of nodes and agents. A relative path in a file is relative to that file's directory.
 
-use std::fs::{self, OpenOptions};
-use std::io::{Read, Write};
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read, Write};
 use std::net::{IpAddr, SocketAddr};
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -16,6 +16,8 @@ use crate::ClusterError;
 use crate::error::wrap_file_error;
 
 const MAX_FILE_SIZE: u64 = 16 << 20;
+const PUBLIC_MODE: u32 = 0o644;
+const SECRET_MODE: u32 = 0o600;
 
 /// The configuration file of a publisher, store, worker or frontend. The secret file determines which node it is.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -72,6 +74,13 @@ pub struct PublisherSection {
     pub popular_sites_file: Option<PathBuf>,
 }
 
+impl PublisherSection {
+    pub(crate) fn iter_paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        let optional_paths = [&mut self.feed_directory, &mut self.filter_directory, &mut self.popular_sites_file];
+        optional_paths.into_iter().flatten().chain([&mut self.api_socket])
+    }
+}
+
 /// A node's configuration with every referenced file read.
 #[derive(Clone, Debug)]
 pub struct LoadedNode {
@@ -91,14 +100,7 @@ impl NodeFile {
         let optional_paths =
             [&mut file.replication_file, &mut file.topology_file, &mut file.directory_file, &mut file.partition_file];
         paths.extend(optional_paths.into_iter().flatten());
-        if let Some(publisher) = &mut file.publisher {
-            paths.push(&mut publisher.api_socket);
-            paths.extend(
-                [&mut publisher.feed_directory, &mut publisher.filter_directory, &mut publisher.popular_sites_file]
-                    .into_iter()
-                    .flatten(),
-            );
-        }
+        paths.extend(file.publisher.iter_mut().flat_map(PublisherSection::iter_paths));
         paths.into_iter().for_each(|relative| *relative = resolve_path(path, relative));
         Ok(file)
     }
@@ -136,6 +138,20 @@ pub struct AgentFile {
     pub filter_source: Option<String>,
     /// For fault tests: the agent discards all datagrams while this file exists.
     pub partition_file: Option<PathBuf>,
+    /// Makes the agent a canary.
+    pub canary: Option<CanarySection>,
+}
+
+/// The `[canary]` section.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CanarySection {
+    /// URLs that every version lists.
+    pub listed: Vec<String>,
+    /// URLs that no version lists.
+    pub unlisted: Vec<String>,
+    /// The time between two checks.
+    pub interval_ms: NonZeroU32,
 }
 
 impl AgentFile {
@@ -156,7 +172,7 @@ pub fn resolve_path(file_path: &Path, path: &Path) -> PathBuf {
 
 fn read_text(path: &Path) -> Result<Zeroizing<String>, ClusterError> {
     let mut text = Zeroizing::new(String::new());
-    let result = fs::File::open(path).and_then(|file| file.take(MAX_FILE_SIZE + 1).read_to_string(&mut text));
+    let result = File::open(path).and_then(|file| file.take(MAX_FILE_SIZE + 1).read_to_string(&mut text));
     if result.map_err(wrap_file_error("read", path))? as u64 > MAX_FILE_SIZE {
         return Err(report_invalid_file(path, format!("it exceeds {MAX_FILE_SIZE} bytes")));
     }
@@ -186,21 +202,47 @@ pub fn read_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ClusterEr
 
 /// Writes `value` to the new file `path`, creating its directory.
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), ClusterError> {
-    write_toml_with_mode(path, value, 0o644)
+    save_toml(path, value, |text| create_file(path, text, PUBLIC_MODE))
 }
 
 /// Writes `value` to the new file `path` with mode 0600, creating its directory.
 pub fn write_secret_toml(path: &Path, value: &impl Serialize) -> Result<(), ClusterError> {
-    write_toml_with_mode(path, value, 0o600)
+    save_toml(path, value, |text| create_file(path, text, SECRET_MODE))
 }
 
-fn write_toml_with_mode(path: &Path, value: &impl Serialize, mode: u32) -> Result<(), ClusterError> {
+/// Like [`write_toml`], but atomically replaces an existing file.
+pub fn replace_toml(path: &Path, value: &impl Serialize) -> Result<(), ClusterError> {
+    save_toml(path, value, |text| replace_file(path, |path| create_file(path, text, PUBLIC_MODE)))
+}
+
+/// Like [`write_secret_toml`], but atomically replaces an existing file.
+pub(crate) fn replace_secret_toml(path: &Path, value: &impl Serialize) -> Result<(), ClusterError> {
+    save_toml(path, value, |text| replace_file(path, |path| create_file(path, text, SECRET_MODE)))
+}
+
+fn save_toml(
+    path: &Path,
+    value: &impl Serialize,
+    write: impl FnOnce(&str) -> io::Result<()>,
+) -> Result<(), ClusterError> {
     let text = Zeroizing::new(toml::to_string_pretty(value).map_err(|error| report_invalid_file(path, error))?);
-    let write = || {
-        path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()
-    };
-    write().map_err(wrap_file_error("write", path))
+    write(&text).map_err(wrap_file_error("write", path))
+}
+
+fn create_file(path: &Path, text: &str, mode: u32) -> io::Result<()> {
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()
+}
+
+/// Lets `create` make a temporary file, and moves that to `path` durably.
+pub(crate) fn replace_file(path: &Path, create: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+    let (directory, temporary_path) = (path.parent().unwrap_or(path), path.with_added_extension("tmp"));
+    fs::create_dir_all(directory)?;
+    let _ = fs::remove_file(&temporary_path);
+    create(&temporary_path)?;
+    File::open(&temporary_path)?.sync_all()?;
+    fs::rename(temporary_path, path)?;
+    File::open(directory)?.sync_all()
 }

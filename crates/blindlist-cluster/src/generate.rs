@@ -5,14 +5,14 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use blindlist_protocol::{Deployment, DeploymentSpec, NodeId, Operator, Party, Role, SecretKey};
+use blindlist_protocol::{Deployment, DeploymentSpec, NodeId, Operator, Party, Role};
 use blindlist_runtime::{OsRandom, read_clock};
 use blindlist_table::Change;
-use serde::{Deserialize, Serialize};
 
 use crate::config::{AgentFile, NodeFile, PublisherSection, WorkerSection, write_secret_toml, write_toml};
 use crate::layout::{ClusterFile, FORMAT_VERSION, Layout, ProcessEntry};
 use crate::ports::find_free_ports;
+use crate::site::RootKey;
 use crate::{ClusterError, Host, Placement, ProcessName};
 
 /// The `datagram_size` for server links on loopback, whose MTU is 65,536 bytes.
@@ -63,12 +63,6 @@ impl Default for ClusterOptions {
             feed_directory: None,
         }
     }
-}
-
-/// The contents of a root key file.
-#[derive(Serialize, Deserialize)]
-struct RootFile {
-    root_key: SecretKey,
 }
 
 /// Assigns a host and consecutive ports to each process.
@@ -179,7 +173,7 @@ fn write_shared_files(layout: &Layout, deployment: &Deployment) -> Result<(), Cl
         write_toml(&layout.get_public_file(&format!("{operator}-directory")), &deployment.directories[index])?;
     }
     for (party, root_key) in Party::ALL.into_iter().zip(deployment.root_secrets.clone()) {
-        write_secret_toml(&layout.root.join(format!("roots/{party}.toml")), &RootFile { root_key })?;
+        write_secret_toml(&layout.root.join(format!("roots/{party}.toml")), &RootKey { root_key })?;
     }
     Ok(())
 }
@@ -219,5 +213,6 @@ fn create_agent_file(entry: &ProcessEntry, spec: &DeploymentSpec, plan: &mut Add
         management_address: Some(entry.management_address),
         filter_source: spec.generation.prefilter_bits.map(|_| paths.get_filter_directory().display().to_string()),
         partition_file: Some(paths.get_run_file(entry.name, "partitioned")),
+        canary: None,
     }
 }

@@ -27,6 +27,13 @@ pub struct StatusReport {
     pub details: serde_json::Value,
 }
 
+impl StatusReport {
+    /// Returns the field of `details` at the JSON `pointer`. Stores and publishers nest their common fields.
+    pub fn find_detail(&self, pointer: &str) -> Option<&serde_json::Value> {
+        [&self.details, &self.details["replica"]].into_iter().find_map(|details| details.pointer(pointer))
+    }
+}
+
 /// Whether a process does its job, and for which version.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {

@@ -71,7 +71,8 @@ impl Placement {
     }
 }
 
-fn matches_pattern(name: ProcessName, pattern: &str) -> bool {
+/// Returns whether `pattern`, in the form of [`Host::processes`], selects `name`.
+pub fn matches_pattern(name: ProcessName, pattern: &str) -> bool {
     let text = name.to_string();
     let (Some(node), Some((prefix, indices))) = (name.get_node(), pattern.rsplit_once('-')) else {
         return text == pattern;

@@ -17,7 +17,7 @@ const PORT_RANGE: Range<usize> = 10_000..32_768;
 ///
 /// A cursor that the user's processes share makes the search round-robin. A cluster that is starting or stopped has
 /// bound none of its ports, and the cursor keeps them from other clusters until the range wraps.
-pub(crate) fn find_free_ports(port_count: usize) -> Result<u16, ClusterError> {
+pub fn find_free_ports(port_count: usize) -> Result<u16, ClusterError> {
     let cursor_file = lock_cursor_file().ok();
     let mut bytes = [0; 2];
     let mut start = match &cursor_file {

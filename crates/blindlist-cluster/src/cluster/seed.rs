@@ -1,7 +1,7 @@
 //! The first version, which reaches the stores and the publisher as a seed file.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::Path;
 
 use blindlist_protocol::{NodeId, Role, Trust};
@@ -10,7 +10,7 @@ use blindlist_server::{SEED_FILE_NAME, create_seed_file};
 use blindlist_table::Change;
 
 use super::LocalCluster;
-use crate::config::NodeFile;
+use crate::config::{NodeFile, replace_file};
 use crate::error::wrap_file_error;
 use crate::synthetic::create_synthetic_record;
 use crate::{ClusterError, ProcessName};
@@ -60,15 +60,4 @@ impl LocalCluster {
         }
         Ok(())
     }
-}
-
-/// Lets `create` make a temporary file, and moves that to `path` durably.
-fn replace_file(path: &Path, create: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
-    let (directory, temporary_path) = (path.parent().unwrap_or(path), path.with_added_extension("tmp"));
-    fs::create_dir_all(directory)?;
-    let _ = fs::remove_file(&temporary_path);
-    create(&temporary_path)?;
-    File::open(&temporary_path)?.sync_all()?;
-    fs::rename(temporary_path, path)?;
-    File::open(directory)?.sync_all()
 }

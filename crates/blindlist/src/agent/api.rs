@@ -9,11 +9,12 @@ use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
 
 use anyhow::Result;
-use blindlist_client::{CallerId, CheckEvent, CheckReport, CheckUpdate, Checker};
+use blindlist_client::{CallerId, CheckEvent, CheckReport, CheckUpdate};
 use blindlist_cluster::agent_api::{Event, MAX_PENDING_CHECKS, Request};
 use blindlist_cluster::local_socket::{read_message, write_message};
 use blindlist_runtime::{lower_thread_priority, read_clock};
 
+use super::clients::ActiveChecker;
 use crate::service::serve_local_api;
 
 const MAX_CONNECTIONS: usize = 256;
@@ -29,14 +30,14 @@ impl PendingChecks {
 }
 
 /// Takes checks at the Unix socket `path`.
-pub(super) fn serve_checks(path: &Path, checker: Checker) -> Result<()> {
+pub(super) fn serve_checks(path: &Path, checker: ActiveChecker) -> Result<()> {
     serve_local_api(path, MAX_CONNECTIONS, move |stream| serve_connection(stream, &checker))
 }
 
-fn serve_connection(mut stream: &UnixStream, checker: &Checker) -> io::Result<()> {
+fn serve_connection(mut stream: &UnixStream, checker: &ActiveChecker) -> io::Result<()> {
     lower_thread_priority();
-    let queue_capacity = checker.get_status(read_clock()).queue_capacity;
-    let check_timeout_ms = checker.get_check_timeout().as_millis() as u64;
+    let queue_capacity = checker.get_status().0.queue_capacity;
+    let check_timeout_ms = checker.get_checker().get_check_timeout().as_millis() as u64;
     write_message(&mut stream, &Event::Hello { queue_capacity, check_timeout_ms })?;
 
     let pending = &PendingChecks::default();
@@ -54,7 +55,7 @@ fn serve_connection(mut stream: &UnixStream, checker: &Checker) -> io::Result<()
 
 fn read_requests(
     stream: &UnixStream,
-    checker: &Checker,
+    checker: &ActiveChecker,
     events: mpsc::Sender<CheckEvent>,
     permits: mpsc::SyncSender<()>,
     pending: &PendingChecks,
@@ -67,7 +68,7 @@ fn read_requests(
         permits.send(()).map_err(io::Error::other)?;
         pending.lock().insert(check_id, (request.id, request.url.to_text()));
         let caller = CallerId(caller_hasher.hash_one(&request.caller));
-        checker.submit_check(read_clock(), caller, check_id, request.url.as_bytes(), &events);
+        checker.get_checker().submit_check(read_clock(), caller, check_id, request.url.as_bytes(), &events);
     }
     Ok(())
 }

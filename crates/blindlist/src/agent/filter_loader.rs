@@ -2,6 +2,7 @@
 
 use std::io::Read;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -51,8 +52,8 @@ impl FilterSource {
     }
 }
 
-/// Installs files from `source` whenever the client needs one. Never returns.
-pub fn load_filter_files(source: &FilterSource, trust: &Trust, checker: &Checker) {
+/// Installs files from `source` whenever the client needs one, until `stop_flag` is set.
+pub fn load_filter_files(source: &FilterSource, trust: &Trust, checker: &Checker, stop_flag: &AtomicBool) {
     let (geometry, prefix_bits) = (trust.geometry(), trust.generation().prefilter_bits.unwrap_or_default().into());
     let max_payload_size =
         get_max_prefilter_size(geometry, prefix_bits).max(get_max_prefilter_delta_size(geometry, prefix_bits));
@@ -63,7 +64,7 @@ pub fn load_filter_files(source: &FilterSource, trust: &Trust, checker: &Checker
         checker.install_filter_file(read_clock(), reader).with_context(|| format!("cannot install {name}"))
     };
     let (mut interval, mut previous_error) = (POLL_INTERVAL, String::new());
-    loop {
+    while !stop_flag.load(Ordering::Relaxed) {
         std::thread::sleep(interval);
         let status = checker.get_status(read_clock());
         if !status.needs_filter_file {

@@ -1,5 +1,6 @@
 //! `export`: the records of a saved version.
 
+use std::borrow::Cow;
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -10,7 +11,7 @@ use blindlist_cluster::local_socket::write_message;
 use blindlist_cluster::{LocalCluster, StoreDirectories};
 use blindlist_protocol::{Operator, Trust};
 use blindlist_table::ThreatType;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::output::convert_output_error;
 
@@ -39,12 +40,12 @@ pub struct Arguments {
     seed_file: Option<PathBuf>,
 }
 
-#[derive(Serialize)]
-struct ExportLine<'a> {
+#[derive(Serialize, Deserialize)]
+pub struct ExportLine<'a> {
     #[serde(with = "hex")]
-    hash: [u8; 32],
-    threat_type: ThreatType,
-    detail: &'a str,
+    pub hash: [u8; 32],
+    pub threat_type: ThreatType,
+    pub detail: Cow<'a, str>,
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
@@ -65,7 +66,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     records.sort_unstable();
     let mut output = BufWriter::new(std::io::stdout().lock());
     let result = records.iter().try_for_each(|record| {
-        let line = ExportLine { hash: record.hash(), threat_type: record.threat_type(), detail: record.detail() };
+        let line =
+            ExportLine { hash: record.hash(), threat_type: record.threat_type(), detail: record.detail().into() };
         write_message(&mut output, &line)
     });
     result.and_then(|()| output.flush()).map_err(convert_output_error)?;

@@ -8,8 +8,12 @@ mod demo;
 mod explain;
 mod export;
 mod extension;
+mod init;
 mod plan;
 mod publish;
+mod selection;
+mod spec;
+mod status;
 mod workloads;
 
 use std::process::ExitCode;
@@ -54,6 +58,12 @@ pub enum Command {
     Load(blindlist_loadgen::LoadOptions),
     /// Check packet captures for constant traffic
     Audit(audit::Arguments),
+    /// Create the keys and the configuration of one party of a real deployment
+    Init(init::Arguments),
+    /// Show every node, and whether it is safe to restart
+    Status(status::Arguments),
+    /// Run a server in the foreground, in the role that its secret file is delegated to
+    Node(roles::NodeArguments),
     /// Run a frontend in the foreground
     Frontend(roles::NodeArguments),
     /// Run a worker in the foreground
@@ -85,6 +95,9 @@ impl Command {
             Self::VerifyHistory(arguments) => workloads::run_verify_history(arguments),
             Self::Load(options) => workloads::run_load(options),
             Self::Audit(arguments) => audit::run(arguments),
+            Self::Init(arguments) => init::run(arguments),
+            Self::Status(arguments) => status::run(arguments),
+            Self::Node(arguments) => roles::run_node(arguments).map(succeed),
             Self::Frontend(arguments) => roles::run_frontend(arguments).map(succeed),
             Self::Worker(arguments) => roles::run_worker(arguments).map(succeed),
             Self::Store(arguments) => roles::run_store(arguments).map(succeed),

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use blindlist_cluster::config::{LoadedNode, NodeFile};
 use blindlist_cluster::management::Health;
 use blindlist_protocol::{NodeConfig, Role, Trust};
@@ -22,6 +22,8 @@ use crate::service::Service;
 
 /// The link thread takes status snapshots on a timer, so that management requests do not affect its timing.
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
+/// A node whose link thread has taken no snapshot for this long is not ready.
+const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct NodeArguments {
@@ -33,6 +35,16 @@ pub struct NodeArguments {
     data_directory: Option<PathBuf>,
 }
 
+/// Runs the role that the secret file is delegated to.
+pub fn run_node(arguments: NodeArguments) -> Result<()> {
+    match NodeFile::load(&arguments.config)?.config.node.role {
+        Role::Publisher => run_publisher(arguments),
+        Role::Store => run_store(arguments),
+        Role::Worker => run_worker(arguments.into()),
+        Role::Frontend => run_frontend(arguments),
+    }
+}
+
 /// A server state machine, as its process manages it.
 trait ManagedNode: Node {
     type Status: Serialize + Send + Sync + 'static;
@@ -41,9 +53,7 @@ trait ManagedNode: Node {
 
     fn get_health(status: &Self::Status) -> Health;
 
-    fn apply_config(&mut self, _config: &NodeConfig, _now: Now) -> Result<()> {
-        bail!("this role reads its configuration only at start")
-    }
+    fn apply_config(&mut self, config: &NodeConfig, now: Now) -> Result<()>;
 }
 
 /// A process between reading its configuration and running its node.
@@ -78,11 +88,20 @@ impl NodeProcess {
     /// Runs `node` until a signal stops it.
     fn run<N: ManagedNode>(self, mut node: N, mut between_steps: impl FnMut(&mut N)) -> Result<()> {
         let new_configs = self.watch_config()?;
-        let snapshot = Arc::new(Mutex::new(Arc::new(node.create_snapshot(read_clock()))));
+        let snapshot = Arc::new(Mutex::new(Arc::new((read_clock().time, node.create_snapshot(read_clock())))));
         let shared_snapshot = Arc::clone(&snapshot);
+        let delegation_not_after = self.loaded.secret.delegation.get_unverified().not_after;
+        let generation = self.trust.generation().clone();
         let get_status = move || {
-            let status = Arc::clone(&shared_snapshot.lock().expect("the snapshot lock is held only to copy a pointer"));
-            (N::get_health(&status), serde_json::to_value(&*status).unwrap_or_default())
+            let snapshot =
+                Arc::clone(&shared_snapshot.lock().expect("the snapshot lock is held only to copy a pointer"));
+            let (time, status) = &*snapshot;
+            let (mut health, mut details) = (N::get_health(status), serde_json::to_value(status).unwrap_or_default());
+            health.is_ready &= read_clock().time - *time <= MAX_SNAPSHOT_AGE;
+            details["delegation_not_after"] = delegation_not_after.into();
+            details["generation"] = generation.number.into();
+            details["max_records"] = generation.max_records.into();
+            (health, details)
         };
         self.service.serve_management(self.loaded.file.management_address, Box::new(get_status))?;
         let mut next_snapshot_time = read_clock().time;
@@ -97,7 +116,7 @@ impl NodeProcess {
                 log_reload_result(node.apply_config(&config, now));
             }
             if let Ok(mut snapshot) = snapshot.try_lock() {
-                *snapshot = Arc::new(node.create_snapshot(now));
+                *snapshot = Arc::new((now.time, node.create_snapshot(now)));
             }
         })
     }
@@ -105,10 +124,11 @@ impl NodeProcess {
     /// Reads and validates the configuration after each `SIGHUP`.
     fn watch_config(&self) -> Result<mpsc::Receiver<NodeConfig>> {
         let (sender, receiver) = mpsc::channel();
-        let (path, secret) = (self.config_path.clone(), self.loaded.secret.clone());
+        let (path, LoadedNode { config: initial, secret, .. }) = (self.config_path.clone(), self.loaded.clone());
         let load_config = move || -> Result<()> {
             let config = NodeFile::load(&path)?.config;
             config.validate(secret.get_node().role, &secret, read_clock().unix_seconds)?;
+            initial.check_reload(&config)?;
             Ok(sender.send(config)?)
         };
         self.service.handle_reload(move || load_config().unwrap_or_else(|error| log_reload_result(Err(error))))?;

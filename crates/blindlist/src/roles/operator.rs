@@ -22,6 +22,12 @@ pub struct WorkerArguments {
     threads: Option<NonZeroUsize>,
 }
 
+impl From<NodeArguments> for WorkerArguments {
+    fn from(node: NodeArguments) -> Self {
+        Self { node, threads: None }
+    }
+}
+
 pub fn run_worker(arguments: WorkerArguments) -> Result<()> {
     let (process, resources) = NodeProcess::open(arguments.node, Role::Worker)?;
     let section = process.loaded.file.worker.clone().unwrap_or_default();

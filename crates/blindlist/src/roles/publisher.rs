@@ -11,7 +11,7 @@ use blindlist_cluster::local_socket::write_message;
 use blindlist_cluster::management::Health;
 use blindlist_cluster::publisher_api::{PublishReport, Response, read_request};
 use blindlist_feed::{ImportMode, ImportOptions};
-use blindlist_protocol::Role;
+use blindlist_protocol::{NodeConfig, Role};
 use blindlist_runtime::{FileDisk, Now, lower_thread_priority, read_clock};
 use blindlist_server::{Outcome, Publication, PublishError, Publisher, PublisherStatus};
 use blindlist_table::PopularSites;
@@ -141,5 +141,9 @@ impl ManagedNode for Publisher {
 
     fn get_health(status: &PublisherStatus) -> Health {
         Health { is_ready: status.is_leader && status.saved_version.is_some(), version: status.saved_version }
+    }
+
+    fn apply_config(&mut self, config: &NodeConfig, now: Now) -> Result<()> {
+        Ok(self.reload(config, now)?)
     }
 }

@@ -6,12 +6,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use blindlist_cluster::ProcessName;
 use blindlist_cluster::management::{Health, StatusReport, Traffic};
 use blindlist_runtime::{Driver, DriverCounters, PartitionSwitch, Time, read_clock};
 use tokio::runtime::Handle;
+
+use super::metrics::{CONTENT_TYPE, encode_metrics};
 
 /// Returns a role's health and its own status. It runs on the management thread.
 pub type StatusSource = Box<dyn Fn() -> (Health, serde_json::Value) + Send + Sync>;
@@ -26,7 +30,8 @@ struct Reporter {
 
 impl Reporter {
     fn create_report(&self) -> StatusReport {
-        let (health, details) = (self.source)();
+        let (health, mut details) = (self.source)();
+        details["release"] = env!("CARGO_PKG_VERSION").into();
         let counters = &self.counters;
         let traffic = Traffic {
             uptime_ms: (read_clock().time - self.start_time).as_millis() as u64,
@@ -46,11 +51,25 @@ impl Reporter {
 pub(super) fn create_router(name: ProcessName, driver: &Driver, source: StatusSource) -> Router {
     let (counters, partition) = (driver.get_counters(), driver.get_partition_switch());
     let reporter = Reporter { name, start_time: read_clock().time, counters, partition, source };
-    Router::new().route("/status", get(get_status)).with_state(Arc::new(reporter))
+    Router::new()
+        .route("/status", get(get_status))
+        .route("/health", get(get_health))
+        .route("/metrics", get(get_metrics))
+        .with_state(Arc::new(reporter))
 }
 
 async fn get_status(State(reporter): State<Arc<Reporter>>) -> Json<StatusReport> {
     Json(reporter.create_report())
+}
+
+async fn get_health(State(reporter): State<Arc<Reporter>>) -> (StatusCode, &'static str) {
+    let (health, _) = (reporter.source)();
+    if health.is_ready { (StatusCode::OK, "ready\n") } else { (StatusCode::SERVICE_UNAVAILABLE, "not ready\n") }
+}
+
+async fn get_metrics(State(reporter): State<Arc<Reporter>>) -> Result<impl IntoResponse, StatusCode> {
+    let text = encode_metrics(reporter.create_report(), read_clock().unix_seconds);
+    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], text.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?))
 }
 
 /// Serves `router` on `runtime` and returns the bound address.

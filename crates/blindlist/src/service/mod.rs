@@ -2,6 +2,7 @@
 
 mod local_api;
 mod management;
+mod metrics;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -83,6 +84,11 @@ impl Service {
         }
         tracing::info!("{} stopped", self.name);
         Ok(())
+    }
+
+    /// Returns the sockets and the flag that a signal sets, for a process that runs its nodes on other threads.
+    pub fn into_parts(self) -> (Driver, Arc<AtomicBool>) {
+        (self.driver, self.stop_flag)
     }
 
     fn watch_owner(&self) -> Result<()> {

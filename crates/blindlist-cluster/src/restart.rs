@@ -1,0 +1,233 @@
+//! Whether nodes can stop without causing a refusal, judged by the reports of the nodes that would remain.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindlist_protocol::{DeploymentSpec, NodeId, Role, STORE_QUORUM};
+use blindlist_server::DirectorySummary;
+use serde::Deserialize;
+
+use crate::management::{Health, StatusReport};
+
+/// The share of a stopping frontend's clients that the other member must have. Their counts are sampled apart.
+const MIN_SHARED_LEASE_PERCENT: usize = 99;
+
+/// The fields of a frontend's report that the decision needs. Other fields may differ between releases.
+#[derive(Clone, Debug, Deserialize)]
+struct FrontendView {
+    directory: DirectorySummary,
+    lease_count: usize,
+    lease_capacity: usize,
+    unusable_workers: Vec<usize>,
+}
+
+/// What a node reported. A node that did not respond has the default.
+#[derive(Clone, Debug, Default)]
+struct NodeView {
+    health: Health,
+    frontend: Option<FrontendView>,
+}
+
+impl NodeView {
+    fn is_drained(&self) -> bool {
+        self.frontend.as_ref().is_some_and(|view| !view.directory.has_own_group && view.lease_count == 0)
+    }
+
+    fn count_leases(&self) -> usize {
+        self.frontend.as_ref().map_or(0, |view| view.lease_count)
+    }
+}
+
+/// The reports of all nodes of one or more parties.
+#[derive(Clone, Debug)]
+pub struct RestartChecker {
+    spec: DeploymentSpec,
+    nodes: BTreeMap<NodeId, NodeView>,
+}
+
+impl RestartChecker {
+    /// Takes every node, with its report if it responded.
+    pub fn new<'a>(spec: DeploymentSpec, reports: impl Iterator<Item = (NodeId, Option<&'a StatusReport>)>) -> Self {
+        let create_view = |report: &StatusReport| NodeView {
+            health: report.health,
+            frontend: FrontendView::deserialize(&report.details).ok(),
+        };
+        Self {
+            spec,
+            nodes: reports.map(|(node, report)| (node, report.map(create_view).unwrap_or_default())).collect(),
+        }
+    }
+
+    /// Returns why `stopping` must not stop together now, or `None` if they may.
+    pub fn find_obstacle(&self, stopping: &BTreeSet<NodeId>) -> Option<String> {
+        stopping.iter().find_map(|&node| match node.role {
+            Role::Publisher => None,
+            Role::Store => self.check_store(node, stopping),
+            Role::Worker => self.check_worker(node, stopping),
+            Role::Frontend if self.nodes.get(&node).is_some_and(NodeView::is_drained) => None,
+            Role::Frontend if self.spec.generation.frontends_per_client == 1 => self.check_other_groups(node, stopping),
+            Role::Frontend => self.check_other_member(node, stopping),
+        })
+    }
+
+    /// Returns the nodes of `role` and of the party of `node` that would remain, in the block of `size` indices `block`.
+    fn iter_remaining<'a>(
+        &'a self,
+        (node, role): (NodeId, Role),
+        (block, size): (usize, usize),
+        stopping: &'a BTreeSet<NodeId>,
+    ) -> impl Iterator<Item = (usize, &'a NodeView)> {
+        let nodes = self.nodes.iter().filter(move |(other, _)| other.party == node.party && other.role == role);
+        (nodes.filter(|(other, _)| !stopping.contains(other)).map(|(other, view)| (other.index as usize, view)))
+            .filter(move |(index, _)| index / size == block)
+    }
+
+    fn check_store(&self, node: NodeId, stopping: &BTreeSet<NodeId>) -> Option<String> {
+        let stores = self.iter_remaining((node, Role::Store), (0, usize::MAX), stopping);
+        let count = stores.filter(|(_, view)| view.health.is_ready).count();
+        (count < STORE_QUORUM).then(|| format!("{node} would leave {count} ready stores; a quorum is {STORE_QUORUM}"))
+    }
+
+    fn check_worker(&self, node: NodeId, stopping: &BTreeSet<NodeId>) -> Option<String> {
+        let (settings, index) = (&self.spec.settings, node.index as usize);
+        let (worker_count, shard_count) = (settings.get_worker_count(), settings.data_shards + settings.parity_shards);
+        let cell = (index / worker_count, settings.get_frontend_count(&self.spec.generation));
+        let frontends = || self.iter_remaining((node, Role::Frontend), cell, stopping).map(|(_, view)| view);
+        if frontends().all(NodeView::is_drained) {
+            return None;
+        }
+        let Some(served_version) = frontends().filter_map(|view| view.health.version).max() else {
+            return Some(format!("no frontend of the cell of {node} reports a version"));
+        };
+        // A frontend that has just started serves no version and has not heard every worker yet.
+        let serving =
+            frontends().filter(|view| view.health.version.is_some()).filter_map(|view| view.frontend.as_ref());
+        let unusable: BTreeSet<_> = serving.flat_map(|view| &view.unusable_workers).collect();
+        let count = (self.iter_remaining((node, Role::Worker), (index / shard_count, shard_count), stopping))
+            .filter(|(index, view)| {
+                view.health.version >= Some(served_version) && !unusable.contains(&(index % worker_count))
+            })
+            .count();
+        let data_shards = settings.data_shards;
+        (count < data_shards).then(|| {
+            format!("{node} would leave {count} usable workers in its partition; data_shards is {data_shards}")
+        })
+    }
+
+    fn check_other_member(&self, node: NodeId, stopping: &BTreeSet<NodeId>) -> Option<String> {
+        let member_count = usize::from(self.spec.generation.frontends_per_client);
+        let group = (node.index as usize / member_count, member_count);
+        let mut members = self.iter_remaining((node, Role::Frontend), group, stopping);
+        let Some((_, other)) = members.find(|(_, view)| view.health.is_ready) else {
+            return Some(format!("{node} would leave no ready frontend in its group"));
+        };
+        let (own_count, other_count) = (self.nodes.get(&node).map_or(0, NodeView::count_leases), other.count_leases());
+        (other_count * 100 < own_count * MIN_SHARED_LEASE_PERCENT)
+            .then(|| format!("{node} has {own_count} clients and the other member of its group has {other_count}"))
+    }
+
+    fn check_other_groups(&self, node: NodeId, stopping: &BTreeSet<NodeId>) -> Option<String> {
+        let own_party = stopping.iter().filter(|other| other.party == node.party);
+        let moving_count: usize = own_party.filter_map(|other| self.nodes.get(other)).map(NodeView::count_leases).sum();
+        let free_count: usize = (self.iter_remaining((node, Role::Frontend), (0, usize::MAX), stopping))
+            .filter_map(|(_, view)| view.frontend.as_ref().filter(|_| view.health.is_ready))
+            .filter(|view| view.directory.has_own_group)
+            .map(|view| view.lease_capacity.saturating_sub(view.lease_count))
+            .sum();
+        (free_count < moving_count.max(1)).then(|| {
+            format!("{node} would displace {moving_count} clients; other groups have {free_count} free leases")
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindlist_protocol::{Operator, Profile};
+
+    use super::*;
+    use crate::ProcessName;
+
+    fn parse_node(name: &str) -> NodeId {
+        name.parse::<ProcessName>().unwrap().get_node().unwrap()
+    }
+
+    /// Returns operator A with two cells, all ready at version 5, and 3 of 8 leases taken in every group.
+    fn create_checker(profile: Profile) -> RestartChecker {
+        let spec = DeploymentSpec::new(profile, 1000).unwrap();
+        let directory = DirectorySummary { serial: 1, not_after: 0, has_own_group: true };
+        let frontend = FrontendView { directory, lease_count: 3, lease_capacity: 8, unusable_workers: Vec::new() };
+        let counts = [(Role::Store, 3), (Role::Worker, 2 * spec.settings.get_worker_count()), (Role::Frontend, 4)];
+        let nodes = counts.into_iter().flat_map(|(role, count)| {
+            let health = Health { is_ready: true, version: Some(5) };
+            let view = NodeView { health, frontend: (role == Role::Frontend).then(|| frontend.clone()) };
+            (0..count).map(move |index| (NodeId::new(Operator::A, role, index), view.clone()))
+        });
+        RestartChecker { nodes: nodes.collect(), spec }
+    }
+
+    impl RestartChecker {
+        fn is_safe(&self, names: &str) -> bool {
+            self.find_obstacle(&names.split(' ').map(parse_node).collect()).is_none()
+        }
+
+        fn get_view(&mut self, name: &str) -> &mut NodeView {
+            self.nodes.get_mut(&parse_node(name)).unwrap()
+        }
+
+        fn get_frontend(&mut self, name: &str) -> &mut FrontendView {
+            self.get_view(name).frontend.as_mut().unwrap()
+        }
+    }
+
+    #[test]
+    fn healthy_operator_tolerates_one_node_of_each_redundant_set() {
+        let checker = create_checker(Profile::Small);
+        assert!(checker.is_safe("a-store-0 a-worker-0 a-worker-3 a-worker-6 a-frontend-0 a-frontend-3 publisher-0"));
+        for names in ["a-store-0 a-store-2", "a-worker-3 a-worker-5", "a-frontend-2 a-frontend-3"] {
+            assert!(!checker.is_safe(names), "{names}");
+        }
+    }
+
+    #[test]
+    fn unresponsive_stale_and_unusable_peers_do_not_count() {
+        let mut checker = create_checker(Profile::Small);
+        *checker.get_view("a-store-1") = NodeView::default();
+        checker.get_view("a-worker-1").health.version = Some(4);
+        checker.get_frontend("a-frontend-3").unusable_workers = vec![4];
+        checker.get_frontend("a-frontend-1").lease_count = 2;
+        for name in ["a-store-0", "a-worker-0", "a-worker-9", "a-frontend-0"] {
+            assert!(!checker.is_safe(name), "{name}");
+        }
+        assert!(checker.is_safe("a-store-1 a-worker-1 a-worker-3 a-worker-10 a-frontend-1"));
+    }
+
+    #[test]
+    fn cell_may_stop_once_it_is_unlisted_and_has_no_clients() {
+        let mut checker = create_checker(Profile::Small);
+        let cell = "a-frontend-2 a-frontend-3 a-worker-6 a-worker-7 a-worker-8";
+        for name in ["a-frontend-2", "a-frontend-3"] {
+            checker.get_frontend(name).directory.has_own_group = false;
+        }
+        for name in ["a-frontend-2", "a-frontend-3"] {
+            assert!(!checker.is_safe(cell));
+            checker.get_frontend(name).lease_count = 0;
+        }
+        assert!(checker.is_safe(cell) && checker.is_safe("a-worker-6 a-worker-7"));
+    }
+
+    #[test]
+    fn only_frontend_of_a_group_needs_free_leases_in_listed_groups() {
+        let mut checker = create_checker(Profile::Fleet);
+        assert!(checker.is_safe("a-frontend-0 a-frontend-1"));
+        checker.get_frontend("a-frontend-2").directory.has_own_group = false;
+        assert!(checker.is_safe("a-frontend-0") && !checker.is_safe("a-frontend-0 a-frontend-1"));
+    }
+
+    #[test]
+    fn nothing_is_safe_without_reports() {
+        for profile in [Profile::Small, Profile::Fleet] {
+            let mut checker = create_checker(profile);
+            checker.nodes.values_mut().for_each(|view| *view = NodeView::default());
+            assert!(["a-store-0", "a-worker-0", "a-frontend-0"].iter().all(|name| !checker.is_safe(name)));
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! The hosts and ports of a site's nodes.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+use blindlist_protocol::{
+    DeploymentSpec, NodeId, Role, STORE_COUNT, SocketPurpose, Topology, TrustAnchors, create_topology,
+};
+
+use super::SiteFile;
+use crate::{ClusterError, Host, Placement, ProcessName};
+
+const PORTS_PER_NODE: usize = 2;
+
+/// Where one node runs.
+#[derive(Clone, Debug)]
+struct Location {
+    host: String,
+    ip: IpAddr,
+    /// The internal UDP port and the management TCP port. The next UDP port faces clients or other parties.
+    port: u16,
+}
+
+/// A site's files, resolved to one location per node.
+#[derive(Clone, Debug)]
+pub struct SitePlan {
+    /// The contents of `site.toml`.
+    pub file: SiteFile,
+    /// The publisher's spec, with the site's own settings.
+    pub spec: DeploymentSpec,
+    /// The root keys and the signed generation.
+    pub anchors: TrustAnchors,
+    locations: BTreeMap<NodeId, Location>,
+}
+
+impl SitePlan {
+    pub(super) fn new(file: SiteFile, spec: DeploymentSpec, anchors: TrustAnchors) -> Result<Self, ClusterError> {
+        check_references(&file).map_err(ClusterError::InvalidRequest)?;
+        let port_indices = assign_port_indices(&file, &spec);
+        let placement = Placement { hosts: file.hosts.clone(), ..Placement::default() };
+        let hosts = placement.assign_hosts(&port_indices.keys().copied().map(ProcessName::from).collect())?;
+        let addresses = placement.resolve_addresses()?;
+        let locate = |(node, port_index): (NodeId, usize)| {
+            let (host, port) = (hosts[&node.into()], usize::from(file.base_port) + PORTS_PER_NODE * port_index);
+            if file.base_port == 0 || port + PORTS_PER_NODE > 1 << 16 {
+                return Err(ClusterError::InvalidRequest(format!(
+                    "base_port {} gives {node} port {port}; expected 1 to 65534",
+                    file.base_port
+                )));
+            }
+            Ok((node, Location { host: host.to_owned(), ip: addresses[host], port: port as u16 }))
+        };
+        let locations = port_indices.into_iter().map(locate).collect::<Result<_, _>>()?;
+        Ok(Self { file, spec, anchors, locations })
+    }
+
+    /// Returns each node of the site with the name of its host.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = (NodeId, &str)> {
+        self.locations.iter().map(|(&node, location)| (node, location.host.as_str()))
+    }
+
+    /// Returns the management endpoint of one of the site's nodes.
+    pub fn get_management_address(&self, node: NodeId) -> SocketAddr {
+        let location = &self.locations[&node];
+        SocketAddr::new(
+            if self.file.expose_management { location.ip } else { Ipv4Addr::LOCALHOST.into() },
+            location.port,
+        )
+    }
+
+    pub(super) fn get_host(&self, node: NodeId) -> &Host {
+        &self.file.hosts[&self.locations[&node].host]
+    }
+
+    pub(super) fn get_address(&self, node: NodeId, purpose: SocketPurpose) -> SocketAddr {
+        let Location { host, ip, port } = &self.locations[&node];
+        match purpose {
+            SocketPurpose::Internal => SocketAddr::new(*ip, *port),
+            SocketPurpose::Replication | SocketPurpose::Public => {
+                SocketAddr::new(*self.file.public_addresses.get(host).unwrap_or(ip), port + 1)
+            }
+        }
+    }
+
+    /// Returns the operator's topology, or `None` for the publisher.
+    pub(super) fn create_topology(&self) -> Option<Topology> {
+        let operator = self.file.party.operator()?;
+        let mut get_address = |role, index, purpose| self.get_address(NodeId::new(operator, role, index), purpose);
+        Some(create_topology(&self.spec, self.file.cells.iter().copied(), &mut get_address))
+    }
+}
+
+fn check_references(file: &SiteFile) -> Result<(), String> {
+    if file.party.operator().is_some() == file.cells.is_empty() {
+        return Err(format!("cells is {:?}; an operator needs at least one, and the publisher none", file.cells));
+    }
+    if let Some(cell) = file.cells.iter().find(|&&cell| cell > Topology::MAX_CELL_INDEX) {
+        return Err(format!("cells has {cell}; expected 0 to {}", Topology::MAX_CELL_INDEX));
+    }
+    if let Some(cell) = file.drained_cells.iter().find(|cell| !file.cells.contains(cell)) {
+        return Err(format!("drained_cells has {cell}, which is not in cells {:?}", file.cells));
+    }
+    match file.public_addresses.keys().find(|host| !file.hosts.contains_key(*host)) {
+        Some(host) => Err(format!("public_addresses has {host:?}, which is not in hosts")),
+        None => Ok(()),
+    }
+}
+
+/// Numbers the nodes so that adding or removing a cell changes no other node's ports.
+fn assign_port_indices(file: &SiteFile, spec: &DeploymentSpec) -> BTreeMap<NodeId, usize> {
+    let Some(operator) = file.party.operator() else {
+        return (0..spec.publisher_count).map(|index| (NodeId::new_publisher(index), index)).collect();
+    };
+    let mut indices: BTreeMap<_, _> =
+        (0..STORE_COUNT).map(|index| (NodeId::new(operator, Role::Store, index), index)).collect();
+    let frontend_count = spec.settings.get_frontend_count(&spec.generation);
+    let worker_count = spec.settings.get_worker_count();
+    for &cell in &file.cells {
+        let list_nodes = |role, count: usize| {
+            (cell * count..(cell + 1) * count).map(move |index| NodeId::new(operator, role, index))
+        };
+        let nodes = list_nodes(Role::Frontend, frontend_count).chain(list_nodes(Role::Worker, worker_count));
+        indices.extend(nodes.zip(STORE_COUNT + cell * (frontend_count + worker_count)..));
+    }
+    indices
+}

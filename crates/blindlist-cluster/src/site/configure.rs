@@ -1,0 +1,111 @@
+//! The files of a site that derive from `site.toml` and from the other parties' public files.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use blindlist_protocol::{
+    ClientConfig, DeploymentSpec, NodeId, Operator, Party, Replication, Role, STORE_COUNT, Signed, SocketPurpose,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Site, SitePlan};
+use crate::ClusterError;
+use crate::config::{NodeFile, WorkerSection, read_toml, replace_toml, report_invalid_file};
+
+/// The path from a node's configuration file to the site directory.
+const SITE_FROM_CONFIG: &str = "../..";
+
+/// The contents of `PARTY-addresses.toml`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AddressFile {
+    /// The replication sockets of the party's stores or publishers. Links authenticate them.
+    replication: Vec<SocketAddr>,
+}
+
+/// Converts a path that is relative to the site directory into one for a node's configuration file.
+pub(super) fn relocate_path(path: &Path) -> PathBuf {
+    Path::new(SITE_FROM_CONFIG).join(path)
+}
+
+impl Site {
+    /// Writes the addresses that the other two parties need, and returns the file's path.
+    pub fn write_addresses(&self, plan: &SitePlan) -> Result<PathBuf, ClusterError> {
+        let nodes = plan.iter_nodes().filter(|(node, _)| matches!(node.role, Role::Publisher | Role::Store));
+        let replication = nodes.map(|(node, _)| plan.get_address(node, SocketPurpose::Replication)).collect();
+        let path = self.get_address_file(plan.file.party);
+        replace_toml(&path, &AddressFile { replication }).map(|()| path)
+    }
+
+    /// Writes the topology, the replication settings and the configuration file of every node.
+    pub fn write_configuration(&self, plan: &SitePlan) -> Result<(), ClusterError> {
+        let topology = plan.create_topology();
+        topology.iter().try_for_each(|topology| topology.validate(&plan.spec.generation))?;
+        let create_file = |(node, _)| Ok((node, self.create_node_file(plan, node)?));
+        let files = plan.iter_nodes().map(create_file).collect::<Result<Vec<_>, ClusterError>>()?;
+        self.write_addresses(plan)?;
+        replace_toml(&self.get_file("replication"), &self.read_replication()?)?;
+        topology.iter().try_for_each(|topology| replace_toml(&self.get_file("topology"), topology))?;
+        files.iter().try_for_each(|(node, file)| replace_toml(&self.get_config_path(*node), file))
+    }
+
+    /// Joins the trust anchors and both directories, which must be valid at `unix_seconds`, and returns the file's path.
+    pub fn write_client_file(&self, unix_seconds: u64) -> Result<PathBuf, ClusterError> {
+        let (anchors, trust) = self.read_trust()?;
+        let [a, b] = Operator::BOTH.map(|operator| {
+            let path = self.get_directory_file(operator.into());
+            let directory: Signed<_> = read_toml(&path)?;
+            let result = trust.verify_directory(operator, &directory, unix_seconds);
+            result.map_err(|error| report_invalid_file(&path, error))?;
+            Ok::<_, ClusterError>(directory)
+        });
+        let path = self.get_public_file("client");
+        replace_toml(&path, &ClientConfig { trust: anchors, directories: [a?, b?] }).map(|()| path)
+    }
+
+    pub(super) fn get_directory_file(&self, party: Party) -> PathBuf {
+        self.get_public_file(&format!("{party}-directory"))
+    }
+
+    fn get_address_file(&self, party: Party) -> PathBuf {
+        self.get_public_file(&format!("{party}-addresses"))
+    }
+
+    fn read_replication(&self) -> Result<Replication, ClusterError> {
+        let read_addresses = |party, expected: usize| {
+            let path = self.get_address_file(party);
+            match read_toml::<AddressFile>(&path)?.replication {
+                addresses if addresses.len() == expected => Ok(addresses),
+                other => {
+                    Err(report_invalid_file(&path, format!("it has {} addresses; expected {expected}", other.len())))
+                }
+            }
+        };
+        let (a, b) = (read_addresses(Party::A, STORE_COUNT)?, read_addresses(Party::B, STORE_COUNT)?);
+        let stores = [a, b].map(|addresses| std::array::from_fn(|index| addresses[index]));
+        // The site's own `datagram_size` is for its own network, and does not apply to links between parties.
+        let spec: DeploymentSpec = read_toml(&self.get_public_file("spec"))?;
+        Ok(spec.create_replication(read_addresses(Party::Publisher, spec.publisher_count)?, stores))
+    }
+
+    fn create_node_file(&self, plan: &SitePlan, node: NodeId) -> Result<NodeFile, ClusterError> {
+        let site = Self::new(Path::new(SITE_FROM_CONFIG));
+        let (host, root) = (plan.get_host(node), plan.file.data_root.join(node.to_string()));
+        let threads = host.worker_threads.or(plan.file.worker.threads);
+        Ok(NodeFile {
+            secret_file: "secret.toml".into(),
+            trust_file: site.get_public_file("trust"),
+            replication_file: matches!(node.role, Role::Publisher | Role::Store).then(|| site.get_file("replication")),
+            topology_file: (node.role != Role::Publisher).then(|| site.get_file("topology")),
+            directory_file: (node.role == Role::Frontend).then(|| site.get_directory_file(node.party)),
+            data_directory: relocate_path(&root.join("data")),
+            bind_ip: host.bind_ip,
+            management_address: Some(plan.get_management_address(node)),
+            worker: (node.role == Role::Worker).then(|| WorkerSection { threads, ..plan.file.worker.clone() }),
+            publisher: (node.role == Role::Publisher)
+                .then(|| self.create_publisher_section(plan, &root))
+                .transpose()?,
+            ..NodeFile::default()
+        })
+    }
+}

@@ -1,0 +1,148 @@
+//! A site directory: one party's configuration for one generation of a real deployment.
+//!
+//! Unlike a cluster directory it holds no key of another party. `docs/operations.md` describes the files and the order
+//! in which the parties create and exchange them.
+
+mod addresses;
+mod configure;
+mod node_keys;
+mod root;
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+
+use blindlist_protocol::{DeploymentSpec, NodeId, OperatorSettings, Party, Trust, TrustAnchors};
+use serde::{Deserialize, Serialize};
+
+pub use self::addresses::SitePlan;
+pub use self::node_keys::KeyMode;
+pub use self::root::RootKey;
+use crate::config::{PublisherSection, WorkerSection, read_toml, report_invalid_file};
+use crate::{ClusterError, Host};
+
+/// The contents of `site.toml`, the only file of a site that a person edits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SiteFile {
+    /// The owner of the site.
+    pub party: Party,
+    /// The first port. Each node has the same two ports on whichever host it runs.
+    pub base_port: u16,
+    /// Each node writes to a subdirectory with its name.
+    pub data_root: PathBuf,
+    /// Makes management endpoints listen on each host's address instead of loopback.
+    #[serde(default)]
+    pub expose_management: bool,
+    /// The indices of an operator's cells.
+    #[serde(default)]
+    pub cells: Vec<usize>,
+    /// The cells that the next directory leaves out.
+    #[serde(default)]
+    pub drained_cells: Vec<usize>,
+    /// Replaces fields of the settings that the publisher's spec recommends.
+    #[serde(default)]
+    pub settings: toml::Table,
+    /// The `[worker]` section of every worker.
+    #[serde(default)]
+    pub worker: WorkerSection,
+    /// Replaces fields of the `[publisher]` section of every publisher.
+    #[serde(default)]
+    pub publisher: toml::Table,
+    /// The hosts by name.
+    pub hosts: BTreeMap<String, Host>,
+    /// By host name, the address at which clients and other parties reach a host, if it is not the host's `address`.
+    #[serde(default)]
+    pub public_addresses: BTreeMap<String, IpAddr>,
+}
+
+/// A site directory. All state is in its files.
+#[derive(Clone, Debug)]
+pub struct Site {
+    directory: PathBuf,
+}
+
+impl Site {
+    /// Refers to the site in `directory`, which need not exist.
+    pub fn new(directory: &Path) -> Self {
+        Self { directory: directory.to_owned() }
+    }
+
+    /// Returns whether the directory has a `site.toml`.
+    pub fn has_site_file(&self) -> bool {
+        self.get_site_file().exists()
+    }
+
+    /// Reads `site.toml` and the publisher's files, and assigns every node its host and its addresses.
+    pub fn read_plan(&self) -> Result<SitePlan, ClusterError> {
+        let file: SiteFile = read_toml(&self.get_site_file())?;
+        let (anchors, trust) = self.read_trust()?;
+        let mut spec: DeploymentSpec = read_toml(&self.get_public_file("spec"))?;
+        if spec.generation != *trust.generation() {
+            return Err(report_invalid_file(&self.get_public_file("spec"), "its generation is not that of trust.toml"));
+        }
+        spec.settings = self.replace_fields::<OperatorSettings>(&spec.settings, &file.settings)?;
+        spec.validate()?;
+        SitePlan::new(file, spec, anchors).map_err(|error| report_invalid_file(&self.get_site_file(), error))
+    }
+
+    /// Returns the node's configuration file.
+    pub fn get_config_path(&self, node: NodeId) -> PathBuf {
+        self.get_node_file(node, "config")
+    }
+
+    /// Returns the node's secret file.
+    pub fn get_secret_path(&self, node: NodeId) -> PathBuf {
+        self.get_node_file(node, "secret")
+    }
+
+    /// Reads `trust.toml`, and checks it against the root keys that came from the parties themselves.
+    fn read_trust(&self) -> Result<(TrustAnchors, Trust), ClusterError> {
+        let path = self.get_public_file("trust");
+        let anchors: TrustAnchors = read_toml(&path)?;
+        if anchors.roots != self.read_roots()? {
+            return Err(report_invalid_file(&path, "its roots differ from the PARTY-root.toml files beside it"));
+        }
+        let trust = Trust::new(&anchors)?;
+        Ok((anchors, trust))
+    }
+
+    fn create_publisher_section(&self, plan: &SitePlan, root: &Path) -> Result<PublisherSection, ClusterError> {
+        let defaults = PublisherSection {
+            api_socket: root.join("api.sock"),
+            filter_directory: plan.spec.generation.prefilter_bits.map(|_| root.join("filters")),
+            ..PublisherSection::default()
+        };
+        let mut section = self.replace_fields(&defaults, &plan.file.publisher)?;
+        // A path in site.toml is relative to that file, and not to the node's.
+        section.iter_paths().for_each(|path| *path = configure::relocate_path(path));
+        Ok(section)
+    }
+
+    fn replace_fields<T: Serialize + for<'a> Deserialize<'a>>(
+        &self,
+        value: &T,
+        fields: &toml::Table,
+    ) -> Result<T, ClusterError> {
+        let path = self.get_site_file();
+        let mut table = toml::Table::try_from(value).map_err(|error| report_invalid_file(&path, error))?;
+        table.extend(fields.clone());
+        table.try_into().map_err(|error| report_invalid_file(&path, error))
+    }
+
+    fn get_site_file(&self) -> PathBuf {
+        self.get_file("site")
+    }
+
+    fn get_public_file(&self, stem: &str) -> PathBuf {
+        self.get_file(&format!("public/{stem}"))
+    }
+
+    fn get_node_file(&self, node: NodeId, stem: &str) -> PathBuf {
+        self.get_file(&format!("nodes/{node}/{stem}"))
+    }
+
+    fn get_file(&self, stem: &str) -> PathBuf {
+        self.directory.join(format!("{stem}.toml"))
+    }
+}

@@ -1,0 +1,124 @@
+//! The online keys of a site's nodes. They are created on the node's host and never leave it.
+
+use std::path::PathBuf;
+
+use blindlist_protocol::{Delegation, NodeId, NodeSecret, PublicKey, Role, SecretKey, Signed, Trust};
+use blindlist_runtime::OsRandom;
+use serde::{Deserialize, Serialize};
+
+use super::root::check_absent;
+use super::{Site, SitePlan};
+use crate::ClusterError;
+use crate::config::{
+    read_secret_toml, read_toml, replace_secret_toml, replace_toml, report_invalid_file, write_secret_toml,
+};
+use crate::error::wrap_file_error;
+
+/// What to do for a node that has installed keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyMode {
+    /// Requests a delegation of the same keys.
+    Keep,
+    /// Creates keys that replace the installed ones once their delegation is installed.
+    Rotate,
+}
+
+/// The contents of `requests/NAME.toml`.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct KeyRequest {
+    pub verifying_key: PublicKey,
+    pub link_key: PublicKey,
+}
+
+/// The contents of `pending-secret.toml`, and the same fields of `secret.toml`.
+#[derive(Serialize, Deserialize)]
+struct NodeKeys {
+    signing_key: SecretKey,
+    link_key: SecretKey,
+}
+
+impl NodeKeys {
+    fn create_request(&self) -> KeyRequest {
+        KeyRequest { verifying_key: self.signing_key.derive_verifying_key(), link_key: self.link_key.derive_link_key() }
+    }
+}
+
+/// The contents of `ticket-secret.toml`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TicketKey {
+    ticket_key: SecretKey,
+}
+
+impl Site {
+    /// Creates the key that an operator's frontends share, and returns its path. The file must not exist.
+    pub fn create_ticket_key(&self) -> Result<PathBuf, ClusterError> {
+        let path = self.get_file("ticket-secret");
+        check_absent(&[&path])?;
+        write_secret_toml(&path, &TicketKey { ticket_key: SecretKey::generate(&mut OsRandom) }).map(|()| path)
+    }
+
+    /// Writes the node's key request, and returns its Ed25519 key. Keys that await their delegation are kept.
+    pub fn request_delegation(&self, node: NodeId, mode: KeyMode) -> Result<PublicKey, ClusterError> {
+        let [pending, installed] = self.get_key_files(node);
+        if !pending.exists() && (mode == KeyMode::Rotate || !installed.exists()) {
+            let [signing_key, link_key] = [(); 2].map(|()| SecretKey::generate(&mut OsRandom));
+            write_secret_toml(&pending, &NodeKeys { signing_key, link_key })?;
+        }
+        let request =
+            read_secret_toml::<NodeKeys>(if pending.exists() { &pending } else { &installed })?.create_request();
+        replace_toml(&self.get_request_file(node), &request).map(|()| request.verifying_key)
+    }
+
+    /// Joins the node's delegation with the pending or installed keys that it names, in the node's secret file.
+    pub fn install_delegation(
+        &self,
+        plan: &SitePlan,
+        node: NodeId,
+        unix_seconds: u64,
+    ) -> Result<Delegation, ClusterError> {
+        let path = self.get_delegation_file(node);
+        let signed: Signed<Delegation> = read_toml(&path)?;
+        let delegation = Trust::new(&plan.anchors)?.verify_delegation(&signed, unix_seconds).cloned();
+        let delegation = delegation.map_err(|error| report_invalid_file(&path, error))?;
+        let expected = KeyRequest { verifying_key: delegation.verifying_key, link_key: delegation.link_key };
+        let [pending, installed] = self.get_key_files(node);
+        for source in [&pending, &installed].into_iter().filter(|source| source.exists()) {
+            let keys: NodeKeys = read_secret_toml(source)?;
+            if delegation.node != node || keys.create_request() != expected {
+                continue;
+            }
+            let (NodeKeys { signing_key, link_key }, ticket_key) = (keys, self.read_ticket_key(node)?);
+            replace_secret_toml(&installed, &NodeSecret { signing_key, link_key, ticket_key, delegation: signed })?;
+            if *source == pending {
+                std::fs::remove_file(&pending).map_err(wrap_file_error("remove", &pending))?;
+            }
+            return Ok(delegation);
+        }
+        Err(report_invalid_file(&path, format!("it delegates to keys that {node} does not have on this host")))
+    }
+
+    /// A frontend keeps the key that it has, so that the members of a running group never differ.
+    fn read_ticket_key(&self, node: NodeId) -> Result<Option<SecretKey>, ClusterError> {
+        let installed = self.get_secret_path(node);
+        Ok(match node.role {
+            Role::Frontend if installed.exists() => read_secret_toml::<NodeSecret>(&installed)?.ticket_key,
+            Role::Frontend => Some(read_secret_toml::<TicketKey>(&self.get_file("ticket-secret"))?.ticket_key),
+            _ => None,
+        })
+    }
+
+    /// Returns the files of the pending and of the installed keys.
+    fn get_key_files(&self, node: NodeId) -> [PathBuf; 2] {
+        [self.get_node_file(node, "pending-secret"), self.get_secret_path(node)]
+    }
+
+    pub(super) fn get_request_file(&self, node: NodeId) -> PathBuf {
+        self.get_file(&format!("requests/{node}"))
+    }
+
+    pub(super) fn get_delegation_file(&self, node: NodeId) -> PathBuf {
+        self.get_file(&format!("delegations/{node}"))
+    }
+}

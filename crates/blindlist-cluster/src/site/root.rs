@@ -1,0 +1,127 @@
+//! Everything that needs a party's root key. It runs on an offline machine, on a copy of the site's public files.
+
+use std::path::{Path, PathBuf};
+
+use blindlist_protocol::{
+    Delegation, DeploymentSpec, Directory, NodeId, Party, PublicKey, Roots, SecretKey, Signed, Trust, TrustAnchors,
+};
+use blindlist_runtime::OsRandom;
+use serde::{Deserialize, Serialize};
+
+use super::node_keys::KeyRequest;
+use super::{Site, SitePlan};
+use crate::ClusterError;
+use crate::config::{read_secret_toml, read_toml, replace_toml, report_invalid_file, write_secret_toml, write_toml};
+
+/// The contents of a root key file.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RootKey {
+    pub(crate) root_key: SecretKey,
+}
+
+/// The contents of `PARTY-root.toml`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PublicRoot {
+    public_key: PublicKey,
+}
+
+impl RootKey {
+    /// Reads the key file at `path`.
+    pub fn read(path: &Path) -> Result<Self, ClusterError> {
+        read_secret_toml(path)
+    }
+
+    /// Returns the secret if it is the root of `party`.
+    fn get_secret(&self, roots: &Roots, party: Party) -> Result<&SecretKey, ClusterError> {
+        let (actual, expected) = (self.root_key.derive_verifying_key(), *roots.get_key(party));
+        if actual != expected {
+            let message = format!("the root key is {actual}; expected {expected}, the root of party {party}");
+            return Err(ClusterError::InvalidRequest(message));
+        }
+        Ok(&self.root_key)
+    }
+}
+
+impl Site {
+    /// Writes a new root key to `secret_path` and its public key to the site. Neither file may exist.
+    pub fn create_root_key(&self, party: Party, secret_path: &Path) -> Result<PublicKey, ClusterError> {
+        let public_path = self.get_root_file(party);
+        check_absent(&[secret_path, &public_path])?;
+        let [secret, site] = [secret_path, &self.directory].map(|path| std::path::absolute(path).unwrap_or_default());
+        if secret.starts_with(&site) {
+            let message = format!("{} is inside the site directory, which is copied to servers", secret.display());
+            return Err(ClusterError::InvalidRequest(message));
+        }
+        let root_key = SecretKey::generate(&mut OsRandom);
+        let public_key = root_key.derive_verifying_key();
+        write_secret_toml(secret_path, &RootKey { root_key })?;
+        write_toml(&public_path, &PublicRoot { public_key }).map(|()| public_key)
+    }
+
+    /// Signs the generation of `spec` as the publisher, and returns the paths of the new trust and spec files.
+    pub fn sign_generation(&self, key: &RootKey, spec: &DeploymentSpec) -> Result<[PathBuf; 2], ClusterError> {
+        let paths = ["trust", "spec"].map(|stem| self.get_public_file(stem));
+        check_absent(&[&paths[0], &paths[1]])?;
+        let roots = self.read_roots()?;
+        let generation = Signed::sign(spec.generation.clone(), key.get_secret(&roots, Party::Publisher)?);
+        let anchors = TrustAnchors { roots, generation };
+        Trust::new(&anchors)?;
+        write_toml(&paths[0], &anchors)?;
+        write_toml(&paths[1], spec).map(|()| paths)
+    }
+
+    /// Signs a directory of the cells that are not drained, with the serial after that of the present file.
+    pub fn sign_directory(&self, key: &RootKey, plan: &SitePlan, not_after: u64) -> Result<Directory, ClusterError> {
+        let report_invalid = |message: &str| ClusterError::InvalidRequest(message.into());
+        let mut topology = plan.create_topology().ok_or_else(|| report_invalid("the publisher has no directory"))?;
+        topology.validate(&plan.spec.generation)?;
+        topology.cells.retain(|cell| !plan.file.drained_cells.contains(&cell.index));
+        if topology.cells.is_empty() {
+            return Err(report_invalid("drained_cells has every cell; a directory needs at least one"));
+        }
+        let path = self.get_directory_file(plan.file.party);
+        let previous = path.exists().then(|| read_toml::<Signed<Directory>>(&path)).transpose()?;
+        let serial = previous.map_or(0, |signed| signed.get_unverified().serial).checked_add(1);
+        let serial = serial.ok_or_else(|| report_invalid_file(&path, "no serial is higher"))?;
+        let directory = topology.create_directory(Trust::new(&plan.anchors)?.generation_digest(), serial, not_after);
+        replace_toml(&path, &Signed::sign(directory.clone(), key.get_secret(&plan.anchors.roots, plan.file.party)?))?;
+        Ok(directory)
+    }
+
+    /// Signs the key request of each of `nodes`. Signs none if one is missing or invalid.
+    pub fn sign_delegations(
+        &self,
+        key: &RootKey,
+        plan: &SitePlan,
+        nodes: &[NodeId],
+        not_after: u64,
+    ) -> Result<Vec<Delegation>, ClusterError> {
+        let secret = key.get_secret(&plan.anchors.roots, plan.file.party)?;
+        let read_request = |&node: &NodeId| {
+            let KeyRequest { verifying_key, link_key } = read_toml(&self.get_request_file(node))?;
+            Ok(Delegation { node, verifying_key, link_key, not_after })
+        };
+        let delegations = nodes.iter().map(read_request).collect::<Result<Vec<_>, ClusterError>>()?;
+        for delegation in &delegations {
+            replace_toml(&self.get_delegation_file(delegation.node), &Signed::sign(delegation.clone(), secret))?;
+        }
+        Ok(delegations)
+    }
+
+    pub(super) fn read_roots(&self) -> Result<Roots, ClusterError> {
+        let read_key = |party| read_toml::<PublicRoot>(&self.get_root_file(party)).map(|root| root.public_key);
+        Ok(Roots { publisher: read_key(Party::Publisher)?, a: read_key(Party::A)?, b: read_key(Party::B)? })
+    }
+
+    fn get_root_file(&self, party: Party) -> PathBuf {
+        self.get_public_file(&format!("{party}-root"))
+    }
+}
+
+pub(super) fn check_absent(paths: &[&Path]) -> Result<(), ClusterError> {
+    match paths.iter().find(|path| path.symlink_metadata().is_ok()) {
+        Some(path) => Err(ClusterError::InvalidRequest(format!("{} exists and is not replaced", path.display()))),
+        None => Ok(()),
+    }
+}

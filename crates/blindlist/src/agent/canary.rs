@@ -1,0 +1,82 @@
+//! Checks of URLs with known results, at a constant rate. They have nothing to do with any user's activity.
+
+use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate};
+use blindlist_cluster::config::CanarySection;
+use blindlist_runtime::{OsRandom, Random, lower_thread_priority, read_clock};
+use blindlist_url::CanonicalUrl;
+use serde::Serialize;
+
+use super::clients::ActiveChecker;
+use crate::service::spawn_thread;
+
+#[derive(Clone, Copy, Default, Serialize)]
+struct ResultCounts {
+    correct: u64,
+    wrong: u64,
+    refused: u64,
+}
+
+/// The results so far, by the expected result.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct CanaryReport {
+    listed: ResultCounts,
+    unlisted: ResultCounts,
+}
+
+/// A running canary.
+#[derive(Clone, Default)]
+pub struct Canary(Arc<Mutex<CanaryReport>>);
+
+impl Canary {
+    /// Starts to check the URLs of `section` in turn, one in each interval, however long earlier checks take.
+    pub fn start(section: CanarySection, checker: ActiveChecker) -> Result<Self> {
+        ensure!(
+            !section.listed.is_empty() && !section.unlisted.is_empty(),
+            "canary.listed or canary.unlisted is empty"
+        );
+        let (listed_count, urls) = (section.listed.len(), [section.listed, section.unlisted].concat());
+        for url in &urls {
+            CanonicalUrl::parse(url.as_bytes()).with_context(|| format!("invalid canary URL {url:?}"))?;
+        }
+        let interval = Duration::from_millis(section.interval_ms.get().into());
+        let (canary, (sender, events)) = (Self::default(), mpsc::channel::<CheckEvent>());
+        let recorder = canary.clone();
+        spawn_thread("canary-results", move || {
+            for CheckEvent { check_id, update, .. } in events {
+                if let CheckUpdate::Final(result) = update {
+                    recorder.record_result((check_id as usize) < listed_count, &result);
+                }
+            }
+        })?;
+        spawn_thread("canary", move || {
+            lower_thread_priority();
+            let mut next_time = Instant::now();
+            for (check_id, url) in (0..).zip(&urls).cycle() {
+                next_time = (next_time + interval).max(Instant::now());
+                std::thread::sleep(next_time.saturating_duration_since(Instant::now()));
+                // A new caller has an empty cache, so the check goes to the operators.
+                let caller = CallerId(OsRandom.next_u64());
+                checker.get_checker().submit_check(read_clock(), caller, check_id, url.as_bytes(), &sender);
+            }
+        })?;
+        Ok(canary)
+    }
+
+    pub fn get_report(&self) -> CanaryReport {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn record_result(&self, is_listed: bool, result: &CheckResult) {
+        let mut report = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let counts = if is_listed { &mut report.listed } else { &mut report.unlisted };
+        *match result {
+            CheckResult::Refused { .. } => &mut counts.refused,
+            _ if matches!(result, CheckResult::Listed { .. }) == is_listed => &mut counts.correct,
+            _ => &mut counts.wrong,
+        } += 1;
+    }
+}

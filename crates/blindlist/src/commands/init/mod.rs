@@ -1,0 +1,207 @@
+//! `init`: the keys and the configuration of one party of a real deployment. `docs/operations.md` gives the order.
+
+mod seed;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use blindlist_cluster::site::{KeyMode, RootKey, Site, SitePlan};
+use blindlist_protocol::{Delegation, NodeId, Party};
+use blindlist_runtime::read_clock;
+use blindlist_table::MAX_RECORDS;
+use clap::value_parser;
+
+use super::selection::NodeSelection;
+use super::spec::SpecArguments;
+use crate::output::print_line;
+
+const SECONDS_PER_DAY: u64 = 24 * 3600;
+const DEFAULT_DELEGATION_DAYS: u32 = 90;
+/// Longer, because a client cannot start from a file with an expired directory.
+const DEFAULT_DIRECTORY_DAYS: u32 = 365;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The site directory
+    #[arg(long, global = true, default_value = ".")]
+    dir: PathBuf,
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum PartyArgument {
+    A,
+    B,
+    Publisher,
+}
+
+#[derive(clap::Args)]
+struct RootKeyArgument {
+    /// The party's secret root key file, outside the site directory
+    #[arg(long, value_name = "FILE")]
+    root_key: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct Validity {
+    /// The days from now until the signature expires [default: 90 for a delegation, 365 for a directory]
+    #[arg(long, value_name = "DAYS", value_parser = value_parser!(u32).range(1..=36_500))]
+    valid_days: Option<u32>,
+    /// The last Unix second of validity, instead of --valid-days
+    #[arg(long, value_name = "TIME", conflicts_with = "valid_days", value_parser = value_parser!(u64).range(..1 << 40))]
+    not_after: Option<u64>,
+}
+
+impl Validity {
+    fn get_not_after(&self, default_days: u32) -> Result<u64> {
+        let now = read_clock().unix_seconds;
+        let days = u64::from(self.valid_days.unwrap_or(default_days));
+        let not_after = self.not_after.unwrap_or(now + days * SECONDS_PER_DAY);
+        ensure!(not_after > now, "--not-after is {not_after}; expected a Unix time after {now}");
+        Ok(not_after)
+    }
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Offline: create the party's root key
+    Root {
+        /// The party
+        #[arg(long, value_enum)]
+        party: PartyArgument,
+        #[command(flatten)]
+        key: RootKeyArgument,
+    },
+    /// Offline, publisher: sign a configuration generation
+    Generation {
+        #[command(flatten)]
+        key: RootKeyArgument,
+        /// The number of the generation
+        #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+        number: u32,
+        /// The capacity of the table
+        #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=MAX_RECORDS))]
+        max_records: u64,
+        #[command(flatten)]
+        spec: Box<SpecArguments>,
+    },
+    /// Write the replication addresses that the other parties need
+    Addresses,
+    /// Offline, operator: sign the next directory of frontends
+    Directory {
+        #[command(flatten)]
+        key: RootKeyArgument,
+        #[command(flatten)]
+        validity: Validity,
+    },
+    /// Write the configuration files of all nodes
+    Configure,
+    /// Print the names of the nodes
+    Nodes {
+        #[command(flatten)]
+        nodes: NodeSelection,
+    },
+    /// Operator: create the secret that its frontends share
+    TicketKey,
+    /// On the nodes' host: create missing node keys, and write a request for each node
+    Keys {
+        /// Create new keys for nodes that have some
+        #[arg(long)]
+        rotate: bool,
+        #[command(flatten)]
+        nodes: NodeSelection,
+    },
+    /// Offline: sign a delegation for each request, which also renews it
+    Delegate {
+        #[command(flatten)]
+        key: RootKeyArgument,
+        #[command(flatten)]
+        validity: Validity,
+        #[command(flatten)]
+        nodes: NodeSelection,
+    },
+    /// On the nodes' host: put each delegation and its keys into the node's secret file
+    Install {
+        #[command(flatten)]
+        nodes: NodeSelection,
+    },
+    /// Publisher: sign the first version as a seed file
+    Seed(seed::Arguments),
+    /// Write the clients' configuration file
+    Client,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let site = Site::new(&arguments.dir);
+    let print_path = |path: PathBuf| print_line(format_args!("wrote {}", path.display()));
+    match arguments.step {
+        Step::Root { party, key } => {
+            let party = Party::ALL[party as usize];
+            print_line(format_args!("root key of {party}: {}", site.create_root_key(party, &key.root_key)?))
+        }
+        Step::Generation { key, number, max_records, spec } => {
+            let mut spec = spec.create_spec(max_records, None)?;
+            spec.generation.number = number;
+            site.sign_generation(&RootKey::read(&key.root_key)?, &spec)?.into_iter().try_for_each(print_path)
+        }
+        Step::Addresses => print_path(site.write_addresses(&site.read_plan()?)?),
+        Step::Directory { key, validity } => {
+            sign_directory(&site, &RootKey::read(&key.root_key)?, validity.get_not_after(DEFAULT_DIRECTORY_DAYS)?)
+        }
+        Step::Configure => configure_nodes(&site),
+        Step::Nodes { nodes } => select_nodes(&site, &nodes)?.1.into_iter().try_for_each(print_line),
+        Step::TicketKey => print_path(site.create_ticket_key()?),
+        Step::Keys { rotate, nodes } => select_nodes(&site, &nodes)?.1.into_iter().try_for_each(|node| {
+            let key = site.request_delegation(node, if rotate { KeyMode::Rotate } else { KeyMode::Keep })?;
+            print_line(format_args!("{node}: requested key {key}"))
+        }),
+        Step::Delegate { key, validity, nodes } => {
+            let ((plan, nodes), key) = (select_nodes(&site, &nodes)?, RootKey::read(&key.root_key)?);
+            let delegations =
+                site.sign_delegations(&key, &plan, &nodes, validity.get_not_after(DEFAULT_DELEGATION_DAYS)?)?;
+            delegations.iter().try_for_each(|delegation| print_delegation("signed", delegation))
+        }
+        Step::Install { nodes } => {
+            let (plan, nodes) = select_nodes(&site, &nodes)?;
+            nodes.into_iter().try_for_each(|node| {
+                print_delegation("installed", &site.install_delegation(&plan, node, read_clock().unix_seconds)?)
+            })
+        }
+        Step::Seed(arguments) => print_path(seed::write_seed_file(&site, arguments)?),
+        Step::Client => print_path(site.write_client_file(read_clock().unix_seconds)?),
+    }?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the selected nodes, by default all.
+fn select_nodes(site: &Site, selection: &NodeSelection) -> Result<(SitePlan, Vec<NodeId>)> {
+    let plan = site.read_plan()?;
+    let nodes: Vec<_> = plan.iter_nodes().collect();
+    let nodes = match selection.resolve(&nodes)? {
+        Some(selected) => selected.into_iter().collect(),
+        None => nodes.into_iter().map(|(node, _)| node).collect(),
+    };
+    Ok((plan, nodes))
+}
+
+fn sign_directory(site: &Site, key: &RootKey, not_after: u64) -> Result<()> {
+    let directory = site.sign_directory(key, &site.read_plan()?, not_after)?;
+    print_line(format_args!("signed directory {}, valid until Unix time {not_after}", directory.serial))?;
+    directory
+        .groups
+        .iter()
+        .try_for_each(|group| print_line(format_args!("group {}: {:?}", group.index, group.frontends)))
+}
+
+fn configure_nodes(site: &Site) -> Result<()> {
+    let plan = site.read_plan()?;
+    site.write_configuration(&plan)?;
+    print_line(format_args!("configured {} nodes", plan.iter_nodes().count()))
+}
+
+fn print_delegation(action: &str, delegation: &Delegation) -> Result<()> {
+    let Delegation { node, verifying_key, not_after, .. } = delegation;
+    print_line(format_args!("{node}: {action} key {verifying_key}, valid until Unix time {not_after}"))
+}

@@ -1,0 +1,67 @@
+//! `init seed`: the first version of a generation, from feeds or from an export of the previous generation.
+
+use std::fs::File;
+use std::io::{BufReader, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use blindlist_cluster::config::read_secret_toml;
+use blindlist_cluster::local_socket::read_message;
+use blindlist_cluster::site::Site;
+use blindlist_feed::ImportMode;
+use blindlist_protocol::{NodeId, NodeSecret, Trust};
+use blindlist_runtime::{OsRandom, read_clock};
+use blindlist_server::create_seed_file;
+use blindlist_table::{Change, Record};
+
+use crate::commands::export::ExportLine;
+use crate::import::{ImportArguments, import_with_progress};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A list or feed file; may be repeated
+    #[arg(long, value_name = "FILE", required_unless_present = "export")]
+    list: Vec<PathBuf>,
+    /// The output of `blindlist export`, instead of --list
+    #[arg(long, value_name = "FILE", conflicts_with = "list")]
+    export: Option<PathBuf>,
+    /// The new seed file
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    #[command(flatten)]
+    import: ImportArguments,
+}
+
+/// Signs the version as the first publisher, and returns the file's path.
+pub fn write_seed_file(site: &Site, arguments: Arguments) -> Result<PathBuf> {
+    let (trust, now) = (Trust::new(&site.read_plan()?.anchors)?, read_clock().unix_seconds);
+    let secret: NodeSecret = read_secret_toml(&site.get_secret_path(NodeId::new_publisher(0)))?;
+    trust.verify_delegation(&secret.delegation, now)?;
+    let max_records = trust.generation().max_records;
+    let changes = match &arguments.export {
+        Some(path) => read_export(path, max_records).with_context(|| format!("cannot use {}", path.display()))?,
+        None => {
+            let options = arguments.import.create_options(ImportMode::Replace, max_records);
+            import_with_progress(&arguments.list, &options)?.changes
+        }
+    };
+    let bytes = create_seed_file(&trust, &secret, changes, &mut OsRandom, now)?;
+    let write = |mut file: File| file.write_all(&bytes).and_then(|()| file.sync_all());
+    let result = File::create_new(&arguments.output).and_then(write);
+    result.with_context(|| format!("cannot create {}", arguments.output.display()))?;
+    Ok(arguments.output)
+}
+
+fn read_export(path: &Path, max_records: u64) -> Result<Vec<Change>> {
+    let (mut reader, mut changes) = (BufReader::new(File::open(path)?), Vec::new());
+    for line_number in 1u64.. {
+        let describe_line = || format!("line {line_number}");
+        let Some(line) = read_message::<ExportLine>(&mut reader).with_context(describe_line)? else { break };
+        ensure!(line_number <= max_records, "it has more than {max_records} records, the generation's max_records");
+        changes
+            .push(Change::Upsert(Record::new(line.hash, line.threat_type, &line.detail).with_context(describe_line)?));
+    }
+    // A failed export leaves an empty file behind the shell's redirection.
+    ensure!(!changes.is_empty(), "it has no record");
+    Ok(changes)
+}

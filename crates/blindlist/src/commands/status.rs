@@ -1,0 +1,177 @@
+//! `status`: every node of a site or of a local cluster, and whether it is safe to restart.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use blindlist_cluster::management::{StatusReport, fetch_status};
+use blindlist_cluster::site::Site;
+use blindlist_cluster::{LocalCluster, ProcessName, RestartChecker};
+use blindlist_protocol::{DeploymentSpec, NodeId};
+use blindlist_runtime::read_clock;
+use serde::Serialize;
+
+use super::selection::NodeSelection;
+use crate::output::{escape_text, print_json, print_line};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+#[command(after_help = "Exit codes: 0 every node is ready, 1 some node is not, 2 usage error.\n\
+                        With a selection: 0 the selected nodes may stop together now, 1 they may not.")]
+pub struct Arguments {
+    /// A site directory or a cluster directory
+    #[arg(long, default_value = ".")]
+    dir: PathBuf,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    /// Repeat the query for up to this long, until the exit code would be 0
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    wait: u32,
+    #[command(flatten)]
+    selection: NodeSelection,
+}
+
+#[derive(Serialize)]
+struct NodeStatus {
+    #[serde(skip)]
+    node: NodeId,
+    name: ProcessName,
+    host: String,
+    is_safe_to_restart: bool,
+    restart_obstacle: Option<String>,
+    report: Option<StatusReport>,
+}
+
+#[derive(Serialize)]
+struct Overview {
+    generation: u32,
+    /// Whether the exit code is 0.
+    is_ok: bool,
+    summary: String,
+    nodes: Vec<NodeStatus>,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let deadline = Instant::now() + Duration::from_secs(arguments.wait.into());
+    let mut overview = create_overview(&arguments)?;
+    while !overview.is_ok && Instant::now() < deadline {
+        std::thread::sleep(POLL_INTERVAL);
+        overview = create_overview(&arguments)?;
+    }
+    if arguments.json { print_json(&overview) } else { print_overview(&overview) }?;
+    Ok(u8::from(!overview.is_ok).into())
+}
+
+/// A node, its host, and its report if it responded.
+type NodeReport = (NodeId, String, Option<StatusReport>);
+
+fn query_nodes(directory: &Path) -> Result<(DeploymentSpec, Vec<NodeReport>)> {
+    if LocalCluster::is_cluster_directory(directory) {
+        let cluster = LocalCluster::open(directory)?;
+        let nodes = cluster.get_status().nodes.into_iter().filter_map(|process| {
+            Some((process.name.get_node()?, process.host.unwrap_or_else(|| "localhost".into()), process.report))
+        });
+        return Ok((cluster.read_spec()?, nodes.collect()));
+    }
+    let site = Site::new(directory);
+    ensure!(site.has_site_file(), "{} has neither site.toml nor cluster.toml", directory.display());
+    let plan = site.read_plan()?;
+    let query_node = |node: NodeId, host: &str| {
+        let report = fetch_status(plan.get_management_address(node)).ok();
+        (node, host.to_owned(), report.filter(|report| report.name == node.into()))
+    };
+    // In parallel, so that unresponsive nodes cost one request timeout in total.
+    let nodes = std::thread::scope(|scope| {
+        let threads: Vec<_> =
+            plan.iter_nodes().map(|(node, host)| scope.spawn(move || query_node(node, host))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a status query does not panic")).collect()
+    });
+    Ok((plan.spec, nodes))
+}
+
+fn create_overview(arguments: &Arguments) -> Result<Overview> {
+    let (spec, reports) = query_nodes(&arguments.dir)?;
+    let generation = spec.generation.number;
+    let checker = RestartChecker::new(spec, reports.iter().map(|(node, _, report)| (*node, report.as_ref())));
+    let hosts: Vec<_> = reports.iter().map(|(node, host, _)| (*node, host.as_str())).collect();
+    let selected = arguments.selection.resolve(&hosts)?;
+    let create_status = |(node, host, report): NodeReport| {
+        let restart_obstacle = checker.find_obstacle(&BTreeSet::from([node]));
+        NodeStatus {
+            node,
+            name: node.into(),
+            host,
+            is_safe_to_restart: restart_obstacle.is_none(),
+            restart_obstacle,
+            report,
+        }
+    };
+    let mut nodes: Vec<_> = reports.into_iter().map(create_status).collect();
+    let (is_ok, summary) = match selected {
+        Some(selected) => {
+            nodes.retain(|status| selected.contains(&status.node));
+            match checker.find_obstacle(&selected) {
+                Some(obstacle) => (false, format!("not safe to stop: {obstacle}")),
+                None => (true, "safe to stop".to_owned()),
+            }
+        }
+        None => {
+            let ready_count = nodes.iter().filter(|status| describe_state(status) == "ready").count();
+            (ready_count == nodes.len(), format!("{ready_count} of {} nodes are ready", nodes.len()))
+        }
+    };
+    Ok(Overview { generation, is_ok, summary, nodes })
+}
+
+fn print_overview(overview: &Overview) -> Result<()> {
+    let print_row = |[name, host, state, version, restart, notes]: [&str; 6]| {
+        print_line(format!("{name:<14} {host:<12} {state:<11} {version:>7}  {restart:<7} {notes}").trim_end())
+    };
+    print_row(["NODE", "HOST", "STATE", "VERSION", "RESTART", "NOTES"])?;
+    for status in &overview.nodes {
+        let version = status.report.as_ref().and_then(|report| report.health.version);
+        let mut notes = status.report.as_ref().map(describe_details).unwrap_or_default();
+        notes.extend(status.restart_obstacle.clone());
+        print_row([
+            &status.name.to_string(),
+            &status.host,
+            describe_state(status),
+            &version.map_or_else(|| "-".into(), |version| version.to_string()),
+            if status.is_safe_to_restart { "safe" } else { "UNSAFE" },
+            &escape_text(&notes.join("; ")),
+        ])?;
+    }
+    print_line(format_args!("generation {}: {}", overview.generation, overview.summary))
+}
+
+fn describe_state(status: &NodeStatus) -> &'static str {
+    match &status.report {
+        Some(report) if report.health.is_ready => "ready",
+        Some(_) => "not ready",
+        None => "no response",
+    }
+}
+
+fn describe_details(report: &StatusReport) -> Vec<String> {
+    let now = read_clock().unix_seconds as i64;
+    let get_number = |pointer: &str| report.find_detail(pointer)?.as_i64();
+    let is_draining = report.find_detail("/directory/has_own_group").is_some_and(|value| value == false);
+    let notes = [
+        get_number("/lease_count")
+            .zip(get_number("/lease_capacity"))
+            .map(|(used, all)| format!("{used}/{all} clients")),
+        get_number("/spare_shard_count").map(|count| format!("{count} spare shards")),
+        get_number("/directory/serial").map(|serial| format!("directory {serial}")),
+        is_draining.then(|| "not in the directory".to_owned()),
+        get_number("/issue_time").map(|time| format!("list age {} s", now.saturating_sub(time))),
+        get_number("/lane_backlog_bytes").filter(|&size| size > 0).map(|size| format!("lane backlog {size} bytes")),
+        get_number("/delegation_not_after")
+            .map(|time| format!("key valid {} d", time.saturating_sub(now) / (24 * 3600))),
+        report.details["release"].as_str().map(|release| format!("release {release}")),
+    ];
+    notes.into_iter().flatten().collect()
+}
