@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use blindlist_cluster::{ClusterError, LocalCluster};
 use blindlist_protocol::NodeId;
@@ -44,21 +45,20 @@ impl<'a> FaultInjector<'a> {
         clock: RunClock,
         is_run_finished: &AtomicBool,
     ) -> Result<FaultLog, ClusterError> {
-        let mut transitions: Vec<_> = (0..faults.len())
-            .flat_map(|index| {
-                [(faults[index].offset, index, false), (faults[index].offset + faults[index].duration, index, true)]
-            })
-            .collect();
+        let list_transitions = |(index, fault): (usize, &Fault)| {
+            [(fault.offset, index, false), (fault.offset + fault.duration, index, true)]
+        };
+        let mut transitions: Vec<_> = faults.iter().enumerate().flat_map(list_transitions).collect();
         transitions.sort_unstable();
         let mut has_started = vec![false; faults.len()];
         for (offset, index, is_end) in transitions {
             let is_running = clock.sleep_until(offset, is_run_finished);
-            if if is_end { has_started[index] } else { is_running } {
+            if has_started[index] || is_running && !is_end {
                 has_started[index] = true;
                 self.apply_transition(&faults[index], is_end)?;
             }
         }
-        clock.sleep_until(std::time::Duration::MAX, is_run_finished);
+        clock.sleep_until(Duration::MAX, is_run_finished);
         for node in self.active.keys().copied().collect::<Vec<_>>() {
             self.check_process(node)?;
         }
