@@ -1,13 +1,13 @@
 //! The agent's local API: JSON lines on a Unix socket, with any number of checks in flight.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, BufReader};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::sync::mpsc::{Receiver, TryRecvError};
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use blindlist_client::{CheckReport, CheckStatus};
+use blindlist_client::{CheckReport, CheckStatus, Refusal};
 use blindlist_url::CanonicalUrl;
 use serde::{Deserialize, Serialize};
 
@@ -85,7 +85,7 @@ pub enum Event {
 
 /// Limits the lookups in flight, so that a long input neither overflows the agent's queue nor times out in it.
 ///
-/// The size follows the latency, because other callers take an unknown share of the slots.
+/// The size follows latency and overflows, because other callers take an unknown share of the slots and the queue.
 #[derive(Default)]
 struct Window {
     size: usize,
@@ -115,7 +115,7 @@ impl Window {
 }
 
 struct PendingCheck {
-    url: String,
+    request: Request,
     lookup_count: usize,
     start: Instant,
     is_suspected: bool,
@@ -125,13 +125,13 @@ struct PendingCheck {
 /// The results of a stream of URLs, in input order. If the agent is or becomes unreachable, they are refusals.
 pub struct CheckStream {
     urls: Receiver<Vec<u8>>,
-    /// A URL that waits for room in the window, with its lookup count.
-    next_url: Option<(Vec<u8>, usize)>,
     connection: io::Result<BufReader<UnixStream>>,
     window: Window,
     pending: VecDeque<PendingCheck>,
     /// The ID of the first of `pending`.
     first_id: u64,
+    /// The IDs of the pending checks that wait for room in the window.
+    unsent_ids: BTreeSet<u64>,
 }
 
 impl CheckStream {
@@ -150,7 +150,7 @@ impl CheckStream {
             reader.get_ref().set_read_timeout(Some(check_timeout + RESPONSE_MARGIN))?;
             Ok(reader)
         });
-        Self { urls, next_url: None, connection, window, pending: VecDeque::new(), first_id: 0 }
+        Self { urls, connection, window, pending: VecDeque::new(), first_id: 0, unsent_ids: BTreeSet::new() }
     }
 
     /// Like [`new`](Self::new), for a fixed set of URLs.
@@ -160,31 +160,40 @@ impl CheckStream {
         Self::new(socket_path, receiver)
     }
 
-    /// Sends the URLs that have arrived and fit the window. Blocks on the input only while no result is due.
+    /// Moves the next URL to `pending` and returns its ID. Blocks on the input only while no result is due.
+    fn accept_url(&mut self) -> Option<u64> {
+        let url = match self.pending.len() {
+            0 => self.urls.recv().ok()?,
+            MAX_PENDING_CHECKS.. => return None,
+            _ => self.urls.try_recv().ok()?,
+        };
+        let lookup_count = CanonicalUrl::parse(&url).map_or(1, |url| url.get_expressions().len());
+        let id = self.first_id + self.pending.len() as u64;
+        let request = Request { id, url: url.into(), caller: String::new() };
+        self.pending.push_back(PendingCheck {
+            request,
+            lookup_count,
+            start: Instant::now(),
+            is_suspected: false,
+            report: None,
+        });
+        Some(id)
+    }
+
+    /// Sends the checks that fit the window, oldest first.
     fn fill_window(&mut self) {
-        while self.pending.len() < MAX_PENDING_CHECKS {
-            if self.next_url.is_none() {
-                let url = match self.urls.try_recv() {
-                    Err(TryRecvError::Empty) if self.pending.is_empty() => self.urls.recv().ok(),
-                    result => result.ok(),
-                };
-                self.next_url = url.map(|url| {
-                    let lookup_count = CanonicalUrl::parse(&url).map_or(1, |url| url.get_expressions().len());
-                    (url, lookup_count)
-                });
+        while let Some(id) = self.unsent_ids.pop_first().or_else(|| self.accept_url()) {
+            let Ok(connection) = &mut self.connection else { continue };
+            let check = &mut self.pending[(id - self.first_id) as usize];
+            if !self.window.has_room(check.lookup_count) {
+                self.unsent_ids.insert(id);
+                return;
             }
-            let has_room = |next: &mut (Vec<u8>, usize)| self.connection.is_err() || self.window.has_room(next.1);
-            let Some((url, lookup_count)) = self.next_url.take_if(has_room) else { return };
-            let request =
-                Request { id: self.first_id + self.pending.len() as u64, url: url.into(), caller: String::new() };
-            if let Ok(connection) = &mut self.connection
-                && let Err(error) = write_message(connection.get_mut(), &request)
-            {
+            self.window.used += check.lookup_count;
+            check.start = Instant::now();
+            if let Err(error) = write_message(connection.get_mut(), &check.request) {
                 self.connection = Err(error);
             }
-            self.window.used += lookup_count;
-            let (url, start) = (request.url.to_text(), Instant::now());
-            self.pending.push_back(PendingCheck { url, lookup_count, start, is_suspected: false, report: None });
         }
     }
 
@@ -195,14 +204,25 @@ impl CheckStream {
             Some(Event::Error { message }) => return Err(io::Error::other(message)),
             Some(Event::Hello { .. }) | None => return Err(io::Error::other("it closed the connection")),
         };
-        let check =
-            self.pending.get_mut(id.wrapping_sub(self.first_id) as usize).filter(|check| check.report.is_none());
+        let check = self
+            .pending
+            .get_mut(id.wrapping_sub(self.first_id) as usize)
+            .filter(|check| check.report.is_none() && !self.unsent_ids.contains(&id));
         let check = check.ok_or_else(|| io::Error::other(format!("it answered the unknown check {id}")))?;
-        match report {
-            Some(_) => self.window.release(check.lookup_count, check.start.elapsed()),
-            None => check.is_suspected = true,
+        let Some(report) = report else {
+            check.is_suspected = true;
+            return Ok(());
+        };
+        self.window.release(check.lookup_count, check.start.elapsed());
+        // A caller's share of the queue shrinks when another caller arrives. Room returns as this one's checks finish.
+        if self.window.used > 0
+            && report.reason.as_ref().is_some_and(|reason| *reason == Refusal::QueueFull.to_string())
+        {
+            self.window.size = self.window.used / 2;
+            self.unsent_ids.insert(id);
+        } else {
+            check.report = Some(report);
         }
-        check.report = report;
         Ok(())
     }
 }
@@ -220,7 +240,7 @@ impl Iterator for CheckStream {
             }
         }
         self.first_id += 1;
-        let PendingCheck { url, is_suspected, report, .. } = self.pending.pop_front()?;
+        let PendingCheck { request, is_suspected, report, .. } = self.pending.pop_front()?;
         report.or_else(|| {
             let cause = match self.connection.as_ref().err()? {
                 error if error.kind() == io::ErrorKind::WouldBlock => "it does not respond".to_owned(),
@@ -228,7 +248,14 @@ impl Iterator for CheckStream {
             };
             let reason = Some(format!("agent_unavailable: the agent is not running or not reachable: {cause}"));
             let (status, matches) = (CheckStatus::Refused, Vec::new());
-            Some(CheckReport { url, status, version: None, matches, reason, suspected: is_suspected })
+            Some(CheckReport {
+                url: request.url.to_text(),
+                status,
+                version: None,
+                matches,
+                reason,
+                suspected: is_suspected,
+            })
         })
     }
 }
