@@ -10,7 +10,7 @@ use blindlist_table::{Change, Delta, PopularSites, Seed, Table, TableError};
 use super::publication::{Outcome, Publication, PublishError};
 use crate::replica::HistoryError;
 use crate::replica::agreement::SEED_EPOCH;
-use crate::replica::files::{FileKind, VersionFile};
+use crate::replica::files::VersionFile;
 use crate::replica::list::{List, build_prefilter, describe_prefilter};
 use crate::replica::seed::{SeedProof, encode_seed_file};
 
@@ -89,8 +89,8 @@ impl Author {
         let prefilter = build_prefilter(&self.trust, &table, &self.popular_sites.clone().unwrap_or_default())?;
         let filter = prefilter.as_ref().map(|state| describe_prefilter(state, None));
         let signed = self.sign_manifest(VersionId::default(), &table, Digest::default(), filter);
-        let bytes = list.insert(List::new(table, prefilter, signed.clone())).encode_snapshot_file();
-        Ok(Draft { signed, bytes: bytes.expect("a new list has no staged version") })
+        let bytes = list.insert(List::new(table, prefilter, signed.clone())).encode_newest_file();
+        Ok(Draft { signed, bytes })
     }
 
     fn stage_successor(&mut self, list: &mut List, delta: &Delta) -> Result<Draft, HistoryError> {
@@ -101,11 +101,8 @@ impl Author {
         let (popular_sites, payload) = (&new_sites.map(|sites| sites.encode()).unwrap_or_default(), delta.as_bytes());
         let digest = VersionFile::compute_delta_digest(popular_sites, payload);
         let signed = self.sign_manifest(list.get_base_id(), list.table(), digest, list.describe_prefilter());
-        list.name_staged(signed.clone());
-        Ok(Draft {
-            bytes: VersionFile { signed: signed.clone(), popular_sites, payload }.encode(FileKind::Delta),
-            signed,
-        })
+        list.name_staged(&VersionFile { signed: signed.clone(), popular_sites, payload });
+        Ok(Draft { signed, bytes: list.encode_newest_file() })
     }
 
     /// Calls `apply` with the `current` seed, and then with random ones for as long as an insertion fails.

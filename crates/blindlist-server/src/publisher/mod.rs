@@ -207,13 +207,15 @@ impl Publisher {
         let proposer = self.proposer.as_mut()?;
         let proposed = proposer.advance(&view, self.replica.get_holdings());
         let leader_epoch = proposer.get_epoch().filter(|_| proposer.is_leader);
+        // A leader is free to outbid an earlier proposal that it does not hold, whose data may be unobtainable.
+        let has_proposal = proposer.has_proposal();
         if let Some(filter_files) = &mut self.filter_files {
             filter_files.advance(&mut self.replica, now.time);
         }
         self.replica.pursue_version(now, proposed);
         let age = self.update_version_age(now, leader_epoch.is_some());
         let is_current = self.replica.history().get_newest_number() <= self.replica.pipeline.saved;
-        if proposed.is_none() && is_current && self.active.is_none() && self.replica.pipeline.is_idle() {
+        if !has_proposal && is_current && self.active.is_none() && self.replica.pipeline.is_idle() {
             self.start_next_publication(now, leader_epoch?, age);
         }
         Some(())

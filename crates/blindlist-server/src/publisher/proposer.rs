@@ -47,6 +47,10 @@ impl Proposer {
         self.fence.as_ref().map(|_| self.state.promise)
     }
 
+    pub fn has_proposal(&self) -> bool {
+        self.proposal.is_some()
+    }
+
     pub fn create_report(&self) -> ReplicaReport {
         ReplicaReport {
             recovery: if self.is_leader { Recovery::CaughtUp } else { Recovery::Incomplete },

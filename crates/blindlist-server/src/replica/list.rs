@@ -26,6 +26,8 @@ struct StagedChange {
     filter_delta: Option<Vec<u8>>,
     /// `None` until the result has been checked against a manifest, or described by one.
     signed: Option<Delegated<Manifest>>,
+    /// The delta file, of which this node may have the only copy.
+    file: Vec<u8>,
 }
 
 /// What workers can obtain from a [`List`].
@@ -106,7 +108,7 @@ impl List {
         check_field(manifest.number, "parent", manifest.parent == parent && manifest.number == parent.number + 1)?;
         self.stage_delta(&Delta::decode(file.payload)?, &manifest.seed.0, decode_popular_sites(file)?.as_ref())?;
         self.check_contents(manifest).inspect_err(|_| self.discard_staged())?;
-        self.name_staged(file.signed.clone());
+        self.name_staged(file);
         Ok(())
     }
 
@@ -127,14 +129,23 @@ impl List {
             }
         };
         let filter_delta = prefilter.as_ref().map(|applied| applied.delta().encode());
-        self.staged = Some(StagedChange { table, prefilter, filter_delta, signed: None });
+        self.staged = Some(StagedChange { table, prefilter, filter_delta, signed: None, file: Vec::new() });
         Ok(())
     }
 
-    pub fn name_staged(&mut self, signed: Delegated<Manifest>) {
+    pub fn name_staged(&mut self, file: &VersionFile<'_>) {
         if let Some(staged) = &mut self.staged {
-            staged.signed = Some(signed);
+            (staged.signed, staged.file) = (Some(file.signed.clone()), file.encode(FileKind::Delta));
         }
+    }
+
+    /// Returns the delta file of the staged version, or else the snapshot file of the last step.
+    pub fn encode_newest_file(&self) -> Vec<u8> {
+        self.staged
+            .as_ref()
+            .map(|staged| staged.file.clone())
+            .or_else(|| self.encode_snapshot_file())
+            .unwrap_or_default()
     }
 
     pub fn discard_staged(&mut self) {

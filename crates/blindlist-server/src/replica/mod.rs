@@ -64,6 +64,8 @@ pub(crate) struct Replica {
     archive: Archive,
     downloads: Downloads,
     objects: ObjectCache<HistoryObject, ReadFailure>,
+    /// The staged version of the last report. Its file is served even after the list has moved to a rival.
+    reported_staged: Option<VersionId>,
     wake_time: Time,
 }
 
@@ -86,6 +88,7 @@ impl Replica {
             archive: Archive::new(get_retention_seconds(config.node, replication)),
             downloads: Downloads::new(Arc::clone(&trust), peers.peer_count(), replication.lane_bytes, stall_timeout),
             objects: ObjectCache::new(MAX_CONCURRENT_READS),
+            reported_staged: None,
             wake_time: now.time,
             peers,
             trust,
@@ -155,6 +158,7 @@ impl Replica {
         let Some(sequence) = self.peers.poll_tick(now) else { return };
         let (incarnations, snapshots) = (self.peers.get_incarnations(), self.archive.coverage.get_snapshot_range());
         let report = create_report().map(|report| ReplicaReport { sequence, incarnations, snapshots, ..report });
+        self.reported_staged = report.as_ref().and_then(|report| report.staged.as_ref()?.get_unverified().version);
         self.peers.send_tick(now, output, report.as_ref(), |peer_index, lane, writer| {
             self.downloads.write_requests(writer, peer_index);
             let objects = &mut self.objects;
@@ -180,8 +184,10 @@ impl Replica {
                 }
             }
         }
-        let build = |name| build_object(&self.jobs, &self.archive.history, self.pipeline.get_staged_id(), name);
+        let staged = [self.pipeline.get_staged_id(), self.reported_staged];
+        let build = |name| build_object(&self.jobs, &self.archive.history, staged, name);
         for failure in self.objects.advance(&self.jobs, now.time, build) {
+            self.pipeline.handle_lost_file(&self.jobs, failure.0);
             self.archive.handle_read_failure(&mut self.jobs, failure);
         }
         self.archive.advance(&mut self.jobs, now, self.pipeline.saved);

@@ -129,6 +129,16 @@ impl Pipeline {
         }));
     }
 
+    /// Writes the staged version's file again if `file` is that file. No peer may have a copy yet.
+    pub fn handle_lost_file(&mut self, jobs: &Jobs, file: FileName) {
+        let is_idle = self.is_idle();
+        let Some(staged) = self.staged.take_if(|staged| is_idle && staged.file == file) else { return };
+        let (list, summary) = (self.list.clone(), self.summary);
+        self.activity = Activity::Applying(jobs.spawn_compute(move || {
+            (list.lock_list().as_ref().map(|list| Staging { staged, bytes: list.encode_newest_file() }), summary)
+        }));
+    }
+
     /// Collects the results of finished jobs.
     pub fn collect_results(&mut self, jobs: &mut Jobs, archive: &mut Archive, now: Time) {
         if let Some(summary) = Task::take_finished(&mut self.commit) {

@@ -36,6 +36,8 @@ fn has_object(report: &ReplicaReport, name: HistoryObject) -> bool {
     let is_staged = |version| report.staged.as_ref().and_then(get_proposal).is_some_and(|held| held.version == version);
     match name {
         HistoryObject::Certificates { first, last } => get_first_snapshot(report) <= first && last <= report.saved,
+        // A staged delta is served whatever older files the peer has lost.
+        HistoryObject::Deltas { first, last } if first == last.number && is_staged(last) => true,
         HistoryObject::Deltas { first, last } => {
             get_first_snapshot(report) < first && (last.number <= report.saved || is_staged(last))
         }

@@ -18,15 +18,16 @@ use super::objects::{BuildTask, create_object};
 /// A file that could not be read, and why.
 pub(crate) type ReadFailure = (FileName, HistoryError);
 
-/// Starts the job that builds the object `name`, if `history` or the `staged` version suggests that this node has it.
+/// Starts the job that builds the object `name`, if `history` or a `staged` version suggests that this node has it.
 pub(crate) fn build_object(
     jobs: &Jobs,
     history: &History,
-    staged: Option<VersionId>,
+    staged: [Option<VersionId>; 2],
     name: HistoryObject,
 ) -> Option<BuildTask<ReadFailure>> {
     // A file name holds only a part of the digest, so any number of false names would each load a copy of the file.
-    let is_known = |version: VersionId| [history.get_id(version.number), staged].contains(&Some(version));
+    let is_known =
+        |version: VersionId| history.get_id(version.number) == Some(version) || staged.contains(&Some(version));
     let is_valid_range = |first: u64, last: u64| first <= last && last - first < HistoryObject::MAX_VERSION_COUNT;
     Some(match name {
         HistoryObject::Certificates { first, last } if is_valid_range(first, last) => {

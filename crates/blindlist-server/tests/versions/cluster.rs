@@ -1,7 +1,7 @@
 //! Six stores and the publishers in a simulated world, and the checks that every test shares.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::rc::Rc;
@@ -12,7 +12,7 @@ use blindlist_protocol::*;
 use blindlist_runtime::simulation::{Crash, HostContext, HostId, SimulatedDisk, World};
 use blindlist_runtime::*;
 use blindlist_server::*;
-use blindlist_table::{Change, PopularSites, Record, ThreatType};
+use blindlist_table::{Change, PopularSites, Record, ThreatType, get_candidate_rows};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const TIMEOUT: Duration = Duration::from_secs(30);
@@ -29,7 +29,7 @@ pub type Records = BTreeMap<[u8; 32], Record>;
 pub fn create_spec() -> DeploymentSpec {
     let mut spec = DeploymentSpec::new(Profile::Small, 2000).unwrap();
     spec.generation.min_version_interval_ms = 0;
-    (spec.settings.datagram_size, spec.replication_lane_bytes, spec.settings.worker_lane_bytes) = (60_000, 4000, 1000);
+    (spec.settings.datagram_size, spec.replication_lane_bytes, spec.settings.worker_lane_bytes) = (60_000, 4000, 256);
     spec
 }
 
@@ -259,6 +259,29 @@ impl Cluster {
         Ok(table.iter_records().map(|record| (record.hash(), record)).collect())
     }
 
+    pub fn get_manifest(&self, host: HostId, number: u64) -> Manifest {
+        let versions = list_saved_versions(&self.copy_durable_disk(host), &self.trust).unwrap();
+        versions.iter().find(|version| version.id().number == number).unwrap().manifest().clone()
+    }
+
+    pub fn list_file_names(&self, host: HostId, suffix: &str) -> Vec<String> {
+        self.world.get_disk(host).list_files().unwrap().into_iter().filter(|name| name.ends_with(suffix)).collect()
+    }
+
+    /// Makes every running store and publisher adopt the present deployment.
+    pub fn reload_nodes(&mut self) {
+        let deployment = self.deployment.borrow().clone();
+        let nodes = deployment.secrets.keys().filter(|node| matches!(node.role, Role::Store | Role::Publisher));
+        for (host, &node) in nodes.enumerate() {
+            let config = deployment.get_node_config(node);
+            let result = match node.role {
+                Role::Store => self.world.with_node(host, |store: &mut Store, now| store.reload(&config, now)),
+                _ => self.world.with_node(host, |publisher: &mut Publisher, now| publisher.reload(&config, now)),
+            };
+            result.transpose().unwrap();
+        }
+    }
+
     pub fn list_numbers(&self, host: HostId) -> Vec<u64> {
         let versions = list_saved_versions(&self.copy_durable_disk(host), &self.trust).unwrap();
         versions.iter().map(|version| version.id().number).collect()
@@ -300,4 +323,17 @@ impl Cluster {
         hosts.iter().for_each(|&host| self.world.get_disk(host).wipe());
         self.start_hosts(hosts);
     }
+}
+
+/// Returns nine records that have the same two candidate rows, one more than fit, under the seed of `manifest`.
+pub fn create_colliding_upserts(trust: &Trust, manifest: &Manifest) -> Vec<Change> {
+    let mut buckets: HashMap<[u32; 2], Vec<u64>> = HashMap::new();
+    let collision = (1 << 32..).find_map(|index| {
+        let rows = get_candidate_rows(trust.geometry(), &manifest.seed.0, &compute_hash(index));
+        // A sixteenth of the first rows keeps the map small.
+        let bucket = rows[0].is_multiple_of(16).then(|| buckets.entry(rows).or_default())?;
+        bucket.push(index);
+        (bucket.len() == 9).then(|| bucket.clone())
+    });
+    collision.unwrap().into_iter().flat_map(|index| create_upserts(index..index + 1, "collision")).collect()
 }

@@ -1,5 +1,14 @@
 //! Simulated stores and publishers.
 
+mod agreement;
 mod cluster;
+mod formats;
+mod freshness;
+mod history;
+mod malicious;
+mod prefilter;
+mod probe;
 mod publishing;
+mod random_faults;
 mod recovery;
+mod workers;

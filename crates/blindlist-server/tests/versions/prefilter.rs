@@ -1,0 +1,101 @@
+//! The prefilter deltas that stores serve, and the publisher's static files.
+
+use blindlist_protocol::messages::ObjectName;
+use blindlist_protocol::*;
+use blindlist_runtime::Disk;
+use blindlist_table::{Change, PopularSites, Prefilter, PrefilterDelta};
+
+use crate::cluster::*;
+
+fn start_with_prefilter(seed: u64) -> Cluster {
+    let mut spec = create_spec();
+    spec.generation.prefilter_bits = Some(40);
+    Cluster::start(&spec, seed)
+}
+
+/// Returns the verified manifest and the payload of a static file.
+fn read_filter_file(cluster: &Cluster, name: &str) -> (Manifest, Vec<u8>) {
+    let bytes = cluster.filter_disk.read_file(name).unwrap();
+    let file = FilterFile::decode(&bytes).unwrap();
+    (file.version.verify(&cluster.trust, 0).unwrap().manifest().clone(), file.payload.to_vec())
+}
+
+fn read_filter(cluster: &mut Cluster, number: u64) -> Prefilter {
+    cluster.wait_until("the static files are written", |cluster| {
+        cluster.get_publisher_status(PUBLISHER).unwrap().filter_file_version == Some(number)
+    });
+    let (manifest, payload) = read_filter_file(cluster, FilterFile::SNAPSHOT_NAME);
+    let filter = Prefilter::decode(&payload).unwrap();
+    assert_eq!((manifest.number, manifest.filter.unwrap().filter.0), (number, filter.digest()));
+    filter
+}
+
+#[test]
+fn clients_can_walk_the_deltas_from_files_and_from_stores() {
+    let mut cluster = start_with_prefilter(1);
+    let frontend = cluster.add_probe(NodeId::new(Operator::A, Role::Frontend, 1));
+    let mut filter = read_filter(&mut cluster, 1);
+    cluster.publish(vec![Change::Delete(compute_hash(7))]);
+    // The stores complete version 3 while the publisher is down, which writes its files later.
+    cluster.submit_changes(PUBLISHER, create_upserts(500..510, "third"));
+    cluster.wait_until("a store has staged", |cluster| {
+        cluster.get_status(A[0]).unwrap().replica.staged_version == Some(3)
+    });
+    cluster.crash_hosts(&[PUBLISHER]);
+    cluster.wait_for_stores(&STORES, 3);
+    cluster.restart_hosts(&[A[0], PUBLISHER]);
+    let newest = cluster.publish_versions(1);
+    let expected = read_filter(&mut cluster, newest);
+    for number in 2..=newest {
+        let (manifest, payload) = read_filter_file(&cluster, &FilterFile::get_delta_name(number - 1));
+        let digests = manifest.filter.unwrap();
+        assert_eq!((digests.delta, digests.delta_size), (Digest::compute(&payload), payload.len() as u64));
+        assert_eq!(cluster.download_object(frontend, 0, ObjectName::FilterDelta(number)), payload);
+        let certified = cluster.download_object(frontend, 0, ObjectName::CertifiedManifest(number));
+        assert_eq!(
+            *decode::<CertifiedManifest>(&certified).unwrap().verify(&cluster.trust, 0).unwrap().manifest(),
+            manifest
+        );
+        filter.apply_delta(&PrefilterDelta::decode(&payload).unwrap(), &digests.filter.0).unwrap();
+    }
+    assert_eq!(filter.digest(), expected.digest());
+    assert!(filter.contains(&compute_hash(505)) && !filter.contains(&compute_hash(7)));
+}
+
+#[test]
+fn popular_sites_reach_the_stores_and_survive_wipes() {
+    let mut cluster = start_with_prefilter(2);
+    let mut popular_hash = compute_hash(2000);
+    popular_hash[31] ^= 1;
+    *cluster.popular_sites.borrow_mut() = Some(PopularSites::new([popular_hash]).unwrap());
+    cluster.restart_hosts(&[PUBLISHER]);
+    cluster.publish(create_upserts(0..1000, &"x".repeat(100)));
+    // The next publisher is not given the set, and it and a store recover from a snapshot.
+    cluster.run_for(SECOND);
+    cluster.popular_sites.take();
+    cluster.wipe_hosts(&[A[0], PUBLISHER]);
+    cluster.crash_hosts(&[A[1]]);
+    cluster.publish(create_upserts(2000..2001, "shares a prefix with the popular site"));
+    let filter = read_filter(&mut cluster, 3);
+    assert!(filter.contains(&compute_hash(2000)) && !filter.contains(&popular_hash));
+    cluster.check_history(&[A[0]]);
+}
+
+#[test]
+fn old_delta_files_are_removed() {
+    let mut spec = create_spec();
+    (spec.generation.prefilter_bits, spec.generation.publish_interval_ms) = (Some(40), 1);
+    (spec.replication_interval_ms, spec.replication_lane_bytes, spec.settings.control_interval_ms) = (10, 1000, 5000);
+    let mut cluster = Cluster::start(&spec, 3);
+    cluster.filter_disk.save_file("notes-1.txt", &[]).unwrap();
+    while cluster.get_publisher_status(PUBLISHER).unwrap().filter_file_version < Some(520) {
+        assert!(cluster.world.get_time().0 < 200_000_000_000, "the timer issues too few versions");
+        cluster.world.run_for(SECOND);
+    }
+    let names = cluster.filter_disk.list_files().unwrap();
+    assert!((288..=292).contains(&names.len()) && names.contains(&"notes-1.txt".to_owned()), "{}", names.len());
+    // Every store also takes a snapshot at version 512, however small the deltas are.
+    for host in STORES {
+        assert!(cluster.list_file_names(host, ".snapshot").iter().any(|name| name.starts_with("0000000512")));
+    }
+}

@@ -1,0 +1,124 @@
+//! What the stores of operator A supply to workers.
+
+use blindlist_protocol::messages::control::{SliceAssignment, WorkerStatus};
+use blindlist_protocol::messages::{Message, ObjectName};
+use blindlist_protocol::*;
+use blindlist_runtime::simulation::HostId;
+use blindlist_scan::{SliceSpec, encode_slice, patch_encoded_slice};
+use blindlist_server::{Store, create_coding, read_saved_version};
+
+use crate::cluster::*;
+
+fn start_with_worker_lane(seed: u64) -> Cluster {
+    let mut spec = create_spec();
+    spec.settings.worker_lane_bytes = 55_000;
+    Cluster::start(&spec, seed)
+}
+
+fn add_worker(cluster: &mut Cluster, index: usize) -> HostId {
+    cluster.add_probe(NodeId::new(Operator::A, Role::Worker, index))
+}
+
+fn get_slice_spec(cluster: &Cluster, worker_index: usize) -> SliceSpec {
+    let coding = create_coding(&cluster.trust, &cluster.deployment.borrow().topologies[0].settings);
+    coding.unwrap().get_slice_spec(worker_index)
+}
+
+/// Returns the ID of the saved version `number` and the expected slice of a worker.
+fn read_slice(cluster: &Cluster, worker_index: usize, number: u64) -> (VersionId, Vec<u8>) {
+    let (version, table) = read_saved_version(&cluster.copy_durable_disk(A[1]), &cluster.trust, Some(number)).unwrap();
+    (version.id(), encode_slice(&table, &get_slice_spec(cluster, worker_index)))
+}
+
+fn report_versions(cluster: &mut Cluster, worker: HostId, versions: &[VersionId]) {
+    let status = WorkerStatus { held: versions.iter().map(VersionId::get_key).collect() };
+    cluster.with_probe(worker, |probe| probe.frame = Some((WorkerStatus::KIND, encode(&status))));
+}
+
+#[test]
+fn restarted_store_serves_slices_and_patches_of_recent_versions() {
+    let mut cluster = start_with_worker_lane(1);
+    let newest = cluster.publish_versions(18);
+    cluster.restart_hosts(&[A[0]]);
+    let worker = add_worker(&mut cluster, 5);
+    cluster.wait_for_stores(&A, newest);
+    cluster.run_for(SECOND);
+    let assignment: SliceAssignment = cluster.get_message(worker, 0).unwrap();
+    assert!(assignment.live.iter().map(|version| version.number).eq(17..=19));
+    assert_eq!((assignment.staged, assignment.patch_floor, assignment.slice_floor), (None, 4, 4));
+    let (id, expected) = read_slice(&cluster, 5, 17);
+    assert!(cluster.download_object(worker, 0, ObjectName::Slice(id)) == expected);
+    for base in [4, 19] {
+        let patches = cluster.download_object(worker, 0, ObjectName::SlicePatches { base, target: id });
+        let (_, mut slice) = read_slice(&cluster, 5, base);
+        for patch in decode::<Vec<Vec<u8>>>(&patches).unwrap() {
+            patch_encoded_slice(&get_slice_spec(&cluster, 5), &mut slice, &patch).unwrap();
+        }
+        assert!(slice == expected, "base={base}");
+    }
+    assert!(cluster.get_status(A[0]).unwrap().control_object_bytes > 0);
+    cluster.run_for(4 * SECOND);
+    assert_eq!(cluster.get_status(A[0]).unwrap().control_object_bytes, 0);
+}
+
+#[test]
+fn large_update_is_staged_on_enough_workers_before_any_receipt() {
+    let mut cluster = start_with_worker_lane(2);
+    // Partition 0 needs two of its three workers. Partition 1 has one empty and two dead ones, and blocks nothing.
+    let workers = [0, 1, 2, 3].map(|index| add_worker(&mut cluster, index));
+    let (first, first_slice) = read_slice(&cluster, 0, 1);
+    workers[..3].iter().for_each(|&worker| report_versions(&mut cluster, worker, &[first]));
+    cluster.run_for(SECOND);
+    cluster.submit_changes(PUBLISHER, create_upserts(0..1000, "large"));
+    cluster.run_for(2 * SECOND);
+    let assignment: SliceAssignment = cluster.get_message(workers[0], 0).unwrap();
+    assert_eq!((assignment.live, assignment.patch_floor, assignment.slice_floor), (vec![first], 2, 1));
+    let staged = assignment.staged.unwrap();
+    let staged_slice = cluster.download_object(workers[0], 0, ObjectName::Slice(staged));
+    assert!(cluster.download_object(workers[0], 1, ObjectName::Slice(first)) == first_slice);
+    report_versions(&mut cluster, workers[0], &[first, staged]);
+    cluster.run_for(SECOND);
+    assert!(cluster.get_status(A[0]).unwrap().is_waiting_for_workers);
+    assert!(STORES.iter().all(|&host| cluster.get_status(host).unwrap().receipt_version < Some(2)));
+    report_versions(&mut cluster, workers[2], &[first, staged]);
+    assert!(cluster.run_until(SECOND, |cluster| cluster.poll_outcome(PUBLISHER).is_some()));
+    cluster.wait_for_stores(&A, 2);
+    assert!(read_slice(&cluster, 0, 2) == (staged, staged_slice));
+}
+
+#[test]
+fn workers_that_never_stage_delay_a_reseed_only_until_the_timeout() {
+    let mut cluster = start_with_worker_lane(3);
+    let first = cluster.get_manifest(A[0], 1);
+    for index in 0..3 {
+        let worker = add_worker(&mut cluster, index);
+        report_versions(&mut cluster, worker, &[first.compute_id()]);
+    }
+    cluster.run_for(SECOND);
+    cluster.submit_changes(PUBLISHER, create_colliding_upserts(&cluster.trust, &first));
+    assert!(!cluster.run_until(10 * SECOND, |cluster| cluster.get_newest_number() == 2));
+    assert_eq!(cluster.wait_for_outcome(PUBLISHER).unwrap().version, 2);
+    let start_time = cluster.world.get_time();
+    cluster.publish_versions(1);
+    assert!(cluster.world.get_time() - start_time < SECOND, "a small update does not wait for workers");
+}
+
+#[test]
+fn reload_adds_and_removes_cells() {
+    let mut spec = create_spec();
+    spec.cell_count = 2;
+    let mut cluster = Cluster::new(&spec, 4);
+    let workers = [0, 6].map(|index| add_worker(&mut cluster, index));
+    let cells = cluster.deployment.borrow().topologies[0].cells.clone();
+    cluster.deployment.borrow_mut().topologies[0].cells.pop();
+    cluster = cluster.publish_first_version();
+    for (cell_indices, expected) in [(0..1, [true, false]), (0..2, [true, true]), (1..2, [false, true])] {
+        cluster.deployment.borrow_mut().topologies[0].cells = cells[cell_indices].to_vec();
+        cluster.reload_nodes();
+        cluster.run_for(SECOND);
+        assert_eq!(workers.map(|worker| cluster.get_message::<SliceAssignment>(worker, 0).is_some()), expected);
+    }
+    let mut config = cluster.deployment.borrow().get_node_config(NodeId::new(Operator::A, Role::Store, 0));
+    config.topology.as_mut().unwrap().settings.worker_lane_bytes += 1;
+    assert!(cluster.world.with_node(A[0], |store: &mut Store, now| store.reload(&config, now)).unwrap().is_err());
+}
