@@ -19,6 +19,7 @@
 //!
 //! A program with its own event loop drives a [`ClientNode`] instead, and submits checks through its [`Checker`].
 
+mod batch;
 mod checker;
 mod client;
 mod filter;

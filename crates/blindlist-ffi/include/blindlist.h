@@ -58,7 +58,7 @@ typedef enum {
 // A running client: one thread and one UDP socket.
 typedef struct BlindlistClient BlindlistClient;
 
-// UTF-8 text. It is not NUL-terminated.
+// Text that is not NUL-terminated. In an event it is UTF-8.
 typedef struct {
   // The first byte.
   const char *data;
@@ -78,7 +78,7 @@ typedef struct {
 
 // An update of a check. It and everything that it points to are valid until `blindlist_free_event`.
 typedef struct {
-  // The value given to `blindlist_submit_check`, or 0 from `blindlist_check_url`.
+  // The value given to `blindlist_submit_check`, or the URL's index in a blocking call.
   uint64_t check_id;
   // The kind of update.
   BlindlistVerdict verdict;
@@ -142,6 +142,19 @@ BlindlistCode blindlist_check_url(const BlindlistClient *client,
                                   const char *url,
                                   size_t url_size,
                                   BlindlistEvent **event);
+
+// Checks `urls`, paced to the client's slots, and blocks until all have a final event.
+//
+// The event of `urls[i]` is stored in `events[i]`, with `i` as its `check_id`.
+//
+// # Safety
+//
+// `client` is a running client, `urls` and `events` have `url_count` elements, and each URL is readable.
+BlindlistCode blindlist_check_urls(const BlindlistClient *client,
+                                   uint64_t caller,
+                                   const BlindlistText *urls,
+                                   size_t url_count,
+                                   BlindlistEvent **events);
 
 // Starts a check of `url` without blocking.
 //

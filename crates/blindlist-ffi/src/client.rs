@@ -1,5 +1,6 @@
 //! The client handle and its functions.
 
+use std::alloc::Layout;
 use std::ffi::{CStr, OsStr, c_char};
 use std::fs::File;
 use std::mem::MaybeUninit;
@@ -12,7 +13,7 @@ use std::time::Duration;
 use blindlist_client::{CallerId, CheckEvent, CheckUpdate, Client, ClientOptions, FilterError, StartError, read_clock};
 
 use crate::error::{BlindlistCode, Error, run_guarded};
-use crate::event::{BlindlistEvent, create_event};
+use crate::event::{BlindlistEvent, BlindlistText, create_event};
 
 /// The most submitted checks whose final event has not been received.
 pub const BLINDLIST_MAX_PENDING_CHECKS: usize = 65536;
@@ -56,16 +57,16 @@ unsafe fn borrow_client<'a>(client: *const BlindlistClient) -> Result<&'a Blindl
 
 /// # Safety
 ///
-/// `data` is NULL or readable for `size` bytes.
-unsafe fn borrow_bytes<'a>(name: &str, data: *const c_char, size: usize) -> Result<&'a [u8], Error> {
+/// `data` is NULL or readable for `length` elements.
+unsafe fn borrow_slice<'a, T>(name: &str, data: *const T, length: usize) -> Result<&'a [T], Error> {
     if data.is_null() {
         return Err(report_null_pointer(name));
     }
-    if isize::try_from(size).is_err() {
-        return Err(Error::new(BlindlistCode::InvalidArgument, format_args!("{name}_size {size} exceeds PTRDIFF_MAX")));
+    if Layout::array::<T>(length).is_err() {
+        return Err(Error::new(BlindlistCode::InvalidArgument, format_args!("{name} cannot have length {length}")));
     }
     // SAFETY: the caller's obligation, and the checks above.
-    Ok(unsafe { std::slice::from_raw_parts(data.cast(), size) })
+    Ok(unsafe { std::slice::from_raw_parts(data, length) })
 }
 
 /// # Safety
@@ -92,7 +93,7 @@ pub unsafe extern "C" fn blindlist_start_client(
     run_guarded(|| {
         // SAFETY: the caller's obligations.
         let (text, output) =
-            unsafe { (borrow_bytes("config", config, config_size)?, borrow_output("client", client)?) };
+            unsafe { (borrow_slice("config", config.cast::<u8>(), config_size)?, borrow_output("client", client)?) };
         let config = toml::from_slice(text).map_err(|error| Error::new(BlindlistCode::InvalidConfig, error))?;
         let client = Client::start(&config, ClientOptions::default()).map_err(|error| match error {
             StartError::Config(_) => Error::new(BlindlistCode::InvalidConfig, error),
@@ -136,9 +137,42 @@ pub unsafe extern "C" fn blindlist_check_url(
 ) -> BlindlistCode {
     run_guarded(|| {
         // SAFETY: the caller's obligations.
-        let (handle, url, output) =
-            unsafe { (borrow_client(client)?, borrow_bytes("url", url, url_size)?, borrow_output("event", event)?) };
+        let (handle, url, output) = unsafe {
+            (borrow_client(client)?, borrow_slice("url", url.cast::<u8>(), url_size)?, borrow_output("event", event)?)
+        };
         output.write(create_event(0, CheckUpdate::Final(handle.client.check_url(CallerId(caller), url))));
+        Ok(())
+    })
+}
+
+/// Checks `urls`, paced to the client's slots, and blocks until all have a final event.
+///
+/// The event of `urls[i]` is stored in `events[i]`, with `i` as its `check_id`.
+///
+/// # Safety
+///
+/// `client` is a running client, `urls` and `events` have `url_count` elements, and each URL is readable.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn blindlist_check_urls(
+    client: *const BlindlistClient,
+    caller: u64,
+    urls: *const BlindlistText,
+    url_count: usize,
+    events: *mut *mut BlindlistEvent,
+) -> BlindlistCode {
+    run_guarded(|| {
+        if events.is_null() {
+            return Err(report_null_pointer("events"));
+        }
+        // SAFETY: the caller's obligations.
+        let (handle, urls) = unsafe { (borrow_client(client)?, borrow_slice("urls", urls, url_count)?) };
+        // SAFETY: the caller's obligation.
+        let urls = urls.iter().map(|url| unsafe { borrow_slice("url", url.data.cast::<u8>(), url.size) });
+        let results = handle.client.checker().check_urls(CallerId(caller), &urls.collect::<Result<Vec<_>, _>>()?);
+        for (index, result) in results.into_iter().enumerate() {
+            // SAFETY: there is one result for each of the `url_count` elements of `events`.
+            unsafe { events.add(index).write(create_event(index as u64, CheckUpdate::Final(result))) };
+        }
         Ok(())
     })
 }
@@ -160,7 +194,7 @@ pub unsafe extern "C" fn blindlist_submit_check(
 ) -> BlindlistCode {
     run_guarded(|| {
         // SAFETY: the caller's obligations.
-        let (handle, url) = unsafe { (borrow_client(client)?, borrow_bytes("url", url, url_size)?) };
+        let (handle, url) = unsafe { (borrow_client(client)?, borrow_slice("url", url.cast::<u8>(), url_size)?) };
         let increment = |count| (count < BLINDLIST_MAX_PENDING_CHECKS).then_some(count + 1);
         handle.pending_count.fetch_update(Relaxed, Relaxed, increment).map_err(|count| {
             Error::new(BlindlistCode::TooManyPendingChecks, format_args!("{count} checks are pending"))

@@ -4,7 +4,7 @@ use std::ffi::c_char;
 
 use blindlist_client::{CheckResult, CheckUpdate, Match, ThreatType};
 
-/// UTF-8 text. It is not NUL-terminated.
+/// Text that is not NUL-terminated. In an event it is UTF-8.
 #[repr(C)]
 pub struct BlindlistText {
     /// The first byte.
@@ -73,7 +73,7 @@ pub enum BlindlistVerdict {
 /// An update of a check. It and everything that it points to are valid until `blindlist_free_event`.
 #[repr(C)]
 pub struct BlindlistEvent {
-    /// The value given to `blindlist_submit_check`, or 0 from `blindlist_check_url`.
+    /// The value given to `blindlist_submit_check`, or the URL's index in a blocking call.
     pub check_id: u64,
     /// The kind of update.
     pub verdict: BlindlistVerdict,

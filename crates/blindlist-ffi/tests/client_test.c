@@ -113,6 +113,30 @@ static void test_asynchronous_check(const BlindlistClient *client, bool has_filt
   blindlist_free_event(event);
 }
 
+static void test_batch_larger_than_queue(const BlindlistClient *client) {
+  BlindlistStatus status;
+  EXPECT(blindlist_get_status(client, &status) == BLINDLIST_CODE_OK);
+  // Each URL has two expressions of its own.
+  size_t count = status.queue_capacity;
+  char(*buffers)[64] = calloc(count, sizeof *buffers);
+  BlindlistText *urls = calloc(count, sizeof *urls);
+  BlindlistEvent **events = calloc(count, sizeof *events);
+  EXPECT(buffers && urls && events);
+  for (size_t index = 0; index < count; index++) {
+    int size = snprintf(buffers[index], sizeof *buffers, "%zu.%s.test/a", index, index % 3 ? "unlisted" : "phishing");
+    urls[index] = (BlindlistText){buffers[index], (size_t)size};
+  }
+  EXPECT(blindlist_check_urls(client, 3, urls, count, events) == BLINDLIST_CODE_OK);
+  for (size_t index = 0; index < count; index++) {
+    EXPECT(events[index]->check_id == index);
+    EXPECT(events[index]->verdict == (index % 3 ? BLINDLIST_VERDICT_NOT_LISTED : BLINDLIST_VERDICT_LISTED));
+    blindlist_free_event(events[index]);
+  }
+  free(buffers);
+  free(urls);
+  free(events);
+}
+
 static void test_pending_limit(const BlindlistClient *client) {
   size_t size = strlen(UNLISTED_URL);
   for (uint64_t check_id = 0; check_id < BLINDLIST_MAX_PENDING_CHECKS; check_id++) {
@@ -135,6 +159,7 @@ int main(int argc, char **argv) {
   test_invalid_arguments(client, argv[1]);
   test_blocking_checks(client);
   test_asynchronous_check(client, has_filter);
+  test_batch_larger_than_queue(client);
   test_pending_limit(client);
   blindlist_stop_client(client);
   printf("client_test passed %s a prefilter\n", has_filter ? "with" : "without");

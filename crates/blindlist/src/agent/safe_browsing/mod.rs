@@ -31,11 +31,14 @@ const MAX_BODY_SIZE: usize = 2 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each active request is one of the client's 64 callers; the rest are left to the Unix socket.
 const MAX_ACTIVE_REQUESTS: usize = 32;
+/// The active requests with several URLs. Each may queue an eighth of the queue at once, so more would time out.
+const MAX_ACTIVE_BATCHES: usize = 4;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct Endpoint {
     api_socket: PathBuf,
     permits: Arc<Semaphore>,
+    batch_permits: Arc<Semaphore>,
 }
 
 /// Serves the method at `address`, by way of the agent's own API at `api_socket`.
@@ -45,7 +48,11 @@ pub(super) fn serve_safe_browsing(address: SocketAddr, api_socket: &Path) -> Res
         TcpListener::bind(address).with_context(|| format!("cannot bind safe_browsing_address {address}"))?;
     listener.set_nonblocking(true)?;
     tracing::info!("Safe Browsing API: http://{}{FIND_PATH}", listener.local_addr()?);
-    let endpoint = Endpoint { api_socket: api_socket.to_owned(), permits: Semaphore::new(MAX_ACTIVE_REQUESTS).into() };
+    let endpoint = Endpoint {
+        api_socket: api_socket.to_owned(),
+        permits: Semaphore::new(MAX_ACTIVE_REQUESTS).into(),
+        batch_permits: Semaphore::new(MAX_ACTIVE_BATCHES).into(),
+    };
     let reject_method = async || ApiError::new(StatusCode::NOT_FOUND, format!("the only method is POST {FIND_PATH}"));
     let router = Router::new()
         .route(FIND_PATH, post(find_threat_matches).fallback(reject_method))
@@ -77,10 +84,12 @@ async fn find_threat_matches(
     };
     let threat_info = body?.0.threat_info;
     threat_info.validate().map_err(|message| ApiError::new(StatusCode::BAD_REQUEST, message))?;
+    let is_batch = threat_info.get_urls().count() > 1;
+    let batch_permit = if is_batch { Arc::clone(&endpoint.batch_permits).acquire_owned().await.ok() } else { None };
     let (sender, receiver) = oneshot::channel();
     tokio::task::spawn_blocking(move || {
         let result = check_entries(&endpoint.api_socket, &threat_info, || sender.is_closed());
-        drop((sender.send(result), permit));
+        drop((sender.send(result), permit, batch_permit));
     });
     receiver.await.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?.map(Json)
 }
