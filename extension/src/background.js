@@ -1,0 +1,197 @@
+// The service worker: checks every top-level navigation, and replaces a dangerous page with the warning page.
+
+import { checkUrl } from "./agent.js";
+import { Severity, describeVerdict, getSeverity } from "./verdict.js";
+
+/** The warning page's own URL holds the URL, escaped, and the browser drops a navigation above 2 MiB. */
+const MAX_STORED_URL_LENGTH = 100_000;
+/** A tab whose page keeps cancelling the warning is replaced after this many attempts. */
+const MAX_WARNING_ATTEMPTS = 10;
+/** The transition types of the navigations that a page can start. */
+const PAGE_TRANSITIONS = ["link", "form_submit", "reload"];
+const WARNING_URL = chrome.runtime.getURL("src/warning.html");
+/** The caller of navigations by the user, the browser and extensions. */
+const BROWSER_CALLER = "#browser";
+const NOTIFICATION_ID = "refusal";
+const BADGES = [
+  { text: "", color: "#1e7a46" },
+  { text: "?", color: "#f2b01e" },
+  { text: "!", color: "#b3261e" },
+];
+
+class Tab {
+  /** Changes when the user navigates or a warning opens. Until then late verdicts count, so redirects hide nothing. */
+  epoch = 0;
+  /** @type {string | undefined} The URL of the navigation in progress, if `webRequest` reported it. */
+  requestedUrl;
+  /** @type {string | undefined} The same for all hops of a redirect chain. */
+  requestId;
+  /** @type {{ url: string, verdict?: Verdict } | undefined} */
+  latestCheck;
+  /** @type {string | undefined} The committed page, unless it caused a warning. */
+  committedUrl;
+  /** @type {Map<string, number>} The severity that the user has accepted for each origin. */
+  acceptedSeverities = new Map();
+  /** @type {string | undefined} A suspected URL that proved not to be listed. */
+  clearedUrl;
+  /** @type {{ url: string, warning: Warning, attemptCount: number } | undefined} Until the user leaves it. */
+  activeWarning;
+
+  /** @param {string} url @param {Verdict} verdict */
+  acceptVerdict(url, verdict) {
+    if (verdict.status === "not_listed") this.clearedUrl = url;
+    else this.acceptedSeverities.set(new URL(url).origin, getSeverity(verdict));
+  }
+}
+
+/** @type {Map<number, Tab>} If the service worker stops, the user is only asked again. */
+const tabs = new Map();
+let hasNotified = false;
+
+/** @param {number} tabId */
+function getTab(tabId) {
+  const tab = tabs.get(tabId) ?? new Tab();
+  tabs.set(tabId, tab);
+  return tab;
+}
+
+/**
+ * Returns the caller of a navigation. Only the initiator can time it, so each site gets its own cache and queue share.
+ * @param {string | undefined} initiator An origin; "null" if it is opaque or unknown; undefined for the user.
+ */
+function getCaller(initiator) {
+  if (initiator === undefined || initiator.startsWith("chrome")) return BROWSER_CALLER;
+  return /^https?:/.test(initiator) ? new URL(initiator).hostname : `#${crypto.randomUUID()}`;
+}
+
+/** @param {number} tabId @param {string} url @param {string} caller */
+async function checkNavigation(tabId, url, caller) {
+  const tab = getTab(tabId);
+  const { epoch, committedUrl: previousUrl } = tab;
+  /** @type {Tab["latestCheck"]} */
+  const check = (tab.latestCheck = { url });
+  /** @param {Verdict} verdict */
+  const warnUser = (verdict) => {
+    const acceptedSeverity = tab.acceptedSeverities.get(new URL(url).origin) ?? Severity.NONE;
+    if (tab.epoch === epoch && getSeverity(verdict) > acceptedSeverity) {
+      openWarning(tabId, tab, { url, caller, verdict, previousUrl: previousUrl === url ? undefined : previousUrl });
+    }
+  };
+  check.verdict = await checkUrl(url, caller, () => url !== tab.clearedUrl && warnUser({ status: "suspected" }));
+  updateBadge(tabId, tab);
+  if (getSeverity(check.verdict) !== Severity.UNCHECKED) {
+    hasNotified = false;
+    warnUser(check.verdict);
+  } else if ((await chrome.storage.local.get("warnOnRefusal")).warnOnRefusal) {
+    warnUser(check.verdict);
+  } else if (!hasNotified) {
+    hasNotified = true;
+    const [title, message] = describeVerdict(check.verdict);
+    await chrome.notifications.create(NOTIFICATION_ID, { type: "basic", iconUrl: "/icon.png", title, message });
+  }
+}
+
+/** @param {number} tabId @param {Tab} tab @param {Warning} warning */
+function openWarning(tabId, tab, warning) {
+  tab.epoch++;
+  warning.url = warning.url.slice(0, MAX_STORED_URL_LENGTH);
+  warning.previousUrl = tab.committedUrl = warning.previousUrl?.slice(0, MAX_STORED_URL_LENGTH);
+  // The query identifies this attempt, and keeps a second warning from being a same-document navigation.
+  const url = `${WARNING_URL}?${crypto.randomUUID()}#${encodeURIComponent(JSON.stringify(warning))}`;
+  const attemptCount = (tab.activeWarning?.attemptCount ?? 0) + 1;
+  tab.activeWarning = { url, warning, attemptCount };
+  if (attemptCount <= MAX_WARNING_ATTEMPTS) {
+    chrome.tabs.update(tabId, { url }).catch(ignoreClosedTab);
+  } else if (attemptCount === MAX_WARNING_ATTEMPTS + 1) {
+    replaceTab(tabId, url).catch(ignoreClosedTab);
+  }
+}
+
+/** @param {number} tabId @param {string} url */
+async function replaceTab(tabId, url) {
+  const { windowId, index, active } = await chrome.tabs.get(tabId);
+  await chrome.tabs.create({ windowId, index, active, url });
+  await chrome.tabs.remove(tabId);
+}
+
+/** @param {number} tabId @param {Tab} tab */
+function updateBadge(tabId, tab) {
+  const verdict = tab.latestCheck?.verdict;
+  if (!verdict) return;
+  const { text, color } = BADGES[getSeverity(verdict)];
+  Promise.all([
+    chrome.action.setBadgeText({ tabId, text }),
+    chrome.action.setBadgeBackgroundColor({ tabId, color }),
+    chrome.action.setTitle({ tabId, title: `Blindlist: ${describeVerdict(verdict)[0]}` }),
+  ]).catch(ignoreClosedTab);
+}
+
+/** @param {Error} error */
+function ignoreClosedTab(error) {
+  if (!error.message.startsWith("No tab with id")) throw error;
+}
+
+// Reports each hop of a redirect chain, with its initiator, as the request starts.
+chrome.webRequest.onBeforeRequest.addListener(
+  ({ tabId, url, initiator, requestId, documentLifecycle }) => {
+    if (tabId === chrome.tabs.TAB_ID_NONE || documentLifecycle === "prerender") return undefined;
+    const tab = getTab(tabId);
+    const caller = getCaller(initiator);
+    if (caller === BROWSER_CALLER && requestId !== tab.requestId) {
+      tab.epoch++;
+      tab.activeWarning = undefined;
+    }
+    tab.requestId = requestId;
+    tab.requestedUrl = url;
+    void checkNavigation(tabId, url, caller);
+    return undefined;
+  },
+  { urls: ["http://*/*", "https://*/*"], types: ["main_frame"] },
+);
+
+// Covers pages that arrive without a request: from the back/forward cache, a service worker or a prerender.
+chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url, transitionType, transitionQualifiers }) => {
+  if (frameId !== 0) return;
+  const tab = getTab(tabId);
+  if (/^https?:/.test(url)) {
+    // A navigation that the dangerous page started can commit after the warning, and replace it.
+    if (!PAGE_TRANSITIONS.includes(transitionType) || transitionQualifiers.includes("forward_back")) {
+      tab.activeWarning = undefined;
+    } else if (tab.activeWarning) {
+      return openWarning(tabId, tab, tab.activeWarning.warning);
+    }
+    if (url !== tab.requestedUrl) void checkNavigation(tabId, url, getCaller("null"));
+    tab.committedUrl = url;
+  } else if (!url.startsWith(WARNING_URL)) {
+    tab.activeWarning = undefined;
+    tab.latestCheck = undefined;
+  }
+  tab.requestedUrl = undefined;
+  // The browser resets the badge at each commit.
+  updateBadge(tabId, tab);
+});
+
+// A page that commits or navigates while the warning is loading cancels it.
+chrome.webNavigation.onErrorOccurred.addListener(({ tabId, url }) => {
+  const tab = tabs.get(tabId);
+  if (tab?.activeWarning?.url === url) openWarning(tabId, tab, tab.activeWarning.warning);
+});
+
+chrome.tabs.onRemoved.addListener((tabId) => tabs.delete(tabId));
+
+// Only the extension's own pages can send messages: it has no content script and no external listener.
+chrome.runtime.onMessage.addListener((/** @type {PageMessage} */ message, sender, sendResponse) => {
+  if (message.type === "check") {
+    void checkUrl(message.url, message.caller).then(sendResponse);
+    return true;
+  }
+  if (message.type === "get_verdict") {
+    sendResponse(tabs.get(message.tabId)?.latestCheck?.verdict);
+  } else if (sender.tab?.id !== undefined) {
+    const tab = getTab(sender.tab.id);
+    tab.activeWarning = undefined;
+    if (message.type === "proceed") tab.acceptVerdict(message.url, message.verdict);
+    sendResponse();
+  }
+  return false;
+});

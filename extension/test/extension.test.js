@@ -1,0 +1,291 @@
+// The extension in headless Chromium, against a local cluster. SCREENSHOT_DIRECTORY receives screenshots.
+
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, afterEach, before, beforeEach, describe, it } from "node:test";
+import { Cluster, LIST_PATH, launchBrowser, startPageServer, waitUntil } from "./support.js";
+
+/** @type {Cluster} */ let cluster;
+/** @type {import("playwright-core").BrowserContext} */ let browser;
+/** @type {import("playwright-core").Worker} */ let worker;
+/** @type {import("playwright-core").Page} */ let page;
+/** @type {Awaited<ReturnType<typeof startPageServer>>} */ let pages;
+
+/** Registers the hooks that give a suite its cluster and browser, and each test a tab. @param {string[]} options */
+function setUpSuite(options) {
+  before(async () => {
+    cluster = new Cluster();
+    await cluster.start(options);
+    const userDataDirectory = join(cluster.directory, "browser");
+    await cluster.runCommand(["extension", "register", "--user-data-dir", userDataDirectory]);
+    pages = await startPageServer();
+    browser = await launchBrowser(userDataDirectory);
+    worker = browser.serviceWorkers()[0] ?? (await browser.waitForEvent("serviceworker"));
+    await waitUntil("the extension listens", () =>
+      worker.evaluate(() => Boolean(globalThis.chrome?.runtime?.onMessage.hasListeners())),
+    );
+  });
+  beforeEach(async () => void (page = await browser.newPage()));
+  afterEach(() => page.close());
+  after(async () => {
+    await browser?.close();
+    pages?.server.close();
+    await cluster.stop();
+  });
+}
+
+/** @param {string} host */
+function createUrl(host, path = "/") {
+  return `http://${host}:${pages.port}${path}`;
+}
+
+/** Navigates as the user does from the address bar, without waiting for a load that a warning may interrupt. @param {string} url */
+async function openUrl(url) {
+  await worker.evaluate((url) => chrome.tabs.update({ url }), url);
+}
+
+/** @param {string} status @param {string} title */
+async function waitForWarning(status, title) {
+  await page.locator(`body.warning[data-status=${status}] h1`, { hasText: title }).waitFor();
+}
+
+/** Waits until the local page at `url` is open with a final verdict, which the toolbar button shows. @param {string} url @param {string} badgeText @param {string} title */
+async function waitForPage(url, badgeText, title) {
+  const getToolbarState = async () => {
+    const [{ id: tabId, url }] = await chrome.tabs.query({ active: true, lastFocusedWindow: true });
+    return [url, await chrome.action.getBadgeText({ tabId }), await chrome.action.getTitle({ tabId })].join(" ");
+  };
+  const expected = `${url} ${badgeText} Blindlist: ${title}`;
+  await waitUntil(`the toolbar shows ${expected}`, async () => (await worker.evaluate(getToolbarState)) === expected);
+  await page.getByText("Local page").waitFor();
+}
+
+/** @param {string} url */
+async function openUnlistedPage(url) {
+  await openUrl(url);
+  await waitForPage(url, "", "Not listed");
+}
+
+/** @param {string} name */
+async function saveScreenshot(name, target = page) {
+  const directory = process.env.SCREENSHOT_DIRECTORY;
+  if (directory) await target.screenshot({ path: join(directory, `${name}.png`) });
+}
+
+for (const options of [[], ["--prefilter"]]) {
+  describe(`extension ${options}`, () => {
+    setUpSuite(options);
+
+    it("warns about a listed link and goes back to the previous page", async () => {
+      const previousUrl = createUrl("shared-host.test");
+      await openUnlistedPage(previousUrl);
+      await page.evaluate(
+        (url) => void (location.href = url),
+        createUrl("secure-login.phishing.test", "/account/verify"),
+      );
+      await waitForWarning("listed", "Deceptive site");
+      await page.getByText("Imitates the sign-in page of Example Bank").waitFor();
+      await saveScreenshot("warning");
+      await page.click("#back");
+      await waitForPage(previousUrl, "", "Not listed");
+    });
+
+    it("proceeds to one origin in one tab", async () => {
+      await openUrl(createUrl("toolbar.test"));
+      await waitForWarning("listed", "unwanted software");
+      await page.click("#proceed");
+      await waitForPage(createUrl("toolbar.test"), "!", "This site distributes unwanted software");
+      await openUrl(createUrl("toolbar.test", "/next"));
+      await waitForPage(createUrl("toolbar.test", "/next"), "!", "This site distributes unwanted software");
+      await openUrl(createUrl("www.toolbar.test"));
+      await waitForWarning("listed", "unwanted software");
+      await page.close();
+      page = await browser.newPage();
+      await openUrl(createUrl("toolbar.test"));
+      await waitForWarning("listed", "unwanted software");
+    });
+
+    it("warns about any hop of a redirect", async () => {
+      for (const kind of ["redirect", "script"]) {
+        for (const [source, target] of [
+          ["unlisted.test", "phishing.test"],
+          ["phishing.test", "unlisted.test"],
+        ]) {
+          await openUnlistedPage(createUrl("start.test"));
+          await openUrl(createUrl(`${kind}.${source}`, `/?${kind}=${createUrl(target)}`));
+          await waitForWarning("listed", "Deceptive site");
+        }
+      }
+    });
+
+    it("keeps the warning when it races with a script redirect", async () => {
+      for (let index = 0; index < 10; index++) {
+        await openUnlistedPage(createUrl("start.test"));
+        await openUrl(createUrl(`race.phishing.test`, `/?script=${createUrl(`target-${index}.test`)}`));
+        await waitForWarning("listed", "Deceptive site");
+      }
+    });
+
+    it("warns about a listed page that reloads itself continuously", async () => {
+      await openUrl(createUrl("loop.phishing.test", "/?reload"));
+      await waitForWarning("listed", "Deceptive site");
+    });
+
+    it("checks a page that returns from history after it was listed", async () => {
+      await openUnlistedPage(createUrl("later.test"));
+      await openUnlistedPage(createUrl("unlisted.test"));
+      const updatePath = join(cluster.directory, "update.jsonl");
+      await writeFile(
+        updatePath,
+        JSON.stringify({ op: "upsert", url: "later.test/", threat_type: "other", detail: "" }),
+      );
+      await cluster.runCommand(["publish", "--update", updatePath]);
+      await cluster.waitUntilListed("later.test");
+      await page.evaluate(() => history.back());
+      await waitForWarning("listed", "on the blocklist");
+    });
+
+    it("renders list text and URLs as text", async () => {
+      const records = (await readFile(LIST_PATH, "utf8"))
+        .trim()
+        .split("\n")
+        .map((line) => JSON.parse(line));
+      const { detail } = records.find(({ url }) => url === "markup.test/");
+      const url = createUrl("markup.test", `/?<b>&amp;"#${"x".repeat(1_500_000)}`);
+      await openUrl(url);
+      await waitForWarning("listed", "malware");
+      const expected = [`${new URL(url).href.slice(0, 280)}…`, "markup.test/ (malware)", detail];
+      assert.deepEqual((await page.locator("dd").allTextContents()).slice(0, 3), expected);
+      assert.equal(await page.locator("dd *").count(), 0);
+      await saveScreenshot("markup");
+    });
+
+    it("gives web pages no access to the agent or the warning page", async () => {
+      await openUnlistedPage(createUrl("page.test"));
+      const sendRequest = (/** @type {string} */ url) =>
+        fetch(url, { method: "POST", headers: { "content-type": "application/json" }, body: '{"threatInfo":{}}' }).then(
+          (response) => response.status,
+          () => "blocked",
+        );
+      assert.equal(await page.evaluate(sendRequest, cluster.safeBrowsingUrl), "blocked");
+      const warningUrl = new URL("warning.html", worker.url()).href;
+      assert.equal(
+        await page.evaluate(
+          (url) =>
+            fetch(url).then(
+              () => "loaded",
+              () => "blocked",
+            ),
+          warningUrl,
+        ),
+        "blocked",
+      );
+      // After DNS rebinding a page has the same origin as the endpoint.
+      const reboundUrl = cluster.safeBrowsingUrl.replace("127.0.0.1", "rebound.test");
+      await page.goto(reboundUrl);
+      assert.equal(await page.evaluate(sendRequest, reboundUrl), 403);
+    });
+
+    it("shows a missing agent, and recovers", async () => {
+      await cluster.runCommand(["cluster", "down", "agent"]);
+      await openUrl(createUrl("unlisted.test"));
+      await waitForPage(createUrl("unlisted.test"), "?", "The Blindlist agent is not reachable");
+      await cluster.runCommand(["cluster", "start"]);
+      await openUnlistedPage(createUrl("unlisted.test", "/recovered"));
+    });
+  });
+}
+
+describe("extension with refusals", () => {
+  setUpSuite([]);
+
+  it("opens the page and shows the refusal in the toolbar, the popup and a notification", async () => {
+    await cluster.pauseNodesDuring("b-frontend", async () => {
+      await openUrl(createUrl("refused.test"));
+      await waitForPage(createUrl("refused.test"), "?", "This page could not be checked");
+      await waitUntil(
+        "a notification shows",
+        async () => "refusal" in (await worker.evaluate(() => chrome.notifications.getAll())),
+      );
+      const popupUrl = new URL("popup.html", worker.url()).href;
+      const [popup] = await Promise.all([
+        browser.waitForEvent("page"),
+        worker.evaluate((url) => chrome.tabs.create({ url, active: false }), popupUrl),
+      ]);
+      await popup.getByText("This page could not be checked").waitFor();
+      await saveScreenshot("popup", popup);
+      await popup.close();
+    });
+  });
+
+  it("shares a cache within a site only", async () => {
+    const targetUrl = createUrl("cached.test");
+    const sources = ["a.first.test", "b.first.test", "second.test"];
+    const tabs = [];
+    for (const host of sources) {
+      tabs.push((page = await browser.newPage()));
+      await openUnlistedPage(createUrl(host));
+    }
+    /** @param {import("playwright-core").Page} tab */
+    const followLink = async (tab) => {
+      await (page = tab).bringToFront();
+      await page.evaluate((url) => void (location.href = url), targetUrl);
+    };
+    const [first, sameSite, otherSite] = tabs;
+    await followLink(first);
+    await waitForPage(targetUrl, "", "Not listed");
+    // Only a cache can answer while an operator is paused.
+    await cluster.pauseNodesDuring("b-frontend", async () => {
+      await followLink(sameSite);
+      await waitForPage(targetUrl, "", "Not listed");
+      await followLink(otherSite);
+      await waitForPage(targetUrl, "?", "This page could not be checked");
+    });
+  });
+
+  it("can warn about a refusal, and checks again on request", async () => {
+    await page.goto(new URL("popup.html", worker.url()).href);
+    await page.check("#warn-on-refusal");
+    await cluster.pauseNodesDuring("agent", async () => {
+      await openUrl(createUrl("strict.test"));
+      await waitForWarning("refused", "agent is not reachable");
+      await saveScreenshot("refused");
+    });
+    await page.click("#retry");
+    await waitForPage(createUrl("strict.test"), "", "Not listed");
+  });
+});
+
+describe("extension with suspected URLs", () => {
+  // 16-bit prefixes make a collision easy to find.
+  setUpSuite(["--set", "generation.prefilter_bits=16"]);
+
+  it("warns at once, and keeps the warning if the confirmation is refused", async () => {
+    await cluster.pauseNodesDuring("b-frontend", async () => {
+      await openUrl(createUrl("phishing.test"));
+      await waitForWarning("suspected", "probably dangerous");
+      await saveScreenshot("suspected");
+      await waitForWarning("refused", "probably dangerous");
+    });
+    await page.click("#retry");
+    await waitForWarning("listed", "Deceptive site");
+  });
+
+  it("opens a suspected page that proves not to be listed", async () => {
+    const url = createUrl(findCollidingHost("phishing.test"));
+    const warning = page.waitForEvent("framenavigated", (frame) => frame.url().includes("warning.html"));
+    await openUrl(url);
+    await warning;
+    await waitForPage(url, "", "Not listed");
+  });
+});
+
+/** Returns an unlisted host whose hash starts with the same 16 bits as that of `listedHost`. @param {string} listedHost */
+function findCollidingHost(listedHost) {
+  const getPrefix = (/** @type {string} */ host) => createHash("sha256").update(`${host}/`).digest().readUInt16BE();
+  for (let index = 0; ; index++) {
+    if (getPrefix(`collision-${index}.test`) === getPrefix(listedHost)) return `collision-${index}.test`;
+  }
+}

@@ -1,0 +1,109 @@
+// A local cluster, local pages and a browser for the tests.
+
+import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { existsSync } from "node:fs";
+import { mkdtemp, rm } from "node:fs/promises";
+import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { delimiter, join } from "node:path";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { chromium } from "playwright-core";
+
+export const EXTENSION_DIRECTORY = fileURLToPath(new URL("..", import.meta.url));
+export const LIST_PATH = join(EXTENSION_DIRECTORY, "test/list.jsonl");
+export const BINARY_PATH = process.env.BLINDLIST ?? join(EXTENSION_DIRECTORY, "../target/debug/blindlist");
+
+export class Cluster {
+  directory = "";
+  safeBrowsingUrl = "";
+
+  /** @param {string[]} options Options of `cluster up`. */
+  async start(options) {
+    // The quote and the space test the script that `extension register` writes.
+    this.directory = await mkdtemp(join(tmpdir(), "blindlist 'test-"));
+    const { stderr } = await this.runCommand(["cluster", "up", "--list", LIST_PATH, ...options]);
+    const url = stderr.match(/http:\/\/127\.0\.0\.1:\d+\/v4\/threatMatches:find/)?.[0];
+    if (!url) throw new Error(`cluster up did not print the Safe Browsing address: ${stderr}`);
+    this.safeBrowsingUrl = url;
+  }
+
+  /** @param {string[]} commandArguments */
+  runCommand(commandArguments) {
+    // The cluster's processes exit with this one.
+    const env = { ...process.env, BLINDLIST_OWNER_PID: String(process.pid) };
+    return promisify(execFile)(BINARY_PATH, [...commandArguments, "--dir", this.directory], { env });
+  }
+
+  /** Returns the name and process ID of each node. @returns {Promise<{ name: string, pid: number }[]>} */
+  async listNodes() {
+    return JSON.parse((await this.runCommand(["cluster", "status", "--json"])).stdout).nodes;
+  }
+
+  /** Runs `body` while the nodes whose names start with `prefix` are paused. @param {string} prefix @param {() => Promise<void>} body */
+  async pauseNodesDuring(prefix, body) {
+    const nodes = (await this.listNodes()).filter(({ name }) => name.startsWith(prefix));
+    nodes.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
+    try {
+      await body();
+    } finally {
+      nodes.forEach(({ pid }) => process.kill(pid, "SIGCONT"));
+      await this.waitUntilListed("toolbar.test");
+    }
+  }
+
+  /** @param {string} url */
+  waitUntilListed(url) {
+    const checkListedUrl = () => this.runCommand(["check", url]).catch((error) => error);
+    return waitUntil(`the agent lists ${url}`, async () => (await checkListedUrl()).code === 1);
+  }
+
+  async stop() {
+    await this.runCommand(["cluster", "down"]);
+    await rm(this.directory, { recursive: true });
+  }
+}
+
+/** @param {string} description @param {() => Promise<boolean>} isMet */
+export async function waitUntil(description, isMet, timeoutMs = 30_000) {
+  const deadline = Date.now() + timeoutMs;
+  while (!(await isMet())) {
+    if (Date.now() > deadline) throw new Error(`timed out after ${timeoutMs} ms waiting until ${description}`);
+    await new Promise((resolve) => setTimeout(resolve, 50));
+  }
+}
+
+/** Serves a page for every URL. `?redirect=URL` redirects by status code, `?script=URL` by script; `?reload` loops. */
+export async function startPageServer() {
+  const server = createServer((request, response) => {
+    const parameters = new URL(request.url ?? "", "http://localhost").searchParams;
+    const [redirect, script] = [parameters.get("redirect"), parameters.get("script")];
+    if (redirect) return void response.writeHead(302, { location: redirect }).end();
+    response.writeHead(200, { "content-type": "text/html" });
+    if (parameters.has("reload")) return void response.end("<script>location.reload()</script>");
+    response.end(script ? `<script>location.replace(${JSON.stringify(script)})</script>` : "<h1>Local page</h1>");
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
+  return { server, port };
+}
+
+/** Starts headless Chromium with the extension. Names under `.test` are loopback; no other name resolves. @param {string} userDataDirectory */
+export function launchBrowser(userDataDirectory) {
+  const candidates = (process.env.PATH ?? "").split(delimiter).map((directory) => join(directory, "chromium"));
+  const executablePath = process.env.CHROMIUM ?? candidates.find((path) => existsSync(path));
+  if (!executablePath) throw new Error("chromium is not on PATH, and CHROMIUM is not set");
+  return chromium.launchPersistentContext(userDataDirectory, {
+    executablePath,
+    viewport: { width: 1000, height: 640 },
+    ignoreDefaultArgs: ["--disable-extensions", "--disable-back-forward-cache"],
+    args: [
+      `--load-extension=${EXTENSION_DIRECTORY}`,
+      "--host-resolver-rules=MAP *.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+      "--no-proxy-server",
+      "--disable-gpu",
+      "--disable-quic",
+    ],
+  });
+}
