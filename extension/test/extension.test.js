@@ -92,6 +92,13 @@ for (const options of [[], ["--prefilter"]]) {
       await waitForPage(previousUrl, "", "Not listed");
     });
 
+    it("goes back to a new tab page if there is no previous page", async () => {
+      await openUrl(createUrl("phishing.test"));
+      await waitForWarning("listed", "Deceptive site");
+      await page.click("#back");
+      await page.waitForURL(/^chrome:/, { waitUntil: "commit" });
+    });
+
     it("proceeds to one origin in one tab", async () => {
       await openUrl(createUrl("toolbar.test"));
       await waitForWarning("listed", "unwanted software");
@@ -186,6 +193,9 @@ for (const options of [[], ["--prefilter"]]) {
       const reboundUrl = cluster.safeBrowsingUrl.replace("127.0.0.1", "rebound.test");
       await page.goto(reboundUrl);
       assert.equal(await page.evaluate(sendRequest, reboundUrl), 403);
+      const address = (await cluster.listNodes()).find(({ name }) => name === "agent")?.management_address;
+      assert.equal((await page.goto(`http://${address}/status`))?.status(), 200);
+      assert.equal((await page.goto(`http://${address?.replace("127.0.0.1", "rebound.test")}/status`))?.status(), 403);
     });
 
     it("shows a missing agent, and recovers", async () => {

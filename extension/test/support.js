@@ -36,7 +36,7 @@ export class Cluster {
     return promisify(execFile)(BINARY_PATH, [...commandArguments, "--dir", this.directory], { env });
   }
 
-  /** Returns the name and process ID of each node. @returns {Promise<{ name: string, pid: number }[]>} */
+  /** @returns {Promise<{ name: string, pid: number, management_address: string }[]>} */
   async listNodes() {
     return JSON.parse((await this.runCommand(["cluster", "status", "--json"])).stdout).nodes;
   }

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
@@ -15,6 +15,7 @@ use blindlist_cluster::management::{Health, StatusReport, Traffic};
 use blindlist_runtime::{Driver, DriverCounters, PartitionSwitch, Time, read_clock};
 use tokio::runtime::Handle;
 
+use super::check_request_source;
 use super::metrics::{CONTENT_TYPE, encode_metrics};
 
 /// Returns a role's health and its own status. It runs on the management thread.
@@ -56,6 +57,11 @@ pub(super) fn create_router(name: ProcessName, driver: &Driver, source: StatusSo
         .route("/health", get(get_health))
         .route("/metrics", get(get_metrics))
         .with_state(Arc::new(reporter))
+}
+
+pub(super) async fn reject_web_pages(request: Request) -> Result<Request, (StatusCode, &'static str)> {
+    check_request_source(request.headers()).map_err(|message| (StatusCode::FORBIDDEN, message))?;
+    Ok(request)
 }
 
 async fn get_status(State(reporter): State<Arc<Reporter>>) -> Json<StatusReport> {

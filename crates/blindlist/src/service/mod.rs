@@ -3,6 +3,7 @@
 mod local_api;
 mod management;
 mod metrics;
+mod page_guard;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -18,6 +19,7 @@ use tokio::signal::unix::SignalKind;
 
 pub use self::local_api::serve_local_api;
 pub use self::management::StatusSource;
+pub use self::page_guard::check_request_source;
 use crate::signals::{handle_signal, start_runtime, watch_interrupts_on};
 
 const OWNER_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -58,7 +60,11 @@ impl Service {
     /// Serves the management endpoint at `address`, by default a free loopback port.
     pub fn serve_management(&self, address: Option<SocketAddr>, source: StatusSource) -> Result<()> {
         let address = address.unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
-        let router = management::create_router(self.name, &self.driver, source);
+        let mut router = management::create_router(self.name, &self.driver, source);
+        // An agent shares its machine with a browser.
+        if self.name == ProcessName::Agent && address.ip().is_loopback() {
+            router = router.layer(axum::middleware::map_request(management::reject_web_pages));
+        }
         let address = management::serve_router(&self.runtime, address, router)
             .with_context(|| format!("cannot bind management_address {address}"))?;
         tracing::info!(

@@ -1,7 +1,6 @@
 //! Google Safe Browsing v4 `threatMatches:find` on loopback.
 
 mod error;
-mod guard;
 mod messages;
 
 use std::net::{SocketAddr, TcpListener};
@@ -22,7 +21,7 @@ use tokio::time::timeout;
 
 use self::error::ApiError;
 use self::messages::{FindRequest, FindResponse, ThreatInfo};
-use crate::service::spawn_thread;
+use crate::service::{check_request_source, spawn_thread};
 
 /// The path of the one method.
 pub const FIND_PATH: &str = "/v4/threatMatches:find";
@@ -58,7 +57,7 @@ pub(super) fn serve_safe_browsing(address: SocketAddr, api_socket: &Path) -> Res
         .route(FIND_PATH, post(find_threat_matches).fallback(reject_method))
         .fallback(reject_method)
         .layer(DefaultBodyLimit::max(MAX_BODY_SIZE))
-        .layer(middleware::map_request(guard::reject_web_pages))
+        .layer(middleware::map_request(reject_web_pages))
         .with_state(Arc::new(endpoint));
     // Not the management runtime, whose response times must not show the user's activity.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -68,6 +67,12 @@ pub(super) fn serve_safe_browsing(address: SocketAddr, api_socket: &Path) -> Res
         // `serve` handles the errors of `accept` itself and never returns.
         let _ = runtime.block_on(axum::serve(listener, router).into_future());
     })
+}
+
+/// Independently of this, the JSON content type needs a CORS preflight, and no response has CORS headers.
+async fn reject_web_pages(request: Request) -> Result<Request, ApiError> {
+    check_request_source(request.headers()).map_err(|message| ApiError::new(StatusCode::FORBIDDEN, message.into()))?;
+    Ok(request)
 }
 
 async fn find_threat_matches(
