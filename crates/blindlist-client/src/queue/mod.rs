@@ -8,7 +8,6 @@ use std::mem;
 use std::ops::Bound;
 
 use blindlist_runtime::Time;
-use blindlist_url::MAX_EXPRESSION_COUNT;
 
 pub(crate) use self::caller::{Answer, Hash};
 use self::caller::{Caller, Waiter};
@@ -237,7 +236,8 @@ impl CheckQueue {
         let caller = self.callers.get(&check.caller)?;
         let other_count =
             self.callers.iter().filter(|(id, other)| **id != check.caller && !other.queue.is_empty()).count();
-        let share = (self.capacity / (other_count + 1)).max(self.capacity.min(MAX_EXPRESSION_COUNT));
+        // An idle caller may exceed its share with one check. A larger share for all would outlast the timeout.
+        let share = if caller.queue.is_empty() { self.capacity } else { self.capacity / (other_count + 1) };
         let new_count =
             needed.iter().filter(|&&hash| !caller.waiters.contains_key(&(self.version.number, hash))).count();
         let is_full = new_count > 0 && caller.queue.len() + new_count > share
