@@ -54,11 +54,12 @@ pub(super) struct VersionSet {
 impl VersionSet {
     pub fn new(trust: Arc<Trust>, settings: &OperatorSettings) -> Self {
         Self {
+            rollout_timeout: (ROLLOUT_TIMEOUT_TICKS * settings.control_interval())
+                .min(trust.generation().freshness() / 4),
             trust,
             known: BTreeMap::new(),
             fetcher: Fetcher::default(),
             lane_bytes: settings.frontend_lane_bytes,
-            rollout_timeout: ROLLOUT_TIMEOUT_TICKS * settings.control_interval(),
         }
     }
 
@@ -107,11 +108,15 @@ impl VersionSet {
             self.fetcher.restart();
         }
         self.fetcher.set_target(self.select_object(now.time));
+        let newest_number = self.known.keys().next_back().copied();
         for version in self.known.values_mut().filter(|version| !version.is_rolled_out) {
             let coverage = workers.get_coverage(version.id.get_key());
             if coverage != Coverage::Insufficient && version.certified_manifest.is_some() {
                 let waited = now.time - *version.decodable_since.get_or_insert(now.time);
-                version.is_rolled_out = coverage == Coverage::Complete || waited >= self.rollout_timeout;
+                // With frequent versions, the workers would retire each one before its timeout.
+                let has_successor = Some(version.id.number) < newest_number;
+                version.is_rolled_out =
+                    coverage == Coverage::Complete || has_successor || waited >= self.rollout_timeout;
             }
         }
     }
