@@ -106,10 +106,14 @@ impl ClientSet {
             }
             return;
         }
-        let grant = self.leases.grant_lease(now, session_index, session.lease_index, header.ticket);
+        let ticket = header.ticket.filter(|ticket| Some(ticket.id) != session.displacing_ticket_id);
+        let grant = self.leases.grant_lease(now, session_index, session.lease_index, ticket);
         session.lease_index = grant.lease_index;
         if let Some(displaced_session) = grant.displaced_session {
             self.revoke_lease(displaced_session);
+            if let Some(displaced) = self.get_session(displaced_session) {
+                displaced.displacing_ticket_id = ticket.map(|ticket| ticket.id);
+            }
         }
         let Some(session) = self.sessions[session_index as usize].as_mut() else { return };
         if header.intent == Intent::Query && session.lease_index.is_some() {

@@ -54,6 +54,8 @@ pub(super) struct ReplyTiming {
 pub(super) struct Session {
     pub id: SessionId,
     pub lease_index: Option<u32>,
+    /// The ticket that last took this session's lease. Two clients with copies of it would otherwise take turns for ever.
+    pub displacing_ticket_id: Option<[u8; 8]>,
     /// Set while the session receives a response in every tick.
     pub phase: Option<u32>,
     pub last_heard: Time,
@@ -73,6 +75,7 @@ impl Session {
         Self {
             id,
             lease_index: None,
+            displacing_ticket_id: None,
             phase: None,
             last_heard: now,
             acknowledged_sequence: None,
