@@ -97,19 +97,24 @@ fn workers_restart_from_their_own_disks_unless_those_are_corrupt() {
 
 #[test]
 fn worker_with_wrong_data_is_named_and_left_out() {
-    let mut cluster = start_reference(1, 4);
-    let failed_before = count_failed_slots(&cluster);
-    let host = cluster.get_host(Operator::A, Role::Worker, 1);
-    cluster.history.borrow_mut().corrupted_workers.insert(1);
-    // The stores forget the correct slice that they have built.
-    (0..3).for_each(|index| cluster.world.restart_host(cluster.get_host(Operator::A, Role::Store, index), Crash::Kill));
-    cluster.world.crash_host(host, Crash::Kill);
-    cluster.world.get_disk(host).wipe();
-    cluster.world.start_host(host);
-    cluster.run_checks(20, TICK);
-    assert_eq!(cluster.collect_results(SECOND).answer_count, 20);
-    assert_eq!(cluster.get_frontend_report(Operator::A, 0).excluded_workers, [1]);
-    assert_eq!(count_failed_slots(&cluster), failed_before);
+    // One worker of each sub-table.
+    for worker_index in [1, 5] {
+        let mut cluster = start_reference(1, 4);
+        let failed_before = count_failed_slots(&cluster);
+        let host = cluster.get_host(Operator::A, Role::Worker, worker_index);
+        cluster.history.borrow_mut().corrupted_workers.insert(worker_index);
+        // The stores forget the correct slice that they have built.
+        (0..3).for_each(|index| {
+            cluster.world.restart_host(cluster.get_host(Operator::A, Role::Store, index), Crash::Kill)
+        });
+        cluster.world.crash_host(host, Crash::Kill);
+        cluster.world.get_disk(host).wipe();
+        cluster.world.start_host(host);
+        cluster.run_checks(20, TICK);
+        assert_eq!(cluster.collect_results(SECOND).answer_count, 20);
+        assert_eq!(cluster.get_frontend_report(Operator::A, 0).excluded_workers, [worker_index]);
+        assert_eq!(count_failed_slots(&cluster), failed_before);
+    }
 }
 
 #[test]

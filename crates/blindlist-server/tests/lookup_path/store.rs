@@ -10,7 +10,7 @@ use blindlist_link::*;
 use blindlist_protocol::messages::control::*;
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::*;
-use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
+use blindlist_runtime::{Node, Now, Random, SeededRandom, SocketIndex, Time, Transmit};
 use blindlist_scan::{Coding, encode_slice, encode_slice_patch};
 use blindlist_server::create_coding;
 use blindlist_table::*;
@@ -77,7 +77,10 @@ impl History {
             ObjectName::CertifiedManifest(number) => encode(&get_version(number)?.certified),
             ObjectName::FilterDelta(number) => get_version(number)?.filter_delta.clone(),
             ObjectName::Slice(_) if self.corrupted_workers.contains(&worker_index) => {
-                encode_slice(&Table::new(self.versions[0].table.geometry(), [0; 32]), &spec())
+                let mut slice = encode_slice(&self.versions[0].table, &spec());
+                let middle = slice.len() / 2;
+                SeededRandom::new(0).fill_bytes(&mut slice[middle..]);
+                slice
             }
             ObjectName::Slice(version) => encode_slice(&get_version(version.number)?.table, &spec()),
             ObjectName::SlicePatches { base, target } => {
