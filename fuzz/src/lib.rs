@@ -3,7 +3,10 @@
 #![forbid(unsafe_code)]
 
 pub mod harness;
+mod mutation;
 mod targets;
+
+use blindlist_runtime::Random;
 
 pub use targets::TARGETS;
 
@@ -15,6 +18,8 @@ pub struct Target {
     pub create_seeds: fn() -> Vec<Vec<u8>>,
     /// Checks the target's invariants, and returns whether the input was accepted. Every seed is.
     pub run_input: fn(&[u8]) -> bool,
-    /// The mutations that `cargo test` runs, which take about a second.
+    /// Makes one random change that suits the input format.
+    pub mutate_input: fn(&mut dyn Random, &mut Vec<u8>),
+    /// The mutated inputs that `cargo test` runs.
     pub mutation_count: usize,
 }

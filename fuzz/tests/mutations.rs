@@ -7,25 +7,6 @@ use std::{fs, thread};
 use blindlist_fuzz::{TARGETS, Target};
 use blindlist_runtime::{Random, SeededRandom};
 
-fn mutate_input(random: &mut SeededRandom, seed: &[u8]) -> Vec<u8> {
-    let mut input = seed.to_vec();
-    for _ in 0..=random.next_below(4) {
-        let [start, source] = [(); 2].map(|()| random.next_below(input.len() as u64) as usize);
-        let end = input.len().min(start + 1 + random.next_below(12) as usize);
-        match random.next_below(8) {
-            0 => drop(input.drain(start..end)),
-            1 => {
-                drop(input.splice(start..start, input[source..].iter().take(end - start).copied().collect::<Vec<_>>()))
-            }
-            2 => input[start..end].fill(0),
-            3 => input[start..end].fill(0xff),
-            4 => random.fill_bytes(&mut input[start..end]),
-            _ => input[start..end].iter_mut().take(1).for_each(|byte| *byte ^= 1 << random.next_below(8)),
-        }
-    }
-    input
-}
-
 fn check_target(target: &Target) {
     let seeds = (target.create_seeds)();
     assert!(!seeds.is_empty(), "target {} has no seed", target.name);
@@ -34,7 +15,8 @@ fn check_target(target: &Target) {
     }
     let mut random = SeededRandom::new(1);
     for seed in seeds.iter().cycle().take(target.mutation_count) {
-        let input = mutate_input(&mut random, seed);
+        let mut input = seed.clone();
+        (0..=random.next_below(4)).for_each(|_| (target.mutate_input)(&mut random, &mut input));
         if catch_unwind(|| (target.run_input)(&input)).is_err() {
             let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("{}-failure", target.name));
             fs::write(&path, input).unwrap();

@@ -9,6 +9,7 @@ use std::sync::OnceLock;
 use std::{env, fs, process};
 
 use blindlist_fuzz::{TARGETS, Target};
+use blindlist_runtime::SeededRandom;
 
 static TARGET: OnceLock<&Target> = OnceLock::new();
 
@@ -29,4 +30,16 @@ fn select_target() -> &'static Target {
 
 libfuzzer_sys::fuzz_target!(init: { TARGET.get_or_init(select_target); }, |input: &[u8]| {
     (TARGET.get_or_init(select_target).run_input)(input);
+});
+
+// Half of the mutations are libFuzzer's, which learn from the comparisons in the code.
+libfuzzer_sys::fuzz_mutator!(|buffer: &mut [u8], size: usize, max_size: usize, seed: u32| {
+    if seed.is_multiple_of(2) {
+        return libfuzzer_sys::fuzzer_mutate(buffer, size, max_size);
+    }
+    let mut input = buffer[..size].to_vec();
+    (TARGET.get_or_init(select_target).mutate_input)(&mut SeededRandom::new(seed.into()), &mut input);
+    input.truncate(max_size);
+    buffer[..input.len()].copy_from_slice(&input);
+    input.len()
 });

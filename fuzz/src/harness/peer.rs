@@ -20,8 +20,10 @@ pub struct Outbox(Vec<(SocketAddr, usize, Vec<u8>)>);
 
 impl Outbox {
     pub fn into_datagrams(self) -> Vec<(SocketAddr, Vec<u8>)> {
-        let datagrams =
-            self.0.iter().flat_map(|(address, size, bytes)| bytes.chunks(*size).map(move |b| (*address, b)));
+        let datagrams = self
+            .0
+            .iter()
+            .flat_map(|(address, size, bytes)| bytes.chunks(*size).map(move |datagram| (*address, datagram)));
         datagrams.map(|(address, datagram)| (address, datagram.to_vec())).collect()
     }
 }
