@@ -1,0 +1,33 @@
+# Long inputs through each interface
+
+Timing every interface on 2,000 URLs (profile `small`, 640 slots a second, floor 18.6 s, three runs) showed that the
+libraries were the worst: they had no usable way to check a long input.
+
+| Way | Time | Refused |
+|---|---|---|
+| `check_url` in a loop | 200 ms per URL, so 400 s by extrapolation | 0 of 20 |
+| `submit_check` for all | 1.65-1.70 s | 1,829-1,836 of 2,000 |
+| `check_urls`, which keeps the queue a quarter full | 18.8 s | 0 |
+| The same through the C ABI | 18.8 s | 0 |
+
+`check_urls` reads the queue's length directly. The agent's stream cannot, and sizes a window by latency; it takes
+18.8-18.9 s. A full queue would be no faster, and would time out as soon as a second caller halves the rate.
+
+## `threatMatches:find`
+
+The endpoint is a client of the agent's own socket. That reuses the stream's pacing and makes each request a new caller
+with an empty cache. The cost is a connection and its threads for each request: with a prefilter, one URL took 6-8 ms
+from Node's `fetch` against 0.3-3.7 ms on an open socket, on two busy cores. One shared caller would be faster for
+repeated URLs, but any local user could then time another's checks.
+
+The first version failed under 43 concurrent requests with `queue_full` after 1.5 s: each new caller shrinks the others'
+share of the queue below their windows. Streams now resend such a check. Requests with several URLs also run four at a
+time, since 32 initial windows are four times the queue. Both changes were tested together, and no request fails.
+
+Four consecutive requests of 500 take 19.4-19.5 s, and 0.81-0.96 s with a prefilter against 0.25 s for one stream. Each
+waits one round trip for its last lookup, which only a concurrent request can overlap.
+
+## Callbacks or a queue in the C ABI
+
+A callback would run on the link thread, where its duration would show in the send times, or need a second thread with
+rules for reentrancy and shutdown. A queue that the program reads needs neither, and costs nothing measurable.

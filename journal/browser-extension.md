@@ -1,0 +1,37 @@
+# The extension's transport and its warning page
+
+## Transport
+
+The extension must reach the agent, and pages must not. The options were compared on their design; only the second was built.
+
+| Option | For | Against |
+|---|---|---|
+| Loopback HTTP with an `Origin` allowlist | No installation step | Any local user can forge the header and probe a site's cache, or take the port of a stopped agent and receive every URL. `suspected` needs a streaming response. |
+| Native messaging, relayed to the Unix socket | The browser authenticates the extension, and the socket is mode 0600. The relay only reframes the agent's messages. An open port keeps the service worker alive. | One `extension register` command. |
+
+The relay also reduces the initiator's host to its registrable domain, because it has the public suffix list and the
+extension does not. Callers by origin would let one site take all 64 with subdomains. The test pauses an operator: a
+sibling subdomain is answered from the cache, and another site is refused.
+
+## Replacing the page
+
+`declarativeNetRequest` could redirect every navigation to a waiting page, but that loses POST bodies and the initiator
+of every site. It was not built. The extension calls `tabs.update` when the verdict arrives, and the wrong guess was
+that this always wins. A listed page that redirects by script, with a prefilter so that the verdict arrives during its
+commit, gave:
+
+| Design | Warnings lost |
+|---|---|
+| One `tabs.update` | 28 of 40: the listed page's commit aborted the warning's navigation |
+| Repeat it on `onErrorOccurred` | 1 of 40: the warning committed, and the page's earlier navigation committed after it |
+| Also repeat it when a page-initiated navigation commits before the user has left the warning | 0 of 80 |
+
+After ten attempts the tab is replaced. The warning's state is in its URL fragment and not in session storage, so that
+it survives a restart of the service worker and a page cannot fill a quota with long URLs. "Go back" opens the recorded
+previous page, since the previous history entry may be the listed page.
+
+## Refusals
+
+A warning page on every refusal makes the browser unusable without an agent, and lets an operator delay page loads at
+will. A banner inside the page would tell the page that it is unchecked. The default is a badge and one notification
+per outage, and the warning page is a setting.
