@@ -15,13 +15,17 @@ use crate::layout::WordFormat;
 pub enum Backend {
     /// Safe Rust for any CPU.
     Portable,
+    /// x86-64 with AVX2 and AES-NI.
+    Avx2,
+    /// x86-64 with AVX2, VAES and GFNI.
+    Avx2Gfni,
     /// x86-64 with AVX-512 (F and BW), VAES and GFNI.
     Avx512Gfni,
 }
 
 impl Backend {
     /// Every backend, slowest first.
-    pub const ALL: &[Self] = &[Self::Portable, Self::Avx512Gfni];
+    pub const ALL: &[Self] = &[Self::Portable, Self::Avx2, Self::Avx2Gfni, Self::Avx512Gfni];
 
     /// Returns the fastest backend that this CPU supports.
     pub fn detect() -> Self {
@@ -42,6 +46,8 @@ impl Backend {
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Portable => "portable",
+            Self::Avx2 => "avx2",
+            Self::Avx2Gfni => "avx2-gfni",
             Self::Avx512Gfni => "avx512-gfni",
         }
     }
@@ -49,6 +55,10 @@ impl Backend {
     pub(crate) fn get_kernel(self) -> Option<&'static dyn Kernel> {
         match self {
             Self::Portable => Some(&kernel::Portable),
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2 => Some(kernel::Avx2::detect()?),
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2Gfni => Some(kernel::Avx2Gfni::detect()?),
             #[cfg(target_arch = "x86_64")]
             Self::Avx512Gfni => Some(kernel::Avx512Gfni::detect()?),
             #[cfg(not(target_arch = "x86_64"))]
@@ -58,8 +68,8 @@ impl Backend {
 
     pub(crate) fn word_format(self) -> WordFormat {
         match self {
-            Self::Portable => WordFormat::Plain,
-            Self::Avx512Gfni => WordFormat::BitMatrix,
+            Self::Portable | Self::Avx2 => WordFormat::Plain,
+            Self::Avx2Gfni | Self::Avx512Gfni => WordFormat::BitMatrix,
         }
     }
 }

@@ -1,15 +1,21 @@
-//! Zero-initialized memory for slices, on huge pages where it is large enough.
+//! Zero-initialized memory for slices and kernels, on huge pages where it is large enough.
 
 use std::ops::{Deref, DerefMut};
 
 use memmap2::MmapMut;
 
-const HUGE_PAGE_SIZE: usize = 2 << 20;
+pub(crate) const HUGE_PAGE_SIZE: usize = 2 << 20;
 
 /// A fixed-size byte buffer.
 pub(crate) enum Buffer {
     Heap(Vec<u8>),
     Mapped { mapping: MmapMut, range: std::ops::Range<usize> },
+}
+
+impl Default for Buffer {
+    fn default() -> Self {
+        Self::Heap(Vec::new())
+    }
 }
 
 impl Buffer {

@@ -18,6 +18,9 @@ pub(crate) const GROUP_ROW_COUNT: usize = 8;
 pub(crate) const LEAF_GROUP_COUNT: usize = LEAF_ROWS / GROUP_ROW_COUNT;
 /// Byte columns that are stored together and accumulated in registers.
 pub(crate) const STRIPE_WIDTH: usize = 8;
+/// Rows are padded to whole stripes, which the kernels multiply faster, if that adds at most one column in this many.
+const MIN_WIDTH_PER_PADDING_COLUMN: usize = 32;
+const MIN_WIDE_ROW_WIDTH: usize = 256;
 /// The last level with a segment of its own. Each of its 16 rows is followed by all its ancestors: the selection bit
 /// of an ancestor is the XOR of those of its descendants, so this yields the upper levels without further folding.
 pub(crate) const TOP_LEVEL: u32 = 6;
@@ -30,7 +33,10 @@ pub(crate) struct Segment {
     pub word_offset: usize,
     /// Offset of the first column in a slice answer.
     pub answer_offset: usize,
+    /// Columns that hold data.
     pub width: usize,
+    /// Columns in memory. Those beyond `width` are zero.
+    pub stored_width: usize,
 }
 
 impl Segment {
@@ -42,16 +48,16 @@ impl Segment {
         LEAF_ROWS >> self.level
     }
 
-    /// Returns the columns of each stripe.
+    /// Returns the stored columns of each stripe.
     pub fn stripes(&self) -> impl Iterator<Item = Range<usize>> + use<> {
-        let width = self.width;
+        let width = self.stored_width;
         (0..width).step_by(STRIPE_WIDTH).map(move |start| start..width.min(start + STRIPE_WIDTH))
     }
 
     /// Returns the index within a leaf of the word that holds `column` of `group`.
     pub fn get_word_index(&self, group: usize, column: usize) -> usize {
         let stripe_start = column - column % STRIPE_WIDTH;
-        let stripe_width = STRIPE_WIDTH.min(self.width - stripe_start);
+        let stripe_width = STRIPE_WIDTH.min(self.stored_width - stripe_start);
         self.word_offset + stripe_start * self.group_count() + group * stripe_width + column % STRIPE_WIDTH
     }
 }
@@ -60,6 +66,7 @@ impl Segment {
 #[derive(Clone, Copy)]
 pub(crate) struct Layout {
     pub segments: [Segment; TOP_LEVEL as usize + 1],
+    /// Padded so that every leaf starts on a cache line.
     pub leaf_word_count: usize,
 }
 
@@ -71,11 +78,22 @@ impl Layout {
             let answer_offset = coding.get_answer_offset(level);
             let width =
                 if level == TOP_LEVEL { coding.slice_answer_size() - answer_offset } else { coding.get_width(level) };
-            let segment = Segment { level, word_offset, answer_offset, width };
-            word_offset += segment.group_count() * width;
+            let padded_width = width.next_multiple_of(STRIPE_WIDTH);
+            let stored_width = if level == 0 && padded_width - width <= width / MIN_WIDTH_PER_PADDING_COLUMN {
+                padded_width
+            } else {
+                width
+            };
+            let segment = Segment { level, word_offset, answer_offset, width, stored_width };
+            word_offset += segment.group_count() * stored_width;
             segment
         });
-        Self { segments, leaf_word_count: word_offset }
+        Self { segments, leaf_word_count: word_offset.next_multiple_of(STRIPE_WIDTH) }
+    }
+
+    /// Returns whether a leaf is too large to stay in the L2 cache together with the next one.
+    pub fn is_wide(&self) -> bool {
+        self.segments[0].width >= MIN_WIDE_ROW_WIDTH
     }
 }
 

@@ -7,12 +7,23 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use blindlist_dpf::{Prg, get_key_size};
 
 use crate::Slice;
-use crate::kernel::{ANSWER_CHUNK_KEY_COUNT, BLOCK_KEY_COUNT, KeyBlock};
+use crate::buffer::Buffer;
+use crate::kernel::{ANSWER_CHUNK_KEY_COUNT, KeyBlock};
+
+/// Every block but the last is a multiple of this many keys, which fill the widest register tile.
+const BLOCK_KEY_MULTIPLE: usize = 2 * ANSWER_CHUNK_KEY_COUNT;
+/// With narrow rows, the state of this many keys stays in the L2 cache.
+const MAX_NARROW_BLOCK_KEY_COUNT: usize = 1024;
+/// With wide rows, this many keys repay two levels of Strassen's algorithm.
+const MAX_WIDE_BLOCK_KEY_COUNT: usize = 4096;
+/// A thread's share of a block should be this long, so that the work at its start and end is negligible.
+const MIN_LEAVES_PER_THREAD: usize = 64;
 
 /// Evaluates batches of keys against slices, on a fixed set of threads.
-#[derive(Debug)]
 pub struct Scanner {
     pool: Option<rayon::ThreadPool>,
+    /// The kernels' working memory, one buffer for each thread. Keeping it avoids page faults in every scan.
+    scratch_buffers: Mutex<Vec<Buffer>>,
 }
 
 impl Scanner {
@@ -31,7 +42,7 @@ impl Scanner {
                 .build()
                 .expect("cannot start the scan threads")
         };
-        Self { pool: (thread_count > 1).then(start_pool) }
+        Self { pool: (thread_count > 1).then(start_pool), scratch_buffers: Mutex::default() }
     }
 
     /// Returns the number of threads that work on one scan.
@@ -49,25 +60,32 @@ impl Scanner {
         let (key_size, answer_size) = (get_key_size(coding.geometry().row_count()), coding.slice_answer_size());
         assert_eq!(keys.len() % key_size, 0, "keys length is not a multiple of key_size={key_size}");
         assert_eq!(answers.len(), keys.len() / key_size * answer_size, "wrong length of answers");
+        if keys.is_empty() {
+            return;
+        }
         let kernel = slice.backend().get_kernel().expect("Slice::load checked the backend");
         answers.fill(0);
         let chunks: Vec<_> = answers.chunks_mut(ANSWER_CHUNK_KEY_COUNT * answer_size).map(Mutex::new).collect();
+        let thread_count = self.thread_count();
+        let block_key_count = choose_block_key_count(slice, keys.len() / key_size, thread_count);
         let blocks: Vec<(KeyBlock, LeafQueue)> = keys
-            .chunks(BLOCK_KEY_COUNT * key_size)
-            .zip(chunks.chunks(BLOCK_KEY_COUNT / ANSWER_CHUNK_KEY_COUNT))
+            .chunks(block_key_count * key_size)
+            .zip(chunks.chunks(block_key_count / ANSWER_CHUNK_KEY_COUNT))
             .map(|(keys, answers)| (KeyBlock { slice, prg, keys, answers }, LeafQueue::new(slice.spec().leaves())))
             .collect();
 
         // A thread starts on a block of its own, then takes leaves from the blocks that are unfinished.
-        let thread_count = self.thread_count();
+        let lock_buffers = || self.scratch_buffers.lock().expect("another scan thread panicked");
         let run_thread = |thread_index: usize| {
+            let mut scratch = lock_buffers().pop().unwrap_or_default();
             let (earlier, later) = blocks.split_at(thread_index * blocks.len() / thread_count);
             for (block, queue) in later.iter().chain(earlier) {
                 let mut leaves = std::iter::from_fn(|| queue.claim_leaves(thread_count)).flatten().peekable();
                 if leaves.peek().is_some() {
-                    kernel.scan_block(block, &mut leaves);
+                    kernel.scan_block(block, &mut leaves, &mut scratch);
                 }
             }
+            lock_buffers().push(scratch);
         };
         match &self.pool {
             None => run_thread(0),
@@ -78,6 +96,22 @@ impl Scanner {
             }),
         }
     }
+}
+
+impl std::fmt::Debug for Scanner {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Scanner").field("thread_count", &self.thread_count()).finish_non_exhaustive()
+    }
+}
+
+/// Larger blocks share more of the work on the table, but each thread that joins a block pays for all its answers.
+fn choose_block_key_count(slice: &Slice, key_count: usize, thread_count: usize) -> usize {
+    let max_count = if slice.layout().is_wide() { MAX_WIDE_BLOCK_KEY_COUNT } else { MAX_NARROW_BLOCK_KEY_COUNT };
+    let keys_per_thread = key_count * slice.spec().leaves().len() / (thread_count * MIN_LEAVES_PER_THREAD);
+    let limit =
+        if thread_count == 1 { max_count } else { keys_per_thread.clamp(MAX_NARROW_BLOCK_KEY_COUNT, max_count) };
+    let block_count = key_count.div_ceil(limit);
+    key_count.div_ceil(block_count).next_multiple_of(BLOCK_KEY_MULTIPLE)
 }
 
 /// The leaves that no thread has claimed for one block of keys.

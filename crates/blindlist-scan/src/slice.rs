@@ -126,6 +126,7 @@ impl Slice {
         let words = self.get_leaf_mut(leaf);
         for stripe in segment.stripes() {
             let stripe_words = words[segment.get_word_index(0, stripe.start)..].chunks_mut(stripe.len());
+            let stripe = stripe.start..stripe.end.min(segment.width);
             for (group_words, group) in stripe_words.zip(rows.chunks(GROUP_ROW_COUNT * segment.width)) {
                 let group: [&[u8]; GROUP_ROW_COUNT] =
                     std::array::from_fn(|row| &group[row * segment.width..][stripe.clone()]);

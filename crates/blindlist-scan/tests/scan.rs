@@ -211,6 +211,18 @@ proptest! {
     }
 }
 
+/// Covers each Strassen depth with padded key vectors, partial tiles, a tail of rows, and reused scratch memory.
+#[test]
+fn large_batches_match_the_reference() {
+    let geometry = Geometry::new(7 * RECORDS_PER_LEAF).unwrap();
+    for (data_shard_count, key_count, thread_count) in
+        [(1, 4000, 1), (3, 3500, 1), (4, 2040, 1), (2, 5100, 2), (13, 2100, 3)]
+    {
+        let spec = Coding::new(geometry, data_shard_count, 0, 1).unwrap().get_slice_spec(0);
+        check_backends(1, spec, key_count, thread_count);
+    }
+}
+
 #[test]
 fn lookups_verify_against_the_merkle_roots() {
     for backend in Backend::list_supported() {

@@ -9,22 +9,22 @@ use std::sync::{Mutex, MutexGuard};
 use blindlist_dpf::{KeyView, Prg, get_key_size, get_level_count};
 pub(crate) use portable::Portable;
 #[cfg(target_arch = "x86_64")]
-pub(crate) use x86::Avx512Gfni;
+pub(crate) use x86::{Avx2, Avx2Gfni, Avx512Gfni};
 
 use crate::Slice;
+use crate::buffer::Buffer;
 
-/// Keys that share one pass over the slice.
-pub(crate) const BLOCK_KEY_COUNT: usize = 512;
 /// Keys whose answers share a lock.
 pub(crate) const ANSWER_CHUNK_KEY_COUNT: usize = 64;
 
 /// The entry point of a backend.
 pub(crate) trait Kernel: Sync {
-    /// XORs the contribution of `leaves` into the answer of each key of `block`.
-    fn scan_block(&self, block: &KeyBlock, leaves: &mut dyn Iterator<Item = usize>);
+    /// XORs the contribution of `leaves` into the answer of each key of `block`. `scratch` may be replaced by a
+    /// larger buffer, and its contents have no meaning between calls.
+    fn scan_block(&self, block: &KeyBlock, leaves: &mut dyn Iterator<Item = usize>, scratch: &mut Buffer);
 }
 
-/// Between 1 and [`BLOCK_KEY_COUNT`] keys, and the answers that all threads add to.
+/// One or more keys that share a pass over the slice, and the answers that all threads add to.
 pub(crate) struct KeyBlock<'a, 'b> {
     pub slice: &'a Slice,
     pub prg: &'a Prg,

@@ -3,12 +3,13 @@
 use blindlist_dpf::{KeyView, Prg};
 
 use super::{ANSWER_CHUNK_KEY_COUNT, Kernel, KeyBlock, get_path_steps};
+use crate::buffer::Buffer;
 use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH, Word};
 
 pub(crate) struct Portable;
 
 impl Kernel for Portable {
-    fn scan_block(&self, block: &KeyBlock, leaves: &mut dyn Iterator<Item = usize>) {
+    fn scan_block(&self, block: &KeyBlock, leaves: &mut dyn Iterator<Item = usize>, _scratch: &mut Buffer) {
         let (keys, answer_size) = (block.parse_keys(), block.answer_size());
         let path_length = block.level_count() + 1;
         let mut paths: Vec<Vec<u128>> =

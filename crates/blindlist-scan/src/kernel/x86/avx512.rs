@@ -2,34 +2,28 @@
 
 use std::arch::x86_64::*;
 
-use super::{Simd, define_operations};
+use super::{Simd, define_capability, define_operations};
 use crate::layout::Word;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Avx512Gfni(());
 
-impl Avx512Gfni {
-    pub fn detect() -> Option<&'static Self> {
-        let is_supported = is_x86_feature_detected!("avx512f")
-            && is_x86_feature_detected!("avx512bw")
-            && is_x86_feature_detected!("vaes")
-            && is_x86_feature_detected!("gfni");
-        is_supported.then_some(&Self(()))
-    }
-}
+define_capability!(Avx512Gfni: "avx512f", "avx512bw", "aes", "vaes", "gfni");
 
 impl Simd for Avx512Gfni {
     type Vector = __m512i;
+    type Operand = Word;
+    const TILE_VECTOR_COUNT: usize = 2;
+    const TILE_WIDTH: usize = 8;
 
     #[inline(always)]
     fn run<R>(self, function: impl FnOnce() -> R) -> R {
-        #[inline(never)]
-        #[target_feature(enable = "avx512f,avx512bw,vaes,gfni")]
-        fn call<R>(function: impl FnOnce() -> R) -> R {
-            function()
-        }
-        // SAFETY: `detect` is the only constructor of `Self` and requires these features.
-        unsafe { call(function) }
+        self.call_with_features(function)
+    }
+
+    #[inline(always)]
+    fn prepare_operands<'a>(self, words: &'a [Word], _buffer: &'a mut Vec<Word>) -> &'a [Word] {
+        words
     }
 
     define_operations! {
@@ -37,7 +31,7 @@ impl Simd for Avx512Gfni {
         fn broadcast_block(block: __m128i) -> __m512i { _mm512_broadcast_i32x4(block) }
         fn xor(first: __m512i, second: __m512i) -> __m512i { _mm512_xor_si512(first, second) }
         fn xor3(first: __m512i, second: __m512i, third: __m512i) -> __m512i {
-            _mm512_ternarylogic_epi64::<0x96>(first, second, third)
+            xor3_in_place(first, second, third)
         }
         fn and(first: __m512i, second: __m512i) -> __m512i { _mm512_and_si512(first, second) }
         fn swap_halves(blocks: __m512i) -> __m512i { _mm512_shuffle_epi32::<0x4e>(blocks) }
@@ -51,8 +45,25 @@ impl Simd for Avx512Gfni {
         fn encrypt_last_round(state: __m512i, round_key: __m512i) -> __m512i {
             _mm512_aesenclast_epi128(state, round_key)
         }
-        fn multiply(selection: __m512i, word: Word) -> __m512i {
-            _mm512_gf2p8affine_epi64_epi8::<0>(selection, _mm512_set1_epi64(i64::from_le_bytes(word)))
+        fn multiply(selection: __m512i, word: &Word) -> __m512i {
+            _mm512_gf2p8affine_epi64_epi8::<0>(selection, _mm512_set1_epi64(i64::from_le_bytes(*word)))
         }
     }
+}
+
+/// With the intrinsic, LLVM may overwrite `second` instead, and then moves every accumulator once per iteration.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn xor3_in_place(mut first: __m512i, second: __m512i, third: __m512i) -> __m512i {
+    // SAFETY: the instruction needs only AVX-512F and accesses only these registers.
+    unsafe {
+        std::arch::asm!(
+            "vpternlogq {0}, {1}, {2}, 0x96",
+            inout(zmm_reg) first,
+            in(zmm_reg) second,
+            in(zmm_reg) third,
+            options(pure, nomem, nostack, preserves_flags),
+        );
+    }
+    first
 }

@@ -1,85 +1,156 @@
 //! The loop nest that all vector backends share.
 
 use super::expand::{Ciphers, KeyVector};
-use super::multiply::multiply_stripe;
-use super::{Simd, get_block_index, transpose_bytes};
+use super::multiply::Prefetch;
+use super::plan::Plan;
+use super::rows::{RowProduct, Tile};
+use super::tail::Tail;
+use super::workspace::allocate_vectors;
+use super::{Selection, Simd, get_block_index, transpose_bytes};
+use crate::buffer::Buffer;
 use crate::kernel::{ANSWER_CHUNK_KEY_COUNT, Kernel, KeyBlock};
-use crate::layout::{LEAF_GROUP_COUNT, STRIPE_WIDTH, Segment, Word};
+use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH, Word};
 
-/// Stripes that stay in the L2 cache while every key is multiplied with them.
-const PANEL_STRIPE_COUNT: usize = 16;
-
-/// The working memory of one vector of keys.
-struct VectorState<S: Simd> {
-    keys: KeyVector<S>,
-    /// One vector for each group of the current segment.
-    selection: Vec<S::Vector>,
-    /// One vector for each byte of an answer, padded to a multiple of 16.
-    sums: Vec<S::Vector>,
-}
+/// Words between the one that is multiplied and the one that is prefetched, when a leaf is read as a stream.
+const STREAM_PREFETCH_DISTANCE: usize = 512;
 
 impl<S: Simd> Kernel for S {
-    fn scan_block(&self, block: &KeyBlock, leaves: &mut dyn Iterator<Item = usize>) {
+    fn scan_block(&self, block: &KeyBlock, leaves: &mut dyn Iterator<Item = usize>, scratch: &mut Buffer) {
         self.run(
             #[inline(always)]
-            || scan_block(*self, block, leaves),
+            || {
+                let mut scan = BlockScan::new(*self, block, scratch);
+                let mut pending_leaves = Vec::new();
+                loop {
+                    pending_leaves.extend(leaves.take(scan.plan.tile_leaf_count() - pending_leaves.len()));
+                    let Some(exponent) = pending_leaves.len().checked_ilog2() else { break };
+                    let tile_leaves: Vec<usize> = pending_leaves.drain(..1 << exponent).collect();
+                    let words: Vec<&[Word]> = tile_leaves.iter().map(|&leaf| block.slice.get_leaf(leaf)).collect();
+                    scan.expand_tile(&tile_leaves, &words);
+                    scan.multiply_rows(&words);
+                }
+                scan.finish(block);
+            },
         );
     }
 }
 
-#[inline(always)]
-fn scan_block<S: Simd>(simd: S, block: &KeyBlock, leaves: &mut dyn Iterator<Item = usize>) {
-    let ciphers = Ciphers::new(simd, block.prg);
-    let mut states = Vec::new();
-    for keys in block.parse_keys().chunks(S::KEY_COUNT) {
-        states.push(VectorState {
-            keys: KeyVector::new(simd, block.level_count(), keys),
-            selection: vec![simd.zero(); LEAF_GROUP_COUNT],
-            sums: vec![simd.zero(); block.answer_size().next_multiple_of(16)],
-        });
-    }
-    for leaf in leaves {
-        for state in &mut states {
-            state.keys.expand_leaf(simd, &ciphers, leaf, &mut state.selection);
-        }
-        for segment in &block.slice.layout().segments {
-            multiply_segment(simd, segment, block.slice.get_leaf(leaf), &mut states);
-        }
-    }
-    for (index, state) in states.iter().enumerate() {
-        write_answers(simd, block, index * S::KEY_COUNT, &state.sums);
-    }
+/// One thread's work on one block of keys.
+struct BlockScan<'a, S: Simd> {
+    simd: S,
+    plan: Plan,
+    layout: &'a Layout,
+    ciphers: Ciphers,
+    key_vectors: Vec<KeyVector<'a, S>>,
+    /// `[key vector][leaf of the tile]`.
+    selections: &'a mut [Selection<S>],
+    /// The selections of the Merkle levels, for the key vectors that are being expanded.
+    folded: &'a mut [Selection<S>],
+    /// `[key vector][byte of an answer]`, with `column_count` columns.
+    sums: &'a mut [S::Vector],
+    column_count: usize,
+    rows: RowProduct<'a, S>,
+    /// The operands of each leaf's tail, for backends that convert them.
+    operand_buffers: Vec<Vec<S::Operand>>,
 }
 
-/// Multiplies every key's selection with `segment`, then folds the selection for the next level.
-#[inline(always)]
-fn multiply_segment<S: Simd>(simd: S, segment: &Segment, words: &[Word], states: &mut [VectorState<S>]) {
-    let group_count = segment.group_count();
-    for first_stripe in (0..segment.width.div_ceil(STRIPE_WIDTH)).step_by(PANEL_STRIPE_COUNT) {
-        for pair in states.chunks_mut(2) {
-            for stripe in segment.stripes().skip(first_stripe).take(PANEL_STRIPE_COUNT) {
-                let words = &words[segment.get_word_index(0, stripe.start)..];
-                let columns = segment.answer_offset + stripe.start..segment.answer_offset + stripe.end;
-                match pair {
-                    [first, second] => {
-                        let selections = [&first.selection[..group_count], &second.selection[..group_count]];
-                        multiply_stripe(
-                            simd,
-                            selections,
-                            words,
-                            [&mut first.sums[columns.clone()], &mut second.sums[columns]],
-                        );
-                    }
-                    [only] => multiply_stripe(simd, [&only.selection[..group_count]], words, [&mut only.sums[columns]]),
-                    _ => unreachable!("a chunk has one or two elements"),
+impl<'a, S: Simd> BlockScan<'a, S> {
+    #[inline(always)]
+    fn new(simd: S, block: &KeyBlock<'a, '_>, scratch: &'a mut Buffer) -> Self {
+        let (keys, layout) = (block.parse_keys(), block.slice.layout());
+        let plan = Plan::new::<S>(keys.len(), layout);
+        let key_length = KeyVector::<S>::get_storage_length(block.level_count());
+        let column_count = block.answer_size().next_multiple_of(16);
+        let lengths = [
+            plan.vector_count() * key_length,
+            plan.vector_count() * plan.tile_leaf_count() * LEAF_GROUP_COUNT,
+            S::TILE_VECTOR_COUNT * LEAF_GROUP_COUNT,
+            plan.vector_count() * column_count,
+            RowProduct::<S>::get_storage_length(plan),
+        ];
+        let [key_storage, selections, folded, sums, row_storage] = allocate_vectors::<S, _>(scratch, lengths);
+        sums.fill(simd.zero());
+        let key_vectors = keys.chunks(S::KEY_COUNT).zip(key_storage.chunks_mut(key_length));
+        Self {
+            simd,
+            plan,
+            layout,
+            ciphers: Ciphers::new(simd, block.prg),
+            key_vectors: key_vectors
+                .map(|(keys, storage)| KeyVector::new(block.level_count(), keys, storage))
+                .collect(),
+            selections: selections.as_chunks_mut().0,
+            folded: folded.as_chunks_mut().0,
+            sums,
+            column_count,
+            rows: RowProduct::new(simd, plan, row_storage),
+            operand_buffers: vec![Vec::new(); plan.tile_leaf_count()],
+        }
+    }
+
+    /// Expands every key for `leaves`, and multiplies it with the tails of their `words`.
+    #[inline(always)]
+    fn expand_tile(&mut self, leaves: &[usize], words: &[&[Word]]) {
+        let Self { simd, plan, layout, column_count, .. } = *self;
+        let (first_column, stride) = (plan.column_count(), plan.tile_leaf_count());
+        let mut tails = Vec::new();
+        for (words, buffer) in words.iter().zip(&mut self.operand_buffers) {
+            let operands = simd.prepare_operands(&words[first_column * LEAF_GROUP_COUNT..], buffer);
+            tails.push(Tail { layout, first_column, operands });
+        }
+        let pass_count = self.key_vectors.len().div_ceil(S::TILE_VECTOR_COUNT);
+        let row_group_count = layout.segments[0].stored_width.div_ceil(STRIPE_WIDTH) * LEAF_GROUP_COUNT;
+        let next_leaf = words[0].as_ptr_range().end.cast();
+        let mut prefetch = Prefetch::spread(next_leaf, size_of_val(words[0]), pass_count * row_group_count);
+        let all_sums = self.sums.chunks_mut(S::TILE_VECTOR_COUNT * column_count);
+        for (pass, (key_vectors, sums)) in self.key_vectors.chunks_mut(S::TILE_VECTOR_COUNT).zip(all_sums).enumerate() {
+            // Without a row product no selection is needed later, so every pass reuses the same cache lines.
+            let mut first_selection = 0;
+            if first_column > 0 {
+                first_selection = pass * S::TILE_VECTOR_COUNT * stride;
+                prefetch = Prefetch::stream(sums.as_ptr_range().end.cast());
+            } else if pass_count == 1 || layout.is_wide() {
+                prefetch = Prefetch::stream(words[0].as_ptr().wrapping_add(STREAM_PREFETCH_DISTANCE).cast());
+            }
+            for (position, (&leaf, tail)) in leaves.iter().zip(&tails).enumerate() {
+                let (selections, folded) = (&mut self.selections[first_selection + position..], &mut *self.folded);
+                for (index, keys) in key_vectors.iter_mut().enumerate() {
+                    keys.expand_leaf(simd, &self.ciphers, leaf, &mut selections[index * stride], &mut folded[index]);
+                }
+                let (first_sums, second_sums) = sums.split_at_mut(column_count);
+                if S::TILE_VECTOR_COUNT == 2 && key_vectors.len() == 2 {
+                    let (selections, folded) = ([&selections[0], &selections[stride]], [&folded[0], &folded[1]]);
+                    tail.multiply(simd, selections, folded, [first_sums, second_sums], &mut prefetch);
+                } else {
+                    tail.multiply(simd, [&selections[0]], [&folded[0]], [first_sums], &mut prefetch);
                 }
             }
         }
     }
-    for state in states {
-        let (low_half, high_half) = state.selection[..group_count].split_at_mut(group_count / 2);
-        for (low, high) in low_half.iter_mut().zip(high_half) {
-            *low = simd.xor(*low, *high);
+
+    #[inline(always)]
+    fn multiply_rows(&mut self, leaves: &[&[Word]]) {
+        let tile = Tile { plan: self.plan, leaves, selections: self.selections.as_flattened() };
+        let (simd, rows) = (self.simd, &mut self.rows);
+        if self.plan.column_count() > 0 {
+            simd.run(
+                #[inline(always)]
+                || {
+                    if S::TILE_VECTOR_COUNT == 2 {
+                        rows.add_tile::<2>(simd, &tile)
+                    } else {
+                        rows.add_tile::<1>(simd, &tile)
+                    }
+                },
+            );
+        }
+    }
+
+    #[inline(always)]
+    fn finish(self, block: &KeyBlock) {
+        self.rows.add_outputs(self.simd, self.sums, self.column_count);
+        for (index, sums) in self.sums.chunks(self.column_count).take(self.key_vectors.len()).enumerate() {
+            write_answers(self.simd, block, index * S::KEY_COUNT, sums);
         }
     }
 }

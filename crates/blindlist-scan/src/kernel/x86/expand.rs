@@ -4,9 +4,8 @@ use std::arch::x86_64::*;
 
 use blindlist_dpf::{KeyView, LEAF_BLOCK_COUNT, Prg};
 
-use super::{Blocks, Simd, get_block_index, transpose_bytes};
+use super::{Blocks, Selection, Simd, build_array, get_block_index, transpose_bytes};
 use crate::kernel::get_path_steps;
-use crate::layout::LEAF_GROUP_COUNT;
 
 type RoundKeys = [__m128i; 11];
 
@@ -44,19 +43,23 @@ fn to_block(value: u128) -> __m128i {
 }
 
 /// The keys of one vector, and their seeds on the path to the most recent leaf.
-pub(super) struct KeyVector<S: Simd> {
+pub(super) struct KeyVector<'a, S: Simd> {
     /// From the root to the leaf.
-    path: Vec<Blocks<S>>,
+    path: &'a mut [Blocks<S>],
     /// One correction word for each level, then the leaf correction.
-    corrections: Vec<Blocks<S>>,
+    corrections: &'a [Blocks<S>],
     leaf: Option<usize>,
 }
 
-impl<S: Simd> KeyVector<S> {
-    /// Lanes beyond the end of `keys` evaluate an all-zero key.
-    pub fn new(simd: S, level_count: usize, keys: &[KeyView]) -> Self {
-        let mut path = vec![[simd.zero(); 16]; level_count + 1];
-        let mut corrections = vec![[simd.zero(); 16]; level_count + LEAF_BLOCK_COUNT];
+impl<'a, S: Simd> KeyVector<'a, S> {
+    /// Returns the length of the `storage` of [`KeyVector::new`].
+    pub fn get_storage_length(level_count: usize) -> usize {
+        16 * (2 * level_count + 1 + LEAF_BLOCK_COUNT)
+    }
+
+    /// Lanes beyond the end of `keys` evaluate whatever `storage` holds. No other lane's answer depends on them.
+    pub fn new(level_count: usize, keys: &[KeyView], storage: &'a mut [S::Vector]) -> Self {
+        let (path, corrections) = storage.as_chunks_mut().0.split_at_mut(level_count + 1);
         for (index, key) in keys.iter().enumerate() {
             let block_index = get_block_index::<S>(index);
             S::as_blocks(&mut path[0])[block_index] = *key.root;
@@ -67,58 +70,108 @@ impl<S: Simd> KeyVector<S> {
         Self { path, corrections, leaf: None }
     }
 
-    /// Writes the selection byte of every key for each group of `leaf`.
+    /// Writes the selection byte of every key for each group of `leaf`: those of the rows to `selection`, and those
+    /// of the Merkle levels to `folded`, where a level of `n` groups starts at index `n`.
     #[inline(always)]
-    pub fn expand_leaf(&mut self, simd: S, ciphers: &Ciphers, leaf: usize, selection: &mut [S::Vector]) {
+    pub fn expand_leaf(
+        &mut self,
+        simd: S,
+        ciphers: &Ciphers,
+        leaf: usize,
+        selection: &mut Selection<S>,
+        folded: &mut Selection<S>,
+    ) {
+        simd.run(
+            #[inline(always)]
+            || {
+                self.descend_to_leaf(simd, ciphers, leaf);
+                self.expand_seeds(simd, ciphers, selection, folded);
+            },
+        );
+        // The levels that are shorter than a block.
+        for group_count in [8, 4, 2] {
+            for group in group_count..2 * group_count {
+                folded[group] = simd.xor(folded[group + group_count], folded[group + 2 * group_count]);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn descend_to_leaf(&mut self, simd: S, ciphers: &Ciphers, leaf: usize) {
         let level_count = self.path.len() - 1;
         let high_half = simd.broadcast_block(to_block(u128::MAX << 64));
-        for (level, is_right) in get_path_steps(level_count, self.leaf.replace(leaf), leaf) {
-            let seeds = self.path[level];
-            let mut inputs = seeds;
-            for input in &mut inputs {
-                *input = simd.xor(simd.swap_halves(*input), simd.and(*input, high_half));
-            }
-            let mut children = hash_blocks(simd, &ciphers.tree, &inputs, 0, &seeds, &self.corrections[level]);
-            if is_right {
-                for index in 0..16 {
-                    children[index] = simd.xor(children[index], seeds[index]);
-                }
-            }
-            self.path[level + 1] = children;
+        let previous_leaf = self.leaf.replace(leaf);
+        let mut steps = get_path_steps(level_count, previous_leaf, leaf);
+        // Where the two paths part, the new seed is the sibling of the old one: their XOR is the parent.
+        if previous_leaf.is_some()
+            && let Some((level, _)) = steps.next()
+        {
+            self.path[level + 1] =
+                build_array!(16, |index| simd.xor(self.path[level][index], self.path[level + 1][index]));
         }
+        for (level, is_right) in steps {
+            let [seeds, children] = self.path.get_disjoint_mut([level, level + 1]).expect("the path has this level");
+            let side_mask = simd.broadcast_block(to_block(if is_right { u128::MAX } else { 0 }));
+            let corrections = &self.corrections[level];
+            for start in (0..16).step_by(4) {
+                let seeds = build_array!(4, |index| seeds[start + index]);
+                let inputs = build_array!(4, |index| simd
+                    .xor(simd.swap_halves(seeds[index]), simd.and(seeds[index], high_half)));
+                let outputs = encrypt_blocks(simd, &ciphers.tree, inputs, simd.zero());
+                children[start..start + 4].copy_from_slice(&build_array!(4, |index| {
+                    let correction = simd.and(corrections[start + index], simd.get_control_mask(seeds[index]));
+                    let left = simd.xor(simd.xor(outputs[index], inputs[index]), correction);
+                    simd.xor(left, simd.and(seeds[index], side_mask))
+                }));
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn expand_seeds(&self, simd: S, ciphers: &Ciphers, selection: &mut Selection<S>, folded: &mut Selection<S>) {
+        let level_count = self.path.len() - 1;
         let seeds = &self.path[level_count];
-        for (block, output) in selection[..LEAF_GROUP_COUNT].as_chunks_mut().0.iter_mut().enumerate() {
-            let correction = &self.corrections[level_count + block];
-            *output =
-                transpose_bytes(simd, hash_blocks(simd, &ciphers.leaf, seeds, 2 * block as u128, seeds, correction));
+        let masks = build_array!(16, |index| simd.get_control_mask(seeds[index]));
+        let (selection, folded) = (selection.as_chunks_mut::<16>().0, folded.as_chunks_mut::<16>().0);
+        for (block, corrections) in self.corrections[level_count..][..LEAF_BLOCK_COUNT].iter().enumerate() {
+            let tweak = simd.broadcast_block(to_block(2 * block as u128));
+            // Otherwise the compiler hoists these 32 loads out of the loop, and spills the round keys to make room.
+            let (seeds, masks) = std::hint::black_box((seeds, &masks));
+            let quarters = build_array!(4, |quarter| {
+                let seeds = build_array!(4, |index| seeds[4 * index + quarter]);
+                let outputs = encrypt_blocks(simd, &ciphers.leaf, seeds, tweak);
+                build_array!(4, |index| {
+                    let correction = simd.and(corrections[4 * index + quarter], masks[4 * index + quarter]);
+                    simd.xor(outputs[index], simd.xor(seeds[index], correction))
+                })
+            });
+            let mut bytes = transpose_bytes(simd, build_array!(16, |index| quarters[index % 4][index / 4]));
+            selection[block] = bytes;
+            // A block in the second half of a level completes one of the next. These stores overlap with the AES rounds.
+            let Some(mut position) = block.checked_sub(4) else { continue };
+            let mut sibling = &selection[position];
+            for block_count in [4, 2, 1] {
+                bytes = build_array!(16, |index| simd.xor(bytes[index], sibling[index]));
+                folded[block_count + position] = bytes;
+                let Some(next_position) = position.checked_sub(block_count / 2) else { break };
+                (position, sibling) = (next_position, &folded[block_count + next_position]);
+            }
         }
     }
 }
 
-/// Returns `AES(input ^ tweak) ^ input`, with `correction` added where the control bit of the seed is 1.
+/// Returns `AES(input ^ tweak)` for each of `inputs`.
 #[inline(always)]
-fn hash_blocks<S: Simd>(
+fn encrypt_blocks<S: Simd>(
     simd: S,
     round_keys: &RoundKeys,
-    inputs: &Blocks<S>,
-    tweak: u128,
-    seeds: &Blocks<S>,
-    correction: &Blocks<S>,
-) -> Blocks<S> {
-    let first_key = simd.xor(simd.broadcast_block(round_keys[0]), simd.broadcast_block(to_block(tweak)));
-    let mut states = *inputs;
-    for state in &mut states {
-        *state = simd.xor(*state, first_key);
-    }
-    for &round_key in &round_keys[1..10] {
-        for state in &mut states {
-            *state = simd.encrypt_round(*state, simd.broadcast_block(round_key));
-        }
-    }
-    for index in 0..16 {
-        let encrypted = simd.encrypt_last_round(states[index], simd.broadcast_block(round_keys[10]));
-        states[index] =
-            simd.xor3(encrypted, inputs[index], simd.and(correction[index], simd.get_control_mask(seeds[index])));
-    }
-    states
+    inputs: [S::Vector; 4],
+    tweak: S::Vector,
+) -> [S::Vector; 4] {
+    let first_key = simd.xor(simd.broadcast_block(round_keys[0]), tweak);
+    let mut states = build_array!(4, |index| simd.xor(inputs[index], first_key));
+    build_array!([1 2 3 4 5 6 7 8 9], |round| {
+        states = build_array!(4, |index| simd.encrypt_round(states[index], simd.broadcast_block(round_keys[round])));
+    });
+    build_array!(4, |index| simd.encrypt_last_round(states[index], simd.broadcast_block(round_keys[10])))
 }

@@ -1,15 +1,23 @@
 //! The vector kernels. They evaluate many keys side by side, with one byte of each key in a vector.
 
+mod avx2;
 mod avx512;
 mod driver;
 mod expand;
 mod multiply;
+mod plan;
+mod rows;
+mod step;
+mod strassen;
+mod tail;
+mod workspace;
 
 use std::arch::x86_64::__m128i;
 
+pub(crate) use avx2::{Avx2, Avx2Gfni};
 pub(crate) use avx512::Avx512Gfni;
 
-use crate::layout::Word;
+use crate::layout::{LEAF_GROUP_COUNT, Word};
 
 /// Vector instructions. A value of an implementing type proves that the CPU supports them.
 ///
@@ -18,8 +26,14 @@ use crate::layout::Word;
 trait Simd: Copy + Sync {
     /// Whole 128-bit lanes. Every bit pattern is valid.
     type Vector: Copy;
+    /// The form of a [`Word`] that [`Simd::multiply`] takes.
+    type Operand: Copy;
     /// Bytes in a vector, which is the number of keys that are evaluated side by side.
     const KEY_COUNT: usize = size_of::<Self::Vector>();
+    /// Key vectors whose sums the innermost loop keeps in registers: 1 or 2.
+    const TILE_VECTOR_COUNT: usize;
+    /// Columns whose sums the innermost loop keeps in registers: a stripe or half of one.
+    const TILE_WIDTH: usize;
 
     /// Calls `function` from a frame that is compiled with this instruction set.
     fn run<R>(self, function: impl FnOnce() -> R) -> R;
@@ -37,8 +51,24 @@ trait Simd: Copy + Sync {
     fn interleave_bytes(self, first: Self::Vector, second: Self::Vector) -> [Self::Vector; 2];
     fn encrypt_round(self, state: Self::Vector, round_key: Self::Vector) -> Self::Vector;
     fn encrypt_last_round(self, state: Self::Vector, round_key: Self::Vector) -> Self::Vector;
-    /// Replaces each byte of `selection` with the XOR of the rows of `word` that its bits select.
-    fn multiply(self, selection: Self::Vector, word: Word) -> Self::Vector;
+    /// Replaces each byte of `selection` with the XOR of the rows of `operand` that its bits select.
+    fn multiply(self, selection: Self::Vector, operand: &Self::Operand) -> Self::Vector;
+    /// Converts an even number of `words`, in `buffer` if the forms differ.
+    fn prepare_operands<'a>(self, words: &'a [Word], buffer: &'a mut Vec<Self::Operand>) -> &'a [Self::Operand];
+
+    /// Returns vector `index` of `words`, which need not be aligned.
+    #[inline(always)]
+    fn load_vector(words: &[Word], index: usize) -> Self::Vector {
+        let word_count = size_of::<Self::Vector>() / size_of::<Word>();
+        // SAFETY: the slice has the size of a vector, and every bit pattern is a valid vector.
+        unsafe { words[index * word_count..(index + 1) * word_count].as_ptr().cast::<Self::Vector>().read_unaligned() }
+    }
+
+    #[inline(always)]
+    fn as_words(vectors: &[Self::Vector]) -> &[Word] {
+        // SAFETY: a vector consists of whole words without padding, and a word has no alignment.
+        unsafe { std::slice::from_raw_parts(vectors.as_ptr().cast(), size_of_val(vectors) / size_of::<Word>()) }
+    }
 
     #[inline(always)]
     fn as_blocks(vectors: &mut [Self::Vector]) -> &mut [[u8; 16]] {
@@ -50,22 +80,31 @@ trait Simd: Copy + Sync {
 /// One 128-bit block for each of [`Simd::KEY_COUNT`] keys. Key `k` is in lane `k / 16` of vector `k % 16`.
 type Blocks<S> = [<S as Simd>::Vector; 16];
 
+/// One byte of every key for each group of a leaf.
+type Selection<S> = [<S as Simd>::Vector; LEAF_GROUP_COUNT];
+
 /// Returns the index of the block of `key` in [`Simd::as_blocks`] of a [`Blocks`].
 #[inline(always)]
 fn get_block_index<S: Simd>(key: usize) -> usize {
     key % 16 * (S::KEY_COUNT / 16) + key / 16
 }
 
+/// Builds an array from an expression of the index, as straight-line code. A loop would keep the array in memory.
+macro_rules! build_array {
+    (4, |$index:ident| $element:expr) => { build_array!([0 1 2 3], |$index| $element) };
+    (16, |$index:ident| $element:expr) => { build_array!([0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15], |$index| $element) };
+    ([$($value:literal)*], |$index:ident| $element:expr) => { [$({ let $index: usize = $value; $element }),*] };
+}
+use build_array;
+
 /// Converts between [`Blocks`] and 16 vectors of which vector `j` holds byte `j` of every key.
 #[inline(always)]
-fn transpose_bytes<S: Simd>(simd: S, mut vectors: Blocks<S>) -> Blocks<S> {
-    for _ in 0..4 {
-        let input = vectors;
-        for index in 0..8 {
-            [vectors[2 * index], vectors[2 * index + 1]] = simd.interleave_bytes(input[index], input[index + 8]);
-        }
+fn transpose_bytes<S: Simd>(simd: S, vectors: Blocks<S>) -> Blocks<S> {
+    #[inline(always)]
+    fn interleave<S: Simd>(simd: S, vectors: Blocks<S>) -> Blocks<S> {
+        build_array!(16, |index| simd.interleave_bytes(vectors[index / 2], vectors[index / 2 + 8])[index % 2])
     }
-    vectors
+    interleave(simd, interleave(simd, interleave(simd, interleave(simd, vectors))))
 }
 
 /// Defines [`Simd`] methods whose bodies call intrinsics that do not access memory.
@@ -79,3 +118,26 @@ macro_rules! define_operations {
     )*};
 }
 use define_operations;
+
+/// Defines `detect`, the only constructor of a [`Simd`] type, and the body of [`Simd::run`] for the same features.
+macro_rules! define_capability {
+    ($name:ident: $($feature:tt),*) => {
+        impl $name {
+            pub fn detect() -> Option<&'static Self> {
+                ($(is_x86_feature_detected!($feature))&&*).then_some(&Self(()))
+            }
+
+            #[inline(always)]
+            fn call_with_features<R>(self, function: impl FnOnce() -> R) -> R {
+                #[inline(never)]
+                $(#[target_feature(enable = $feature)])*
+                fn call<R>(function: impl FnOnce() -> R) -> R {
+                    function()
+                }
+                // SAFETY: `self` comes from `detect`, which checked these features.
+                unsafe { call(function) }
+            }
+        }
+    };
+}
+use define_capability;

@@ -1,60 +1,164 @@
-//! The innermost loop: selection vectors times one stripe of table words, accumulated in registers.
+//! The innermost loop: selection vectors times one stripe of the table, accumulated in registers.
 
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 
 use super::Simd;
-use crate::layout::Word;
+use crate::layout::{STRIPE_WIDTH, Word};
 
-/// Words between the one that is multiplied and the one that is prefetched.
-const PREFETCH_DISTANCE: usize = 128;
+pub(super) const CACHE_LINE_SIZE: usize = 64;
+/// The most terms in a [`Sum`].
+pub(super) const MAX_TERM_COUNT: usize = 4;
 
-/// Adds `selections[v]` times `words`, which is `[group][column]`, to `sums[v]`. The number of groups is even.
-#[inline(always)]
-pub(super) fn multiply_stripe<S: Simd, const VECTORS: usize>(
-    simd: S,
-    selections: [&[S::Vector]; VECTORS],
-    words: &[Word],
-    sums: [&mut [S::Vector]; VECTORS],
-) {
-    macro_rules! dispatch_width {
-        ($($width:literal)*) => {
-            match sums[0].len() {
-                $($width => simd.run(#[inline(always)] || multiply_tile::<S, VECTORS, $width>(simd, selections, words, sums)),)*
-                width => unreachable!("stripe has {width} columns"),
-            }
-        };
+/// The operands of one call of the innermost loop.
+pub(super) struct Multiplication<'a, S: Simd, const VECTORS: usize> {
+    /// For each key vector, one element for each of an even number of groups.
+    pub selections: [&'a [S::Vector]; VECTORS],
+    /// `[group][column]`.
+    pub operands: &'a [S::Operand],
+    /// For each key vector, one element for each column. The product is added to these.
+    pub sums: [&'a mut [S::Vector]; VECTORS],
+}
+
+/// Memory that the innermost loop fetches: `stride` bytes, at most a cache line, for each group.
+#[derive(Clone, Copy)]
+pub(super) struct Prefetch {
+    address: *const u8,
+    stride: usize,
+}
+
+impl Prefetch {
+    /// Fetches one cache line for each group, from `address` on.
+    #[inline(always)]
+    pub fn stream(address: *const u8) -> Self {
+        Self { address, stride: CACHE_LINE_SIZE }
     }
-    dispatch_width!(1 2 3 4 5 6 7 8)
+
+    /// Spreads `size` bytes from `address` on over the multiplication of `group_count` groups.
+    #[inline(always)]
+    pub fn spread(address: *const u8, size: usize, group_count: usize) -> Self {
+        Self { address, stride: size.div_ceil(group_count.max(1)).min(CACHE_LINE_SIZE) }
+    }
+
+    /// Returns the part that is fetched with the next `group_count` groups, and skips it.
+    #[inline(always)]
+    pub fn take(&mut self, group_count: usize) -> Self {
+        let address = self.address.wrapping_add(self.stride * group_count);
+        std::mem::replace(self, Self { address, ..*self })
+    }
+}
+
+/// An assignment of the XOR of `terms` to `target`.
+pub(super) struct Sum<'a, S: Simd, const TERMS: usize> {
+    pub terms: [&'a [Word]; TERMS],
+    pub target: &'a mut [S::Vector],
+}
+
+impl<S: Simd, const TERMS: usize> Sum<'_, S, TERMS> {
+    #[inline(always)]
+    pub fn compute(self, simd: S) {
+        let word_count = size_of_val(self.target) / size_of::<Word>();
+        let terms = self.terms.map(|term| &term[..word_count]);
+        for (index, target) in self.target.iter_mut().enumerate() {
+            *target = add_terms(simd, terms, index);
+        }
+    }
 }
 
 #[inline(always)]
-fn multiply_tile<S: Simd, const VECTORS: usize, const WIDTH: usize>(
-    simd: S,
-    selections: [&[S::Vector]; VECTORS],
-    words: &[Word],
-    sums: [&mut [S::Vector]; VECTORS],
-) {
-    let mut registers = [[simd.zero(); WIDTH]; VECTORS];
-    for vector in 0..VECTORS {
-        registers[vector].copy_from_slice(sums[vector]);
+fn add_terms<S: Simd, const TERMS: usize>(simd: S, terms: [&[Word]; TERMS], index: usize) -> S::Vector {
+    let mut sum = simd.zero();
+    for term in terms {
+        sum = simd.xor(sum, S::load_vector(term, index));
     }
-    let pair_count = selections[0].len() / 2;
-    let selections = selections.map(|selection| &selection.as_chunks::<2>().0[..pair_count]);
-    let pairs = &words.as_chunks::<WIDTH>().0.as_chunks::<2>().0[..pair_count];
-    for (index, [even_words, odd_words]) in pairs.iter().enumerate() {
-        for words in [even_words, odd_words] {
-            // SAFETY: SSE is part of x86-64, and a prefetch of any address has no effect on the program.
-            unsafe { _mm_prefetch::<_MM_HINT_T0>(words.as_ptr().wrapping_add(PREFETCH_DISTANCE).cast()) };
+    sum
+}
+
+impl<S: Simd, const VECTORS: usize> Multiplication<'_, S, VECTORS> {
+    /// Multiplies a stripe of any width.
+    #[inline(always)]
+    pub fn compute(self, simd: S, prefetch: Prefetch) {
+        macro_rules! dispatch_width {
+            ($($width:literal)*) => {
+                match self.sums[0].len() {
+                    $($width => self.compute_stripe::<$width>(simd, prefetch),)*
+                    width => unreachable!("stripe has {width} columns"),
+                }
+            };
         }
-        for column in 0..WIDTH {
-            for vector in 0..VECTORS {
-                let [even, odd] = selections[vector][index];
-                let (even, odd) = (simd.multiply(even, even_words[column]), simd.multiply(odd, odd_words[column]));
-                registers[vector][column] = simd.xor3(registers[vector][column], even, odd);
+        dispatch_width!(1 2 3 4 5 6 7 8)
+    }
+
+    /// Multiplies a stripe of `WIDTH` columns.
+    #[inline(always)]
+    pub fn compute_stripe<const WIDTH: usize>(mut self, simd: S, prefetch: Prefetch) {
+        const HALF: usize = STRIPE_WIDTH / 2;
+        if WIDTH <= S::TILE_WIDTH {
+            self.run_loop::<WIDTH, 0, WIDTH, 0>(simd, Some(prefetch), Sum { terms: [], target: &mut [] });
+        } else {
+            self.run_loop::<WIDTH, 0, HALF, 0>(simd, Some(prefetch), Sum { terms: [], target: &mut [] });
+            self.run_loop::<WIDTH, HALF, WIDTH, 0>(simd, None, Sum { terms: [], target: &mut [] });
+        }
+    }
+
+    /// Multiplies a whole stripe, and also computes `sum`, which has as many words as the stripe or one selection.
+    ///
+    /// With AVX-512 both have one vector for each group, and the sum runs in the same loop, on the execution ports
+    /// that the multiplication leaves idle. With AVX2 no port is idle.
+    #[inline(always)]
+    pub fn compute_with_sum<const TERMS: usize>(mut self, simd: S, prefetch: Prefetch, sum: Sum<S, TERMS>) {
+        if size_of::<S::Vector>() == size_of::<[Word; STRIPE_WIDTH]>() {
+            self.run_loop::<STRIPE_WIDTH, 0, STRIPE_WIDTH, TERMS>(simd, Some(prefetch), sum);
+        } else {
+            self.compute_stripe::<STRIPE_WIDTH>(simd, prefetch);
+            sum.compute(simd);
+        }
+    }
+
+    /// Multiplies the columns `START..END` of a stripe of `WIDTH` columns.
+    #[inline(always)]
+    fn run_loop<const WIDTH: usize, const START: usize, const END: usize, const TERMS: usize>(
+        &mut self,
+        simd: S,
+        mut prefetch: Option<Prefetch>,
+        sum: Sum<S, TERMS>,
+    ) {
+        let mut registers = [[simd.zero(); END]; VECTORS];
+        for (registers, sums) in registers.iter_mut().zip(&self.sums) {
+            registers[START..].copy_from_slice(&sums[START..END]);
+        }
+        // Slicing every array to the same length removes the bounds checks from the loop.
+        let pair_count = self.selections[0].len() / 2;
+        let selections = self.selections.map(|selection| &selection.as_chunks::<2>().0[..pair_count]);
+        let operands = &self.operands.as_chunks::<WIDTH>().0.as_chunks::<2>().0[..pair_count];
+        let terms = sum.terms.map(|term| &term.as_chunks::<{ 2 * STRIPE_WIDTH }>().0[..pair_count]);
+        let target = &mut sum.target.as_chunks_mut::<2>().0[..if TERMS == 0 { 0 } else { pair_count }];
+        for index in 0..pair_count {
+            if let Some(prefetch) = &mut prefetch {
+                prefetch_line(prefetch.take(1).address);
+                prefetch_line(prefetch.take(1).address);
+            }
+            let [even_operands, odd_operands] = &operands[index];
+            for column in START..END {
+                for vector in 0..VECTORS {
+                    let [even, odd] = selections[vector][index];
+                    let even = simd.multiply(even, &even_operands[column]);
+                    let odd = simd.multiply(odd, &odd_operands[column]);
+                    registers[vector][column] = simd.xor3(registers[vector][column], even, odd);
+                }
+            }
+            if TERMS > 0 {
+                let terms = terms.map(|term| &term[index][..]);
+                target[index] = [add_terms(simd, terms, 0), add_terms(simd, terms, 1)];
             }
         }
+        for (sums, registers) in self.sums.iter_mut().zip(&registers) {
+            sums[START..END].copy_from_slice(&registers[START..]);
+        }
     }
-    for vector in 0..VECTORS {
-        sums[vector].copy_from_slice(&registers[vector]);
-    }
+}
+
+#[inline(always)]
+pub(super) fn prefetch_line(address: *const u8) {
+    // SAFETY: SSE is part of x86-64, and a prefetch of any address has no effect on the program.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) };
 }
