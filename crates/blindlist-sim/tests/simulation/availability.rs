@@ -141,3 +141,14 @@ fn clock_steps_change_neither_answers_nor_rates() -> TestResult {
     }
     simulation.finish()
 }
+
+#[test]
+fn worker_that_is_heard_but_receives_nothing_delays_no_version_until_it_retires() -> TestResult {
+    let mut simulation = Simulation::start(9, Parameters::default())?;
+    simulation.allow_refusals(false);
+    simulation.set_update_interval(Some(SECOND / 4));
+    let worker = simulation.cluster().list_role(Role::Worker)[0];
+    simulation.run_with_fault(Fault::Hosts(vec![worker], HostFault::DropIncoming), 2 * BEYOND_FRESHNESS)?;
+    assert!(simulation.get_saved_version() > 10);
+    simulation.finish()
+}
