@@ -62,7 +62,9 @@ impl Canvas {
 
     fn add_link_panel(&mut self, title: &str, links: &[&LinkReport]) {
         let (volume, tick_ms) = (links[0].per_tick, links[0].tick_ms);
-        let note = format!("{} datagrams, {} bytes per {tick_ms:.0} ms", volume.datagram_count, volume.byte_count);
+        let plural = if volume.datagram_count == 1 { "" } else { "s" };
+        let note =
+            format!("{} datagram{plural}, {} bytes per {tick_ms:.0} ms", volume.datagram_count, volume.byte_count);
         self.start_panel(PANEL_HEIGHT, &format!("{title} ({} links)", links.len()), &note);
         let runs = links.iter().flat_map(|link| link.runs.iter().copied());
         self.add_segments("ticks", runs.collect(), self.baseline - VALUE_HEIGHT);
@@ -91,16 +93,21 @@ impl Canvas {
     }
 }
 
-/// Returns `worker` for `a-worker-3`, and `address` for an endpoint without a name.
-fn get_role(name: &str) -> &str {
-    name.split('-').find(|part| part.len() > 1 && part.chars().all(char::is_alphabetic)).unwrap_or("address")
+/// Returns `worker` for `a-worker-3`, and `client` or `address` for an endpoint without a name.
+fn get_role<'a>(name: &'a str, link: &LinkReport) -> &'a str {
+    let is_peer_named = link.is_client_link && [&link.source, &link.destination].iter().any(|name| name.contains('-'));
+    name.split('-').find(|part| part.len() > 1 && part.chars().all(char::is_alphabetic)).unwrap_or(if is_peer_named {
+        "client"
+    } else {
+        "address"
+    })
 }
 
 /// Returns an SVG chart of `report`. `load` holds (Unix seconds, lookups per second) for a panel above the links.
 pub fn render_plot(report: &Report, load: &[(f64, f64)]) -> String {
     let mut groups = BTreeMap::<_, Vec<&LinkReport>>::new();
     for link in report.links.iter().filter(|link| link.tick_count + link.violation_count > 0) {
-        let title = format!("{} → {}", get_role(&link.source), get_role(&link.destination));
+        let title = format!("{} → {}", get_role(&link.source, link), get_role(&link.destination, link));
         groups.entry((!link.is_client_link, title, link.per_tick)).or_default().push(link);
     }
     let mut groups: Vec<_> = groups.into_iter().collect();

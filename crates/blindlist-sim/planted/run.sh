@@ -5,7 +5,7 @@ set -euo pipefail
 root=$(cd "$(dirname "$0")/../../.." && pwd)
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
-cp -R "$root/Cargo.toml" "$root/Cargo.lock" "$root/crates" "$copy"
+tar -C "$root" --exclude=target --exclude=.git --exclude=node_modules -cf - . | tar -C "$copy" -xf -
 cd "$copy"
 export CARGO_TARGET_DIR=$copy/target RUST_BACKTRACE=0
 selected_names=" $* "
