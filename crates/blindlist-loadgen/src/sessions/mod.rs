@@ -93,7 +93,7 @@ impl SessionPool {
         let (config, client_options) = (config.clone(), client_options.clone());
         let (checkers, stop) = (Arc::clone(&self.checkers), Arc::clone(&self.stop));
         self.spawn_thread(format!("link-{thread_index}"), move || {
-            let mut multiplexer = Multiplexer::new(ramp, socket_count, |route, now| {
+            let mut multiplexer = Multiplexer::new(ramp, socket_count, driver.get_counters(), |route, now| {
                 let options = ClientOptions { route: Some(route), ..client_options.clone() };
                 let (node, checker) = ClientNode::new(&config, options, Box::new(OsRandom), now)?;
                 checkers[route as usize * thread_count + thread_index].get_or_init(|| checker);
@@ -193,7 +193,7 @@ impl Drop for SessionPool {
 
 /// Returns the time between two passes over all sessions that keeps the passes to a fraction of one core.
 fn get_poll_interval(session_count: usize) -> Duration {
-    Duration::from_millis(100).max(Duration::from_micros(session_count as u64))
+    Duration::from_millis(100).max(Duration::from_micros(3 * session_count as u64))
 }
 
 /// Returns a free port on loopback if every frontend is there, and otherwise on the wildcard address.

@@ -3,11 +3,13 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use blindlist_link::get_route;
 use blindlist_protocol::ConfigError;
-use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
+use blindlist_runtime::{DriverCounters, Node, Now, SocketIndex, Time, Transmit};
 
 /// Limits the work of one call, so that the driver receives datagrams and reads the clock in between.
 const MAX_TIMEOUTS_PER_CALL: usize = 16;
@@ -35,15 +37,18 @@ pub struct Multiplexer<N, F> {
     deadlines: BinaryHeap<Reverse<(Time, u32)>>,
     ramp: Ramp,
     socket_count: usize,
+    counters: Arc<DriverCounters>,
     create_session: F,
     error: Option<ConfigError>,
 }
 
 impl<N: Node, F: FnMut(u32, Now) -> Result<N, ConfigError>> Multiplexer<N, F> {
     /// Returns a multiplexer that calls `create_session` with the route and the time of each start in `ramp`.
-    pub fn new(ramp: Ramp, socket_count: usize, create_session: F) -> Self {
+    ///
+    /// It adds its sessions' lateness to `counters`, because the driver does not count deadlines in a backlog.
+    pub fn new(ramp: Ramp, socket_count: usize, counters: Arc<DriverCounters>, create_session: F) -> Self {
         let sessions = Vec::with_capacity(ramp.session_count);
-        Self { sessions, deadlines: BinaryHeap::new(), ramp, socket_count, create_session, error: None }
+        Self { sessions, deadlines: BinaryHeap::new(), ramp, socket_count, counters, create_session, error: None }
     }
 
     fn get_next_start(&self) -> Time {
@@ -94,6 +99,7 @@ impl<N: Node, F: FnMut(u32, Now) -> Result<N, ConfigError>> Node for Multiplexer
                 continue;
             }
             session.scheduled_time = Time::MAX;
+            self.counters.max_lateness_nanoseconds.fetch_max(now.time.0 - time.0, Ordering::Relaxed);
             if session.node.get_next_deadline() <= now.time {
                 let socket = route as usize % self.socket_count;
                 session.node.handle_timeout(now, &mut SocketSelector { output, socket });
@@ -166,7 +172,8 @@ mod tests {
     #[test]
     fn sessions_start_on_the_ramp_keep_their_deadlines_and_get_their_datagrams() {
         let ramp = Ramp { start_time: Time(0), interval: Duration::from_nanos(3), session_count: 50 };
-        let mut multiplexer = Multiplexer::new(ramp, 4, |route, now| Ok(PeriodicNode { route, deadline: now.time }));
+        let mut multiplexer =
+            Multiplexer::new(ramp, 4, Arc::default(), |route, now| Ok(PeriodicNode { route, deadline: now.time }));
         let mut recorder = Recorder::default();
         for time in (0..2000).map(Time) {
             let now = Now { time, unix_seconds: 0 };
