@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindlist_protocol::messages::replication::ReplicaReport;
+use blindlist_protocol::messages::replication::{Recovery, ReplicaReport};
 use blindlist_protocol::{Generation, MAX_LIVE_VERSIONS};
 use blindlist_runtime::Time;
 
@@ -50,7 +50,10 @@ impl Freshness {
         start_time: Time,
         witnesses: &[&ReplicaReport],
     ) {
-        self.expiries.clear();
+        // A witness that has not caught up may have forgotten its receipt too, so it can only shorten a validity.
+        if witnesses.iter().all(|report| report.recovery == Recovery::CaughtUp) {
+            self.expiries.clear();
+        }
         let first = newest_held.saturating_sub(MAX_LIVE_VERSIONS as u64);
         self.set_expiry(first, Time(0));
         for number in first..newest_held {

@@ -94,3 +94,23 @@ fn store_vouches_for_nothing_before_it_has_caught_up() {
     assert_eq!(cluster.get_status(A[0]).unwrap().responsive_frontend_count, 1);
     assert_eq!(list_validities_ms(&cluster, frontend, 1), [0, FRESHNESS_MS, FRESHNESS_MS]);
 }
+
+#[test]
+fn witness_with_an_old_disk_does_not_renew_an_expired_version() {
+    let (mut cluster, frontend) = start_with_frontend(6);
+    let old_image = cluster.world.get_disk(A[1]).get_durable_image();
+    cluster.world.partition_both_ways(&[A[2]], &[A[0], A[1], B[0], B[1], B[2], PUBLISHER]);
+    cluster.publish_versions(1);
+    cluster.crash_hosts(&[A[0], A[1]]);
+    cluster.run_for(12 * SECOND);
+    cluster.world.get_disk(A[1]).restore_image(&old_image);
+    cluster.world.heal_partitions();
+    cluster.world.partition_both_ways(&A, &[B[0], B[1], B[2], PUBLISHER]);
+    // Stores 1 and 2 obtain version 2 slowly, so store 0 recovers from reports that do not know of it.
+    [A[1], A[2]].iter().for_each(|&host| cluster.world.set_job_duration(host, SECOND / 2..=SECOND / 2));
+    cluster.start_hosts(&[A[0], A[1]]);
+    cluster.wait_for_stores(&A, 2);
+    cluster.run_for(SECOND / 2);
+    assert_eq!(list_validities_ms(&cluster, frontend, 1)[..2], [0; 2]);
+    assert_eq!(list_validities_ms(&cluster, frontend, 2), [FRESHNESS_MS; 3]);
+}
