@@ -73,7 +73,7 @@ pub fn measure_scan_rate(spec: &DeploymentSpec, backend: Backend, thread_count: 
 
 /// Returns a description of the shortfall if `cpu_count` CPUs cannot scan the full batches of `worker_count` workers.
 ///
-/// It takes the best rate of a short measurement, so it reports only what no quiet period would mend.
+/// It takes the best rate of a short measurement on one thread.
 pub fn find_scan_shortfall(
     generation: &Generation,
     settings: &OperatorSettings,
@@ -91,6 +91,19 @@ pub fn find_scan_shortfall(
         worker_count,
         cpu_count,
     ))
+}
+
+/// Logs an error if one worker with `cpu_count` CPUs is too slow in each of three measurements, seconds apart.
+pub fn report_scan_shortfall(generation: &Generation, settings: &OperatorSettings, backend: Backend, cpu_count: usize) {
+    for remaining_count in (0..3).rev() {
+        match find_scan_shortfall(generation, settings, backend, 1, cpu_count) {
+            Ok(None) => return,
+            Ok(Some(shortfall)) if remaining_count == 0 => tracing::error!("{shortfall}"),
+            // Other processes that start at the same time disturb the measurement.
+            Ok(Some(_)) => std::thread::sleep(Duration::from_secs(2)),
+            Err(error) => return tracing::warn!("cannot measure the scan: {error}"),
+        }
+    }
 }
 
 fn describe_shortfall(

@@ -10,7 +10,7 @@ use blindlist_scan::Scanner;
 use blindlist_server::{Frontend, FrontendReport, Store, StoreStatus, Worker, WorkerOptions, WorkerReport};
 
 use super::{ManagedNode, NodeArguments, NodeProcess};
-use crate::capacity::find_scan_shortfall;
+use crate::capacity::report_scan_shortfall;
 use crate::machine::{count_cpus, select_backend};
 
 #[derive(clap::Args)]
@@ -37,10 +37,10 @@ pub fn run_worker(arguments: WorkerArguments) -> Result<()> {
     let options = WorkerOptions { backend, scanner: Scanner::new(thread_count, lower_thread_priority) };
     let worker = Worker::new(&process.loaded.config, process.loaded.secret.clone(), resources, options, read_clock())?;
     let config = &process.loaded.config;
-    let (generation, settings) = (config.trust.generation.get_unverified(), &config.get_topology()?.settings);
-    if let Some(shortfall) = find_scan_shortfall(generation, settings, backend, 1, thread_count.min(count_cpus()))? {
-        tracing::error!("{shortfall}");
-    }
+    let (generation, settings) =
+        (config.trust.generation.get_unverified().clone(), config.get_topology()?.settings.clone());
+    let cpu_count = thread_count.min(count_cpus());
+    std::thread::spawn(move || report_scan_shortfall(&generation, &settings, backend, cpu_count));
     process.run(worker, |_| {})
 }
 
