@@ -137,6 +137,10 @@ impl OperatorLink {
     pub fn handle_status(&mut self, member_index: usize, status: ResponseStatus, next_sequence: u32) {
         let member = &mut self.members[member_index];
         let sequence = status.acknowledged_sequence;
+        // A status for a request that was never sent would stay the newest for ever.
+        if !is_sequence_after(next_sequence, sequence) {
+            return;
+        }
         (member.unanswered_since, member.is_silent) = (None, false);
         if member.status.as_ref().is_some_and(|newest| is_sequence_after(newest.acknowledged_sequence, sequence)) {
             return;
