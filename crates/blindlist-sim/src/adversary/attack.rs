@@ -32,18 +32,21 @@ pub enum Attack {
     ForgeManifest,
     /// Sends earlier shares, of any client, under current sequence numbers, and earlier statuses.
     ReplayResponses,
+    /// Acknowledges a request that the client has not sent.
+    AcknowledgeFutureRequest,
     /// Overwrites random bytes of frames, truncates frames and changes their kinds.
     CorruptFrames,
 }
 
 impl Attack {
     /// Every attack.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::AlterShares,
         Self::AnswerFromOldVersion,
         Self::InflateValidity,
         Self::ForgeManifest,
         Self::ReplayResponses,
+        Self::AcknowledgeFutureRequest,
         Self::CorruptFrames,
     ];
 }
@@ -147,6 +150,11 @@ impl Attacker {
                 let listed = &numbers[numbers.len().saturating_sub(MAX_LIVE_VERSIONS)..];
                 status.versions =
                     listed.iter().map(|&number| ListedVersion { number, validity_ms: u32::MAX }).collect();
+                *body = encode(&status);
+            }
+            (Attack::AcknowledgeFutureRequest, ResponseStatus::KIND) => {
+                let Ok(mut status) = ResponseStatus::decode_frame(body) else { return };
+                status.acknowledged_sequence = status.acknowledged_sequence.wrapping_add(1 << 20);
                 *body = encode(&status);
             }
             (Attack::ReplayResponses, _) => {

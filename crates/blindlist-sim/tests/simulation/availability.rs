@@ -152,3 +152,16 @@ fn worker_that_is_heard_but_receives_nothing_delays_no_version_until_it_retires(
     assert!(simulation.get_saved_version() > 10);
     simulation.finish()
 }
+
+/// Lasts for two rekey intervals of the server links.
+#[test]
+fn rekeys_change_no_tick_and_cause_no_refusal() -> TestResult {
+    let mut parameters = Parameters { client_count: 1, ..Parameters::default() };
+    (parameters.spec.generation.publish_interval_ms, parameters.spec.settings.worker_lane_bytes) = (300_000, 4000);
+    let mut simulation = Simulation::start(10, parameters)?;
+    simulation.allow_refusals(false);
+    simulation.run_for(270 * SECOND)?;
+    let store = simulation.cluster().get_store_status(simulation.cluster().list_role(Role::Store)[0]).unwrap();
+    assert!(store.replica.links.handshakes_completed > 2 * store.replica.peers.len() as u64);
+    simulation.finish()
+}

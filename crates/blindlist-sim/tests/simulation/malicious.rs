@@ -48,6 +48,13 @@ fn inflated_validity_and_forged_manifests_keep_no_old_version_alive() -> TestRes
 }
 
 #[test]
+fn client_follows_versions_again_after_false_acknowledgements() -> TestResult {
+    let mut simulation = start_with_updates(8, create_parameters())?;
+    simulation.run_with_fault(Fault::Attack(Operator::B, Attack::AcknowledgeFutureRequest), SECOND)?;
+    simulation.finish()
+}
+
+#[test]
 fn worker_with_wrong_answers_is_named_and_costs_no_check() -> TestResult {
     let mut parameters = Parameters::default();
     parameters.spec.settings.parity_shards = 2;
