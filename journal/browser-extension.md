@@ -34,4 +34,5 @@ previous page, since the previous history entry may be the listed page.
 
 A warning page on every refusal makes the browser unusable without an agent, and lets an operator delay page loads at
 will. A banner inside the page would tell the page that it is unchecked. The default is a badge and one notification
-per outage, and the warning page is a setting.
+per outage, and the warning page is a setting. The exceptions are `queue_full` and `url_too_long` for a navigation that a
+page started: a redirect through one URL with 30 expressions fills a short queue, and the listed target would open unchecked.

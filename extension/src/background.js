@@ -82,13 +82,20 @@ async function checkNavigation(tabId, url, caller) {
   if (getSeverity(check.verdict) !== Severity.UNCHECKED) {
     hasNotified = false;
     warnUser(check.verdict);
-  } else if ((await chrome.storage.local.get("warnOnRefusal")).warnOnRefusal) {
+  } else if (await needsRefusalWarning(check.verdict, caller)) {
     warnUser(check.verdict);
   } else if (!hasNotified) {
     hasNotified = true;
     const [title, message] = describeVerdict(check.verdict);
     await chrome.notifications.create(NOTIFICATION_ID, { type: "basic", iconUrl: "/icon.png", title, message });
   }
+}
+
+/** @param {Verdict} refusal @param {string} caller */
+async function needsRefusalWarning({ reason = "" }, caller) {
+  // A page can cause these refusals itself, to get a listed URL past the check.
+  if (caller !== BROWSER_CALLER && /^(queue_full|url_too_long):/.test(reason)) return true;
+  return Boolean((await chrome.storage.local.get("warnOnRefusal")).warnOnRefusal);
 }
 
 /** @param {number} tabId @param {Tab} tab @param {Warning} warning */

@@ -19,8 +19,7 @@ async function repeatCheck() {
 // Not `history.back()`: the previous entry is the dangerous page if that committed before its verdict arrived.
 getElement("back").addEventListener("click", async () => {
   await sendMessage({ type: "go_back" });
-  if (warning.previousUrl) location.replace(warning.previousUrl);
-  else void chrome.tabs.update({ url: "chrome://newtab/" });
+  location.replace(warning.previousUrl ?? "about:blank");
 });
 getElement("proceed").addEventListener("click", openUrl);
 getElement("retry").addEventListener("click", repeatCheck);

@@ -92,11 +92,11 @@ for (const options of [[], ["--prefilter"]]) {
       await waitForPage(previousUrl, "", "Not listed");
     });
 
-    it("goes back to a new tab page if there is no previous page", async () => {
+    it("goes back to a blank page if there is no previous page", async () => {
       await openUrl(createUrl("phishing.test"));
       await waitForWarning("listed", "Deceptive site");
       await page.click("#back");
-      await page.waitForURL(/^chrome:/, { waitUntil: "commit" });
+      await page.waitForURL("about:blank");
     });
 
     it("proceeds to one origin in one tab", async () => {
@@ -265,6 +265,20 @@ describe("extension with refusals", () => {
     });
     await page.click("#retry");
     await waitForPage(createUrl("strict.test"), "", "Not listed");
+  });
+});
+
+describe("extension with a short queue", () => {
+  // One slot per tick, for which the queue holds exactly the 30 lookups of the largest URL.
+  setUpSuite(["--clients", "4", "--slots-per-tick", "4"]);
+
+  it("warns about a refusal that a page causes by filling its queue share", async () => {
+    await openUnlistedPage(createUrl("page.test"));
+    const targetUrl = createUrl("a.b.c.d.phishing.test", "/1/2/3/4.html?query");
+    const fillerUrl = createUrl("a.b.c.d.filler.test", `/1/2/3/4.html?redirect=${targetUrl}`);
+    await page.evaluate((url) => void (location.href = url), fillerUrl);
+    await waitForWarning("refused", "could not be checked");
+    await page.getByText("queue_full:").waitFor();
   });
 });
 
