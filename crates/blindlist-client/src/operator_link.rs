@@ -16,6 +16,8 @@ use blindlist_runtime::{Now, Random, Time, Transmit};
 const MAX_GROUP_ATTEMPTS: usize = 64;
 /// A client with a ticket leaves a group after one member has refused it for between one and three times this.
 const CONFLICT_TIMEOUT: Duration = Duration::from_millis(400);
+/// How long a refused client stays with a group to fetch its newer directory, which may list a group with room.
+const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The session with one frontend.
 struct Member {
@@ -115,6 +117,9 @@ impl OperatorLink {
         let group_index = self.group_position.map(|position| self.directory.groups[position].index);
         self.group_position = directory.groups.iter().position(|group| Some(group.index) == group_index);
         self.directory = directory;
+        if !self.has_left {
+            self.leave_time = None;
+        }
         let Some(group) = self.group_position.map(|position| &self.directory.groups[position]) else { return };
         for (member_index, &address) in group.frontends.iter().enumerate() {
             if self.members[member_index].link.get_address() != address {
@@ -175,6 +180,8 @@ impl OperatorLink {
             if self.is_connected() {
                 self.full_group_count = 0;
             }
+        } else if self.leave_time.is_none() && self.find_newer_directory().is_some() {
+            self.leave_time = Some(now + DIRECTORY_TIMEOUT);
         } else if self.leave_time.is_none() {
             // Two clients that each hold the same lease at one member must not both leave.
             let wait =

@@ -1,6 +1,7 @@
 //! The path from a client through frontends and workers, in the simulator.
 
 mod cluster;
+mod operations;
 mod scripted_client;
 mod store;
 

@@ -1,0 +1,64 @@
+//! What operators rely on: added capacity reaches refused clients, and reports do not show real load.
+
+use std::rc::Rc;
+
+use blindlist_protocol::{Operator, Profile, Role, Signed};
+use blindlist_server::Worker;
+
+use crate::TICK;
+use crate::cluster::{Cluster, SECOND, create_spec};
+
+#[test]
+fn refused_client_fetches_the_directory_that_lists_a_free_group() {
+    for (profile, tick_ms, slots_per_client) in [(Profile::Small, 200, 8), (Profile::Fleet, 30_000, 1)] {
+        let mut spec = create_spec(profile, tick_ms, 1, slots_per_client);
+        (spec.cell_count, spec.generation.prefilter_bits) = (2, None);
+        (spec.settings.control_interval_ms, spec.settings.worker_lane_bytes) = (200, 30_000);
+        let mut cluster = Cluster::start(&spec, 21);
+        // The clients' file is older than the frontends' directory, and has one group with one lease.
+        let deployment = Rc::make_mut(&mut cluster.deployment);
+        for (signed, root) in deployment.directories.iter_mut().zip(&deployment.root_secrets) {
+            let mut directory = signed.get_unverified().clone();
+            directory.serial -= 1;
+            directory.groups.truncate(1);
+            *signed = Signed::sign(directory, root);
+        }
+        for client_count in 1..=2 {
+            cluster.add_clients(1);
+            cluster.wait_until_ready(client_count, 14 * SECOND);
+        }
+    }
+}
+
+#[test]
+fn reports_are_identical_for_idle_and_overloaded_clients() {
+    let record_reports = |checks_per_tick: u32| {
+        let mut cluster = Cluster::start(&create_spec(Profile::Small, 200, 2, 8), 22);
+        cluster.add_clients(2);
+        cluster.wait_until_ready(2, 20 * SECOND);
+        let mut reports = Vec::new();
+        for tick in 0..30 {
+            if tick % 10 == 0 {
+                cluster.publish_version();
+            }
+            (0..checks_per_tick).for_each(|index| cluster.submit_check(0, (tick * checks_per_tick + index).into()));
+            cluster.world.run_for(TICK);
+            for operator in Operator::BOTH {
+                reports.extend((0..2).map(|index| format!("{:?}", cluster.get_frontend_report(operator, index))));
+                for index in 0..6 {
+                    let host = cluster.get_host(operator, Role::Worker, index);
+                    reports.extend(
+                        cluster
+                            .world
+                            .with_node(host, |worker: &mut Worker, now| format!("{:?}", worker.get_status(now))),
+                    );
+                }
+            }
+        }
+        (reports, cluster.collect_results(5 * SECOND))
+    };
+    let ((idle_reports, _), (busy_reports, results)) = (record_reports(0), record_reports(40));
+    assert!(results.answer_count > 50 && !results.refusals.is_empty(), "the client is overloaded");
+    assert_eq!((idle_reports.len(), busy_reports.len()), (30 * 16, 30 * 16));
+    idle_reports.iter().zip(&busy_reports).for_each(|(idle, busy)| assert_eq!(idle, busy));
+}
