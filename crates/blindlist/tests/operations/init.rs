@@ -1,0 +1,108 @@
+//! What `init` does with secrets, and what it refuses.
+
+use std::os::unix::fs::PermissionsExt;
+
+use crate::harness::wait_until;
+use crate::rehearsal::Rehearsal;
+
+#[test]
+fn secrets_are_private_stay_with_their_party_and_are_never_printed() {
+    let rehearsal = Rehearsal::start("");
+    let script = "blindlist init keys --dir a/g1 --rotate a-store-0; blindlist init install --dir a/g1
+                  for party in publisher a b; do blindlist status --json --dir $party/g1 --wait 60; done";
+    let outcome = rehearsal.run_script(script).expect_exit_code(0);
+    let mut files = rehearsal.read_files(".toml");
+    let is_secret = |path: &String| path.ends_with("secret.toml") || path.contains("/offline/");
+    let secret_files: Vec<_> = files.extract_if(.., |path, _| is_secret(path)).collect();
+    assert_eq!(secret_files.len(), 3 + 2 + 23 + 1, "roots, ticket keys, nodes and one pending key");
+    let public_text: String = files
+        .into_values()
+        .chain(rehearsal.read_files(".log").into_values())
+        .chain([outcome.stdout, outcome.stderr])
+        .collect();
+    for (path, text) in &secret_files {
+        assert_eq!(rehearsal.get_path(path).metadata().unwrap().permissions().mode() & 0o777, 0o600, "{path}");
+        // The delegation, which is public, follows the keys in a table of its own.
+        let keys: Vec<_> = text.split('[').next().unwrap().split('"').skip(1).step_by(2).collect();
+        assert!(!keys.is_empty() && keys.iter().all(|key| key.len() == 64), "{path}");
+        let other_parties = secret_files.iter().filter(|(other, _)| other.split('/').next() != path.split('/').next());
+        for text in other_parties.map(|(_, text)| text).chain([&public_text]) {
+            assert!(keys.iter().all(|key| !text.contains(key)), "a key of {path} is in another file");
+        }
+    }
+    // The servers need no root key, also when they restart.
+    let script =
+        "rm -r */offline; stop_nodes a --host h3; start_nodes a --host h3; blindlist status --dir a/g1 --wait 120";
+    rehearsal.run_script(script).expect_exit_code(0);
+}
+
+#[test]
+fn mistakes_are_refused_and_change_no_file() {
+    let rehearsal = Rehearsal::configure("");
+    let before = rehearsal.read_files(".toml");
+    let cases = [
+        ("init root --dir a/g1 --party a --root-key a/offline/new.toml", "a-root.toml exists"),
+        ("init root --dir other --party a --root-key a/offline/root.toml", "root.toml exists"),
+        ("init root --dir other --party a --root-key other/root.toml", "inside the site directory"),
+        ("init ticket-key --dir a/g1", "ticket-secret.toml exists"),
+        (
+            "init generation --dir publisher/g1 --root-key publisher/offline/root.toml --max-records 5",
+            "trust.toml exists",
+        ),
+        ("init delegate --dir a/g1 --root-key b/offline/root.toml", "the root of party a"),
+        ("init delegate --dir a/g1 --root-key a/offline/root.toml --not-after 5", "expected a Unix time after"),
+        ("init directory --dir publisher/g1 --root-key publisher/offline/root.toml", "has no directory"),
+        ("init keys --dir a/g1 --rotate b-store-0", "no node matches"),
+        ("init seed --dir publisher/g1 --export /dev/null --output seed", "has no record"),
+        ("init seed --dir publisher/g1 --export a/g1/site.toml --output seed", "line 1"),
+        ("status --dir a/g1 --host h7", "no node is on host"),
+        ("status --dir a", "neither site.toml nor cluster.toml"),
+    ];
+    for (arguments, expected) in cases {
+        rehearsal.run_script(&format!("blindlist {arguments}")).expect_error(expected);
+    }
+    let cases = [
+        ("cp public/b-root.toml public/a-root.toml", "configure", "its roots differ"),
+        ("cp public/b-directory.toml public/a-directory.toml", "client", "signature"),
+        ("cp delegations/a-store-1.toml delegations/a-store-0.toml", "install a-store-0", "does not have on this host"),
+        ("chmod 640 nodes/a-store-0/secret.toml", "install a-store-0", "expected 0600"),
+        ("sed -i /^h3/d site.toml", "configure", "no host runs a-store-2"),
+        ("sed -i 's/^base_port.*/base_port = 65530/' site.toml", "configure", "base_port 65530"),
+        (
+            "sed -i 's/^drained_cells.*/drained_cells = [0]/' site.toml",
+            "directory --root-key ../offline/root.toml",
+            "every cell",
+        ),
+        ("printf '[settings]\\ndata_shard = 3' >>site.toml", "configure", "unknown field"),
+    ];
+    for (change, arguments, expected) in cases {
+        let script = format!("rm -rf a/copy; cp -a a/g1 a/copy; cd a/copy; {change}; blindlist init {arguments}");
+        rehearsal.run_script(&script).expect_error(expected);
+    }
+    // Repeating the steps that are not refused keeps every key.
+    rehearsal
+        .run_script("rm -r a/copy; cd a/g1; for step in configure keys install; do blindlist init $step; done")
+        .expect_exit_code(0);
+    assert!(before == rehearsal.read_files(".toml"));
+}
+
+#[test]
+fn reload_of_an_invalid_or_incompatible_file_keeps_the_previous_configuration() {
+    let rehearsal = Rehearsal::start("");
+    let cases = [
+        (
+            "sed -i 's/^reply_delay_ms.*/reply_delay_ms = 200/' a/g1/topology.toml; reload_nodes a",
+            "a-worker-0",
+            "settings needs a restart",
+        ),
+        ("echo '[' >a/g1/topology.toml; reload_nodes a", "a-frontend-0", "invalid file"),
+        ("echo '[' >user/client.toml", "agent", "invalid file"),
+    ];
+    for (script, name, expected) in cases {
+        rehearsal.run_script(script).expect_exit_code(0);
+        wait_until("the process logs the cause", || {
+            rehearsal.read_files(&format!("/{name}.log")).values().any(|log| log.contains(expected))
+        });
+    }
+    rehearsal.run_script("blindlist check --config user/agent.toml listed-7.example").expect_exit_code(1);
+}

@@ -1,0 +1,10 @@
+//! Runs `docs/operations.md` and checks `docs/metrics.md`, with real processes on loopback.
+
+#[allow(dead_code, reason = "the command line tests use the rest")]
+#[path = "../cli/harness.rs"]
+mod harness;
+mod init;
+mod load;
+mod metrics;
+mod rehearsal;
+mod runbook;

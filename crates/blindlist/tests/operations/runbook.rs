@@ -1,0 +1,164 @@
+//! Each step of the runbook, under load, with no wrong answer and no refusal.
+
+use std::collections::BTreeMap;
+
+use blindlist_client::{Client, ClientOptions};
+use blindlist_runtime::read_clock;
+
+use crate::harness::wait_until;
+use crate::load::{INITIAL_RECORD_COUNT, run_under_load};
+use crate::rehearsal::{CONFIGURATION_SECTIONS, Rehearsal, get_commands};
+
+/// Returns the names whose values in `after` are not those in `before`, separated by spaces.
+fn list_changes<T: PartialEq>(before: &BTreeMap<String, T>, after: &BTreeMap<String, T>) -> String {
+    let changed = after.iter().filter(|&(name, value)| before.get(name) != Some(value));
+    changed.map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(" ")
+}
+
+fn count_clients(rehearsal: &Rehearsal, site: &str, frontend: &str) -> u64 {
+    rehearsal.get_reports(site)[frontend].details["lease_count"].as_u64().unwrap()
+}
+
+/// Starts an agent from the present client file and checks a listed URL through it.
+fn check_with_new_agent(rehearsal: &Rehearsal, number: u8) {
+    rehearsal.start_agent(number, "");
+    wait_until("the agent is ready", || rehearsal.find_agent_report(number).unwrap().health.is_ready);
+    rehearsal
+        .run_script(&format!("blindlist check --config user{number}/agent.toml listed-7.example"))
+        .expect_exit_code(1);
+}
+
+#[test]
+fn rolling_upgrade_restarts_every_node_with_renewed_delegations() {
+    let rehearsal = Rehearsal::start("");
+    let before = rehearsal.get_process_ids();
+    let requests = rehearsal.read_files("requests/*");
+    run_under_load(&rehearsal, "user", true, || {
+        rehearsal.run_sections(&["Renew delegations and the directory", "Rolling upgrade"]);
+    });
+    assert_eq!(list_changes(&before, &rehearsal.get_process_ids()).split(' ').count(), 23);
+    assert_eq!(requests, rehearsal.read_files("requests/*"));
+    let reports = rehearsal.get_reports("a/g1");
+    let min_expiry = Some(read_clock().unix_seconds + 119 * 24 * 3600);
+    assert!(reports.values().all(|report| report.details["delegation_not_after"].as_u64() > min_expiry));
+    assert_eq!(reports["a-frontend-0"].details["directory"]["serial"], 2);
+}
+
+#[test]
+fn replaced_machine_takes_over_the_redundancy_of_its_predecessor() {
+    let rehearsal = Rehearsal::start("");
+    let before = rehearsal.get_process_ids();
+    run_under_load(&rehearsal, "user", true, || {
+        rehearsal.run_sections(&["Replace a machine"]);
+        assert_eq!(list_changes(&before, &rehearsal.get_process_ids()), "a-frontend-0 a-store-0 a-worker-0 a-worker-3");
+        // From here on, every lookup and every update needs the nodes of the new machine.
+        rehearsal
+            .run_script("blindlist status --dir a/g1 --host h2 --wait 60; stop_nodes a --host h2")
+            .expect_exit_code(0);
+    });
+    let outcome = rehearsal.run_script("blindlist status --dir a/g1").expect_exit_code(1);
+    assert!(outcome.stdout.ends_with("7 of 11 nodes are ready\n"), "{outcome:?}");
+    for (name, reason) in
+        [("a-store-0", "1 ready stores"), ("a-worker-2", "1 usable workers"), ("a-frontend-0", "no ready frontend")]
+    {
+        let outcome = rehearsal.run_script(&format!("blindlist status --dir a/g1 {name}")).expect_exit_code(1);
+        assert!(outcome.stdout.lines().last().unwrap().contains(reason), "{outcome:?}");
+    }
+}
+
+#[test]
+fn rotated_keys_serve_after_their_predecessors_have_expired() {
+    let rehearsal = Rehearsal::start("");
+    let before = rehearsal.read_files("requests/*");
+    run_under_load(&rehearsal, "user", true, || {
+        let rotate_publisher_key = get_commands("Rotate the publisher's online key");
+        let not_after = read_clock().unix_seconds + 20;
+        let publish =
+            "blindlist publish --config publisher/g1/nodes/publisher-0/config.toml --update <(echo old-key.example)";
+        let script = format!(
+            "VALIDITY='--not-after {not_after}'\n{rotate_publisher_key}{publish}\nVALIDITY=\n{rotate_publisher_key}"
+        );
+        rehearsal.run_script(&script).expect_exit_code(0);
+        rehearsal.run_sections(&["Rotate a node key"]);
+        wait_until("the publisher's second key has expired", || read_clock().unix_seconds > not_after);
+        // An empty store fetches the versions that the expired key signed.
+        let script = "stop_nodes b b-store-0; rm -r b/data/g1/b-store-0; start_nodes b b-store-0";
+        rehearsal.run_script(script).expect_exit_code(0);
+        wait_until("the store has every version", || {
+            rehearsal
+                .get_reports("b/g1")
+                .get("b-store-0")
+                .is_some_and(|report| report.health.is_ready && report.details["replica"]["oldest_version"] == 1)
+        });
+    });
+    let expected = [
+        "a/g1/requests/a-frontend-1",
+        "a/g1/requests/a-store-1",
+        "a/g1/requests/a-worker-1",
+        "publisher/g1/requests/publisher-0",
+    ];
+    assert_eq!(
+        list_changes(&before, &rehearsal.read_files("requests/*")),
+        expected.map(|stem| format!("{stem}.toml")).join(" ")
+    );
+    assert!(rehearsal.read_files("pending-secret.toml").is_empty());
+    check_with_new_agent(&rehearsal, 2);
+}
+
+#[test]
+fn added_cell_admits_a_refused_client_and_drained_cell_hands_it_back() {
+    let rehearsal = Rehearsal::start("");
+    let before = rehearsal.get_process_ids();
+    let start_client = |_| Client::start(&rehearsal.read_client_config(), ClientOptions::default()).unwrap();
+    let other_clients: Vec<_> = (0..3).map(start_client).collect();
+    wait_until("the cell is full", || {
+        other_clients.iter().all(|client| client.checker().get_status(read_clock()).is_connected)
+    });
+    rehearsal.start_agent(2, "");
+    let check = || rehearsal.run_script("blindlist check --config user2/agent.toml listed-7.example");
+    wait_until("the fifth client is refused", || check().stdout.contains("service_full"));
+
+    run_under_load(&rehearsal, "user", true, || {
+        rehearsal.run_sections(&["Add a cell"]);
+        wait_until("the fifth client is admitted", || check().exit_code == Some(1));
+    });
+    drop(other_clients);
+    for (site, party) in [("a/g1", "a"), ("b/g1", "b")] {
+        let count_both_cells =
+            || [0, 2].map(|index| count_clients(&rehearsal, site, &format!("{party}-frontend-{index}")));
+        wait_until("each cell has one client", || count_both_cells() == [1, 1]);
+    }
+    run_under_load(&rehearsal, "user2", false, || drop(rehearsal.run_sections(&["Drain a cell"])));
+    assert_eq!(count_clients(&rehearsal, "a/g1", "a-frontend-0"), 2);
+    assert_eq!(rehearsal.get_process_ids(), before);
+}
+
+#[test]
+fn agent_moves_to_a_larger_generation_without_a_gap() {
+    let rehearsal = Rehearsal::start("--prefilter");
+    let publish = |site: &str| {
+        let feed = "<(seq -f 'listed-%.0f.example' 0 11999)";
+        rehearsal
+            .run_script(&format!("blindlist publish --config publisher/{site}/nodes/publisher-0/config.toml {feed}"))
+    };
+    publish("g1").expect_error("10000");
+    let agent_pid = rehearsal.find_agent_report(1).unwrap().pid;
+    let get_generation = || rehearsal.find_agent_report(1).unwrap().details["generation"].clone();
+    run_under_load(&rehearsal, "user", false, || {
+        let run_sections = |headings: &[&str]| rehearsal.run_sections(&[&["Raise `max_records`"], headings].concat());
+        run_sections(&CONFIGURATION_SECTIONS);
+        run_sections(&["Seed the generation", "Move the clients"]);
+        wait_until("the agent has read the file", || {
+            rehearsal.read_files("agent.log").values().any(|log| log.contains("connecting to generation 2"))
+        });
+        assert_eq!(get_generation(), 1, "the second generation does not run yet");
+        run_sections(&["Start the servers"]);
+        wait_until("the agent has moved", || get_generation() == 2);
+        wait_until("the first generation has no client", || count_clients(&rehearsal, "a/g1", "a-frontend-0") == 0);
+        rehearsal.run_sections(&["Retire the old generation"]);
+    });
+    assert_eq!(rehearsal.find_agent_report(1).unwrap().pid, agent_pid);
+    assert_eq!(publish("g2").expect_exit_code(0).parse_lines()[0]["added"], 12_000 - INITIAL_RECORD_COUNT);
+    let check = || rehearsal.run_script("blindlist check --config user/agent.toml listed-11999.example");
+    wait_until("the agent uses the larger list", || check().exit_code == Some(1));
+}

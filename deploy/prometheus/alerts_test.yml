@@ -1,0 +1,168 @@
+# Every alert fires for a failing instance and not for a healthy one. Run: promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="blindlist", instance="healthy"}', values: 1x30}
+      - {series: 'up{job="blindlist", instance="failing"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistProcessDown", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_ready{instance="healthy"}', values: 1x20 0x10}
+      - {series: 'blindlist_ready{instance="failing"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistNotReady", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_spare_shards{instance="healthy"}', values: 1x30}
+      - {series: 'blindlist_spare_shards{instance="failing"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistNoSpareShard", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_refused_slots_total{instance="healthy"}', values: 0+1x30}
+      - {series: 'blindlist_refused_slots_total{instance="failing"}', values: 0+20x30}
+      - {series: 'blindlist_answered_slots_total{instance="healthy"}', values: 0+10000x30}
+      - {series: 'blindlist_answered_slots_total{instance="failing"}', values: 0+10000x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistSlotsRefused", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_deadline_margin_ratio_bucket{le="0.2", instance="healthy"}', values: 0+5x30}
+      - {series: 'blindlist_deadline_margin_ratio_bucket{le="0.2", instance="failing"}', values: 0+20x30}
+      - {series: 'blindlist_deadline_margin_ratio_count{instance="healthy"}', values: 0+1000x30}
+      - {series: 'blindlist_deadline_margin_ratio_count{instance="failing"}', values: 0+1000x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistDeadlineMarginLow", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_excluded_workers{instance="healthy"}', values: 0x30}
+      - {series: 'blindlist_excluded_workers{instance="failing"}', values: 0x25 1 0x4}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistWorkerExcluded", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_inconsistent_slots_total{instance="healthy"}', values: 3x30}
+      - {series: 'blindlist_inconsistent_slots_total{instance="failing"}', values: 0x25 1x5}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistInconsistentShards", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_freshness_lease_remaining_seconds{instance="healthy"}', values: 597x30}
+      - {series: 'blindlist_freshness_lease_remaining_seconds{instance="failing"}', values: 597x25 540-60x4}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistFreshnessLeaseLow", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_list_age_seconds{instance="healthy"}', values: 300x30}
+      - {series: 'blindlist_list_age_seconds{instance="failing"}', values: 0+60x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistListOld", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_list_records{instance="healthy"}', values: 900x30}
+      - {series: 'blindlist_list_records{instance="failing"}', values: 901x30}
+      - {series: 'blindlist_max_records{instance="healthy"}', values: 1000x30}
+      - {series: 'blindlist_max_records{instance="failing"}', values: 1000x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistListNearlyFull", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_lane_backlog_bytes{instance="healthy"}', values: 0x20 5000x9}
+      - {series: 'blindlist_lane_backlog_bytes{instance="failing"}', values: 5000x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistLaneBacklog", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_socket_drops_total{instance="healthy"}', values: 7x30}
+      - {series: 'blindlist_socket_drops_total{instance="failing"}', values: 0+1x30}
+      - {series: 'blindlist_send_errors_total{instance="healthy"}', values: 0x30}
+      - {series: 'blindlist_send_errors_total{instance="failing"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistSocketDrops", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_skipped_ticks_total{instance="healthy"}', values: 0x28 4 4}
+      - {series: 'blindlist_skipped_ticks_total{instance="failing"}', values: 0+1x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistTicksSkipped", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_disk_errors_total{instance="healthy"}', values: 0x30}
+      - {series: 'blindlist_disk_errors_total{instance="failing"}', values: 0x30}
+      - {series: 'blindlist_damaged_files_total{instance="healthy"}', values: 0x30}
+      - {series: 'blindlist_damaged_files_total{instance="failing"}', values: 0x25 1x5}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistDiskErrors", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_delegation_expiry_timestamp_seconds{instance="healthy"}', values: 1300000x30}
+      - {series: 'blindlist_delegation_expiry_timestamp_seconds{instance="failing"}', values: 1200000x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistDelegationExpiring", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_directory_expiry_timestamp_seconds{instance="healthy"}', values: 10400000x30}
+      - {series: 'blindlist_directory_expiry_timestamp_seconds{instance="failing"}', values: 10300000x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistDirectoryExpiring", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_canary_listed_checks_total{result="wrong", instance="healthy"}', values: 0x30}
+      - {series: 'blindlist_canary_listed_checks_total{result="wrong", instance="failing"}', values: 0x30}
+      - {series: 'blindlist_canary_unlisted_checks_total{result="wrong", instance="healthy"}', values: 0x30}
+      - {series: 'blindlist_canary_unlisted_checks_total{result="wrong", instance="failing"}', values: 0x25 1x5}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistCanaryWrong", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_canary_listed_checks_total{result="correct", instance="healthy"}', values: 0+1x30}
+      - {series: 'blindlist_canary_listed_checks_total{result="correct", instance="failing"}', values: 0+1x20 20x9}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistCanaryNoAnswer", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_agent_slots_total{outcome="invalid", instance="healthy"}', values: 0x30}
+      - {series: 'blindlist_agent_slots_total{outcome="invalid", instance="failing"}', values: 0x25 1x5}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistVerificationFailed", instance="failing"}', value: 1}]
