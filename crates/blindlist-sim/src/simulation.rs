@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindlist_client::CheckResult;
-use blindlist_protocol::Role;
+use blindlist_protocol::{Operator, Role, STORE_QUORUM};
 use blindlist_runtime::simulation::HostId;
 use blindlist_runtime::{Random, SeededRandom, Time};
 
@@ -35,6 +35,8 @@ pub struct Simulation {
     strict_since: Option<Time>,
     /// The results of the checks that [`Self::check_url`] waits for.
     awaited_results: BTreeMap<u64, Option<CheckResult>>,
+    /// The last time at which two stores of each operator had lost data.
+    disk_loss_times: [Time; 2],
     victim_byte_count: u64,
     statistics: Statistics,
 }
@@ -57,6 +59,7 @@ impl Simulation {
             step_count: 0,
             strict_since: None,
             awaited_results: BTreeMap::new(),
+            disk_loss_times: [Time(0); 2],
             victim_byte_count: 0,
             statistics: Statistics::default(),
             cluster,
@@ -251,6 +254,7 @@ impl Simulation {
         self.step_count += 1;
         self.check_traffic(&running_since)?;
         self.check_versions()?;
+        self.check_leases()?;
         self.check_results()?;
         if self.step_count.is_multiple_of(FILTER_POLL_STEP_COUNT) {
             install_filter_files(&self.cluster);
@@ -334,6 +338,21 @@ impl Simulation {
         }
         let result = self.publications.advance(&mut self.cluster, &self.ledger);
         self.attribute(Promise::Durability, result)
+    }
+
+    fn check_leases(&mut self) -> Result<(), Violation> {
+        for operator in Operator::BOTH {
+            let stores = self.cluster.list_nodes(operator, Role::Store);
+            if stores.into_iter().filter(|&host| self.injector.is_damaged(host)).count() >= STORE_QUORUM {
+                self.disk_loss_times[operator.index()] = self.cluster.get_time();
+            }
+            let loss_time = self.disk_loss_times[operator.index()];
+            self.attribute(
+                Promise::Freshness,
+                checkers::check_listed_validity(&self.cluster, &self.ledger, operator, loss_time),
+            )?;
+        }
+        Ok(())
     }
 
     fn check_results(&mut self) -> Result<(), Violation> {

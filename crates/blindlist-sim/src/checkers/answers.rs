@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use blindlist_client::Match;
+use blindlist_protocol::{Operator, Role};
 use blindlist_runtime::Time;
 use blindlist_url::{CanonicalUrl, hash_expression};
 
 use super::Ledger;
+use crate::Cluster;
 
 /// Compares the `matches` of `url` with the contents of `version`.
 pub(crate) fn check_answer(ledger: &Ledger, url: &str, version: u64, matches: &[Match]) -> Result<(), String> {
@@ -34,8 +36,32 @@ pub(crate) fn check_freshness(
     let staleness = ledger.get_save_time(version + 1).map_or(Duration::ZERO, |save_time| answer_time - save_time);
     if staleness > bound {
         return Err(format!(
-            "an answer used version {version} {staleness:?} after its successor was saved; the bound is {bound:?}"
+            "an answer from version {version} {staleness:?} after its successor was saved; the bound is {bound:?}"
         ));
     }
     Ok(staleness)
+}
+
+/// Checks that no frontend of `operator` lists a version as fresh for longer than the bound allows.
+///
+/// A client takes the lower of two validities, so its answers alone would hide a fault of one operator. Yet that
+/// operator's validity is all that protects the client when the other one lies. An operator that lost two disks
+/// at `loss_time` cannot know when the versions before that were saved, so those are left out.
+pub(crate) fn check_listed_validity(
+    cluster: &Cluster,
+    ledger: &Ledger,
+    operator: Operator,
+    loss_time: Time,
+) -> Result<(), String> {
+    for host in cluster.list_nodes(operator, Role::Frontend) {
+        for version in cluster.get_frontend_status(host).into_iter().flat_map(|status| status.versions) {
+            if ledger.get_save_time(version.number + 1).is_some_and(|save_time| save_time <= loss_time) {
+                continue;
+            }
+            let expiry = cluster.get_time() + Duration::from_millis(version.validity_ms.into());
+            check_freshness(ledger, version.number, expiry, cluster.generation().freshness())
+                .map_err(|error| format!("{} lists a validity that allows {error}", cluster.get_name(host)))?;
+        }
+    }
+    Ok(())
 }
