@@ -12,8 +12,8 @@ use super::statistics::Statistics;
 use crate::clock::RunClock;
 use crate::sessions::SessionPool;
 
-/// Results carry their own time, so polling does not lengthen a measured wait, and spares the link threads a wake-up.
-const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// How soon a waiting submitter notices its stop flag.
+const MAX_WAIT: Duration = Duration::from_millis(20);
 /// A client refuses an expired check at its next tick. Past this further delay, the check counts as having no result.
 const RESULT_GRACE_PERIOD: Duration = Duration::from_secs(15);
 
@@ -67,31 +67,29 @@ impl<'a, S: CheckStream> Submitter<'a, S> {
                 check_id += 1;
                 let checker = pool.get_checker(check.session_index);
                 checker.submit_check(now, CallerId::default(), check_id, check.url.as_bytes(), &sender);
-                // An immediate result carries `now`, which precedes the work that produced it.
-                let return_time = read_clock().time;
                 self.pending.insert(check_id, (check, None));
-                for event in receiver.try_iter() {
-                    let time = if event.check_id == check_id { event.time.max(return_time) } else { event.time };
-                    self.handle_event(CheckEvent { time, ..event });
-                }
+                receiver.try_iter().for_each(|event| self.handle_event(event));
                 (next_check, result_deadline) = (self.stream.take_check(), now.time + result_timeout);
                 continue;
             }
-            receiver.try_iter().for_each(|event| self.handle_event(event));
-            let next_time = next_check.as_ref().map_or(Time::MAX, |check| self.clock.get_time(check.offset));
             if next_check.is_none() && (self.pending.is_empty() || now.time > result_deadline) {
                 break;
             }
-            std::thread::sleep((next_time - read_clock().time).min(POLL_INTERVAL));
+            let next_time = next_check.as_ref().map_or(Time::MAX, |check| self.clock.get_time(check.offset));
+            if let Ok(event) = receiver.recv_timeout((next_time - now.time).min(MAX_WAIT)) {
+                self.handle_event(event);
+            }
         }
+        receiver.try_iter().for_each(|event| self.handle_event(event));
         self.pending.len()
     }
 
     fn handle_event(&mut self, event: CheckEvent) {
         let (check, suspected) =
             self.pending.remove(&event.check_id).expect("a client sends nothing after a final result");
-        // A link thread may have read its clock just before the submission.
-        let time = self.clock.get_offset(event.time).max(suspected.unwrap_or(check.offset));
+        // `event.time` is a reading from before the result existed, long before if that thread was descheduled. The
+        // order of checks and the waits need the time at which a caller has the result.
+        let time = self.clock.read_offset();
         match event.update {
             CheckUpdate::Suspected => drop(self.pending.insert(event.check_id, (check, suspected.or(Some(time))))),
             CheckUpdate::Final(result) => {
