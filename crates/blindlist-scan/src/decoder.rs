@@ -156,12 +156,21 @@ fn join_shards<'a>(coding: &Coding, data_shards: impl Iterator<Item = &'a [u8]>,
             *part = &bytes[row_width..];
         }
     }
-    // Copies of a constant size are single instructions. Each one's excess is overwritten by the next.
     let node_parts = &node_parts[..NODE_SIZE.div_ceil(node_width)];
-    for level in 0..coding.geometry().depth() as usize {
-        for (shard, part) in node_parts.iter().enumerate() {
-            path[level * NODE_SIZE + shard * node_width..][..NODE_SIZE]
-                .copy_from_slice(&part[level * node_width..][..NODE_SIZE]);
+    let depth = coding.geometry().depth() as usize;
+    match node_width {
+        ..=4 => join_nodes::<4>(node_parts, node_width, depth, path),
+        _ => join_nodes::<NODE_SIZE>(node_parts, node_width, depth, path),
+    }
+}
+
+/// Copies of a constant `SIZE`, at least `width`, are single instructions. The next copy overwrites the excess.
+fn join_nodes<const SIZE: usize>(parts: &[&[u8]], width: usize, depth: usize, path: &mut [u8]) {
+    for level in 0..depth {
+        let (source, mut target) = (level * width, level * NODE_SIZE);
+        for part in parts {
+            path[target..target + SIZE].copy_from_slice(&part[source..source + SIZE]);
+            target += width;
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Divides a batch among threads.
 
+use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -19,11 +20,15 @@ const MAX_WIDE_BLOCK_KEY_COUNT: usize = 4096;
 /// A thread's share of a block should be this long, so that the work at its start and end is negligible.
 const MIN_LEAVES_PER_THREAD: usize = 64;
 
+thread_local! {
+    /// The kernels' working memory. Keeping it avoids page faults and cache misses at the start of every scan.
+    static SCRATCH: RefCell<Buffer> = RefCell::default();
+}
+
 /// Evaluates batches of keys against slices, on a fixed set of threads.
+#[derive(Debug)]
 pub struct Scanner {
     pool: Option<rayon::ThreadPool>,
-    /// The kernels' working memory, one buffer for each thread. Keeping it avoids page faults in every scan.
-    scratch_buffers: Mutex<Vec<Buffer>>,
 }
 
 impl Scanner {
@@ -42,7 +47,7 @@ impl Scanner {
                 .build()
                 .expect("cannot start the scan threads")
         };
-        Self { pool: (thread_count > 1).then(start_pool), scratch_buffers: Mutex::default() }
+        Self { pool: (thread_count > 1).then(start_pool) }
     }
 
     /// Returns the number of threads that work on one scan.
@@ -75,17 +80,14 @@ impl Scanner {
             .collect();
 
         // A thread starts on a block of its own, then takes leaves from the blocks that are unfinished.
-        let lock_buffers = || self.scratch_buffers.lock().expect("another scan thread panicked");
         let run_thread = |thread_index: usize| {
-            let mut scratch = lock_buffers().pop().unwrap_or_default();
             let (earlier, later) = blocks.split_at(thread_index * blocks.len() / thread_count);
             for (block, queue) in later.iter().chain(earlier) {
                 let mut leaves = std::iter::from_fn(|| queue.claim_leaves(thread_count)).flatten().peekable();
                 if leaves.peek().is_some() {
-                    kernel.scan_block(block, &mut leaves, &mut scratch);
+                    SCRATCH.with_borrow_mut(|scratch| kernel.scan_block(block, &mut leaves, scratch));
                 }
             }
-            lock_buffers().push(scratch);
         };
         match &self.pool {
             None => run_thread(0),
@@ -95,12 +97,6 @@ impl Scanner {
                 }
             }),
         }
-    }
-}
-
-impl std::fmt::Debug for Scanner {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_struct("Scanner").field("thread_count", &self.thread_count()).finish_non_exhaustive()
     }
 }
 

@@ -1,7 +1,7 @@
 //! The loop nest that all vector backends share.
 
 use super::expand::{Ciphers, KeyVector};
-use super::multiply::Prefetch;
+use super::multiply::{MAX_TERM_COUNT, Prefetch};
 use super::plan::Plan;
 use super::rows::{RowProduct, Tile};
 use super::tail::Tail;
@@ -105,14 +105,21 @@ impl<'a, S: Simd> BlockScan<'a, S> {
         let all_sums = self.sums.chunks_mut(S::TILE_VECTOR_COUNT * column_count);
         for (pass, (key_vectors, sums)) in self.key_vectors.chunks_mut(S::TILE_VECTOR_COUNT).zip(all_sums).enumerate() {
             // Without a row product no selection is needed later, so every pass reuses the same cache lines.
-            let mut first_selection = 0;
-            if first_column > 0 {
-                first_selection = pass * S::TILE_VECTOR_COUNT * stride;
-                prefetch = Prefetch::stream(sums.as_ptr_range().end.cast());
-            } else if pass_count == 1 || layout.is_wide() {
-                prefetch = Prefetch::stream(words[0].as_ptr().wrapping_add(STREAM_PREFETCH_DISTANCE).cast());
-            }
+            let first_selection = if first_column > 0 { pass * S::TILE_VECTOR_COUNT * stride } else { 0 };
+            // With one, the state of a block exceeds the L2 cache. Each leaf prefetches an array of the next pass.
+            let next_sums = sums.as_ptr_range().end.wrapping_add(first_column);
+            let next_arrays: [*const u8; MAX_TERM_COUNT] = [
+                next_sums.cast(),
+                next_sums.wrapping_add(column_count).cast(),
+                key_vectors[key_vectors.len() - 1].get_storage_end(),
+                self.selections.as_ptr().wrapping_add(first_selection + S::TILE_VECTOR_COUNT * stride).cast(),
+            ];
             for (position, (&leaf, tail)) in leaves.iter().zip(&tails).enumerate() {
+                if first_column > 0 {
+                    prefetch = Prefetch::stream(next_arrays[position]);
+                } else if pass_count == 1 || layout.is_wide() {
+                    prefetch = Prefetch::stream(words[0].as_ptr().wrapping_add(STREAM_PREFETCH_DISTANCE).cast());
+                }
                 let (selections, folded) = (&mut self.selections[first_selection + position..], &mut *self.folded);
                 for (index, keys) in key_vectors.iter_mut().enumerate() {
                     keys.expand_leaf(simd, &self.ciphers, leaf, &mut selections[index * stride], &mut folded[index]);

@@ -70,6 +70,11 @@ impl<'a, S: Simd> KeyVector<'a, S> {
         Self { path, corrections, leaf: None }
     }
 
+    /// Returns the address that follows this vector's storage.
+    pub fn get_storage_end(&self) -> *const u8 {
+        self.corrections.as_ptr_range().end.cast()
+    }
+
     /// Writes the selection byte of every key for each group of `leaf`: those of the rows to `selection`, and those
     /// of the Merkle levels to `folded`, where a level of `n` groups starts at index `n`.
     #[inline(always)]
