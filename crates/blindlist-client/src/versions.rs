@@ -26,6 +26,8 @@ pub(crate) struct VersionTracker {
     expiries: [BTreeMap<u64, Time>; 2],
     /// The versions that both operators serve, each with the time from which it may be chosen.
     common: BTreeMap<u64, Time>,
+    /// An entry is never replaced, and the current one is never dropped. The queue knows versions by number alone, and
+    /// must not mix two of them even if the stores' agreement has failed.
     manifests: BTreeMap<u64, Arc<SavedVersion>>,
     current: Option<Arc<SavedVersion>>,
     /// The version of the prefilter once `filter_updates` are applied.
@@ -111,8 +113,8 @@ impl VersionTracker {
         if let Some(number) = filter_number.or_else(|| ready.map(|(&number, _)| number).rfind(is_usable)) {
             self.current = self.manifests.get(&number).cloned();
         }
-        let filter_number = self.get_filter_number();
-        self.manifests.retain(|number, _| self.common.contains_key(number) || Some(*number) == filter_number);
+        let kept_numbers = [self.get_filter_number(), Some(self.get_current_number())];
+        self.manifests.retain(|number, _| self.common.contains_key(number) || kept_numbers.contains(&Some(*number)));
     }
 
     /// Returns the most urgent object to pull from both operators, and its largest size.
@@ -139,7 +141,7 @@ impl VersionTracker {
         match name {
             ObjectName::CertifiedManifest(number) => {
                 let saved = decode::<CertifiedManifest>(bytes).ok()?.verify(&self.trust, now.unix_seconds).ok()?;
-                (saved.id().number == number).then(|| self.manifests.insert(number, Arc::new(saved)))?;
+                (saved.id().number == number).then(|| self.manifests.entry(number).or_insert(Arc::new(saved)))?;
             }
             ObjectName::FilterDelta(number) => {
                 let file = VerifiedFilterFile::from_delta(Arc::clone(self.manifests.get(&number)?), bytes).ok()?;
@@ -200,9 +202,10 @@ impl VersionTracker {
         for file in std::mem::take(&mut self.early_files) {
             if is_usable && file.get_version_number() > ready {
                 self.early_files.push(file);
-            } else if file.can_follow(self.filter_version) {
+            } else if file.can_follow(self.filter_version)
+                && *self.manifests.entry(file.get_version_number()).or_insert(Arc::clone(&file.version)) == file.version
+            {
                 self.filter_version = Some(file.version.id());
-                self.manifests.insert(file.get_version_number(), Arc::clone(&file.version));
                 self.filter_updates.push(file);
             }
         }

@@ -282,6 +282,21 @@ fn clients_of_a_dead_frontend_move_without_a_refusal() {
 }
 
 #[test]
+fn client_never_uses_two_manifests_with_one_number() {
+    let mut cluster = Cluster::start(&create_spec(Profile::Fleet, 1000, 1, 1), 14);
+    cluster.add_clients(1);
+    cluster.wait_until_ready(1, 10 * SECOND);
+    let mut rival = store::History::default();
+    rival.publish(&cluster.deployment, Vec::new());
+    let genuine = cluster.history.replace(rival);
+    cluster.install_snapshot(0);
+    cluster.history.replace(genuine);
+    cluster.world.run_for(2 * SECOND);
+    cluster.submit_check(0, 5);
+    assert_eq!(cluster.collect_results(3 * SECOND).answer_count, 1);
+}
+
+#[test]
 fn client_that_wakes_trusts_nothing_expired_and_rejoins_quickly() {
     let mut cluster = start_fleet(1, 10);
     cluster.world.suspend_host(cluster.clients[0].0);
