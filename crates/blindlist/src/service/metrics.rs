@@ -160,7 +160,6 @@ impl ReportCollector {
 
 fn encode_margins(mut encoder: MetricEncoder, margins: &MarginHistogram) -> fmt::Result {
     let bounds = (1..).map(|index| f64::from(index) / margins.counts.len() as f64);
-    // The encoder writes the bound `f64::MAX` as `+Inf`.
-    let buckets: Vec<_> = bounds.zip(margins.counts).chain([(f64::MAX, 0)]).collect();
+    let buckets: Vec<_> = bounds.zip(margins.counts).chain([(f64::INFINITY, 0)]).collect();
     encoder.encode_histogram::<NoLabelSet>(margins.sum, margins.counts.iter().sum(), &buckets, None)
 }

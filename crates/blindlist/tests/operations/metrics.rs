@@ -86,6 +86,7 @@ fn every_role_exports_the_documented_metrics_and_they_follow_faults() {
     assert!(fetch_value(frontend, "freshness_lease_remaining_seconds", "") > 420.0);
     assert!((0.0..300.0).contains(&fetch_value(frontend, "list_age_seconds", "")));
     assert!(fetch_value(frontend, "deadline_margin_ratio_sum", "") > 0.0);
+    assert!(fetch_value(frontend, "deadline_margin_ratio_bucket", "+Inf") > 0.0);
     wait_until("the frontend has a spare shard", || fetch_value(frontend, "spare_shards", "") == 1.0);
     wait_until("the frontend is healthy", || fetch_path(frontend, "/health").0 == 200);
 
@@ -151,7 +152,8 @@ fn server_metrics_and_logs_are_the_same_for_an_idle_and_a_busy_client() {
 
     // Real load would move a series in every round. A scheduling delay moves it in some, and in either phase.
     let compute_tolerance = |rate: f64| 0.1 * rate.abs() + 0.2 * check_rate;
-    for series in idle[0].keys() {
+    // The margin's buckets time the CPUs, which these servers share with the client and with this test.
+    for series in idle[0].keys().filter(|series| !series.contains("_bucket{")) {
         let [idle, busy] = [&idle, &busy].map(|rounds| rounds.iter().map(|rates| rates[series]).collect::<Vec<_>>());
         let is_always_above = |upper: &[f64], lower: &[f64]| {
             let get_limit = |rate: f64| if series.ends_with(".log") { rate } else { rate + compute_tolerance(rate) };
