@@ -15,7 +15,7 @@ confirmed by a test or a measurement before it was fixed.
 | P1 | The send time was drawn from the wake-up time, so the wake-up latency and the queue's work before a tick moved it. | A wake-up 500 µs late changed the send time. | It is drawn from the tick's deadline, unless that is over half the lead ago. |
 | CPU | A datagram could hold any number of request headers, each of which moves a lease. | 140 headers cost about 19 µs more than one, encoding included. | Only the first frame may be a header. |
 | Refusal | A URL within the length limit whose canonical form exceeded the caller's weight limit was always `queue_full`. | A 2 MB URL of non-ASCII text. | An idle caller may always submit one check. |
-| P3 | `fsync` used a new descriptor. Linux can lose a write-back error if the inode is evicted in between, and before 4.17 always did. | The kernel's commit message for `errseq` in 4.17. No test. | The writing descriptor is synced. |
+| P3 | `fsync` used a new descriptor. Linux can lose a write-back error if the inode is evicted in between, and 4.13 to 4.16 always did. | The kernel's commit message for `errseq` in 4.17. No test. | The writing descriptor is synced. |
 
 ## Confirmed and left as limits
 

@@ -25,7 +25,7 @@ An instrumented build took 3 minutes on six cores, so CI runs only the seeded mu
 **Mutations.** A change of a frame's length shifts the rest of a script, and integers are varints, so half of the mutations
 now change one step and may insert an extreme varint.
 
-**Findings.** None. The decoders ran for 40 to 130 s each (30,000 to 2.5 million inputs), the state machines for at least 400 s each
+**Findings.** None. The decoders ran for 40 to 130 s each (20,000 to 2.5 million inputs), the state machines for at least 400 s each
 (10,000 to 100,000 inputs), and `slice`, `shard_answers` and `worker` for 120 s under AddressSanitizer. Reading the code found
 every bug in `review-findings.md`; the harness served as the test rig for one.
 
