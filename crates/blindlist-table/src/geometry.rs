@@ -4,7 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::RECORD_SIZE;
 
-/// Number of record cells in a row.
+/// Number of record cells in a row: 2, 4 or 8. All parties need the same value, which the generation's suite checks.
+///
+/// 2 saves client bytes and costs scan time, so it suits metered clients; 8 does the opposite. See
+/// journal/records-per-row.md for the figures. The committed fixtures and the sizes in tests are those of 4.
 pub const CELLS_PER_ROW: usize = 4;
 /// Size of a row in bytes.
 pub const ROW_SIZE: usize = CELLS_PER_ROW * RECORD_SIZE;
@@ -19,9 +22,14 @@ pub const SUBTABLE_COUNT: usize = 2;
 /// Largest supported `max_records`. It keeps every cell index below 2^31.
 pub const MAX_RECORDS: u64 = 1 << 28;
 
-/// Maximum load factor in thousandths. 954 is the value that gives both 2^17 rows for 1,000,000 records and 2^21 rows
-/// for 16,000,000. Insertions start to fail near 980.
-const MAX_LOAD_PER_MILLE: u64 = 954;
+/// Maximum load factor in thousandths. Insertions start to fail near 897, 980 and 997.
+const MAX_LOAD_PER_MILLE: u64 = match CELLS_PER_ROW {
+    2 => 870,
+    // Gives both 2^17 rows for 1,000,000 records and 2^21 rows for 16,000,000.
+    4 => 954,
+    8 => 980,
+    _ => panic!("CELLS_PER_ROW must be 2, 4 or 8"),
+};
 
 /// The key of the hash function that selects candidate rows.
 pub type Seed = [u8; 32];
@@ -45,7 +53,7 @@ pub struct Geometry {
 }
 
 impl Geometry {
-    /// Returns the smallest geometry whose load factor at `max_records` is at most 95.4%.
+    /// Returns the smallest geometry whose load factor at `max_records` is within the limit, 95.4% for 4 cells per row.
     pub fn new(max_records: u64) -> Result<Self, GeometryError> {
         if !(1..=MAX_RECORDS).contains(&max_records) {
             return Err(GeometryError { max_records });
