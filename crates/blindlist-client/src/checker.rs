@@ -128,8 +128,15 @@ impl Checker {
     ///
     /// Install a snapshot first, then each following delta. Do so when [`ClientStatus::needs_filter_file`] is set, and
     /// never because of a check: the time of the download is visible on the network.
+    ///
+    /// A prefilter that checks can no longer use is freed before a snapshot is read. One that they still use stays until
+    /// the snapshot replaces it, which takes twice the memory for that time.
     pub fn install_filter_file(&self, now: Now, contents: impl Read) -> Result<u64, FilterError> {
-        let file = self.verify_filter_file(now, contents)?;
+        let file = VerifiedFilterFile::verify(&self.shared.trust, now, contents, |snapshot_number| {
+            let queue = &mut lock(&self.shared.queue).0;
+            let fresh_number = queue.get_fresh_version(now.time);
+            queue.filter.drop_if_obsolete(snapshot_number, fresh_number);
+        })?;
         let number = file.get_version_number();
         self.install_verified_file(file);
         Ok(number)
@@ -137,7 +144,7 @@ impl Checker {
 
     /// Verifies and decodes a static prefilter file, which any client with the same configuration can then install.
     pub fn verify_filter_file(&self, now: Now, contents: impl Read) -> Result<VerifiedFilterFile, FilterError> {
-        VerifiedFilterFile::verify(&self.shared.trust, now, contents)
+        VerifiedFilterFile::verify(&self.shared.trust, now, contents, |_| ())
     }
 
     /// Installs a file from [`verify_filter_file`](Self::verify_filter_file). Clients that install clones share memory.

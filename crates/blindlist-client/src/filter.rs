@@ -49,7 +49,14 @@ impl VerifiedFilterFile {
     }
 
     /// Streams the file, so that a snapshot is never in memory twice.
-    pub(crate) fn verify(trust: &Trust, now: Now, mut reader: impl Read) -> Result<Self, FilterError> {
+    ///
+    /// `before_snapshot` gets the number of a snapshot's certified version before its payload is read.
+    pub(crate) fn verify(
+        trust: &Trust,
+        now: Now,
+        mut reader: impl Read,
+        before_snapshot: impl FnOnce(u64),
+    ) -> Result<Self, FilterError> {
         let mut start = Vec::new();
         reader.by_ref().take(2 * CertifiedManifest::MAX_SIZE as u64).read_to_end(&mut start)?;
         let file = FilterFile::decode(&start)?;
@@ -62,6 +69,7 @@ impl VerifiedFilterFile {
             payload.take(digests.delta_size.saturating_add(1)).read_to_end(&mut bytes)?;
             return Self::from_delta(version, &bytes);
         }
+        before_snapshot(version.id().number);
         let filter = Prefilter::read_from(&mut payload).map_err(|_| mismatch())?;
         if filter.digest() != digests.filter.0 || payload.read(&mut [0])? != 0 {
             return Err(mismatch());
@@ -112,6 +120,11 @@ impl FilterState {
     /// Returns the prefilter if it is that of the version `number`.
     pub fn get_filter(&self, number: u64) -> Option<&Prefilter> {
         self.current.as_ref().filter(|current| current.0 == number).map(|(_, filter)| &**filter)
+    }
+
+    /// Frees the prefilter if it is older than `snapshot_number` and not that of `fresh_number`, which checks use.
+    pub fn drop_if_obsolete(&mut self, snapshot_number: u64, fresh_number: Option<u64>) {
+        self.current.take_if(|&mut (number, _)| number < snapshot_number && Some(number) != fresh_number);
     }
 
     /// Advances to the version of `file`. If a delta does not yield the manifest's filter, there is no filter afterwards.

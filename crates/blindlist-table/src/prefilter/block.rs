@@ -55,6 +55,18 @@ impl Block {
         Self { count, words }
     }
 
+    /// Copies `other` into this block's own allocation.
+    ///
+    /// An allocator with an arena per thread keeps a reallocation in its arena. New allocations by the thread that applies
+    /// deltas would not reuse the memory of the thread that loaded the filter, and the process would hold it twice.
+    pub(super) fn overwrite_with(&mut self, other: &Self) {
+        let mut words = std::mem::take(&mut self.words).into_vec();
+        words.clear();
+        words.reserve_exact(other.words.len());
+        words.extend_from_slice(&other.words);
+        (self.count, self.words) = (other.count, words.into_boxed_slice());
+    }
+
     /// Reads a block and checks that it is the canonical encoding of a set. `scratch` is overwritten.
     pub(super) fn read_from(
         reader: &mut impl Read,

@@ -107,7 +107,7 @@ impl PrefixSet {
             self.blocks[block_index].append_values(suffix_bits, get_base(block_index, suffix_bits), &mut old_values);
             toggle_sorted(&old_values, group, &mut new_values);
             self.count = self.count + new_values.len() - old_values.len();
-            self.blocks[block_index] = Block::new(&new_values, suffix_bits);
+            self.blocks[block_index].overwrite_with(&Block::new(&new_values, suffix_bits));
             self.block_digests[block_index] = self.blocks[block_index].compute_digest();
         }
         self.repartition(get_block_bits(self.count));

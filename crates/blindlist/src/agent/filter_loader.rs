@@ -17,6 +17,11 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 /// A longer chain of deltas takes more requests than a snapshot is worth.
 const MAX_DELTA_COUNT: usize = 64;
+/// The attempts to fetch a missing delta, about 30 s over HTTP, before a snapshot replaces a prefilter that is in use.
+/// A web server may lag behind the operators, and the snapshot is thousands of times larger.
+const MAX_DELTA_ATTEMPTS: u32 = 6;
+/// The link thread takes installed files within a second. Until then the status still asks for them.
+const INSTALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Where the static files are.
 pub enum FilterSource {
@@ -63,32 +68,84 @@ pub fn load_filter_files(source: &FilterSource, trust: &Trust, checker: &Checker
         let reader = reader.take((max_payload_size + 2 * CertifiedManifest::MAX_SIZE) as u64);
         checker.install_filter_file(read_clock(), reader).with_context(|| format!("cannot install {name}"))
     };
-    let (mut interval, mut previous_error) = (POLL_INTERVAL, String::new());
+    // A client learns of a new version once per tick, so a long tick needs fewer wake-ups.
+    let idle_interval = (trust.generation().request_interval() / 16).max(POLL_INTERVAL);
+    let (mut interval, mut failure_count, mut previous_error) = (POLL_INTERVAL, 0, String::new());
     while !stop_flag.load(Ordering::Relaxed) {
         std::thread::sleep(interval);
         let status = checker.get_status(read_clock());
         if !status.needs_filter_file {
-            interval = POLL_INTERVAL;
+            (interval, failure_count) =
+                (if status.filter_version.is_some() { idle_interval } else { POLL_INTERVAL }, 0);
             continue;
         }
         interval = source.get_retry_interval(interval);
-        let error = install_newest_filter(status.filter_version, install_file).err().map(|error| format!("{error:#}"));
-        if let Some(error) = error.filter(|error| *error != previous_error) {
-            tracing::warn!("the prefilter is not current: {error}");
-            previous_error = error;
+        let is_in_use = status.version.is_some() && status.version == status.filter_version;
+        let allows_snapshot = !is_in_use || failure_count >= MAX_DELTA_ATTEMPTS;
+        match install_newest_filter(status.filter_version, allows_snapshot, install_file) {
+            Ok(()) => wait_for_filter_change(checker, status.filter_version),
+            Err(error) => {
+                failure_count += 1;
+                let error = format!("{error:#}");
+                if error != previous_error {
+                    tracing::warn!("the prefilter is not current: {error}");
+                    previous_error = error;
+                }
+            }
         }
     }
 }
 
+/// Waits until the client has taken an installed file, so that it is not downloaded and held twice.
+fn wait_for_filter_change(checker: &Checker, previous_version: Option<u64>) {
+    let deadline = read_clock().time + INSTALL_TIMEOUT;
+    while read_clock().time < deadline && checker.get_status(read_clock()).filter_version <= previous_version {
+        std::thread::sleep(POLL_INTERVAL / 5);
+    }
+}
+
 /// Follows the deltas from `version`, or installs the snapshot and the deltas after it.
-fn install_newest_filter(version: Option<u64>, install_file: impl Fn(&str) -> Result<u64>) -> Result<()> {
+fn install_newest_filter(
+    version: Option<u64>,
+    allows_snapshot: bool,
+    install_file: impl Fn(&str) -> Result<u64>,
+) -> Result<()> {
+    let install_delta = |parent| install_file(&FilterFile::get_delta_name(parent));
     let follow_deltas = |start| {
-        let versions =
-            std::iter::successors(Some(start), |&parent| install_file(&FilterFile::get_delta_name(parent)).ok());
-        versions.take(MAX_DELTA_COUNT).count() - 1
+        let versions = std::iter::successors(Some(start), |&parent| install_delta(parent).ok());
+        versions.take(MAX_DELTA_COUNT).count()
     };
-    if !(1..MAX_DELTA_COUNT - 1).contains(&version.map_or(0, follow_deltas)) {
-        follow_deltas(install_file(FilterFile::SNAPSHOT_NAME)?);
+    match version.map(install_delta) {
+        Some(Ok(successor)) if follow_deltas(successor) < MAX_DELTA_COUNT => {}
+        Some(Err(error)) if !allows_snapshot => return Err(error),
+        _ => _ = follow_deltas(install_file(FilterFile::SNAPSHOT_NAME)?),
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    /// Returns the files that are installed from a source with a snapshot of version 9 and `delta_parents`.
+    fn list_installed_files(version: Option<u64>, allows_snapshot: bool, delta_parents: &[u64]) -> Option<Vec<String>> {
+        let names = RefCell::new(Vec::new());
+        let install_file = |name: &str| {
+            let parent = delta_parents.iter().find(|&&parent| FilterFile::get_delta_name(parent) == name);
+            let number = if name == FilterFile::SNAPSHOT_NAME { 9 } else { parent.context("not found")? + 1 };
+            names.borrow_mut().push(name.to_owned());
+            Ok(number)
+        };
+        install_newest_filter(version, allows_snapshot, install_file).ok().map(|()| names.take())
+    }
+
+    #[test]
+    fn snapshot_is_the_last_resort() {
+        assert_eq!(list_installed_files(Some(7), true, &[7, 8]).unwrap(), ["filter-7.delta", "filter-8.delta"]);
+        assert_eq!(list_installed_files(Some(7), false, &[8]), None);
+        assert_eq!(list_installed_files(Some(7), true, &[8, 9]).unwrap(), ["filter.snapshot", "filter-9.delta"]);
+        assert_eq!(list_installed_files(None, true, &[]).unwrap(), ["filter.snapshot"]);
+    }
 }
