@@ -191,6 +191,8 @@ impl ClientLink {
             Some(channel) => channel.create_successor(established.keys, now.time),
             None => ClientChannel::new(established.keys, established.remote_id, now.time),
         };
+        // A client with one slot per tick saves the memory; one with many saves a key expansion per datagram.
+        let channel = if self.shape.datagram_count > 1 { channel.expand_keys() } else { channel };
         self.previous_channel = self.channel.replace(channel).map(Box::new);
         self.hello = None;
         self.counters.handshakes_completed += 1;

@@ -28,7 +28,7 @@ use crate::{Node, SocketIndex, Time, read_clock};
 pub const MAX_DATAGRAM_SIZE: usize = 65_000;
 
 const DEFAULT_MAX_WAIT: Duration = Duration::from_millis(50);
-/// Datagrams that arrive within this interval after a receive share one wake-up.
+/// While receives are frequent, the datagrams that arrive within this interval after one share a wake-up.
 const COALESCING_INTERVAL: Duration = Duration::from_micros(500);
 /// A smaller receive buffer could overflow during [`COALESCING_INTERVAL`].
 const MIN_COALESCING_BUFFER_SIZE: usize = 4 << 20;
@@ -86,6 +86,7 @@ pub struct Driver {
     send_batch: SendBatch,
     coalescing_interval: Duration,
     coalescing_end: Time,
+    last_receive_time: Time,
     max_wait: Duration,
     last_timeout_time: Time,
     counters: Arc<DriverCounters>,
@@ -113,6 +114,7 @@ impl Driver {
             send_batch: SendBatch::default(),
             coalescing_interval: if can_coalesce { COALESCING_INTERVAL } else { Duration::ZERO },
             coalescing_end: Time(0),
+            last_receive_time: Time(0),
             max_wait: DEFAULT_MAX_WAIT,
             last_timeout_time: Time::MAX,
             counters: Arc::default(),
@@ -239,8 +241,12 @@ impl Driver {
                 has_received |= message_count > 0;
             }
             let now = read_time();
-            if has_received && !has_backlog {
-                self.coalescing_end = now + self.coalescing_interval;
+            if has_received {
+                // After an isolated receive, the end of the sleep would only be one more wake-up.
+                let is_frequent = now - std::mem::replace(&mut self.last_receive_time, now) < 2 * COALESCING_INTERVAL;
+                if is_frequent && !has_backlog {
+                    self.coalescing_end = now + self.coalescing_interval;
+                }
             }
             if !has_backlog || now >= end {
                 return Ok(());

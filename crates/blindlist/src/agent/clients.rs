@@ -23,6 +23,8 @@ use crate::service::spawn_thread;
 
 /// How often the configuration is read without a `SIGHUP`.
 const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
+/// How often an idle link thread reads its stop flag. Nothing waits for it to end.
+const STOP_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// In `filter_source`, stands for the number of the generation.
 const GENERATION_PLACEHOLDER: &str = "{generation}";
 
@@ -97,6 +99,7 @@ impl PreparedClient {
     fn start(self, mut driver: Driver) -> Result<RunningClient> {
         let Self { settings, trust, filter_source, mut node, checker } = self;
         let stop_flag = Arc::new(AtomicBool::new(false));
+        driver.set_max_wait(STOP_POLL_INTERVAL);
         let link_stop_flag = Arc::clone(&stop_flag);
         let link_thread = std::thread::Builder::new().name("link".into()).spawn(move || {
             raise_thread_priority();
