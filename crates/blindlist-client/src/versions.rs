@@ -152,11 +152,15 @@ impl VersionTracker {
         Some(())
     }
 
-    /// Returns whether only a static file can bring the prefilter up to date.
+    /// Returns whether the lane cannot bring the prefilter up to date, or not before its version retires.
     pub fn needs_filter_file(&self) -> bool {
         let is_stuck = self.find_filter_successor().is_some_and(|number| self.manifests.contains_key(&number))
             && self.get_lane_delta_size().is_none();
-        self.trust.generation().prefilter_bits.is_some() && (self.filter_version.is_none() || is_stuck)
+        // Versions may follow each other faster than the lane carries their deltas.
+        let newest_number = self.common.keys().next_back().copied().unwrap_or(0);
+        let is_lagging = |number: u64| number < self.get_current_number().max(newest_number.saturating_sub(1));
+        self.trust.generation().prefilter_bits.is_some()
+            && (self.get_filter_number().is_none_or(is_lagging) || is_stuck)
     }
 
     fn get_current_number(&self) -> u64 {

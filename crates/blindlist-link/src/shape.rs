@@ -73,6 +73,11 @@ impl Shape {
         self.datagram_size * self.datagram_count
     }
 
+    /// Returns the value by which shapes are compared: the bytes of one tick, plus an allowance for each datagram.
+    pub fn get_cost(&self) -> usize {
+        (self.datagram_size + DATAGRAM_COST).saturating_mul(self.datagram_count)
+    }
+
     pub(crate) fn assert_valid(&self) {
         assert!(
             (MIN_DATAGRAM_SIZE..=MAX_DATAGRAM_SIZE).contains(&self.datagram_size) && self.datagram_count > 0,
@@ -104,7 +109,7 @@ impl Contents<'_> {
                 find_first(MIN_DATAGRAM_SIZE, max_datagram_size, |size| self.fits_in(size, datagram_count))
                     .map(|datagram_size| Shape { datagram_size, datagram_count })
             })
-            .min_by_key(|shape| (shape.datagram_size + DATAGRAM_COST).saturating_mul(shape.datagram_count))
+            .min_by_key(Shape::get_cost)
             .ok_or(ShapeError::DatagramCount)
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindlist_table::Geometry;
+use blindlist_table::{CELLS_PER_ROW, Geometry};
 use serde::{Deserialize, Serialize};
 
 use crate::config::check_range;
@@ -46,8 +46,9 @@ impl Signable for Generation {
 }
 
 impl Generation {
-    /// The only suite: rows of four 256-byte records and DPF leaves of 1,024 rows.
-    pub const SUITE: u8 = 1;
+    /// The only suite of this build. Suite 1 has rows of four 256-byte records and DPF leaves of 1,024 rows; suites 2
+    /// and 8 have that many records per row.
+    pub const SUITE: u8 = if CELLS_PER_ROW == 4 { 1 } else { CELLS_PER_ROW as u8 };
 
     /// Returns `request_interval_ms` as a duration.
     pub fn request_interval(&self) -> Duration {
@@ -84,9 +85,11 @@ impl Generation {
 
     /// Returns the size of the largest prefilter delta that clients fetch through their lanes.
     ///
-    /// It is what the lanes of both operators carry in half the freshness bound, and at most 1 MiB.
+    /// It is what the lanes of both operators carry in a quarter of the freshness bound, and at most 1 MiB. That leaves
+    /// another quarter for the listing, the manifest and lost datagrams before the next scheduled version.
     pub fn get_max_lane_delta_size(&self) -> u64 {
-        (u64::from(self.client_lane_bytes) * u64::from(self.freshness_ms / self.request_interval_ms)).min(1 << 20)
+        let tick_count = (self.freshness_ms / 4 / self.request_interval_ms).max(1);
+        (2 * u64::from(self.client_lane_bytes) * u64::from(tick_count)).min(1 << 20)
     }
 
     /// Checks every value and returns the table geometry.

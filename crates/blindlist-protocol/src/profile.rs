@@ -99,7 +99,8 @@ impl DeploymentSpec {
             slots_per_request: (slots_per_client / request_count) as u16,
             deadline_ms,
             frontends_per_client: if is_fleet { 1 } else { 2 },
-            client_lane_bytes: 2000,
+            // 400 bytes from each operator carry a manifest in two ticks. See journal/client-bytes.md.
+            client_lane_bytes: if is_fleet { 400 } else { 2000 },
             prefilter_bits: is_fleet.then_some(40),
             freshness_ms: 600_000,
             publish_interval_ms: 300_000,

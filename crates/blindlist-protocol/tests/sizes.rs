@@ -43,7 +43,7 @@ fn largest_messages_fill_their_reserved_size() {
 }
 
 #[test]
-fn fleet_client_uses_at_most_1_7_megabytes_per_hour() {
+fn fleet_client_uses_at_most_1_25_megabytes_per_hour() {
     const IPV4_UDP_HEADER_SIZE: usize = 28;
     let spec = DeploymentSpec::new(Profile::Fleet, 16_000_000).unwrap();
     let layout = ClientLayout::new(&spec.generation).unwrap();
@@ -52,7 +52,7 @@ fn fleet_client_uses_at_most_1_7_megabytes_per_hour() {
         .map(|shape| shape.datagram_count * (shape.datagram_size + IPV4_UDP_HEADER_SIZE))
         .sum();
     let hourly_bytes = 2 * tick_bytes * (3_600_000 / spec.generation.request_interval_ms as usize);
-    assert!(hourly_bytes <= 1_700_000, "{hourly_bytes} bytes per hour: {layout:?}");
+    assert!(hourly_bytes <= 1_250_000, "{hourly_bytes} bytes per hour: {layout:?}");
 }
 
 #[test]

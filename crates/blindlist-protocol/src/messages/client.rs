@@ -1,7 +1,7 @@
 //! Frames between a client and a frontend.
 
 use blindlist_dpf::get_key_size;
-use blindlist_link::{Shape, get_max_body_size};
+use blindlist_link::Shape;
 use blindlist_table::SUBTABLE_COUNT;
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
@@ -87,7 +87,7 @@ pub struct ListedVersion {
     pub validity_ms: u32,
 }
 
-/// The frame that follows the answers in every response.
+/// The first frame of every response. It shares a datagram with the room that a handshake message needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResponseStatus {
     /// The sequence number of the newest request that the frontend has received.
@@ -122,6 +122,9 @@ impl FragmentHeader {
     pub const KIND: u8 = 19;
 }
 
+/// The size and count of the status in a response.
+const STATUS_FRAME: (usize, usize) = (ResponseStatus::MAX_SIZE, 1);
+
 /// The sizes on a client link, which follow from the generation alone.
 #[derive(Clone, Copy, Debug)]
 pub struct ClientLayout {
@@ -144,6 +147,8 @@ pub struct ClientLayout {
 impl ClientLayout {
     /// The lane room in a reply to a joining client.
     pub const JOIN_LANE_BYTES: usize = 900;
+    /// The largest `fragment_count`. A client tracks the fragments of a share in one byte.
+    pub const MAX_FRAGMENT_COUNT: usize = u8::BITS as usize;
 
     /// Computes the sizes for `generation`.
     pub fn new(generation: &Generation) -> Result<Self, ConfigError> {
@@ -151,30 +156,37 @@ impl ClientLayout {
         let slot_count = usize::from(generation.slots_per_request);
         let key_size = get_key_size(geometry.row_count());
         let answer_size = geometry.answer_size();
-        let fragment_count =
-            answer_size.div_ceil(get_max_body_size(CLIENT_DATAGRAM_SIZE) - size_of::<FragmentHeader>());
-        let fragment_size = answer_size.div_ceil(fragment_count);
-        let fit_frames = |frames: &[(usize, usize)], lane_bytes| {
-            Shape::fit_frames(CLIENT_DATAGRAM_SIZE, frames, lane_bytes).map_err(ConfigError::from_cause)
-        };
+        let (fragment_count, response_shape) = choose_fragment_count(generation, answer_size)?;
         let request_frames = [
             (RequestHeader::MAX_SIZE, 1),
             (size_of::<SlotHeader>() + SUBTABLE_COUNT * key_size, slot_count),
             (ObjectName::get_short_request_size(), 1),
         ];
-        let response_frames = [
-            (size_of::<FragmentHeader>() + fragment_size, fragment_count * generation.get_response_slot_count()),
-            (ResponseStatus::MAX_SIZE, 1),
-        ];
         Ok(Self {
             key_size,
             answer_size,
-            fragment_size,
+            fragment_size: answer_size.div_ceil(fragment_count),
             fragment_count,
             request_shape: Shape::fit_client_frames(CLIENT_DATAGRAM_SIZE, &request_frames)
                 .map_err(ConfigError::from_cause)?,
-            response_shape: fit_frames(&response_frames, generation.client_lane_bytes as usize)?,
-            status_shape: fit_frames(&[(ResponseStatus::MAX_SIZE, 1)], Self::JOIN_LANE_BYTES)?,
+            response_shape,
+            status_shape: Shape::fit_frames(CLIENT_DATAGRAM_SIZE, &[STATUS_FRAME], Self::JOIN_LANE_BYTES)
+                .map_err(ConfigError::from_cause)?,
         })
     }
+}
+
+/// Returns the number of fragments per share that gives the smallest response, and that response's shape.
+///
+/// Full-size fragments suit many slots. With one slot, smaller ones also fill the first datagram.
+fn choose_fragment_count(generation: &Generation, answer_size: usize) -> Result<(usize, Shape), ConfigError> {
+    let fit_response = |fragment_count: usize| {
+        let body_size = size_of::<FragmentHeader>() + answer_size.div_ceil(fragment_count);
+        let frames = [STATUS_FRAME, (body_size, fragment_count * generation.get_response_slot_count())];
+        let shape = Shape::fit_frames(CLIENT_DATAGRAM_SIZE, &frames, generation.client_lane_bytes as usize);
+        Some((fragment_count, shape.ok()?))
+    };
+    let best =
+        (1..=ClientLayout::MAX_FRAGMENT_COUNT).filter_map(fit_response).min_by_key(|(_, shape)| shape.get_cost());
+    best.ok_or_else(|| ConfigError::Invalid(format!("no response shape holds shares of answer_size={answer_size}")))
 }

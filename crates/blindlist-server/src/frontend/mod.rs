@@ -322,13 +322,13 @@ impl Frontend {
         };
         let shape = if session.phase.is_some() { self.layout.response_shape } else { self.layout.status_shape };
         self.listener.send_tick(now, session.id, shape, output, |writer| {
+            status.write_frame(writer);
             for &DueSlot { sequence, slot_index, ref slot, .. } in slots {
                 let is_decoded = self.workers.decode_share(&slot.answers, &mut self.share_buffer);
                 *if is_decoded { &mut self.counters.answered } else { &mut self.counters.refused } += 1;
                 let share = is_decoded.then_some(self.share_buffer.as_slice());
                 write_share(writer, sequence, slot_index, share, self.layout.fragment_size);
             }
-            status.write_frame(writer);
             session.lane.write_chunks(writer, |name| match decode(name).ok()? {
                 ObjectName::Directory(serial) => (serial == self.directory.0.serial).then(|| self.directory.1.clone()),
                 name => self.versions.find_object(name),

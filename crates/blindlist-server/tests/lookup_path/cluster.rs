@@ -20,7 +20,7 @@ use crate::store::{History, ScriptedStore};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 /// Each version lists this many more hosts.
-const HOSTS_PER_VERSION: u64 = 20;
+pub const HOSTS_PER_VERSION: u64 = 20;
 
 pub struct Cluster {
     pub world: World,
@@ -47,6 +47,10 @@ pub fn create_spec(profile: Profile, tick_ms: u32, client_count: u32, slots_per_
         DeploymentSpec::with_load(profile, 2000, tick_ms, client_count, client_count * slots_per_client).unwrap();
     (spec.settings.data_shards, spec.settings.parity_shards, spec.settings.datagram_size) = (2, 2, 30_000);
     spec
+}
+
+pub fn create_record(host: u64) -> Record {
+    Record::new(hash_expression(&format!("host{host}.test/")), ThreatType::Malware, &host.to_string()).unwrap()
 }
 
 impl Cluster {
@@ -149,9 +153,7 @@ impl Cluster {
     pub fn publish_version(&mut self) {
         let mut history = self.history.borrow_mut();
         let first_host = history.versions.len() as u64 * HOSTS_PER_VERSION;
-        let records = (first_host..first_host + HOSTS_PER_VERSION).map(|host| {
-            Record::new(hash_expression(&format!("host{host}.test/")), ThreatType::Malware, &host.to_string()).unwrap()
-        });
+        let records = (first_host..first_host + HOSTS_PER_VERSION).map(create_record);
         history.publish(&self.deployment, records.map(Change::Upsert).collect());
     }
 

@@ -4,6 +4,7 @@ mod cluster;
 mod operations;
 mod scripted_client;
 mod store;
+mod updates;
 
 use std::net::SocketAddr;
 use std::time::Duration;

@@ -30,6 +30,10 @@ pub struct History {
     pub versions: Vec<Version>,
     /// The workers, by index, whose slices are served with wrong contents.
     pub corrupted_workers: BTreeSet<usize>,
+    /// If set, the prefilter follows this table instead, so that its deltas can be large while the scans stay small.
+    pub filter_table: Option<Table>,
+    /// The changes of `filter_table` in the next version.
+    pub filter_changes: Vec<Change>,
 }
 
 impl History {
@@ -37,10 +41,10 @@ impl History {
         let trust = Trust::new(&deployment.trust).unwrap();
         let parent = self.versions.last();
         let mut table = parent.map_or_else(|| Table::new(trust.geometry(), [0; 32]), |parent| parent.table.clone());
-        let mut filter = PrefilterState::from_table(40, &table, &PopularSites::default()).unwrap();
-        let (delta, _) = table.compute_delta(changes, false).unwrap();
-        let diff = table.apply_delta(&delta, &[0; 32]).unwrap().into_diff();
-        let filter_delta = filter.apply_delta(&delta, &table, None).unwrap().delta().encode();
+        let (delta, diff, mut filter, mut filter_delta) = apply_changes(&mut table, changes);
+        if let Some(filter_table) = &mut self.filter_table {
+            (_, _, filter, filter_delta) = apply_changes(filter_table, std::mem::take(&mut self.filter_changes));
+        }
         let manifest = Manifest {
             generation: trust.generation_digest(),
             number: self.versions.len() as u64 + 1,
@@ -92,6 +96,15 @@ impl History {
             ObjectName::Directory(_) => return None,
         })
     }
+}
+
+/// Returns the table's delta and diff, the new prefilter and its encoded delta.
+fn apply_changes(table: &mut Table, changes: Vec<Change>) -> (Delta, Option<TableDiff>, PrefilterState, Vec<u8>) {
+    let mut filter = PrefilterState::from_table(40, table, &PopularSites::default()).unwrap();
+    let (delta, _) = table.compute_delta(changes, false).unwrap();
+    let diff = table.apply_delta(&delta, &[0; 32]).unwrap().into_diff();
+    let filter_delta = filter.apply_delta(&delta, table, None).unwrap().delta().encode();
+    (delta, diff, filter, filter_delta)
 }
 
 #[derive(Default)]

@@ -1,0 +1,117 @@
+//! How long a list update takes to reach the prefilters of `fleet` clients.
+//!
+//! The updates are additions. Their prefilter deltas are the largest kind, and have the same size for any list length.
+
+use blindlist_protocol::{FilterFile, FilterFileKind};
+use blindlist_table::{Change, Geometry, Record, Table, ThreatType};
+use blindlist_url::hash_expression;
+
+use crate::cluster::{Cluster, HOSTS_PER_VERSION, SECOND, create_record};
+use crate::start_fleet;
+
+const CLIENT_COUNT: usize = 8;
+/// The speed of static downloads: 1 Mbit/s.
+const DOWNLOAD_BYTES_PER_SECOND: usize = 125_000;
+/// The time for a client to notice that it needs a file, and to connect to the web server.
+const DOWNLOAD_START_SECONDS: usize = 3;
+
+/// A cluster whose clients download static delta files when they ask for them.
+struct Fleet {
+    cluster: Cluster,
+    /// The delta file from each version to its successor.
+    files: Vec<Vec<u8>>,
+    /// For each client, the seconds for which it has been downloading.
+    download_seconds: [usize; CLIENT_COUNT],
+    /// The size of the last file that any client has downloaded.
+    download_size: usize,
+}
+
+impl Fleet {
+    fn start(max_records: u64, seed: u64) -> Self {
+        let mut cluster = start_fleet(CLIENT_COUNT as u32, seed);
+        let records = (0..HOSTS_PER_VERSION).map(create_record);
+        let table = Table::build(Geometry::new(max_records).unwrap(), [0; 32], records).unwrap();
+        cluster.history.borrow_mut().filter_table = Some(table);
+        cluster.world.run_for(31 * SECOND);
+        Self { cluster, files: Vec::new(), download_seconds: [0; CLIENT_COUNT], download_size: 0 }
+    }
+
+    fn publish_additions(&mut self, change_count: usize) {
+        let create_change = |index| {
+            let hash = hash_expression(&format!("update{}-{index}.test/", self.files.len()));
+            Change::Upsert(Record::new(hash, ThreatType::Malware, "").unwrap())
+        };
+        self.cluster.history.borrow_mut().filter_changes = (0..change_count).map(create_change).collect();
+        self.cluster.publish_version();
+        let history = self.cluster.history.borrow();
+        let newest = history.versions.last().unwrap();
+        let (version, payload) = (newest.certified.clone(), &newest.filter_delta);
+        self.files.push(FilterFile { kind: FilterFileKind::Delta, version, payload }.encode());
+        self.download_size = 0;
+    }
+
+    /// Returns whether every client uses the newest version. Every client must have a usable prefilter throughout.
+    fn run_one_second(&mut self) -> bool {
+        self.cluster.world.run_for(SECOND);
+        let mut is_current = true;
+        for (client_index, seconds) in self.download_seconds.iter_mut().enumerate() {
+            let status = self.cluster.get_client_status(client_index);
+            assert_eq!(status.version, status.filter_version, "client_index={client_index} has no usable prefilter");
+            let file = self.files.get(status.version.unwrap() as usize - 1);
+            is_current &= file.is_none();
+            *seconds = if status.needs_filter_file { *seconds + 1 } else { 0 };
+            if let Some(file) = file
+                && *seconds > DOWNLOAD_START_SECONDS + file.len().div_ceil(DOWNLOAD_BYTES_PER_SECOND)
+            {
+                let (host, checker) = &self.cluster.clients[client_index];
+                checker.install_filter_file(self.cluster.world.read_clock(*host), file.as_slice()).unwrap();
+                (*seconds, self.download_size) = (0, file.len());
+            }
+        }
+        is_current
+    }
+}
+
+#[test]
+fn update_of_any_size_reaches_clients_within_five_minutes() {
+    let mut fleet = Fleet::start(400_000, 20);
+    // 1,000 additions are about the most that the lane carries.
+    for (change_count, uses_lane) in [(300, true), (1000, true), (10_000, false), (300_000, false)] {
+        fleet.publish_additions(change_count);
+        let seconds = (1..=300).find(|_| fleet.run_one_second());
+        println!("{change_count} changes: {seconds:?} s, static download of {} bytes", fleet.download_size);
+        assert!(seconds.is_some(), "change_count={change_count} took over 300 s");
+        assert_eq!(fleet.download_size == 0, uses_lane, "change_count={change_count}");
+    }
+}
+
+#[test]
+fn prefilter_stays_usable_when_versions_outpace_the_lane() {
+    let mut fleet = Fleet::start(10_000, 21);
+    let interval_seconds = fleet.cluster.deployment.trust.generation.get_unverified().min_version_interval_ms / 1000;
+    for _ in 0..6 {
+        fleet.publish_additions(1000);
+        (0..interval_seconds).for_each(|_| _ = fleet.run_one_second());
+    }
+    assert!((0..300).any(|_| fleet.run_one_second()));
+}
+
+#[test]
+fn snapshot_reload_frees_only_a_prefilter_that_checks_cannot_use() {
+    let mut cluster = start_fleet(1, 22);
+    cluster.publish_version();
+    let version = cluster.history.borrow().versions[1].certified.clone();
+    let truncated_snapshot = FilterFile { kind: FilterFileKind::Snapshot, version, payload: &[] }.encode();
+    for (suspend_time, expected) in [(SECOND, Some(1)), (601 * SECOND, None)] {
+        let (host, checker) = cluster.clients[0].clone();
+        cluster.world.suspend_host(host);
+        cluster.world.run_for(suspend_time);
+        cluster.world.resume_host(host);
+        assert!(checker.install_filter_file(cluster.world.read_clock(host), truncated_snapshot.as_slice()).is_err());
+        cluster.world.run_for(11 * SECOND);
+        assert_eq!(cluster.get_client_status(0).filter_version, expected, "suspend_time={suspend_time:?}");
+    }
+    cluster.install_snapshot(0);
+    cluster.world.run_for(2 * SECOND);
+    assert_eq!(cluster.get_client_status(0).filter_version, Some(2));
+}
