@@ -20,6 +20,8 @@ const TOLERANCE: Duration = Duration::from_micros(30);
 /// A client with a longer tick asks for admission at a faster pace, for at most `JOIN_TIMEOUT`.
 const JOIN_INTERVAL: Duration = Duration::from_millis(250);
 const JOIN_TIMEOUT: Duration = Duration::from_millis(15_500);
+/// From a refusal of admission to the client's next attempt, including a delayed status and the release of its lease.
+const MAX_BACKOFF: Duration = Duration::from_secs(12);
 
 /// The previous tick of a link.
 #[derive(Clone, Copy)]
@@ -57,6 +59,8 @@ pub(crate) struct TrafficChecker {
     pub session_fault_time: Time,
     /// The last time at which hellos were forged. The reply to one goes to its address, but is on no client's link.
     pub flood_time: Option<Time>,
+    /// The last time at which a frontend had no free lease, or a malicious one could claim so.
+    pub service_full_time: Option<Time>,
     pub checked_tick_count: u64,
 }
 
@@ -103,6 +107,7 @@ impl TrafficChecker {
             responses: BTreeMap::new(),
             session_fault_time: Time(0),
             flood_time: None,
+            service_full_time: None,
             checked_tick_count: 0,
         }
     }
@@ -182,8 +187,7 @@ impl TrafficChecker {
             return Err(format!("the previous tick went to {copy_count} frontends"));
         }
         let interval = generation.request_interval();
-        let admission_time = if interval > JOIN_INTERVAL { JOIN_TIMEOUT + interval } else { interval };
-        if previous.time < tick.running_since + admission_time || is_service_limited {
+        if previous.time < tick.running_since + get_admission_time(cluster) || is_service_limited {
             return Ok(());
         }
         // Each request leaves at a random time within a window of at most an eighth of the tick.
@@ -219,10 +223,16 @@ impl TrafficChecker {
         time > self.session_fault_time + JOIN_TIMEOUT && !self.is_service_limited(cluster)
     }
 
-    /// Returns whether a client may be refused, which ends its link.
+    /// Returns whether a client may have been refused admission recently, which ends its link.
     fn is_service_limited(&self, cluster: &Cluster) -> bool {
-        cluster.parameters().client_count > cluster.parameters().spec.settings.leases_per_group as usize
+        self.service_full_time.is_some_and(|time| cluster.get_time() < time + MAX_BACKOFF + get_admission_time(cluster))
     }
+}
+
+/// Returns how long after its start a client may send at another pace or phase.
+fn get_admission_time(cluster: &Cluster) -> Duration {
+    let interval = cluster.generation().request_interval();
+    if interval > JOIN_INTERVAL { JOIN_TIMEOUT + interval } else { interval }
 }
 
 fn check_shape(actual: Shape, expected: Shape) -> Result<(), String> {

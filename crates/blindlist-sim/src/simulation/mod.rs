@@ -1,22 +1,23 @@
 //! A cluster with its workload, its faults and its checkers, advanced in steps.
 
+mod step;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindlist_client::CheckResult;
-use blindlist_protocol::{Operator, Role, STORE_QUORUM};
+use blindlist_protocol::Role;
 use blindlist_runtime::simulation::HostId;
 use blindlist_runtime::{Random, SeededRandom, Time};
 
 use crate::checkers::{self, Ledger, PrivacyChecker, TrafficChecker};
-use crate::faults::{Injector, VICTIM_ADDRESS};
+use crate::faults::Injector;
 use crate::publication::Publications;
-use crate::workload::{PendingCheck, Workload, install_filter_files};
+use crate::workload::Workload;
 use crate::{Cluster, Fault, FaultId, Parameters, Promise, Statistics, Trace, Violation};
 
 /// Faults, checks and publications start between steps. Within a step, events run at their exact times.
 pub(crate) const STEP: Duration = Duration::from_millis(61);
-const FILTER_POLL_STEP_COUNT: u64 = 16;
 /// An empty worker needs about 15 s at the lane rate of [`Parameters`], and is left out for 60 s after wrong answers.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 
@@ -37,6 +38,8 @@ pub struct Simulation {
     awaited_results: BTreeMap<u64, Option<CheckResult>>,
     /// The last time at which two stores of each operator had lost data.
     disk_loss_times: [Time; 2],
+    /// The last time at which the clients were overloaded.
+    overload_time: Option<Time>,
     victim_byte_count: u64,
     statistics: Statistics,
 }
@@ -60,6 +63,7 @@ impl Simulation {
             strict_since: None,
             awaited_results: BTreeMap::new(),
             disk_loss_times: [Time(0); 2],
+            overload_time: None,
             victim_byte_count: 0,
             statistics: Statistics::default(),
             cluster,
@@ -214,6 +218,10 @@ impl Simulation {
         self.wait_until("repair of every store", RECOVERY_TIMEOUT, |simulation| {
             !simulation.cluster.list_role(Role::Store).into_iter().any(|host| simulation.injector.is_damaged(host))
         })?;
+        let client = self.cluster.get_client(self.cluster.list_clients()[0]).expect("every client has recovered");
+        let check_timeout = client.checker.get_check_timeout();
+        // Checks of an overload may wait in the queues until their timeout.
+        self.run_for(self.overload_time.map_or(Duration::ZERO, |time| time + check_timeout - self.cluster.get_time()))?;
         self.strict_since.get_or_insert(self.cluster.get_time());
         for client in
             self.cluster.list_clients().into_iter().filter(|_| self.cluster.parameters().load > 0.0).collect::<Vec<_>>()
@@ -221,8 +229,7 @@ impl Simulation {
             self.workload.submit_check(&self.cluster, client, "https://www.site0.test/page".to_owned());
         }
         let number = self.get_saved_version();
-        let client = self.cluster.get_client(self.cluster.list_clients()[0]).expect("every client has recovered");
-        self.run_for(client.checker.get_check_timeout() + 2 * self.cluster.generation().request_interval())?;
+        self.run_for(check_timeout + 2 * self.cluster.generation().request_interval())?;
         let sample_number = 1 + self.random.next_below(number);
         self.attribute(
             Promise::Durability,
@@ -241,152 +248,6 @@ impl Simulation {
         ] {
             self.statistics.add_count(name, count);
         }
-        Ok(())
-    }
-
-    /// Advances by one step and runs every checker.
-    pub(crate) fn run_step(&mut self) -> Result<(), Violation> {
-        self.observe_faults();
-        self.workload.submit_checks(&self.cluster);
-        let running_since: Vec<_> =
-            self.cluster.list_hosts().into_iter().map(|host| self.cluster.get_running_since(host)).collect();
-        crate::run::run_world(&mut self.cluster, STEP);
-        self.step_count += 1;
-        self.check_traffic(&running_since)?;
-        self.check_versions()?;
-        self.check_leases()?;
-        self.check_results()?;
-        if self.step_count.is_multiple_of(FILTER_POLL_STEP_COUNT) {
-            install_filter_files(&self.cluster);
-            if tracing::enabled!(tracing::Level::TRACE) {
-                tracing::trace_span!("status", at = %self.format_time()).in_scope(|| self.cluster.log_statuses());
-            }
-        }
-        self.injector.advance(&mut self.cluster);
-        Ok(())
-    }
-
-    fn format_time(&self) -> String {
-        format!("{:.3}", (self.cluster.get_time() - Time(0)).as_secs_f64())
-    }
-
-    fn attribute<T>(&self, promise: Promise, result: Result<T, String>) -> Result<T, Violation> {
-        if result.is_err() {
-            self.cluster.log_statuses();
-        }
-        result.map_err(|message| Violation { promise, time: self.cluster.get_time(), message })
-    }
-
-    /// Passes the active faults on to the workload, the send log and the traffic checker.
-    fn observe_faults(&mut self) {
-        let has_sessions =
-            |host: &HostId| self.cluster.get_node_id(*host).is_none_or(|node| node.role == Role::Frontend);
-        // The first steps hold the clients' handshakes, which the flood replays.
-        let mut records_datagrams = self.step_count < 8;
-        self.workload.overload_factor = 0;
-        for (_, fault) in self.injector.iter_active() {
-            let can_end_sessions = match fault {
-                Fault::Hosts(hosts, fault) => hosts.iter().any(has_sessions) && fault.can_interrupt_links(),
-                Fault::Partition(first, second) | Fault::OneWayPartition(first, second) => {
-                    first.iter().any(has_sessions) && second.iter().any(has_sessions)
-                }
-                Fault::Network(_) | Fault::Attack(..) => true,
-                Fault::Flood => {
-                    records_datagrams = true;
-                    self.traffic.flood_time = Some(self.cluster.get_time());
-                    false
-                }
-                Fault::Overload(factor) => {
-                    self.workload.overload_factor = *factor;
-                    false
-                }
-                Fault::SecondPublisher => false,
-            };
-            if can_end_sessions {
-                self.traffic.session_fault_time = self.cluster.get_time();
-            }
-        }
-        self.cluster.send_log.borrow_mut().datagrams = records_datagrams.then(Vec::new);
-    }
-
-    fn check_traffic(&mut self, running_since: &[Option<Time>]) -> Result<(), Violation> {
-        for send in self.cluster.send_log.borrow_mut().records.drain(..) {
-            self.privacy.record_send(&send);
-            let result = if send.destination == VICTIM_ADDRESS {
-                self.victim_byte_count += send.shape.get_total_size() as u64;
-                let is_amplified = self.victim_byte_count > self.injector.flood.forged_byte_count;
-                if is_amplified { Err("a forged address received more bytes than it sent".to_owned()) } else { Ok(()) }
-            } else {
-                self.traffic.check_send(&self.cluster, &send, running_since[send.host].expect("the sender was running"))
-            };
-            self.attribute(Promise::ConstantTraffic, result)?;
-        }
-        for frame in self.cluster.environment.interception.borrow_mut().frames.drain(..) {
-            self.privacy.record_frame(self.cluster.get_time(), &frame);
-        }
-        self.attribute(Promise::ConstantTraffic, self.traffic.check_silence(&self.cluster))
-    }
-
-    fn check_versions(&mut self) -> Result<(), Violation> {
-        let known_number = self.get_saved_version();
-        let result = self.ledger.update(&self.cluster, &self.publications);
-        self.attribute(Promise::Durability, result)?;
-        for version in (known_number + 1..).map_while(|number| self.ledger.get_version(number)) {
-            tracing::info!("version {} is saved", version.id().number);
-            let result = checkers::check_durable_copies(&self.cluster, version, |host| self.injector.is_damaged(host));
-            self.attribute(Promise::Durability, result)?;
-        }
-        let result = self.publications.advance(&mut self.cluster, &self.ledger);
-        self.attribute(Promise::Durability, result)
-    }
-
-    fn check_leases(&mut self) -> Result<(), Violation> {
-        for operator in Operator::BOTH {
-            let stores = self.cluster.list_nodes(operator, Role::Store);
-            if stores.into_iter().filter(|&host| self.injector.is_damaged(host)).count() >= STORE_QUORUM {
-                self.disk_loss_times[operator.index()] = self.cluster.get_time();
-            }
-            let loss_time = self.disk_loss_times[operator.index()];
-            self.attribute(
-                Promise::Freshness,
-                checkers::check_listed_validity(&self.cluster, &self.ledger, operator, loss_time),
-            )?;
-        }
-        Ok(())
-    }
-
-    fn check_results(&mut self) -> Result<(), Violation> {
-        loop {
-            let next = self.workload.take_result(&self.cluster);
-            let Some((id, check, result, time)) = self.attribute(Promise::Overload, next)? else { break };
-            self.check_result(&check, &result, time)?;
-            self.awaited_results.entry(id).and_modify(|awaited| *awaited = Some(result));
-        }
-        self.attribute(Promise::Overload, checkers::check_queues(&self.cluster, &self.workload))
-    }
-
-    fn check_result(&mut self, check: &PendingCheck, result: &CheckResult, time: Time) -> Result<(), Violation> {
-        let (version, matches, name) = match result {
-            CheckResult::Listed { version, matches } => (*version, &matches[..], "answers listed"),
-            CheckResult::NotListed { version } => (*version, &[][..], "answers not listed"),
-            CheckResult::Refused { reason, .. } => {
-                self.statistics.add_count("refusals", 1);
-                self.statistics
-                    .add_count(&format!("refusals {}", reason.to_string().split(':').next().unwrap_or_default()), 1);
-                return self.attribute(
-                    Promise::Liveness,
-                    checkers::check_no_refusal(&self.cluster, self.strict_since, check, *reason),
-                );
-            }
-        };
-        self.attribute(Promise::ExactAnswers, checkers::check_answer(&self.ledger, &check.url, version, matches))?;
-        let bound = self.cluster.generation().freshness();
-        let staleness =
-            self.attribute(Promise::Freshness, checkers::check_freshness(&self.ledger, version, time, bound))?;
-        self.statistics
-            .add_count("max staleness, in 1/1000 of the bound", (1000.0 * staleness.div_duration_f64(bound)) as u64);
-        self.statistics.add_count("answers", 1);
-        self.statistics.add_count(name, 1);
         Ok(())
     }
 }

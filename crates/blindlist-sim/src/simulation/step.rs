@@ -1,0 +1,173 @@
+//! One step of a simulation, and the checks after it.
+
+use blindlist_client::CheckResult;
+use blindlist_protocol::{Operator, Role, STORE_QUORUM};
+use blindlist_runtime::Time;
+use blindlist_runtime::simulation::HostId;
+
+use super::{STEP, Simulation};
+use crate::faults::VICTIM_ADDRESS;
+use crate::workload::{PendingCheck, install_filter_files};
+use crate::{Attack, Fault, Promise, Violation, checkers};
+
+const FILTER_POLL_STEP_COUNT: u64 = 16;
+
+impl Simulation {
+    /// Advances by one step and runs every checker.
+    pub(crate) fn run_step(&mut self) -> Result<(), Violation> {
+        self.observe_faults();
+        self.workload.submit_checks(&self.cluster);
+        let running_since: Vec<_> =
+            self.cluster.list_hosts().into_iter().map(|host| self.cluster.get_running_since(host)).collect();
+        crate::run::run_world(&mut self.cluster, STEP);
+        self.step_count += 1;
+        self.check_traffic(&running_since)?;
+        self.check_versions()?;
+        self.check_leases()?;
+        self.check_results()?;
+        if self.step_count.is_multiple_of(FILTER_POLL_STEP_COUNT) {
+            install_filter_files(&self.cluster);
+            if tracing::enabled!(tracing::Level::TRACE) {
+                tracing::trace_span!("status", at = %self.format_time()).in_scope(|| self.cluster.log_statuses());
+            }
+        }
+        self.injector.advance(&mut self.cluster);
+        Ok(())
+    }
+
+    pub(super) fn format_time(&self) -> String {
+        format!("{:.3}", (self.cluster.get_time() - Time(0)).as_secs_f64())
+    }
+
+    pub(super) fn attribute<T>(&self, promise: Promise, result: Result<T, String>) -> Result<T, Violation> {
+        if result.is_err() {
+            self.cluster.log_statuses();
+        }
+        result.map_err(|message| Violation { promise, time: self.cluster.get_time(), message })
+    }
+
+    /// Passes the active faults on to the workload, the send log and the traffic checker.
+    pub(super) fn observe_faults(&mut self) {
+        let has_sessions =
+            |host: &HostId| self.cluster.get_node_id(*host).is_none_or(|node| node.role == Role::Frontend);
+        // The first steps hold the clients' handshakes, which the flood replays.
+        let mut records_datagrams = self.step_count < 8;
+        self.workload.overload_factor = 0;
+        for (_, fault) in self.injector.iter_active() {
+            let can_end_sessions = match fault {
+                Fault::Hosts(hosts, fault) => hosts.iter().any(has_sessions) && fault.can_interrupt_links(),
+                Fault::Partition(first, second) | Fault::OneWayPartition(first, second) => {
+                    first.iter().any(has_sessions) && second.iter().any(has_sessions)
+                }
+                Fault::Attack(_, Attack::CorruptFrames | Attack::ReplayResponses) => {
+                    self.traffic.service_full_time = Some(self.cluster.get_time());
+                    true
+                }
+                Fault::Network(_) | Fault::Attack(..) => true,
+                Fault::Flood => {
+                    records_datagrams = true;
+                    self.traffic.flood_time = Some(self.cluster.get_time());
+                    false
+                }
+                Fault::Overload(factor) => {
+                    (self.workload.overload_factor, self.overload_time) = (*factor, Some(self.cluster.get_time()));
+                    false
+                }
+                Fault::SecondPublisher => false,
+            };
+            if can_end_sessions {
+                self.traffic.session_fault_time = self.cluster.get_time();
+            }
+        }
+        self.cluster.send_log.borrow_mut().datagrams = records_datagrams.then(Vec::new);
+    }
+
+    fn check_traffic(&mut self, running_since: &[Option<Time>]) -> Result<(), Violation> {
+        let mut frontends = self
+            .cluster
+            .list_role(Role::Frontend)
+            .into_iter()
+            .filter_map(|host| self.cluster.get_frontend_status(host));
+        if frontends.any(|status| status.lease_count == status.lease_capacity as usize) {
+            self.traffic.service_full_time = Some(self.cluster.get_time());
+        }
+        for send in self.cluster.send_log.borrow_mut().records.drain(..) {
+            self.privacy.record_send(&send);
+            let result = if send.destination == VICTIM_ADDRESS {
+                self.victim_byte_count += send.shape.get_total_size() as u64;
+                let is_amplified = self.victim_byte_count > self.injector.flood.forged_byte_count;
+                if is_amplified { Err("a forged address received more bytes than it sent".to_owned()) } else { Ok(()) }
+            } else {
+                self.traffic.check_send(&self.cluster, &send, running_since[send.host].expect("the sender was running"))
+            };
+            self.attribute(Promise::ConstantTraffic, result)?;
+        }
+        for frame in self.cluster.environment.interception.borrow_mut().frames.drain(..) {
+            self.privacy.record_frame(self.cluster.get_time(), &frame);
+        }
+        self.attribute(Promise::ConstantTraffic, self.traffic.check_silence(&self.cluster))
+    }
+
+    fn check_versions(&mut self) -> Result<(), Violation> {
+        let known_number = self.get_saved_version();
+        let result = self.ledger.update(&self.cluster, &self.publications);
+        self.attribute(Promise::Durability, result)?;
+        for version in (known_number + 1..).map_while(|number| self.ledger.get_version(number)) {
+            tracing::info!("version {} is saved", version.id().number);
+            let result = checkers::check_durable_copies(&self.cluster, version, |host| self.injector.is_damaged(host));
+            self.attribute(Promise::Durability, result)?;
+        }
+        let result = self.publications.advance(&mut self.cluster, &self.ledger);
+        self.attribute(Promise::Durability, result)
+    }
+
+    fn check_leases(&mut self) -> Result<(), Violation> {
+        for operator in Operator::BOTH {
+            let stores = self.cluster.list_nodes(operator, Role::Store);
+            if stores.into_iter().filter(|&host| self.injector.is_damaged(host)).count() >= STORE_QUORUM {
+                self.disk_loss_times[operator.index()] = self.cluster.get_time();
+            }
+            let loss_time = self.disk_loss_times[operator.index()];
+            self.attribute(
+                Promise::Freshness,
+                checkers::check_listed_validity(&self.cluster, &self.ledger, operator, loss_time),
+            )?;
+        }
+        Ok(())
+    }
+
+    fn check_results(&mut self) -> Result<(), Violation> {
+        loop {
+            let next = self.workload.take_result(&self.cluster);
+            let Some((id, check, result, time)) = self.attribute(Promise::Overload, next)? else { break };
+            self.check_result(&check, &result, time)?;
+            self.awaited_results.entry(id).and_modify(|awaited| *awaited = Some(result));
+        }
+        self.attribute(Promise::Overload, checkers::check_queues(&self.cluster, &self.workload))
+    }
+
+    fn check_result(&mut self, check: &PendingCheck, result: &CheckResult, time: Time) -> Result<(), Violation> {
+        let (version, matches, name) = match result {
+            CheckResult::Listed { version, matches } => (*version, &matches[..], "answers listed"),
+            CheckResult::NotListed { version } => (*version, &[][..], "answers not listed"),
+            CheckResult::Refused { reason, .. } => {
+                self.statistics.add_count("refusals", 1);
+                self.statistics
+                    .add_count(&format!("refusals {}", reason.to_string().split(':').next().unwrap_or_default()), 1);
+                return self.attribute(
+                    Promise::Liveness,
+                    checkers::check_no_refusal(&self.cluster, self.strict_since, check, *reason),
+                );
+            }
+        };
+        self.attribute(Promise::ExactAnswers, checkers::check_answer(&self.ledger, &check.url, version, matches))?;
+        let bound = self.cluster.generation().freshness();
+        let staleness =
+            self.attribute(Promise::Freshness, checkers::check_freshness(&self.ledger, version, time, bound))?;
+        self.statistics
+            .add_count("max staleness, in 1/1000 of the bound", (1000.0 * staleness.div_duration_f64(bound)) as u64);
+        self.statistics.add_count("answers", 1);
+        self.statistics.add_count(name, 1);
+        Ok(())
+    }
+}

@@ -1,0 +1,23 @@
+# The traffic audit: from packets to ticks
+
+**Problem.** An auditor has a capture and nothing else. The audit must fail on one changed datagram, and must pass a
+sender that is descheduled, paused or killed.
+
+| Option | Outcome |
+|---|---|
+| Fixed time bins | Not built. Jitter moves a tick into the next bin, which then looks like a gap and a doubled tick |
+| Token bucket of three ticks | Not built. After any pause it hides a surplus tick for ever |
+| Bursts of the dominant volume, placed on a schedule that follows the sender by 1% per tick; two ticks in one position need an empty one within three | Chosen. 200 synthetic senders with 10% of their ticks up to 3 ticks late: no violation. One surplus tick in 1,000: found |
+
+The schedule alone missed a rate that was 5% higher for 30% of a capture: it took the slow slip for restarts. A rule on
+windows of 128 ticks finds it. That rule needs both the median and the mean gap to differ, because a client's random
+send time moves the median and pauses move the mean.
+
+A sender that goes silent towards a dead peer, as TCP does, only misses whole ticks, and the rules above would pass it.
+So a link's silence is a violation while another link of the same socket keeps its schedule.
+
+A capture does not record the segment size of an offload packet. The greatest common divisor of the packet sizes cannot
+tell 5 x 1,100 bytes from 1 x 5,500, so the audit finds the stride at which the cleartext connection ID repeats.
+
+On a real capture (`.ci/checks/traffic-audit`: 202 links, 32 s, 10 times overload, six faults, on a heavily loaded
+machine) it counted 95,356 identical ticks, 1,506 missing ones and no violation.

@@ -1,0 +1,54 @@
+# The deterministic simulator
+
+**Problem.** Six promises must hold under combinations of faults that a test on real processes meets rarely and cannot
+repeat.
+
+## Decisions
+
+- **Production nodes with real cryptography**, not models. A profile of a seed is flat: Ed25519 22%, scan 14%, AES-GCM
+  12%, memory copies and allocation 12%, X25519 5%, the simulator and its checkers 5%. Stubs would gain at most half and
+  would need switches in production code. A release build is 11% faster than the dev profile. The goal of 0.3 s a seed
+  was missed: a seed is about 66 simulated seconds and 45,000 link ticks, and costs 1.1 s on a loaded machine. The
+  smallest table still has 2 MB, which every worker must download through its lanes.
+- **Separate random streams** for the network, each host's jobs and the workload. An idle and a busy run of one seed
+  then have identical traces, so privacy of timing is an equality and needs no statistics. It catches a 20 µs shift.
+- **A proxy with the frontend's keys** plays the curious or malicious operator. The alternative, a second listener fed
+  with the same random stream to derive the same session keys, would depend on the order of `fork` calls.
+- **The ledger reads the stores' disks and checks each version against the submitted updates.** Trusting the
+  publisher's replies would leave a version unknown whenever the publisher dies first.
+- **Freshness is checked per operator too.** The first checker looked only at answers. A client takes the lower of two
+  validities, so that hid any fault of one operator: a code review found one (a witness with an old disk) that 2,000
+  seeds had not.
+- **Planted bugs** wrap a disk, generator or clock where that suffices (6), and otherwise replace text in a temporary
+  copy of the source (11). All 17 are caught. Three of the source bugs show that a trap's scenario reaches its trap.
+
+## Bugs found in the product
+
+All were losses of availability. No seed has produced a wrong answer, a lost version or a leak.
+
+| Found by | Symptom | Cause | Fix |
+|---|---|---|---|
+| 2x overload scenario | 77 of 240 slots gave an answer | Each caller's queue share had a floor of 30 lookups, so two callers queued for the whole timeout, and slots went to checks that then expired | Only an idle caller may exceed its share; the scenario now requires over 192 of 240 |
+| 1 seed in 2,000, tolerated | `no_fresh_version` with one faulty worker | A worker that is heard but receives nothing made each version wait for the whole rollout timeout, by when it had expired or retired | The wait ends when a successor exists, and is at most a quarter of the bound |
+| 9 seeds in 2,000 | No version was ever saved again | A publisher with one corrupt old delta reported no snapshot, so stores did not ask it for its staged delta; a corrupt staged file was never rewritten | A staged delta is always requested, and is rewritten from memory |
+| Up to 6 seeds in 2,000 | Every slot lost, also after the attack | A replayed status gave two clients one ticket, and each request displaced the other's session | A displaced session cannot use that ticket again |
+| 1 seed in about 4,000, malicious | A client never saw a new version again | A status that acknowledged a future request stayed the newest | Such a status is ignored |
+
+The 1% loss scenario also failed at first, and passed once the reply backlog drained, a fault that `replay` had found
+a few minutes earlier.
+
+## Failures that were the simulator's
+
+- The flood set the hello flag on ciphertext, so the frontend's reply depended on the keys and the idle run differed.
+- The flood's copy of a datagram could overtake the original. That is an attack on the path, and it rightly suspends
+  replies until the address is validated. The flood now replays only datagrams of earlier steps.
+- The reply to a forged hello goes to an admitted client's address. It belongs to no link, and is allowed during floods.
+- The same file was corrupted on all three stores of an operator, which notice that only in their daily scrub.
+- 1+m coding needs a datagram of more than 1,400 bytes. The workers refused to start, with that reason.
+- The per-operator freshness check first exempted an operator for one bound after it lost two disks. With three old
+  disks it learns the forgotten version later and counts from then, which is a documented limit. The exemption now covers
+  exactly the versions that were superseded before the loss.
+- Refusals were forbidden 0.1 s after an overload had ended, while the queue was still full (1 seed in 10,000). The
+  final phase now starts one check timeout after the overload.
+- Restarted clients filled a group's six leases, were refused admission, and rightly stopped sending (2 seeds in 10,000).
+  The traffic checker now observes full groups, where it had assumed that six leases always suffice.
