@@ -14,8 +14,8 @@ const LINK_SECONDS_PER_SLOT: f64 = 1e-6;
 /// Large enough that each thread's part of a slice outweighs the cost of starting a scan.
 const PLAN_RECORDS_PER_THREAD: u64 = 250_000;
 const PLAN_BATCH_SIZE: usize = 2048;
-/// Small enough that a worker's start is not noticeably delayed.
-const QUICK_RECORD_COUNT: u64 = 30_000;
+/// Takes about 0.2 s. A smaller table understates the rate, because the set-up of a scan weighs more.
+const QUICK_RECORD_COUNT: u64 = 125_000;
 const QUICK_BATCH_SIZE: usize = 512;
 
 /// The CPU seconds of one operator for one slot.
@@ -81,8 +81,12 @@ pub fn find_scan_shortfall(
     worker_count: usize,
     cpu_count: usize,
 ) -> Result<Option<String>> {
-    let report =
-        run_slice_benchmark(settings, backend, (QUICK_RECORD_COUNT, QUICK_BATCH_SIZE, 1), Duration::from_millis(20))?;
+    let report = run_slice_benchmark(
+        settings,
+        backend,
+        (QUICK_RECORD_COUNT.min(generation.max_records), QUICK_BATCH_SIZE, 1),
+        Duration::from_millis(20),
+    )?;
     let scan_rate = report.max_slots_per_second * report.table_bytes as f64;
     Ok(describe_shortfall(
         generation,

@@ -19,8 +19,8 @@ use super::slice_file::SliceFile;
 const MAX_HELD_VERSIONS: usize = MAX_LIVE_VERSIONS + 1;
 /// Bounds the size of a download. It is more versions than a store keeps patches for.
 const MAX_PATCH_COUNT: usize = 64;
-/// The least time between two writes of the slice file.
-const SAVE_INTERVAL: Duration = Duration::from_secs(60);
+/// The workers of a cell spread their writes of a new version over this time, so that parity hides the cost.
+const SAVE_WINDOW: Duration = Duration::from_secs(60);
 /// The control ticks after which a silent store's assignment, or a download without chunks, is given up.
 const TIMEOUT_TICKS: u32 = 10;
 
@@ -61,7 +61,8 @@ pub(super) struct SliceSet {
     build_task: Option<Task<Option<VersionSlice>>>,
     save_task: Option<Task<io::Result<VersionId>>>,
     stored_version: Option<VersionId>,
-    next_save: Time,
+    /// When to write the slice file, if it is out of date.
+    save_time: Option<Time>,
     pub disk_error_count: u64,
 }
 
@@ -93,7 +94,7 @@ impl SliceSet {
             build_task: None,
             save_task: None,
             stored_version: None,
-            next_save: Time::default(),
+            save_time: None,
             disk_error_count: 0,
         }
     }
@@ -255,10 +256,15 @@ impl SliceSet {
 
     fn start_save(&mut self, now: Time) {
         let Some(newest) = self.held.iter().rfind(|held| held.is_saved) else { return };
-        if self.stored_version == Some(newest.data.id) || now < self.next_save || self.save_task.is_some() {
+        if self.stored_version == Some(newest.data.id) || self.save_task.is_some() {
             return;
         }
-        self.next_save = now + SAVE_INTERVAL;
+        let is_first_attempt = self.stored_version.is_none() && self.disk_error_count == 0;
+        let position = (self.spec.worker_index() + 1) as f64 / self.spec.coding().worker_count() as f64;
+        if now < *self.save_time.get_or_insert(now + SAVE_WINDOW.mul_f64(position)) && !is_first_attempt {
+            return;
+        }
+        self.save_time = None;
         let (file, data) = (self.file.clone(), Arc::clone(&newest.data));
         let job = move || file.save(data.id, &data.slice.encode()).map(|()| data.id);
         self.save_task = Some(Task::spawn(&*self.executor, job));
