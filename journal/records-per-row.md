@@ -44,7 +44,7 @@ Four stays. At 16M with 8 + 2 coding:
 
 - **Eight** scans 14 to 18% faster, but its 1.83 MB an hour is over the limit even with the 400-byte lane, and frontends
   decode and encrypt 58% more share bytes. On paper, 11 fragments per share would give 1.73 MB, still over. It complies from
-  a 33 s tick; four serves as many browsers per core from a 35 s tick, at 1.07 MB an hour. Eight is the better choice where
+  a 33 s tick; four matches that with a 38 s tick, at 0.98 MB an hour. Eight is the better choice where
   the tick is fixed and client bytes do not matter.
 - **Two** saves 18% of the client's bytes and loses 18 to 23% of the scan rate. Four with a 37 s tick has the same bytes
   and serves over 50% more browsers per core than two at 30 s.
