@@ -46,7 +46,8 @@ fn is_port_free(port: u16) -> bool {
 
 fn lock_cursor_file() -> io::Result<File> {
     let user_id = rustix::process::geteuid().as_raw();
-    let path = std::env::temp_dir().join(format!("blindlist-next-port-{user_id}"));
+    // Not in `TMPDIR`: processes with different values of it still share the ports.
+    let path = format!("/tmp/blindlist-next-port-{user_id}");
     let flags = rustix::fs::OFlags::NOFOLLOW.bits() as i32;
     let file = OpenOptions::new().read(true).write(true).create(true).mode(0o600).custom_flags(flags).open(path)?;
     if file.metadata()?.uid() != user_id {
