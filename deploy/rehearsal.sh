@@ -1,4 +1,5 @@
 # shellcheck shell=bash
+# shellcheck disable=SC2154 # The sourcing shell sets $site.
 # Stand-ins for systemd and for the exchange of public files, with which docs/operations.md runs on one machine.
 # Source it in bash. Each party is a subdirectory of the working directory, and its site is PARTY/$site.
 
