@@ -51,6 +51,16 @@ impl ProcessIdentity {
             .map_or(ProcessState::Stopped, |found| found.1)
     }
 
+    /// Returns whether the process has received `SIGKILL`. It keeps its sockets and locks until it has stopped.
+    pub(crate) fn is_killed(&self) -> bool {
+        let status = fs::read(format!("/proc/{}/status", self.pid)).unwrap_or_default();
+        let status = String::from_utf8_lossy(&status);
+        // The signal stays in the pending set of the thread group until the process is reaped.
+        let pending =
+            status.lines().find_map(|line| u128::from_str_radix(line.strip_prefix("ShdPnd:")?.trim(), 16).ok());
+        pending.is_some_and(|mask| mask & 1 << (Signal::KILL.as_raw() - 1) != 0)
+    }
+
     /// Sends `signal` unless the process has stopped.
     pub(crate) fn send_signal(&self, signal: Signal) -> io::Result<()> {
         let pid = i32::try_from(self.pid).ok().and_then(Pid::from_raw);
@@ -103,5 +113,15 @@ mod tests {
         }
         let signal = std::os::unix::process::ExitStatusExt::signal(&child.wait().unwrap());
         assert_eq!(signal, Some(Signal::TERM.as_raw()));
+    }
+
+    #[test]
+    fn process_is_killed_as_soon_as_the_signal_is_sent() {
+        let mut child = Command::new("sleep").arg("60").spawn().unwrap();
+        let identity = ProcessIdentity::find(child.id()).unwrap();
+        let before = identity.is_killed();
+        child.kill().unwrap();
+        assert_eq!((before, identity.is_killed()), (false, true));
+        child.wait().unwrap();
     }
 }

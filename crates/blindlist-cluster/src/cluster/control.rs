@@ -156,6 +156,9 @@ impl LocalCluster {
         let lock_path = self.layout.get_run_directory().join("lock");
         let lock = create_file(&lock_path).and_then(|file| file.lock().map(|()| file));
         let _lock = lock.map_err(wrap_file_error("lock", &lock_path))?;
+        // `kill -9` returns before the process has exited.
+        let is_killed = |name: &ProcessName| self.find_process(*name).is_some_and(|process| process.is_killed());
+        self.wait_until_stopped(&names.iter().copied().filter(is_killed).collect::<Vec<_>>(), KILL_TIMEOUT)?;
         let is_stopped = |name: &ProcessName| names.contains(name) && self.get_state(*name) == ProcessState::Stopped;
         let stopped: Vec<_> = self.iter_entries().map(|entry| entry.name).filter(is_stopped).collect();
         self.seed_processes(&stopped)?;
