@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use blindlist_url::CanonicalUrl;
+use blindlist_url::{CanonicalUrl, UrlError};
 use serde_json::json;
 
 use crate::output::{print_json, print_line};
@@ -20,15 +20,19 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let url = CanonicalUrl::parse(arguments.url.as_bytes()).context("invalid URL")?;
+    // As in `check`, text without a host is valid input with no expressions.
+    let url = match CanonicalUrl::parse(arguments.url.as_bytes()) {
+        Err(UrlError::NoHost) => None,
+        result => Some(result.context("invalid URL")?),
+    };
+    let canonical = url.as_ref().map(CanonicalUrl::as_str);
+    let expressions = url.as_ref().map(CanonicalUrl::get_expressions).unwrap_or_default();
     if arguments.json {
-        print_json(&json!({ "canonical": url.as_str(), "expressions": url.get_expressions() }))?;
+        print_json(&json!({ "canonical": canonical, "expressions": expressions }))?;
+    } else if let Some(canonical) = canonical {
+        print_line(format_args!("canonical: {canonical}\nexpressions:\n  {}", expressions.join("\n  ")))?;
     } else {
-        print_line(format_args!(
-            "canonical: {}\nexpressions:\n  {}",
-            url.as_str(),
-            url.get_expressions().join("\n  ")
-        ))?;
+        print_line("The URL has no host, so it has no expressions and cannot be listed.")?;
     }
     Ok(ExitCode::SUCCESS)
 }

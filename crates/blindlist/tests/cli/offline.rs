@@ -14,7 +14,8 @@ fn explain_prints_canonical_form_and_expressions() {
     let expressions = ["a.b.example/1.html", "a.b.example/", "b.example/1.html", "b.example/"];
     let expected = json!({ "canonical": "http://a.b.example/1.html", "expressions": expressions });
     assert_eq!(outcome.expect_exit_code(0).parse_lines(), [expected]);
-    run_command(&mut create_command("explain http:///"), b"").expect_error("invalid URL");
+    let outcome = run_command(&mut create_command("explain --json http:///"), b"").expect_exit_code(0);
+    assert_eq!(outcome.parse_lines(), [json!({ "canonical": null, "expressions": [] })]);
 }
 
 #[test]
