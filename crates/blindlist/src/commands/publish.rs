@@ -17,6 +17,8 @@ use crate::import::{ImportArguments, import_with_progress};
 use crate::output::{print_json, print_progress};
 
 const AGENT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The ticks that are added to that timeout. The agent hears of a version in one tick and fetches it in the next two.
+const AGENT_TICK_COUNT: u32 = 3;
 
 #[derive(clap::Args)]
 struct PublisherArguments {
@@ -95,18 +97,21 @@ impl PublisherArguments {
         Ok((section.api_socket, Trust::new(&read_toml::<TrustAnchors>(&file.trust_file)?)?))
     }
 
-    fn submit_changes(&self, socket: &Path, changes: &[Change], replace: bool) -> Result<Summary> {
+    fn submit_changes(&self, socket: &Path, trust: &Trust, changes: &[Change], replace: bool) -> Result<Summary> {
+        let generation = trust.generation();
         let options = PublishOptions { replace, dry_run: self.dry_run, timeout: Duration::from_secs(self.timeout) };
         if !self.dry_run {
             print_progress(format_args!(
-                "publishing {} entries; waiting for both operators to save them",
-                changes.len()
+                "publishing {} entries; waiting for both operators to save them (versions are at least {} s apart)",
+                changes.len(),
+                f64::from(generation.min_version_interval_ms) / 1000.0
             ));
         }
         let report = publish_changes(socket, changes, options)?;
         if let Some(directory) = self.dir.as_deref().filter(|_| !self.dry_run) {
             // The version is saved either way. The wait lets a check that follows this command see it.
-            let wait = |cluster: LocalCluster| cluster.wait_for_agent_version(report.version, AGENT_TIMEOUT);
+            let timeout = AGENT_TIMEOUT + AGENT_TICK_COUNT * generation.request_interval();
+            let wait = |cluster: LocalCluster| cluster.wait_for_agent_version(report.version, timeout);
             if let Err(error) = LocalCluster::open(directory).and_then(wait) {
                 print_progress(format_args!(
                     "version {} is saved, but checks do not use it yet: {error}",
@@ -125,7 +130,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     options.allow_empty_update = arguments.allow_empty;
     let import = import_with_progress(&arguments.files, &options)?;
     print_json(&ImportSummary {
-        summary: arguments.publisher.submit_changes(&socket, &import.changes, !arguments.update)?,
+        summary: arguments.publisher.submit_changes(&socket, &trust, &import.changes, !arguments.update)?,
         skipped: import.skipped_count,
         duplicates: import.duplicate_count,
         files: &import.files,
@@ -138,11 +143,11 @@ pub fn run_rollback(arguments: RollbackArguments) -> Result<ExitCode> {
     let (socket, trust) = arguments.publisher.find_publisher()?;
     let stores = match (arguments.store_directory, &arguments.publisher.dir) {
         (None, Some(directory)) => LocalCluster::open(directory)?.get_store_directories(None)?,
-        (directory, _) => StoreDirectories { paths: Vec::from_iter(directory), trust },
+        (directory, _) => StoreDirectories { paths: Vec::from_iter(directory), trust: trust.clone() },
     };
     let table = stores.read_version(Some(arguments.to))?;
     let changes: Vec<_> = table.iter_records().map(Change::Upsert).collect();
     drop(table);
-    print_json(&arguments.publisher.submit_changes(&socket, &changes, true)?)?;
+    print_json(&arguments.publisher.submit_changes(&socket, &trust, &changes, true)?)?;
     Ok(ExitCode::SUCCESS)
 }

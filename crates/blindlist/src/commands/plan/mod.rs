@@ -21,7 +21,7 @@ use crate::output::{print_json, print_line, print_progress};
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The clients that are online at the same time
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", default_value = "1000000")]
     clients: NonZeroU32,
     /// The capacity of the table
     #[arg(long, value_name = "N", default_value_t = 16_000_000, value_parser = clap::value_parser!(u64).range(1..=MAX_RECORDS))]
