@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 
 use blindlist_cluster::{LocalCluster, OWNER_VARIABLE};
@@ -10,6 +11,36 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 pub const TIMEOUT: Duration = Duration::from_secs(120);
+/// The sending threads of a cluster take most of a core, at real-time priority if that is permitted, and a test may
+/// run two generations. One test per CPU, which is Cargo's default, would leave the scans no time.
+const CPUS_PER_TEST: usize = 4;
+
+static PERMIT_COUNT: Mutex<usize> = Mutex::new(0);
+static PERMIT_RELEASED: Condvar = Condvar::new();
+
+/// The right of one test to run clusters.
+struct Permit;
+
+impl Permit {
+    fn acquire() -> Self {
+        let limit = std::thread::available_parallelism().map_or(1, |count| count.get().div_ceil(CPUS_PER_TEST));
+        *PERMIT_RELEASED.wait_while(PERMIT_COUNT.lock().unwrap(), |count| *count >= limit).unwrap() += 1;
+        Self
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        *PERMIT_COUNT.lock().unwrap() -= 1;
+        PERMIT_RELEASED.notify_one();
+    }
+}
+
+/// Blocks until the calling test has CPUs for its clusters. It keeps them until its thread ends.
+pub fn reserve_cpus() {
+    thread_local!(static PERMIT: Permit = Permit::acquire());
+    PERMIT.with(|_| ());
+}
 
 /// The result of one command.
 #[derive(Debug)]
@@ -82,6 +113,7 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new() -> Self {
+        reserve_cpus();
         let root = tempfile::tempdir().unwrap();
         // Longer than a Unix socket address, and with a space.
         let cluster_directory = root.path().join(format!("{} cluster", "long-name-".repeat(12)));

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::harness::{Fixture, create_command, find_processes, run_command, wait_until};
+use crate::harness::{Fixture, create_command, find_processes, reserve_cpus, run_command, wait_until};
 
 #[test]
 fn explain_prints_canonical_form_and_expressions() {
@@ -55,6 +55,7 @@ fn secret_files_are_private_and_a_readable_one_is_refused() {
 
 #[test]
 fn demo_succeeds_and_leaves_nothing_behind() {
+    reserve_cpus();
     for arguments in ["demo", "demo --backend portable"] {
         let directory = tempfile::tempdir().unwrap();
         let outcome = run_command(create_command(arguments).env("TMPDIR", directory.path()), b"").expect_exit_code(0);
@@ -65,6 +66,7 @@ fn demo_succeeds_and_leaves_nothing_behind() {
 
 #[test]
 fn interrupted_demo_cleans_up() {
+    reserve_cpus();
     let directory = tempfile::tempdir().unwrap();
     let mut child = create_command("demo").env("TMPDIR", directory.path()).spawn().unwrap();
     let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();

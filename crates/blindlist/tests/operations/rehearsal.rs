@@ -13,7 +13,7 @@ use blindlist_protocol::ClientConfig;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::harness::{Outcome, create_command, run_command, wait_until};
+use crate::harness::{Outcome, create_command, reserve_cpus, run_command, wait_until};
 use crate::load::Additions;
 
 const MANUAL: &str = include_str!("../../../../docs/operations.md");
@@ -37,6 +37,7 @@ pub struct Rehearsal {
 impl Rehearsal {
     /// Creates all keys and files, and starts nothing.
     pub fn configure(spec_options: &'static str) -> Self {
+        reserve_cpus();
         let root = tempfile::tempdir().unwrap();
         let rehearsal =
             Self { root, port: find_free_ports(PORT_COUNT).unwrap(), spec_options, additions: Mutex::default() };
