@@ -17,7 +17,7 @@ use crate::import::{ImportArguments, import_with_progress};
 use crate::output::{print_json, print_progress};
 
 const AGENT_TIMEOUT: Duration = Duration::from_secs(10);
-/// The ticks that are added to that timeout. The agent hears of a version in one tick and fetches it in the next two.
+/// The ticks that are added to that timeout, because a version reaches the agent only in responses.
 const AGENT_TICK_COUNT: u32 = 3;
 
 #[derive(clap::Args)]
