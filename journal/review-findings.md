@@ -50,3 +50,10 @@ older live versions adds a pass over each of their slices to a batch.
 | `worker_with_wrong_data_is_named_and_left_out` | The reason was right, but the test became weaker: it passed with the partition left out of the worker's index. The fault is now random data, which does not depend on the list, on workers 1 and 5. It catches that bug. |
 | `forged_and_expired_ballots_fence_and_stage_nothing` | Accepted as a statement of a documented limit, but it is weaker than the first version, and its expired ballot names a version that nobody holds. With the staged version it fences the other operator too, as above. |
 | `confirmed_versions_survive_random_faults_and_the_cluster_recovers` | Accepted. The calm periods add publications and remove no fault or assertion. With the `publish_for` call after a heal removed, seeds 0 to 15 pass as well. |
+
+The review changed one of these tests itself, and the idle-versus-busy test changed later. A second reader checked both.
+
+| Test | Verdict |
+|---|---|
+| `worker_with_wrong_data_is_named_and_left_out` (workers 1 and 5) | Accepted. It keeps every assertion and adds a worker of the second sub-table. With the partition left out of the worker's index again, it fails with `[1]` for `[5]`. |
+| `server_metrics_and_logs_are_the_same_for_an_idle_and_a_busy_client` (three rounds, no buckets) | Accepted. It is weaker by itself: one disturbed round hides a difference, and it sees only differences above 10% of a rate plus 20% of the check rate. The filter drops only the margin's buckets and keeps their sum and count. `reports_are_identical_for_idle_and_overloaded_clients` compares the buckets exactly, in simulated time. With a planted client that omits every second request without a real lookup, it fails: 80 to 83 answered slots/s idle, 111 to 166 busy. Real scan time that depended on the keys would show in neither test. |
