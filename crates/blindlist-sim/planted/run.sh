@@ -66,6 +66,6 @@ check_planted_bug ignored-incarnation blindlist-server/src/replica/agreement.rs 
     receipt_from_before_a_wipe 'assertion'
 check_planted_bug receipt-starts-no-expiry blindlist-server/src/store/acceptor.rs \
     'self.freshness.record_newer_version(version.number, now.time);' '' \
-    stores_that_never_hear 'assertion'
+    stores_that_never_hear 'promise: Freshness'
 
 exit $((failure_count > 0))
