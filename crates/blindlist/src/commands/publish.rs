@@ -17,8 +17,6 @@ use crate::import::{ImportArguments, import_with_progress};
 use crate::output::{print_json, print_progress};
 
 const AGENT_TIMEOUT: Duration = Duration::from_secs(10);
-/// The ticks that are added to that timeout, because a version reaches the agent only in responses.
-const AGENT_TICK_COUNT: u32 = 3;
 
 #[derive(clap::Args)]
 struct PublisherArguments {
@@ -98,20 +96,18 @@ impl PublisherArguments {
     }
 
     fn submit_changes(&self, socket: &Path, trust: &Trust, changes: &[Change], replace: bool) -> Result<Summary> {
-        let generation = trust.generation();
         let options = PublishOptions { replace, dry_run: self.dry_run, timeout: Duration::from_secs(self.timeout) };
         if !self.dry_run {
             print_progress(format_args!(
                 "publishing {} entries; waiting for both operators to save them (versions are at least {} s apart)",
                 changes.len(),
-                f64::from(generation.min_version_interval_ms) / 1000.0
+                f64::from(trust.generation().min_version_interval_ms) / 1000.0
             ));
         }
         let report = publish_changes(socket, changes, options)?;
         if let Some(directory) = self.dir.as_deref().filter(|_| !self.dry_run) {
             // The version is saved either way. The wait lets a check that follows this command see it.
-            let timeout = AGENT_TIMEOUT + AGENT_TICK_COUNT * generation.request_interval();
-            let wait = |cluster: LocalCluster| cluster.wait_for_agent_version(report.version, timeout);
+            let wait = |cluster: LocalCluster| cluster.wait_for_agent_version(report.version, AGENT_TIMEOUT);
             if let Err(error) = LocalCluster::open(directory).and_then(wait) {
                 print_progress(format_args!(
                     "version {} is saved, but checks do not use it yet: {error}",
