@@ -15,6 +15,7 @@ mod encode;
 mod format;
 mod kernel;
 mod layout;
+mod leaf_queue;
 mod reed_solomon;
 mod scanner;
 mod slice;

@@ -1,15 +1,14 @@
 //! Divides a batch among threads.
 
 use std::cell::RefCell;
-use std::ops::Range;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use blindlist_dpf::{Prg, get_key_size};
 
 use crate::Slice;
 use crate::buffer::Buffer;
 use crate::kernel::{ANSWER_CHUNK_KEY_COUNT, KeyBlock};
+use crate::leaf_queue::LeafQueue;
 
 /// Every block but the last is a multiple of this many keys, which fill the widest register tile.
 const BLOCK_KEY_MULTIPLE: usize = 2 * ANSWER_CHUNK_KEY_COUNT;
@@ -76,15 +75,16 @@ impl Scanner {
         let blocks: Vec<(KeyBlock, LeafQueue)> = keys
             .chunks(block_key_count * key_size)
             .zip(chunks.chunks(block_key_count / ANSWER_CHUNK_KEY_COUNT))
-            .map(|(keys, answers)| (KeyBlock { slice, prg, keys, answers }, LeafQueue::new(slice.spec().leaves())))
+            .map(|(keys, answers)| {
+                (KeyBlock { slice, prg, keys, answers }, LeafQueue::new(slice.spec().leaves(), thread_count))
+            })
             .collect();
 
         // A thread starts on a block of its own, then takes leaves from the blocks that are unfinished.
         let run_thread = |thread_index: usize| {
             let (earlier, later) = blocks.split_at(thread_index * blocks.len() / thread_count);
             for (block, queue) in later.iter().chain(earlier) {
-                let mut leaves = std::iter::from_fn(|| queue.claim_leaves(thread_count)).flatten().peekable();
-                if leaves.peek().is_some() {
+                if let Some(mut leaves) = queue.join(thread_index) {
                     SCRATCH.with_borrow_mut(|scratch| kernel.scan_block(block, &mut leaves, scratch));
                 }
             }
@@ -108,23 +108,4 @@ fn choose_block_key_count(slice: &Slice, key_count: usize, thread_count: usize) 
         if thread_count == 1 { max_count } else { keys_per_thread.clamp(MAX_NARROW_BLOCK_KEY_COUNT, max_count) };
     let block_count = key_count.div_ceil(limit);
     key_count.div_ceil(block_count).next_multiple_of(BLOCK_KEY_MULTIPLE)
-}
-
-/// The leaves that no thread has claimed for one block of keys.
-struct LeafQueue {
-    next: AtomicUsize,
-    end: usize,
-}
-
-impl LeafQueue {
-    fn new(leaves: Range<usize>) -> Self {
-        Self { next: AtomicUsize::new(leaves.start), end: leaves.end }
-    }
-
-    /// Guided self-scheduling: consecutive leaves share tree nodes, and short last runs let the threads end together.
-    fn claim_leaves(&self, thread_count: usize) -> Option<Range<usize>> {
-        let get_end = |start: usize| start + (self.end - start).div_ceil(2 * thread_count);
-        let claim = |start: usize| (start < self.end).then(|| get_end(start));
-        self.next.fetch_update(Ordering::Relaxed, Ordering::Relaxed, claim).ok().map(|start| start..get_end(start))
-    }
 }
