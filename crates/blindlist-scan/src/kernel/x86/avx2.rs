@@ -19,6 +19,7 @@ define_capability!(Avx2Gfni: "avx2", "aes", "vaes", "gfni");
 macro_rules! define_common_items {
     () => {
         type Vector = __m256i;
+        const TILE_WIDTH: usize = 4;
 
         #[inline(always)]
         fn run<R>(self, function: impl FnOnce() -> R) -> R {
@@ -48,7 +49,7 @@ macro_rules! define_common_items {
 macro_rules! apply_to_lanes {
     ($operation:ident($state:ident, $round_key:ident)) => {
         _mm256_set_m128i(
-            $operation(_mm256_extracti128_si256::<1>($state), _mm256_castsi256_si128($round_key)),
+            $operation(_mm256_extracti128_si256::<1>($state), _mm256_extracti128_si256::<1>($round_key)),
             $operation(_mm256_castsi256_si128($state), _mm256_castsi256_si128($round_key)),
         )
     };
@@ -57,8 +58,8 @@ macro_rules! apply_to_lanes {
 impl Simd for Avx2 {
     /// The XOR of every subset of rows 0 to 3, and of rows 4 to 7.
     type Operand = [__m128i; 2];
-    const TILE_VECTOR_COUNT: usize = 1;
-    const TILE_WIDTH: usize = 8;
+    const DIGIT_COUNT: usize = 2;
+    const AES_STATE_COUNT: usize = 4;
 
     define_common_items!();
 
@@ -69,13 +70,11 @@ impl Simd for Avx2 {
         fn encrypt_last_round(state: __m256i, round_key: __m256i) -> __m256i {
             apply_to_lanes!(_mm_aesenclast_si128(state, round_key))
         }
-        fn multiply(selection: __m256i, tables: &[__m128i; 2]) -> __m256i {
-            let low_bits = _mm256_and_si256(selection, _mm256_set1_epi8(0x0f));
-            let high_bits = _mm256_and_si256(_mm256_srli_epi16::<4>(selection), _mm256_set1_epi8(0x0f));
-            _mm256_xor_si256(
-                _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(tables[0]), low_bits),
-                _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(tables[1]), high_bits),
-            )
+        fn get_digit(bytes: __m256i, digit: usize) -> __m256i {
+            _mm256_and_si256(if digit == 0 { bytes } else { _mm256_srli_epi16::<4>(bytes) }, _mm256_set1_epi8(0x0f))
+        }
+        fn multiply(selection: __m256i, tables: &[__m128i; 2], digit: usize) -> __m256i {
+            _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(tables[digit]), selection)
         }
     }
 
@@ -91,18 +90,15 @@ fn build_tables<'a>(words: &[Word], buffer: &'a mut Vec<[__m128i; 2]>) -> &'a [[
     buffer.resize(buffer.len().max(words.len()), [_mm_setzero_si128(); 2]);
     let indices = const { [get_pair_indices(0), get_pair_indices(1)] };
     let [first_indices, second_indices] = [0, 1].map(|pair| Avx2::load_vector(indices[pair].as_chunks().0, 0));
-    for (tables, &[first, second]) in buffer.as_chunks_mut::<2>().0.iter_mut().zip(words.as_chunks().0) {
-        let rows = _mm256_broadcastsi128_si256(_mm_set_epi64x(i64::from_le_bytes(second), i64::from_le_bytes(first)));
-        let pair_sums = _mm256_xor_si256(rows, _mm256_srli_epi16::<8>(rows));
-        let sources = [_mm256_unpacklo_epi64(rows, pair_sums), _mm256_unpackhi_epi64(rows, pair_sums)];
-        for (table, source) in tables.iter_mut().zip(sources) {
-            let sums = _mm256_xor_si256(
-                _mm256_shuffle_epi8(source, first_indices),
-                _mm256_shuffle_epi8(source, second_indices),
-            );
-            // SAFETY: `table` has the 32 bytes that the unaligned store writes.
-            unsafe { _mm256_storeu_si256(table.as_mut_ptr().cast(), sums) };
-        }
+    // A shift by 64 gives zero, so the low half of each lane keeps the rows.
+    let shifts = _mm256_set_epi64x(8, 64, 8, 64);
+    for (tables, &word) in buffer.iter_mut().zip(words) {
+        let rows = _mm256_set1_epi64x(i64::from_le_bytes(word));
+        let source = _mm256_xor_si256(rows, _mm256_srlv_epi64(rows, shifts));
+        let sums =
+            _mm256_xor_si256(_mm256_shuffle_epi8(source, first_indices), _mm256_shuffle_epi8(source, second_indices));
+        // SAFETY: `tables` has the 32 bytes that the unaligned store writes.
+        unsafe { _mm256_storeu_si256(tables.as_mut_ptr().cast(), sums) };
     }
     &buffer[..words.len()]
 }
@@ -123,8 +119,7 @@ const fn get_pair_indices(pair: u8) -> [u8; 32] {
 
 impl Simd for Avx2Gfni {
     type Operand = Word;
-    const TILE_VECTOR_COUNT: usize = 2;
-    const TILE_WIDTH: usize = 4;
+    const AES_STATE_COUNT: usize = 8;
 
     define_common_items!();
 
@@ -133,7 +128,7 @@ impl Simd for Avx2Gfni {
         fn encrypt_last_round(state: __m256i, round_key: __m256i) -> __m256i {
             _mm256_aesenclast_epi128(state, round_key)
         }
-        fn multiply(selection: __m256i, word: &Word) -> __m256i {
+        fn multiply(selection: __m256i, word: &Word, _digit: usize) -> __m256i {
             _mm256_gf2p8affine_epi64_epi8::<0>(selection, _mm256_set1_epi64x(i64::from_le_bytes(*word)))
         }
     }

@@ -13,7 +13,7 @@ define_capability!(Avx512Gfni: "avx512f", "avx512bw", "aes", "vaes", "gfni");
 impl Simd for Avx512Gfni {
     type Vector = __m512i;
     type Operand = Word;
-    const TILE_VECTOR_COUNT: usize = 2;
+    const AES_STATE_COUNT: usize = 16;
     const TILE_WIDTH: usize = 8;
 
     #[inline(always)]
@@ -45,7 +45,7 @@ impl Simd for Avx512Gfni {
         fn encrypt_last_round(state: __m512i, round_key: __m512i) -> __m512i {
             _mm512_aesenclast_epi128(state, round_key)
         }
-        fn multiply(selection: __m512i, word: &Word) -> __m512i {
+        fn multiply(selection: __m512i, word: &Word, _digit: usize) -> __m512i {
             _mm512_gf2p8affine_epi64_epi8::<0>(selection, _mm512_set1_epi64(i64::from_le_bytes(*word)))
         }
     }

@@ -6,7 +6,7 @@ use super::plan::Plan;
 use super::rows::{RowProduct, Tile};
 use super::tail::Tail;
 use super::workspace::allocate_vectors;
-use super::{Selection, Simd, get_block_index, transpose_bytes};
+use super::{Simd, TILE_VECTOR_COUNT, get_block_index, transpose_bytes};
 use crate::buffer::Buffer;
 use crate::kernel::{ANSWER_CHUNK_KEY_COUNT, Kernel, KeyBlock};
 use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH, Word};
@@ -42,10 +42,10 @@ struct BlockScan<'a, S: Simd> {
     layout: &'a Layout,
     ciphers: Ciphers,
     key_vectors: Vec<KeyVector<'a, S>>,
-    /// `[key vector][leaf of the tile]`.
-    selections: &'a mut [Selection<S>],
+    /// `[key vector][leaf of the tile][group][digit]`.
+    selections: &'a mut [S::Vector],
     /// The selections of the Merkle levels, for the key vectors that are being expanded.
-    folded: &'a mut [Selection<S>],
+    folded: &'a mut [S::Vector],
     /// `[key vector][byte of an answer]`, with `column_count` columns.
     sums: &'a mut [S::Vector],
     column_count: usize,
@@ -63,13 +63,16 @@ impl<'a, S: Simd> BlockScan<'a, S> {
         let column_count = block.answer_size().next_multiple_of(16);
         let lengths = [
             plan.vector_count() * key_length,
-            plan.vector_count() * plan.tile_leaf_count() * LEAF_GROUP_COUNT,
-            S::TILE_VECTOR_COUNT * LEAF_GROUP_COUNT,
+            plan.vector_count() * plan.tile_leaf_count() * S::SELECTION_LENGTH,
+            TILE_VECTOR_COUNT * S::SELECTION_LENGTH,
             plan.vector_count() * column_count,
             RowProduct::<S>::get_storage_length(plan),
         ];
         let [key_storage, selections, folded, sums, row_storage] = allocate_vectors::<S, _>(scratch, lengths);
         sums.fill(simd.zero());
+        // Vectors without keys cancel out of Strassen's sums only if their digits are in range.
+        selections[keys.len().div_ceil(S::KEY_COUNT) * plan.tile_leaf_count() * S::SELECTION_LENGTH..]
+            .fill(simd.zero());
         let key_vectors = keys.chunks(S::KEY_COUNT).zip(key_storage.chunks_mut(key_length));
         Self {
             simd,
@@ -79,8 +82,8 @@ impl<'a, S: Simd> BlockScan<'a, S> {
             key_vectors: key_vectors
                 .map(|(keys, storage)| KeyVector::new(block.level_count(), keys, storage))
                 .collect(),
-            selections: selections.as_chunks_mut().0,
-            folded: folded.as_chunks_mut().0,
+            selections,
+            folded,
             sums,
             column_count,
             rows: RowProduct::new(simd, plan, row_storage),
@@ -92,27 +95,27 @@ impl<'a, S: Simd> BlockScan<'a, S> {
     #[inline(always)]
     fn expand_tile(&mut self, leaves: &[usize], words: &[&[Word]]) {
         let Self { simd, plan, layout, column_count, .. } = *self;
-        let (first_column, stride) = (plan.column_count(), plan.tile_leaf_count());
+        let (first_column, stride) = (plan.column_count(), plan.tile_leaf_count() * S::SELECTION_LENGTH);
         let mut tails = Vec::new();
         for (words, buffer) in words.iter().zip(&mut self.operand_buffers) {
             let operands = simd.prepare_operands(&words[first_column * LEAF_GROUP_COUNT..], buffer);
             tails.push(Tail { layout, first_column, operands });
         }
-        let pass_count = self.key_vectors.len().div_ceil(S::TILE_VECTOR_COUNT);
+        let pass_count = self.key_vectors.len().div_ceil(TILE_VECTOR_COUNT);
         let row_group_count = layout.segments[0].stored_width.div_ceil(STRIPE_WIDTH) * LEAF_GROUP_COUNT;
         let next_leaf = words[0].as_ptr_range().end.cast();
         let mut prefetch = Prefetch::spread(next_leaf, size_of_val(words[0]), pass_count * row_group_count);
-        let all_sums = self.sums.chunks_mut(S::TILE_VECTOR_COUNT * column_count);
-        for (pass, (key_vectors, sums)) in self.key_vectors.chunks_mut(S::TILE_VECTOR_COUNT).zip(all_sums).enumerate() {
-            // Without a row product no selection is needed later, so every pass reuses the same cache lines.
-            let first_selection = if first_column > 0 { pass * S::TILE_VECTOR_COUNT * stride } else { 0 };
-            // With one, the state of a block exceeds the L2 cache. Each leaf prefetches an array of the next pass.
+        let all_sums = self.sums.chunks_mut(TILE_VECTOR_COUNT * column_count);
+        for (pass, (key_vectors, sums)) in self.key_vectors.chunks_mut(TILE_VECTOR_COUNT).zip(all_sums).enumerate() {
+            // Without a row product no selection is needed later, so the passes reuse the same cache lines.
+            let first_selection = if first_column > 0 { pass * TILE_VECTOR_COUNT * stride } else { 0 };
+            // With a row product, the state of a block exceeds the L2 cache. Each leaf prefetches an array of the next pass.
             let next_sums = sums.as_ptr_range().end.wrapping_add(first_column);
             let next_arrays: [*const u8; MAX_TERM_COUNT] = [
                 next_sums.cast(),
                 next_sums.wrapping_add(column_count).cast(),
                 key_vectors[key_vectors.len() - 1].get_storage_end(),
-                self.selections.as_ptr().wrapping_add(first_selection + S::TILE_VECTOR_COUNT * stride).cast(),
+                self.selections.as_ptr().wrapping_add(first_selection + TILE_VECTOR_COUNT * stride).cast(),
             ];
             for (position, (&leaf, tail)) in leaves.iter().zip(&tails).enumerate() {
                 if first_column > 0 {
@@ -120,16 +123,26 @@ impl<'a, S: Simd> BlockScan<'a, S> {
                 } else if pass_count == 1 || layout.is_wide() {
                     prefetch = Prefetch::stream(words[0].as_ptr().wrapping_add(STREAM_PREFETCH_DISTANCE).cast());
                 }
-                let (selections, folded) = (&mut self.selections[first_selection + position..], &mut *self.folded);
-                for (index, keys) in key_vectors.iter_mut().enumerate() {
-                    keys.expand_leaf(simd, &self.ciphers, leaf, &mut selections[index * stride], &mut folded[index]);
+                let selections = &mut self.selections[first_selection + position * S::SELECTION_LENGTH..];
+                for (index, (keys, folded)) in
+                    key_vectors.iter_mut().zip(self.folded.chunks_mut(S::SELECTION_LENGTH)).enumerate()
+                {
+                    keys.expand_leaf(simd, &self.ciphers, leaf, &mut selections[index * stride..], folded);
                 }
                 let (first_sums, second_sums) = sums.split_at_mut(column_count);
-                if S::TILE_VECTOR_COUNT == 2 && key_vectors.len() == 2 {
-                    let (selections, folded) = ([&selections[0], &selections[stride]], [&folded[0], &folded[1]]);
-                    tail.multiply(simd, selections, folded, [first_sums, second_sums], &mut prefetch);
+                let (first_folded, second_folded) = self.folded.split_at(S::SELECTION_LENGTH);
+                let first = &selections[..S::SELECTION_LENGTH];
+                if key_vectors.len() == 2 {
+                    let selections = [first, &selections[stride..][..S::SELECTION_LENGTH]];
+                    tail.multiply(
+                        simd,
+                        selections,
+                        [first_folded, second_folded],
+                        [first_sums, second_sums],
+                        &mut prefetch,
+                    );
                 } else {
-                    tail.multiply(simd, [&selections[0]], [&folded[0]], [first_sums], &mut prefetch);
+                    tail.multiply(simd, [first], [first_folded], [first_sums], &mut prefetch);
                 }
             }
         }
@@ -137,18 +150,12 @@ impl<'a, S: Simd> BlockScan<'a, S> {
 
     #[inline(always)]
     fn multiply_rows(&mut self, leaves: &[&[Word]]) {
-        let tile = Tile { plan: self.plan, leaves, selections: self.selections.as_flattened() };
+        let tile = Tile { plan: self.plan, leaves, selections: self.selections };
         let (simd, rows) = (self.simd, &mut self.rows);
         if self.plan.column_count() > 0 {
             simd.run(
                 #[inline(always)]
-                || {
-                    if S::TILE_VECTOR_COUNT == 2 {
-                        rows.add_tile::<2>(simd, &tile)
-                    } else {
-                        rows.add_tile::<1>(simd, &tile)
-                    }
-                },
+                || rows.add_tile(simd, &tile),
             );
         }
     }

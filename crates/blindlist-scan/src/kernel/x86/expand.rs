@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use blindlist_dpf::{KeyView, LEAF_BLOCK_COUNT, Prg};
 
-use super::{Blocks, Selection, Simd, build_array, get_block_index, transpose_bytes};
+use super::{Blocks, Simd, build_array, get_block_index, transpose_bytes};
 use crate::kernel::get_path_steps;
 
 type RoundKeys = [__m128i; 11];
@@ -75,30 +75,30 @@ impl<'a, S: Simd> KeyVector<'a, S> {
         self.corrections.as_ptr_range().end.cast()
     }
 
-    /// Writes the selection byte of every key for each group of `leaf`: those of the rows to `selection`, and those
-    /// of the Merkle levels to `folded`, where a level of `n` groups starts at index `n`.
+    /// Writes the selection of the rows of `leaf` to `selection`, and those of its Merkle levels to `folded`, where a
+    /// level of `n` vectors starts at index `n`.
     #[inline(always)]
     pub fn expand_leaf(
         &mut self,
         simd: S,
         ciphers: &Ciphers,
         leaf: usize,
-        selection: &mut Selection<S>,
-        folded: &mut Selection<S>,
+        selection: &mut [S::Vector],
+        folded: &mut [S::Vector],
     ) {
         simd.run(
             #[inline(always)]
             || {
                 self.descend_to_leaf(simd, ciphers, leaf);
                 self.expand_seeds(simd, ciphers, selection, folded);
+                // The levels that are shorter than a block.
+                for length in [8, 4, 2].map(|group_count| group_count * S::DIGIT_COUNT) {
+                    for index in length..2 * length {
+                        folded[index] = simd.xor(folded[index + length], folded[index + 2 * length]);
+                    }
+                }
             },
         );
-        // The levels that are shorter than a block.
-        for group_count in [8, 4, 2] {
-            for group in group_count..2 * group_count {
-                folded[group] = simd.xor(folded[group + group_count], folded[group + 2 * group_count]);
-            }
-        }
     }
 
     #[inline(always)]
@@ -117,66 +117,106 @@ impl<'a, S: Simd> KeyVector<'a, S> {
         for (level, is_right) in steps {
             let [seeds, children] = self.path.get_disjoint_mut([level, level + 1]).expect("the path has this level");
             let side_mask = simd.broadcast_block(to_block(if is_right { u128::MAX } else { 0 }));
-            let corrections = &self.corrections[level];
-            for start in (0..16).step_by(4) {
-                let seeds = build_array!(4, |index| seeds[start + index]);
-                let inputs = build_array!(4, |index| simd
-                    .xor(simd.swap_halves(seeds[index]), simd.and(seeds[index], high_half)));
-                let outputs = encrypt_blocks(simd, &ciphers.tree, inputs, simd.zero());
-                children[start..start + 4].copy_from_slice(&build_array!(4, |index| {
-                    let correction = simd.and(corrections[start + index], simd.get_control_mask(seeds[index]));
-                    let left = simd.xor(simd.xor(outputs[index], inputs[index]), correction);
-                    simd.xor(left, simd.and(seeds[index], side_mask))
-                }));
-            }
+            let (corrections, last_key) = (&self.corrections[level], simd.broadcast_block(ciphers.tree[10]));
+            let inputs =
+                build_array!(16, |index| simd.xor(simd.swap_halves(seeds[index]), simd.and(seeds[index], high_half)));
+            encrypt_blocks(
+                simd,
+                &ciphers.tree,
+                &inputs,
+                simd.zero(),
+                children,
+                #[inline(always)]
+                |index| {
+                    let correction = simd.and(corrections[index], simd.get_control_mask(seeds[index]));
+                    simd.xor(simd.xor(simd.xor(last_key, inputs[index]), correction), simd.and(seeds[index], side_mask))
+                },
+            );
         }
     }
 
     #[inline(always)]
-    fn expand_seeds(&self, simd: S, ciphers: &Ciphers, selection: &mut Selection<S>, folded: &mut Selection<S>) {
+    fn expand_seeds(&self, simd: S, ciphers: &Ciphers, selection: &mut [S::Vector], folded: &mut [S::Vector]) {
         let level_count = self.path.len() - 1;
         let seeds = &self.path[level_count];
         let masks = build_array!(16, |index| simd.get_control_mask(seeds[index]));
-        let (selection, folded) = (selection.as_chunks_mut::<16>().0, folded.as_chunks_mut::<16>().0);
+        // The last round's XOR also adds the seed and the correction.
+        let last_key = simd.broadcast_block(ciphers.leaf[10]);
+        let seeds = &build_array!(16, |index| simd.xor(seeds[index], last_key));
+        let (selection, folded) = (&mut selection[..S::SELECTION_LENGTH], &mut folded[..S::SELECTION_LENGTH]);
         for (block, corrections) in self.corrections[level_count..][..LEAF_BLOCK_COUNT].iter().enumerate() {
-            let tweak = simd.broadcast_block(to_block(2 * block as u128));
+            let tweak = simd.xor(simd.broadcast_block(to_block(2 * block as u128)), last_key);
             // Otherwise the compiler hoists these 32 loads out of the loop, and spills the round keys to make room.
             let (seeds, masks) = std::hint::black_box((seeds, &masks));
-            let quarters = build_array!(4, |quarter| {
-                let seeds = build_array!(4, |index| seeds[4 * index + quarter]);
-                let outputs = encrypt_blocks(simd, &ciphers.leaf, seeds, tweak);
-                build_array!(4, |index| {
-                    let correction = simd.and(corrections[4 * index + quarter], masks[4 * index + quarter]);
-                    simd.xor(outputs[index], simd.xor(seeds[index], correction))
-                })
-            });
-            let mut bytes = transpose_bytes(simd, build_array!(16, |index| quarters[index % 4][index / 4]));
-            selection[block] = bytes;
-            // A block in the second half of a level completes one of the next. These stores overlap with the AES rounds.
-            let Some(mut position) = block.checked_sub(4) else { continue };
-            let mut sibling = &selection[position];
-            for block_count in [4, 2, 1] {
-                bytes = build_array!(16, |index| simd.xor(bytes[index], sibling[index]));
-                folded[block_count + position] = bytes;
-                let Some(next_position) = position.checked_sub(block_count / 2) else { break };
-                (position, sibling) = (next_position, &folded[block_count + next_position]);
-            }
+            let mut outputs = [simd.zero(); 16];
+            encrypt_blocks(
+                simd,
+                &ciphers.leaf,
+                seeds,
+                tweak,
+                &mut outputs,
+                #[inline(always)]
+                |index| simd.xor(seeds[index], simd.and(corrections[index], masks[index])),
+            );
+            let bytes = transpose_bytes(simd, outputs);
+            store_block(simd, bytes, block, selection, folded);
         }
     }
 }
 
-/// Returns `AES(input ^ tweak)` for each of `inputs`.
+/// Stores the selection `bytes` of a `block`. A block in the second half of a level also completes one of the next
+/// level, whose stores then overlap with the AES rounds of the next block.
+#[inline(always)]
+fn store_block<S: Simd>(
+    simd: S,
+    bytes: Blocks<S>,
+    block: usize,
+    selection: &mut [S::Vector],
+    folded: &mut [S::Vector],
+) {
+    for digit in 0..S::DIGIT_COUNT {
+        let get_index = |block: usize, group: usize| (16 * block + group) * S::DIGIT_COUNT + digit;
+        let mut digits = build_array!(16, |group| simd.get_digit(bytes[group], digit));
+        build_array!(16, |group| selection[get_index(block, group)] = digits[group]);
+        let Some(mut position) = block.checked_sub(4) else { continue };
+        let mut sibling = build_array!(16, |group| selection[get_index(position, group)]);
+        for block_count in [4, 2, 1] {
+            digits = build_array!(16, |group| simd.xor(digits[group], sibling[group]));
+            build_array!(16, |group| folded[get_index(block_count + position, group)] = digits[group]);
+            let Some(next_position) = position.checked_sub(block_count / 2).filter(|_| block_count > 1) else { break };
+            position = next_position;
+            sibling = build_array!(16, |group| folded[get_index(block_count + position, group)]);
+        }
+    }
+}
+
+/// Encrypts `inputs[index] ^ tweak` into `outputs[index]`, with `get_last_key(index)` as the last round key.
 #[inline(always)]
 fn encrypt_blocks<S: Simd>(
     simd: S,
     round_keys: &RoundKeys,
-    inputs: [S::Vector; 4],
+    inputs: &Blocks<S>,
     tweak: S::Vector,
-) -> [S::Vector; 4] {
+    outputs: &mut Blocks<S>,
+    get_last_key: impl Fn(usize) -> S::Vector,
+) {
     let first_key = simd.xor(simd.broadcast_block(round_keys[0]), tweak);
-    let mut states = build_array!(4, |index| simd.xor(inputs[index], first_key));
-    build_array!([1 2 3 4 5 6 7 8 9], |round| {
-        states = build_array!(4, |index| simd.encrypt_round(states[index], simd.broadcast_block(round_keys[round])));
-    });
-    build_array!(4, |index| simd.encrypt_last_round(states[index], simd.broadcast_block(round_keys[10])))
+    for start in (0..16).step_by(S::AES_STATE_COUNT) {
+        let mut states = [simd.zero(); 16];
+        let states = &mut states[..S::AES_STATE_COUNT];
+        for (state, &input) in states.iter_mut().zip(&inputs[start..]) {
+            *state = simd.xor(input, first_key);
+        }
+        // Unrolled, the compiler orders the rounds of many states so that each waits for the previous one.
+        let middle_keys =
+            if S::AES_STATE_COUNT > 4 { std::hint::black_box(&round_keys[1..10]) } else { &round_keys[1..10] };
+        for &round_key in middle_keys {
+            for state in &mut *states {
+                *state = simd.encrypt_round(*state, simd.broadcast_block(round_key));
+            }
+        }
+        build_array!(16, |index| if let Some(&state) = states.get(index) {
+            outputs[start + index] = simd.encrypt_last_round(state, get_last_key(start + index));
+        });
+    }
 }

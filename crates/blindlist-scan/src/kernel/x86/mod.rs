@@ -19,6 +19,9 @@ pub(crate) use avx512::Avx512Gfni;
 
 use crate::layout::{LEAF_GROUP_COUNT, Word};
 
+/// Key vectors whose sums the innermost loop keeps in registers.
+const TILE_VECTOR_COUNT: usize = 2;
+
 /// Vector instructions. A value of an implementing type proves that the CPU supports them.
 ///
 /// Generic code compiles to these instructions only where it is inlined into a closure passed to [`Simd::run`], so
@@ -30,8 +33,12 @@ trait Simd: Copy + Sync {
     type Operand: Copy;
     /// Bytes in a vector, which is the number of keys that are evaluated side by side.
     const KEY_COUNT: usize = size_of::<Self::Vector>();
-    /// Key vectors whose sums the innermost loop keeps in registers: 1 or 2.
-    const TILE_VECTOR_COUNT: usize;
+    /// Digits in a selection byte: 1 of 8 bits, or 2 of 4 bits. A selection has one vector for each digit of a group.
+    const DIGIT_COUNT: usize = 1;
+    /// Vectors in the selection of one leaf: `[group][digit]`.
+    const SELECTION_LENGTH: usize = LEAF_GROUP_COUNT * Self::DIGIT_COUNT;
+    /// Vectors that are encrypted side by side to hide the latency of AES: a divisor of 16.
+    const AES_STATE_COUNT: usize;
     /// Columns whose sums the innermost loop keeps in registers: a stripe or half of one.
     const TILE_WIDTH: usize;
 
@@ -51,10 +58,16 @@ trait Simd: Copy + Sync {
     fn interleave_bytes(self, first: Self::Vector, second: Self::Vector) -> [Self::Vector; 2];
     fn encrypt_round(self, state: Self::Vector, round_key: Self::Vector) -> Self::Vector;
     fn encrypt_last_round(self, state: Self::Vector, round_key: Self::Vector) -> Self::Vector;
-    /// Replaces each byte of `selection` with the XOR of the rows of `operand` that its bits select.
-    fn multiply(self, selection: Self::Vector, operand: &Self::Operand) -> Self::Vector;
-    /// Converts an even number of `words`, in `buffer` if the forms differ.
+    /// Replaces each byte of `selection`, which is one `digit`, with the XOR of the rows of `operand` that it selects.
+    fn multiply(self, selection: Self::Vector, operand: &Self::Operand, digit: usize) -> Self::Vector;
+    /// Converts `words`, in `buffer` if the forms differ.
     fn prepare_operands<'a>(self, words: &'a [Word], buffer: &'a mut Vec<Self::Operand>) -> &'a [Self::Operand];
+
+    /// Returns one `digit` of each of the selection `bytes`.
+    #[inline(always)]
+    fn get_digit(self, bytes: Self::Vector, _digit: usize) -> Self::Vector {
+        bytes
+    }
 
     /// Returns vector `index` of `words`, which need not be aligned.
     #[inline(always)]
@@ -79,9 +92,6 @@ trait Simd: Copy + Sync {
 
 /// One 128-bit block for each of [`Simd::KEY_COUNT`] keys. Key `k` is in lane `k / 16` of vector `k % 16`.
 type Blocks<S> = [<S as Simd>::Vector; 16];
-
-/// One byte of every key for each group of a leaf.
-type Selection<S> = [<S as Simd>::Vector; LEAF_GROUP_COUNT];
 
 /// Returns the index of the block of `key` in [`Simd::as_blocks`] of a [`Blocks`].
 #[inline(always)]

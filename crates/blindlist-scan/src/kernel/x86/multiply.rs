@@ -11,7 +11,7 @@ pub(super) const MAX_TERM_COUNT: usize = 4;
 
 /// The operands of one call of the innermost loop.
 pub(super) struct Multiplication<'a, S: Simd, const VECTORS: usize> {
-    /// For each key vector, one element for each of an even number of groups.
+    /// For each key vector, `[group][digit]` with an even number of groups.
     pub selections: [&'a [S::Vector]; VECTORS],
     /// `[group][column]`.
     pub operands: &'a [S::Operand],
@@ -85,7 +85,11 @@ impl<S: Simd, const VECTORS: usize> Multiplication<'_, S, VECTORS> {
                 }
             };
         }
-        dispatch_width!(1 2 3 4 5 6 7 8)
+        // The usual width avoids the indirect jump.
+        if self.sums[0].len() == STRIPE_WIDTH {
+            return self.compute_stripe::<STRIPE_WIDTH>(simd, prefetch);
+        }
+        dispatch_width!(1 2 3 4 5 6 7)
     }
 
     /// Multiplies a stripe of `WIDTH` columns.
@@ -127,23 +131,32 @@ impl<S: Simd, const VECTORS: usize> Multiplication<'_, S, VECTORS> {
             registers[START..].copy_from_slice(&sums[START..END]);
         }
         // Slicing every array to the same length removes the bounds checks from the loop.
-        let pair_count = self.selections[0].len() / 2;
-        let selections = self.selections.map(|selection| &selection.as_chunks::<2>().0[..pair_count]);
+        let pair_count = self.selections[0].len() / (2 * S::DIGIT_COUNT);
+        assert!(self.selections.iter().all(|selection| selection.len() == self.selections[0].len()));
         let operands = &self.operands.as_chunks::<WIDTH>().0.as_chunks::<2>().0[..pair_count];
         let terms = sum.terms.map(|term| &term.as_chunks::<{ 2 * STRIPE_WIDTH }>().0[..pair_count]);
         let target = &mut sum.target.as_chunks_mut::<2>().0[..if TERMS == 0 { 0 } else { pair_count }];
         for index in 0..pair_count {
             if let Some(prefetch) = &mut prefetch {
-                prefetch_line(prefetch.take(1).address);
-                prefetch_line(prefetch.take(1).address);
+                let Prefetch { address, stride } = prefetch.take(2);
+                prefetch_line(address);
+                if 2 * stride > CACHE_LINE_SIZE {
+                    prefetch_line(address.wrapping_add(stride));
+                }
             }
             let [even_operands, odd_operands] = &operands[index];
-            for column in START..END {
-                for vector in 0..VECTORS {
-                    let [even, odd] = selections[vector][index];
-                    let even = simd.multiply(even, &even_operands[column]);
-                    let odd = simd.multiply(odd, &odd_operands[column]);
-                    registers[vector][column] = simd.xor3(registers[vector][column], even, odd);
+            for digit in 0..S::DIGIT_COUNT {
+                for column in START..END {
+                    for (registers, selection) in registers.iter_mut().zip(self.selections) {
+                        let position = 2 * index * S::DIGIT_COUNT + digit;
+                        // SAFETY: every selection has at least `2 * pair_count * S::DIGIT_COUNT` elements.
+                        let (even, odd) = unsafe {
+                            (*selection.get_unchecked(position), *selection.get_unchecked(position + S::DIGIT_COUNT))
+                        };
+                        let even = simd.multiply(even, &even_operands[column], digit);
+                        let odd = simd.multiply(odd, &odd_operands[column], digit);
+                        registers[column] = simd.xor3(registers[column], even, odd);
+                    }
                 }
             }
             if TERMS > 0 {

@@ -1,6 +1,6 @@
 //! Chooses the Strassen depth and the tile size for a block of keys. `journal/scan-strassen.md` has the measurements.
 
-use super::Simd;
+use super::{Simd, TILE_VECTOR_COUNT};
 use crate::layout::{Layout, STRIPE_WIDTH, Word};
 
 /// For each depth: the fewest keys that repay its table sums, and its time per key in percent of depth 0.
@@ -22,7 +22,7 @@ impl Plan {
         let vector_count = key_count.div_ceil(S::KEY_COUNT);
         let get_plan = |depth: u32| Self {
             depth,
-            part_vector_count: vector_count.div_ceil(1 << depth).next_multiple_of(S::TILE_VECTOR_COUNT),
+            part_vector_count: vector_count.div_ceil(1 << depth).next_multiple_of(TILE_VECTOR_COUNT),
             part_stripe_count: (layout.segments[0].stored_width / STRIPE_WIDTH) >> depth,
         };
         let candidates = (0..)

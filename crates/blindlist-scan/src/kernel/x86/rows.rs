@@ -5,10 +5,10 @@
 
 use std::ops::Range;
 
-use super::Simd;
 use super::plan::Plan;
 use super::step::{Operand, Step};
 use super::strassen::{Part, Product, list_products};
+use super::{Simd, TILE_VECTOR_COUNT};
 use crate::layout::{LEAF_GROUP_COUNT, STRIPE_WIDTH, Word};
 
 /// Some leaves and the selection vectors for them.
@@ -16,7 +16,7 @@ pub(super) struct Tile<'a, S: Simd> {
     pub plan: Plan,
     /// The words of each leaf. Their number is a power of two, and at most `plan.tile_leaf_count()`.
     pub leaves: &'a [&'a [Word]],
-    /// `[key vector][leaf][group]`, with room for `plan.tile_leaf_count()` leaves.
+    /// `[key vector][leaf][group][digit]`, with room for `plan.tile_leaf_count()` leaves.
     pub selections: &'a [S::Vector],
 }
 
@@ -26,13 +26,13 @@ impl<'a, S: Simd> Tile<'a, S> {
     }
 
     fn vector_stride(&self) -> usize {
-        self.plan.tile_leaf_count() * LEAF_GROUP_COUNT
+        self.plan.tile_leaf_count() * S::SELECTION_LENGTH
     }
 
     /// Returns the selection vectors from the start of a part on.
     fn get_selections(&self, (key_part, group_part): Part) -> &'a [S::Vector] {
         let first_vector = key_part * self.plan.part_vector_count;
-        &self.selections[first_vector * self.vector_stride() + group_part * self.part_group_count()..]
+        &self.selections[first_vector * self.vector_stride() + group_part * self.part_group_count() * S::DIGIT_COUNT..]
     }
 
     /// Returns the words of a leaf from the start of a part on.
@@ -71,6 +71,8 @@ struct Schedule<'a> {
     products: Vec<Operands<'a>>,
     /// Key vectors of the next product's selection operand that one step forms.
     vectors_per_step: usize,
+    /// The first stripe, the tail and the second stripe of the leaf that follows the tile.
+    next_addresses: [*const u8; 3],
 }
 
 impl Schedule<'_> {
@@ -104,6 +106,9 @@ impl Schedule<'_> {
         let next = self.advance(position);
         if let Some((operand, stripe)) = self.get_table_work(next) {
             operand.list_addresses(stripe, addresses);
+        } else {
+            // The last two steps fetch what the next tile reads before its own prefetches start.
+            addresses.extend(self.next_addresses[if next.product < self.products.len() { 0..2 } else { 2..3 }].iter());
         }
         if let Some((operand, vectors)) = self.get_selection_work(next) {
             vectors.for_each(|vector| operand.list_addresses(vector, addresses));
@@ -132,7 +137,7 @@ impl<'a, S: Simd> RowProduct<'a, S> {
 
     fn get_array_lengths(plan: Plan) -> [usize; 5] {
         let sum_count = 7usize.pow(plan.depth) * plan.part_stripe_count * plan.part_vector_count * STRIPE_WIDTH;
-        let selection_length = plan.part_vector_count * LEAF_GROUP_COUNT;
+        let selection_length = plan.part_vector_count * S::SELECTION_LENGTH;
         let table_length = Self::get_table_length(LEAF_GROUP_COUNT);
         [sum_count, selection_length, selection_length, table_length, table_length]
     }
@@ -152,36 +157,39 @@ impl<'a, S: Simd> RowProduct<'a, S> {
         Self { plan, products, sums, selection_buffers, table_buffers, operand_buffer: Vec::new() }
     }
 
-    /// Adds the product of one tile. `VECTORS` is [`Simd::TILE_VECTOR_COUNT`], and the plan has at least one stripe.
+    /// Adds the product of one tile. The plan has at least one stripe.
     #[inline(always)]
-    pub fn add_tile<const VECTORS: usize>(&mut self, simd: S, tile: &Tile<S>) {
+    pub fn add_tile(&mut self, simd: S, tile: &Tile<S>) {
         let plan = self.plan;
         let products = self.products.iter().map(|product| tile.get_operands(product)).collect();
-        let schedule =
-            Schedule { plan, products, vectors_per_step: plan.part_vector_count.div_ceil(plan.part_stripe_count) };
+        let next_leaf = tile.leaves[tile.leaves.len() - 1].as_ptr_range().end;
+        let next_addresses = [0, plan.column_count(), STRIPE_WIDTH]
+            .map(|column| next_leaf.wrapping_add(column * LEAF_GROUP_COUNT).cast());
+        let schedule = Schedule {
+            plan,
+            products,
+            next_addresses,
+            vectors_per_step: plan.part_vector_count.div_ceil(plan.part_stripe_count),
+        };
         let group_count = tile.part_group_count();
-        let table_length = Self::get_table_length(group_count);
-        let mut sums = self.sums.as_chunks_mut().0.as_chunks_mut().0.chunks_mut(plan.part_vector_count / VECTORS);
+        let (selection_length, table_length) = (group_count * S::DIGIT_COUNT, Self::get_table_length(group_count));
+        let mut sums =
+            self.sums.as_chunks_mut().0.as_chunks_mut().0.chunks_mut(plan.part_vector_count / TILE_VECTOR_COUNT);
         let mut prefetches = Vec::new();
         // The first product's selection operand is a single part, so only its table operand is formed here.
-        Step::<S, VECTORS>::empty().form_array(
-            simd,
-            &schedule.products[0].table,
-            0,
-            &mut self.table_buffers[0][..table_length],
-        );
+        Step::<S>::empty().form_array(simd, &schedule.products[0].table, 0, &mut self.table_buffers[0][..table_length]);
         for (product, Operands { table, .. }) in schedule.products.iter().enumerate() {
             let [selections, next_selections] = &mut self.selection_buffers;
             let selections = match self.products[product].selection_parts[..] {
                 [part] => tile.get_selections(part).chunks(tile.vector_stride()),
-                _ => selections.chunks(group_count),
+                _ => selections.chunks(selection_length),
             };
             for (stripe, sums) in (0..plan.part_stripe_count).zip(&mut sums) {
                 let position = Position { product, stripe };
                 let [words, next_words] = &mut self.table_buffers;
                 let words = &table.get_single_term(stripe).unwrap_or(S::as_words(words))[..group_count * STRIPE_WIDTH];
                 let operands = simd.prepare_operands(words, &mut self.operand_buffer);
-                let mut step = Step::<S, VECTORS> {
+                let mut step = Step::<S> {
                     selections: selections.clone(),
                     group_count,
                     operands,
@@ -197,7 +205,7 @@ impl<'a, S: Simd> RowProduct<'a, S> {
                             simd,
                             operand,
                             vector,
-                            &mut next_selections[vector * group_count..][..group_count],
+                            &mut next_selections[vector * selection_length..][..selection_length],
                         );
                     }
                 }

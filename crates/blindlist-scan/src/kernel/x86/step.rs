@@ -1,8 +1,8 @@
 //! One step of the row product: every key vector of a Strassen product times one stripe.
 
-use super::Simd;
 use super::multiply::{CACHE_LINE_SIZE, MAX_TERM_COUNT, Multiplication, Prefetch, Sum, prefetch_line};
 use super::strassen::Part;
+use super::{Simd, TILE_VECTOR_COUNT};
 use crate::layout::{STRIPE_WIDTH, Word};
 
 /// Multiplications between the prefetch of their sums and their use.
@@ -42,18 +42,18 @@ impl<'a> Operand<'a> {
     }
 }
 
-/// The multiplications of a step that have not run yet. Each takes `VECTORS` key vectors.
-pub(super) struct Step<'a, S: Simd, const VECTORS: usize> {
-    /// Each chunk starts with the `group_count` selection vectors of one key vector.
+/// The multiplications of a step that have not run yet. Each takes `TILE_VECTOR_COUNT` key vectors.
+pub(super) struct Step<'a, S: Simd> {
+    /// Each chunk starts with the selection of one key vector for `group_count` groups.
     pub selections: std::slice::Chunks<'a, S::Vector>,
     pub group_count: usize,
     pub operands: &'a [S::Operand],
-    pub sums: std::slice::IterMut<'a, [[S::Vector; STRIPE_WIDTH]; VECTORS]>,
+    pub sums: std::slice::IterMut<'a, [[S::Vector; STRIPE_WIDTH]; TILE_VECTOR_COUNT]>,
     /// Arrays that later steps will read. Each multiplication fetches one.
     pub prefetches: &'a [*const u8],
 }
 
-impl<'a, S: Simd, const VECTORS: usize> Step<'a, S, VECTORS> {
+impl<'a, S: Simd> Step<'a, S> {
     /// Returns a step without multiplications.
     pub fn empty() -> Self {
         Self { selections: [].chunks(1), group_count: 0, operands: &[], sums: [].iter_mut(), prefetches: &[] }
@@ -86,7 +86,7 @@ impl<'a, S: Simd, const VECTORS: usize> Step<'a, S, VECTORS> {
     }
 
     #[inline(always)]
-    fn take_multiplication(&mut self) -> Option<(Multiplication<'a, S, VECTORS>, Prefetch)> {
+    fn take_multiplication(&mut self) -> Option<(Multiplication<'a, S, TILE_VECTOR_COUNT>, Prefetch)> {
         let sums = self.sums.next()?;
         let later_sums = std::ptr::from_ref(sums).wrapping_add(SUM_PREFETCH_DISTANCE).cast::<u8>();
         for offset in (0..size_of_val(sums)).step_by(CACHE_LINE_SIZE) {
@@ -96,9 +96,9 @@ impl<'a, S: Simd, const VECTORS: usize> Step<'a, S, VECTORS> {
             Some(&address) => Prefetch::stream(address),
             None => Prefetch::spread(later_sums, 0, 1),
         };
-        let mut selections: [&[S::Vector]; VECTORS] = [&[]; _];
+        let mut selections: [&[S::Vector]; TILE_VECTOR_COUNT] = [&[]; _];
         for selection in &mut selections {
-            *selection = &self.selections.next()?[..self.group_count];
+            *selection = &self.selections.next()?[..self.group_count * S::DIGIT_COUNT];
         }
         let sums = sums.each_mut().map(|sums| &mut sums[..]);
         Some((Multiplication { selections, operands: self.operands, sums }, prefetch))

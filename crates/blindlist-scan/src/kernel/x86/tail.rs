@@ -1,7 +1,7 @@
 //! Multiplies by the definition, right after the expansion, while the selection vectors are in the L1 cache.
 
+use super::Simd;
 use super::multiply::{Multiplication, Prefetch};
-use super::{Selection, Simd};
 use crate::layout::{Layout, STRIPE_WIDTH};
 
 /// The words of a leaf that the row product leaves out: the rows from `first_column` on, and the Merkle nodes.
@@ -17,8 +17,8 @@ impl<S: Simd> Tail<'_, S> {
     pub fn multiply<const VECTORS: usize>(
         &self,
         simd: S,
-        selections: [&Selection<S>; VECTORS],
-        folded: [&Selection<S>; VECTORS],
+        selections: [&[S::Vector]; VECTORS],
+        folded: [&[S::Vector]; VECTORS],
         mut sums: [&mut [S::Vector]; VECTORS],
         prefetch: &mut Prefetch,
     ) {
@@ -28,16 +28,21 @@ impl<S: Simd> Tail<'_, S> {
                 let mut operands = self.operands;
                 for segment in &self.layout.segments {
                     let group_count = segment.group_count();
-                    let (mut column, selections) = match segment.level {
-                        0 => (self.first_column, selections.map(|selection| &selection[..])),
-                        _ => (0, folded.map(|folded| &folded[group_count..2 * group_count])),
+                    let length = group_count * S::DIGIT_COUNT;
+                    let (first_column, selections) = match segment.level {
+                        0 => (self.first_column, selections),
+                        _ => (0, std::array::from_fn(|vector| &folded[vector][length..2 * length])),
                     };
-                    while column < segment.stored_width {
+                    for column in (first_column..segment.stored_width).step_by(STRIPE_WIDTH) {
                         let width = STRIPE_WIDTH.min(segment.stored_width - column);
                         let operands = operands.split_off(..width * group_count).expect("stripes are consecutive");
-                        let sums = sums.each_mut().map(|sums| &mut sums[segment.answer_offset + column..][..width]);
-                        Multiplication { selections, operands, sums }.compute(simd, prefetch.take(group_count));
-                        column += width;
+                        // `array::map` is not inlined here, and would cost a call for each stripe.
+                        let mut stripe_sums: [&mut [S::Vector]; VECTORS] = std::array::from_fn(|_| Default::default());
+                        for (stripe_sums, sums) in stripe_sums.iter_mut().zip(&mut sums) {
+                            *stripe_sums = &mut sums[segment.answer_offset + column..][..width];
+                        }
+                        Multiplication { selections, operands, sums: stripe_sums }
+                            .compute(simd, prefetch.take(group_count));
                     }
                 }
             },
