@@ -7,10 +7,10 @@ use blindlist_protocol::{DeploymentSpec, Generation, OperatorSettings};
 use blindlist_scan::{Backend, BenchmarkOptions, BenchmarkReport, run_benchmark};
 use blindlist_table::{ROW_SIZE, SUBTABLE_COUNT};
 
-/// CPU seconds per slot, measured with 1,400-byte datagrams; `docs/scaling.md` has the method.
-const FRONTEND_SECONDS_PER_SLOT: f64 = 15e-6;
+/// CPU seconds per slot on a client link with one slot per request; `docs/scaling.md` has the measurement.
+const FRONTEND_SECONDS_PER_SLOT: f64 = 50e-6;
 /// CPU seconds per slot on each end of a link between a frontend and a worker.
-const LINK_SECONDS_PER_SLOT: f64 = 1e-6;
+const LINK_SECONDS_PER_SLOT: f64 = 1.6e-6;
 /// Large enough that each thread's part of a slice outweighs the cost of starting a scan.
 const PLAN_RECORDS_PER_THREAD: u64 = 250_000;
 const PLAN_BATCH_SIZE: usize = 2048;

@@ -138,7 +138,7 @@ impl fmt::Display for Report {
         )?;
         write_row(
             "capacity",
-            format_args!("{:.0} slots/s, {:.0} clients per CPU", self.max_slots_per_second, self.max_clients_per_cpu),
+            format_args!("{:.0} slots/s, {:.1} clients per CPU", self.max_slots_per_second, self.max_clients_per_cpu),
         )?;
         write_row("cells", format_args!("{cell_count}, each on {} machines", self.machines_per_cell))?;
         write_row(
