@@ -21,3 +21,11 @@ tell 5 x 1,100 bytes from 1 x 5,500, so the audit finds the stride at which the 
 
 On a real capture (`.ci/checks/traffic-audit`: 202 links, 32 s, 10 times overload, six faults, on a heavily loaded
 machine) it counted 95,356 identical ticks, 1,506 missing ones and no violation.
+
+## A stall that a slower link did not notice
+
+In a run at 16M records, one of 62 captures was reported as violated: a frontend's virtual machine stalled in the middle of
+a tick, and 20 of its 25 ms links were silent for 82 ms. Every one of its worker links had the same 4,780 ticks and one
+missing tick. Its 100 ms links to the stores had no gap, and the rule took that as proof that the sender was running. A link
+now testifies only for gaps of more than three of its own ticks. The capture was not kept, so the corrected rule was tested
+on a synthetic copy of that pattern.

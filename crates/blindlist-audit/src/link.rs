@@ -6,7 +6,7 @@ use crate::{Interval, LinkReport, Verdict, Violation, ViolationKind};
 
 /// A gap of more ticks than this has a missing tick.
 const MIN_GAP: f64 = 1.5;
-/// A sender that keeps its schedule on another link for this many of this link's ticks was neither paused nor dead.
+/// A sender that keeps its schedule on another link for this many ticks of both links was neither paused nor dead.
 const MIN_SILENCE: f64 = 3.0;
 /// A restart shifts a schedule. More shifts than this fraction of the ticks mean that the link has no schedule.
 const MAX_PHASE_CHANGE_RATIO: f64 = 0.05;
@@ -71,7 +71,9 @@ impl LinkReport {
     }
 
     /// Reports each period in which this link is silent although its sender runs for all of one of `sender_runs`.
-    pub(crate) fn check_silence(&mut self, sender_runs: &[Interval]) {
+    ///
+    /// Those runs are of links with `sender_tick_ms`. A stall between two of their ticks does not interrupt them.
+    pub(crate) fn check_silence(&mut self, sender_runs: &[Interval], sender_tick_ms: f64) {
         let starts = [f64::NEG_INFINITY].into_iter().chain(self.runs.iter().map(|run| run.end));
         let ends = self.runs.iter().map(|run| run.start).chain([f64::INFINITY]);
         let gaps: Vec<_> = starts.zip(ends).collect();
@@ -80,7 +82,7 @@ impl LinkReport {
             for run in sender_runs[first_index..].iter().take_while(|run| run.start < gap_end) {
                 let start = run.start.max(gap_start);
                 let seconds = run.end.min(gap_end) - start;
-                if seconds > MIN_SILENCE * self.tick_ms / 1000.0 {
+                if seconds > MIN_SILENCE * self.tick_ms.max(sender_tick_ms) / 1000.0 {
                     self.add_violation(start, ViolationKind::SilentWhileRunning { seconds });
                 }
             }

@@ -188,13 +188,16 @@ fn check_links(links: &BTreeMap<LinkKey, Vec<Burst>>, options: &AuditOptions) ->
 }
 
 fn check_senders(links: &mut BTreeMap<LinkKey, LinkReport>) {
-    let mut runs_by_sender = BTreeMap::<SocketAddr, Vec<Interval>>::new();
+    let mut runs_by_sender = BTreeMap::<SocketAddr, BTreeMap<u64, Vec<Interval>>>::new();
     for ((source, _), link) in links.iter() {
-        runs_by_sender.entry(*source).or_default().extend(&link.runs);
+        let runs_by_tick = runs_by_sender.entry(*source).or_default();
+        runs_by_tick.entry(link.tick_ms.round() as u64).or_default().extend(&link.runs);
     }
-    runs_by_sender.values_mut().for_each(merge_intervals);
+    runs_by_sender.values_mut().flat_map(BTreeMap::values_mut).for_each(merge_intervals);
     for ((source, _), link) in links.iter_mut().filter(|(_, link)| !link.is_client_link && !link.runs.is_empty()) {
-        link.check_silence(&runs_by_sender[source]);
+        for (&tick_ms, runs) in &runs_by_sender[source] {
+            link.check_silence(runs, tick_ms as f64);
+        }
     }
 }
 

@@ -162,3 +162,13 @@ fn short_or_shapeless_captures_do_not_pass() {
     assert_eq!(audit_link(create_ticks(0..5, 0.0)).get_exit_code(), 3);
     assert_eq!(audit_link((0..100).map(|tick| (tick as f64, 1, 500 + tick)).collect()).get_exit_code(), 1);
 }
+
+#[test]
+fn stall_between_the_ticks_of_a_slower_link_is_not_a_violation() {
+    let slow_link: Vec<_> = (0..50).map(|tick| (f64::from(4 * tick) + 3.9, 1, 500)).collect();
+    for (resume_tick, expected) in [(103, Verdict::ConstantWithGaps), (114, Verdict::Violated)] {
+        let interrupted = [create_ticks(0..100, 0.95), create_ticks(resume_tick..200, 0.95)].concat();
+        let report = audit_links(&[(1, 2, slow_link.clone()), (1, 3, interrupted)], &AuditOptions::default());
+        assert_eq!(report.verdict, expected, "resume_tick={resume_tick}");
+    }
+}
