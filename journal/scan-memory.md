@@ -16,14 +16,15 @@ Ratios are medians of adjacent runs in one process, as in [scan-strassen](scan-s
 | All changes, against the first kernel | 1.43 at `k = 13`, 1.48 at `k = 8`, 1.41 at 32 keys |
 
 With the slice replaced by one cached leaf, the kernel is only 1.03 times faster. Memory latency is hidden, and
-the rest of the distance to the limit is the expansion. Huge pages were used from the start, and their own gain was not
-measured.
+the rest of the distance to the limit is the expansion. Huge pages were used from the start, and add 6%
+([scan-narrow-rows](scan-narrow-rows.md)).
 
 **The upper Merkle levels.** Above level 6 a leaf has fewer than 16 nodes per level, too few for the kernel's unit of
 two 8-row groups. Repeating each ancestor beside the 16 nodes of level 6 makes all upper levels one small matrix. It costs
 under 1% of memory and work, and needs no code for single bits. Encoded slices and patches hold each node once.
 
-**Threads.** A static split waits for the slowest core. Threads instead claim runs of leaves, half of an equal share of
-what remains, so that runs are long while consecutive leaves share tree nodes and short at the end. Each thread that
+**Threads.** A static split waits for the slowest core. Threads first claimed runs of leaves, half of an equal share of
+what remains, so that runs were long while consecutive leaves share tree nodes and short at the end.
+[Work stealing](scan-narrow-rows.md) replaced that. Each thread that
 joins a block packs its keys and adds its answers, which costs about as much as two leaves. Scans of only a few leaves
 per thread therefore scale badly: see the 32-thread figures in [scan-results](scan-results.md).

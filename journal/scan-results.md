@@ -1,71 +1,84 @@
 # Scan kernel results
 
-Commit `8f18a9b` against the tag `baseline`, run alternately. Every answer was verified against the Merkle roots.
+Commit `781c258` against the tag `baseline`. A slot is both keys of a lookup, with proofs, against all `k` data slices.
 
 ```sh
 cargo run --release -p blindlist-scan --example bench_scan -- RECORDS BATCH THREADS BACKEND DATA_SHARDS SECONDS
 cargo run --release -p blindlist-scan --example bench_coding -- 16000000
 ```
 
-`blindlist bench scan` runs the same function. A slot is both keys of a lookup, with proofs, against all `k` data
-slices. Each figure is the median of the runs' median batches, with the range of those medians in parentheses.
+`blindlist bench scan` runs the same function, and verifies every answer against the Merkle roots. For the first two
+tables, the versions were instead linked into one program. They scanned the same random slice alternately with new keys
+in each run, their answers were compared, and the time was multiplied by the `2k` slices of a slot.
 
-The **issue limit** is the measured `gf2p8affineqb` rate times 512 bytes, divided by the bytes of the rows. It leaves
-out the proofs, which are 3.6% more work for whole rows. The **probe** is the design's prototype kernel on 2^20 x 256
-bytes, without proofs; it reports the best of four batches.
+The **issue limit** is the `gf2p8affineqb` rate of one vCPU, measured before each run, times 512 bytes and the threads,
+divided by the bytes of the rows. It leaves out AES and proofs. With them, the roofline is 80% of it at `k = 13` and 86%
+at `k = 8` ([scan-narrow-rows](scan-narrow-rows.md)).
 
-## Zen 5, one vCPU
+## Zen 5
 
-AMD EPYC family 26, a virtual machine with 32 vCPUs, Rust 1.95. The host was shared and the machine was busy with
-other builds and tests. A busy sibling hyperthread costs up to 45%, which explains the wide ranges.
+AMD EPYC family 26, a virtual machine with 32 vCPUs, Rust 1.95, threads pinned. The host was shared and the machine was
+busy with other builds and tests, which explains the wide ranges. Rates are slots/s: the median run, then the slowest
+and the fastest. The ratio is the median over adjacent runs, and is more reliable than the ratio of the medians.
 
-**1M records**, five runs. The issue limit was 12,490 slots/s (12,380 to 12,740).
+Backend `avx512-gfni`:
 
-| Backend | `k` | Batch | Slots/s | Of the limit | Baseline |
-|---|---|---|---|---|---|
-| `avx512-gfni` | 1 | 4,096 | 10,078 (7,129 to 11,580); fastest batch 12,607 | 81% (57 to 93); 101% | 7,863 (7,185 to 9,298) |
-| | 1 | 512 | 9,989 (6,437 to 10,442) | 80% | 7,762 (5,075 to 9,147) |
-| | 8 | 4,096 | 9,066 (7,002 to 9,147) | 73% | 5,391 (4,718 to 6,890) |
-| | 8 | 512 | 6,792 (5,428 to 9,574) | 54% | 6,150 (4,172 to 7,131) |
-| | 13 | 4,096 | 8,007 (7,014 to 8,715) | 64% | 5,392 (4,620 to 5,617) |
-| | 13 | 512 | 7,707 (7,182 to 8,503) | 62% | 5,134 (4,630 to 5,695) |
-| `avx2-gfni` | 1 | 4,096 | 4,424 (3,237 to 5,420) | | |
-| | 13 | 512 | 3,741 (2,147 to 3,875) | | |
-| `avx2` | 1 | 4,096 | 2,510 (2,173 to 2,694) | | |
-| | 13 | 512 | 1,495 (1,396 to 1,747) | | |
-| `portable` | 1 | 128 | 168 (116 to 217) | | |
+| vCPUs | Records | `k` | Batch | Runs | Slots/s | Issue limit | Of the limit | Baseline | Ratio |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 1M | 1 | 4,096 | 15 | 8,777 (5,937 to 11,052) | 11,124 | 79% | 6,035 (4,882 to 7,606) | 1.45 |
+| 1 | 1M | 8 | 2,048 | 108 | 5,815 (3,973 to 6,722) | 11,088 | 52% | 4,464 (3,506 to 5,108) | 1.31 |
+| 1 | 1M | 13 | 512 | 701 | 7,438 (2,475 to 9,041) | 12,345 | 60% | 4,566 (1,900 to 6,524) | 1.50 |
+| 1 | 1M | 13 | 4,096 | 76 | 5,248 (4,275 to 6,493) | 10,782 | 49% | 3,658 (2,882 to 4,082) | 1.45 |
+| 1 | 16M | 1 | 4,096 | 3 | 443 (435 to 600) | 669 | 66% | 310 (309 to 483) | 1.41 |
+| 1 | 16M | 8 | 1,024 | 24 | 515 (472 to 568) | 773 | 67% | 368 (302 to 415) | 1.40 |
+| 1 | 16M | 8 | 10,000 | 4 | 487 (478 to 539) | 765 | 64% | 355 (253 to 385) | 1.40 |
+| 1 | 16M | 13 | 512 | 56 | 433 (221 to 522) | 757 | 57% | 263 (137 to 343) | 1.55 |
+| 1 | 16M | 13 | 4,096 | 13 | 431 (371 to 522) | 774 | 56% | 305 (217 to 336) | 1.50 |
+| 4 | 1M | 1 | 4,096 | 27 | 30,376 (21,072 to 35,287) | 47,968 | 63% | 23,614 (19,864 to 26,482) | 1.30 |
+| 4 | 1M | 8 | 2,048 | 235 | 22,690 (7,142 to 29,352) | 45,445 | 50% | 16,571 (3,880 to 22,765) | 1.34 |
+| 4 | 1M | 13 | 512 | 1,054 | 19,270 (2,904 to 27,149) | 45,222 | 43% | 13,639 (1,087 to 19,042) | 1.41 |
+| 4 | 16M | 1 | 4,096 | 5 | 2,869 (2,496 to 3,050) | 3,233 | 89% | 2,196 (2,105 to 2,350) | 1.31 |
+| 4 | 16M | 8 | 1,024 | 62 | 1,738 (1,199 to 1,996) | 2,919 | 60% | 1,227 (978 to 1,469) | 1.42 |
+| 4 | 16M | 8 | 10,000 | 8 | 1,547 (1,378 to 1,805) | 2,952 | 52% | 1,103 (985 to 1,240) | 1.43 |
+| 4 | 16M | 13 | 512 | 175 | 1,550 (710 to 2,039) | 2,858 | 54% | 1,031 (712 to 1,320) | 1.49 |
+| 4 | 16M | 13 | 4,096 | 22 | 1,549 (1,131 to 1,776) | 3,049 | 51% | 1,032 (842 to 1,199) | 1.48 |
 
-**Peers**, on the same vCPU between those runs, over 2^28 bytes.
+The 16M whole-row figure for one vCPU has only three runs: 435, 443 and 600. The previous commit's kernel had 428, 575
+and 607 beside them, and 92% of the limit on a quieter host.
+
+The AVX2 backends on one vCPU. The baseline has only the portable kernel for such CPUs, at about 150 slots/s at 1M.
+
+| Backend | Records | `k` | Batch | Runs | Slots/s | Of the 512-bit limit |
+|---|---|---|---|---|---|---|
+| `avx2` | 1M | 1 | 4,096 | 9 | 2,295 (1,818 to 2,485) | 19% |
+| `avx2` | 1M | 13 | 512 | 3 series | 1,262, 1,499, 1,115 | 10 to 12% |
+| `avx2` | 16M | 8 | 1,024 | 11 | 104 (80 to 113) | 14% |
+| `avx2` | 16M | 13 | 512 | 35 | 97 (56 to 109) | 12% |
+| `avx2-gfni` | 16M | 13 | 512 | 39 | 198 (129 to 232) | 26% |
+
+M4RI, run before each of the three series, gave 943, 968 and 835 slots/s.
+
+The **probe** is the design's prototype kernel on 256-byte rows, without proofs. It ran three times, in its own process,
+within minutes of the runs above. Each figure is the best of four batches, with the worst in parentheses, so it is not
+comparable with a median.
+
+| vCPUs | Bytes of | Batch | Slots/s |
+|---|---|---|---|
+| 1 | 1M records | 4,096 | 9,035 (7,014), 9,116 (8,906), 8,547 (6,712) |
+| 1 | 16M records | 1,024 | 575 (518), 503 (488), 574 (535) |
+| 4 | 1M records | 4,096 | 23,153 (22,558), 35,603 (33,282), 34,475 (29,406) |
+| 4 | 16M records | 2,048 | 2,290 (1,933), 2,410 (1,524), 2,356 (1,673) |
+
+## Peers
+
+One Zen 5 vCPU over 2^28 bytes, in an earlier series with commit `8f18a9b`. The scan then gave 10,078 slots/s (7,129 to
+11,580) on whole rows, `avx2` 2,510 (2,173 to 2,694), and the issue limit was 12,490.
 
 | Code | What was timed | Per second |
 |---|---|---|
 | Probe | Expansion and scan | 9,165 (7,588 to 10,358) |
 | M4RI 20200125 (Debian), the faster of `mzd_mul` and `mzd_mul_m4rm` | Only the product, 4,096 x 131,072 x 8,192 bits, counted twice for a slot | 1,062 (1,047 to 1,096) |
 | dpf-cpp `14bafa2`, `-O3 -march=native`, its fastest `answer_pir` | `EvalFull8` once, then 8 stores of 2^20 x 32 bytes; answers checked | 78 (75 to 98) |
-
-**16M records**, three runs. The issue limit, measured once per run, was 707, 809 and 674 slots/s.
-
-| `k` | Batch | Slots/s | Of that run's limit | Baseline |
-|---|---|---|---|---|
-| 1 | 4,096 | 649, 649, 666; fastest batch 762 | 92%, 80%, 99% | 431, 528, 455 |
-| 13 | 512 | 415, 482, 405 | 59%, 60%, 60% | 277, 271, 247 |
-
-## Zen 5, four vCPUs
-
-1M records, three runs. The all-busy issue limit of the four was 46,700 slots/s. The other vCPUs were in use, so there
-is no figure for all 32.
-
-| | Slots/s | Of the limit | Baseline |
-|---|---|---|---|
-| `k = 1`, batch 4,096 | 33,614 (25,653 to 34,188) | 72% | 24,145 (22,950 to 26,081) |
-| `k = 13`, batch 512 | 20,181 (17,978 to 20,515) | 43% | 13,234 (10,610 to 13,850) |
-| Probe | 24,866 (22,306 to 27,396) | 53% | |
-
-With a busy loop on one of the four, whole rows fell from 32,059 to 24,518 slots/s (22,272 to 27,521), which is 76% where
-88% of the CPU remained. A descheduled thread keeps its run of leaves until its next time slice. The probe's best batch
-was then 20,755, and its worst 14,868.
-
-Claiming the next leaf early, so that the first leaf of a run is prefetched too, gave 1.02 at `k = 13` and was not kept.
 
 ## Zen 3, which has no GFNI
 
@@ -83,6 +96,10 @@ the portable kernel there: 145 slots/s (112 to 154) at 1M records.
 
 32 threads give 16 to 20 times one thread per byte, as expected if the vCPUs are the hyperthreads of 16 cores. The
 exception is 512 keys at 1M, where a thread gets 4 leaves per scan. Workers that small should have few threads.
+
+Commit `781c258` is not measurably faster there. At 1M records, `k = 13` and 512 keys, one thread gave 1,436, 1,433 and
+1,241 slots/s, against 1,230, 1,331 and 1,134 before, with the same fastest batch. With 32 threads and 8,192 keys it gave
+19,739 to 21,818 against 16,386 to 21,508, and at `k = 8` 22,014 to 27,062 against 24,803 to 26,094.
 
 ## Around the scan
 
@@ -106,9 +123,9 @@ cross toolchain available) and `--ignore-rust-version`. Speed was not measured.
 
 | Target | Result |
 |---|---|
-| At least 0.8 times the probe | Met: 1.10 |
-| One core at 90% of the issue limit | Only with whole rows and an idle sibling. The medians are 81% at 1M and 92% at 16M |
-| Past the issue limit | Not shown. The fastest batch equals it, which is about 4% above it once the proofs are counted |
-| The same for the workers' shapes | Missed: 54 to 73%, and 79% in the fastest batch. At `k = 13` the expansion takes 23% and the proofs and padding 11% on top of the rows, and [Strassen](scan-strassen.md) does not pay |
-| All cores at 90% | Missed on four shared vCPUs (72%); not measured on a whole GFNI machine |
-| `avx2` at twice the best public code (0.22 times the probe) | Met for whole rows: 2.4 times M4RI, 0.27 times the probe. At `k = 13` it is 1.4 times M4RI |
+| At least 0.8 times the probe | Met on whole rows: at 1M the median run is 0.97 times the probe's best batch |
+| One core at 90% of the issue limit | Only with whole rows and an idle sibling. The medians are 79% at 1M, and 66% to 92% at 16M in two series |
+| Past the issue limit | Not shown. The fastest runs on whole rows equal it |
+| The same for the workers' shapes | Missed: 56 to 67% at 16M, where AES and proofs cap it at 80 to 86%. [Strassen does not pay](scan-narrow-rows.md) |
+| All cores at 90% | Missed on four shared vCPUs: 89% on whole rows at 16M, and 51 to 60% for the workers' shapes. Not measured on a whole GFNI machine |
+| `avx2` at twice the best public code (0.22 times the probe) | Met for whole rows: 2.4 times M4RI, 0.25 times the probe. Missed at `k = 13`: 1.3 to 1.5 times M4RI |
