@@ -12,6 +12,8 @@ use super::files::{FileName, HistoryError};
 use crate::Resources;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The duration of a failed write includes any time for which the process was paused.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(20);
 /// Multiplies the duration of a failed write, so that a snapshot that does not fit leaves the disk to other writes.
 const RETRY_DELAY_FACTOR: u32 = 8;
 
@@ -126,7 +128,7 @@ impl DurableWrite {
                 Some(Ok(())) => return true,
                 Some(Err((files, error))) => {
                     jobs.report_disk_error(&error);
-                    let delay = MIN_RETRY_DELAY.max((now - *start_time) * RETRY_DELAY_FACTOR);
+                    let delay = ((now - *start_time) * RETRY_DELAY_FACTOR).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
                     self.attempt = Attempt::Waiting(now + delay, files);
                 }
                 None => {}
