@@ -109,6 +109,11 @@ impl Replica {
     pub fn install_loaded(&mut self, loaded: Loaded) -> Option<Delegated<Ballot>> {
         for (file, error) in &loaded.damaged_files {
             self.jobs.report_damaged_file(*file, error);
+            // A snapshot that the history does not need is never replaced, and would be reported at every start.
+            if file.kind == files::FileKind::Snapshot {
+                let file = *file;
+                self.jobs.spawn_disk(move |disk| file.read_or_remove(disk).is_ok());
+            }
         }
         let (staged, ballot) = loaded.staged.unzip();
         (self.pipeline.saved, self.pipeline.staged, self.pipeline.summary) = (loaded.saved, staged, loaded.summary);
