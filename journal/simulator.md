@@ -20,7 +20,7 @@ repeat.
   validities, so that hid any fault of one operator: a code review found one (a witness with an old disk) that 2,000
   seeds had not.
 - **Planted bugs** wrap a disk, generator or clock where that suffices (6), and otherwise replace text in a temporary
-  copy of the source (11). All 17 are caught. Three of the source bugs show that a trap's scenario reaches its trap.
+  copy of the source (11). All 17 are caught. Two of the source bugs show that a trap's scenario reaches its trap.
 
 ## Bugs found in the product
 
@@ -33,6 +33,8 @@ All were losses of availability. No seed has produced a wrong answer, a lost ver
 | 9 seeds in 2,000 | No version was ever saved again | A publisher with one corrupt old delta reported no snapshot, so stores did not ask it for its staged delta; a corrupt staged file was never rewritten | A staged delta is always requested, and is rewritten from memory |
 | Up to 6 seeds in 2,000 | Every slot lost, also after the attack | A replayed status gave two clients one ticket, and each request displaced the other's session | A displaced session cannot use that ticket again |
 | 1 seed in about 4,000, malicious | A client never saw a new version again | A status that acknowledged a future request stayed the newest | Such a status is ignored |
+| 1 seed in 100,050 | A store stayed behind for over 90 s | A failed write is repeated after 8 times its duration, and that included a 12 s pause | The delay is at most 20 s |
+| 3 seeds in 100,050 | A corrupt snapshot stayed on the disk for ever | The loader reported it, but the history did not need it, so nothing replaced it | It is removed at start |
 
 The 1% loss scenario also failed at first, and passed once the reply backlog drained, a fault that `replay` had found
 a few minutes earlier.
@@ -52,3 +54,17 @@ a few minutes earlier.
   final phase now starts one check timeout after the overload.
 - Restarted clients filled a group's six leases, were refused admission, and rightly stopped sending (2 seeds in 10,000).
   The traffic checker now observes full groups, where it had assumed that six leases always suffice.
+- A flood replayed a datagram that a partition had dropped, which prolonged the session of a client's previous process.
+  The new process had the same address, so two links looked like one (1 seed in 100,050).
+- A snapshot was corrupted before its certificate had arrived, so the next start did not know the file (1 seed in
+  100,050). Such a file is unused, and the start after that removes it; a run now restarts corrupt stores twice.
+
+## Runs
+
+| Seeds | Failed | Notes |
+|---|---|---|
+| 0 to 1,999 | 67 | First run: three bugs of the product, the rest the simulator's |
+| 0 to 1,999 | 0 | After the fixes |
+| 0 to 9,999 | 3 | All three were the checkers' |
+| 10,000 to 27,999 | 0 | 92 to 211 s per 2,000 seeds on 28 shared vCPUs. The oldest answer was at 98.5% of the bound |
+| 100,000 to 200,049 | 6 | On 47 machines. Two bugs of the product, two of the simulator |

@@ -166,6 +166,7 @@ impl Injector {
             DiskFault::Old => disk.restore_image(&choose(&mut *self.random, &self.images[&host])),
             DiskFault::Corrupt => {
                 let name = disk.corrupt_file(&mut *self.random);
+                tracing::info!("corrupted {name:?} on {}", cluster.get_name(host));
                 damaged_files.extend(name.and_then(|name| disk.get_image().remove_entry(&name)));
             }
         }

@@ -215,6 +215,8 @@ impl Simulation {
         self.injector.restart_corrupt_stores(&mut self.cluster);
         self.wait_for_recovery()?;
         self.publish_update()?;
+        // A store learns of a file whose certificate arrived after its start only at the next start.
+        self.injector.restart_corrupt_stores(&mut self.cluster);
         self.wait_until("repair of every store", RECOVERY_TIMEOUT, |simulation| {
             !simulation.cluster.list_role(Role::Store).into_iter().any(|host| simulation.injector.is_damaged(host))
         })?;

@@ -67,7 +67,8 @@ impl Simulation {
                 Fault::Flood => {
                     records_datagrams = true;
                     self.traffic.flood_time = Some(self.cluster.get_time());
-                    false
+                    // A replay of a lost datagram prolongs the session of a client's previous process, at the same address.
+                    self.cluster.list_clients().into_iter().any(|client| self.cluster.get_start_count(client) > 1)
                 }
                 Fault::Overload(factor) => {
                     (self.workload.overload_factor, self.overload_time) = (*factor, Some(self.cluster.get_time()));

@@ -188,3 +188,24 @@ fn large_update_reaches_the_workers_before_its_predecessor_expires() -> TestResu
     simulation.run_for(BEYOND_FRESHNESS)?;
     simulation.finish()
 }
+
+#[test]
+fn write_that_fails_after_a_long_time_is_soon_repeated() -> TestResult {
+    let mut simulation = Simulation::start(11, Parameters::default())?;
+    let store = simulation.cluster().list_role(Role::Store)[0];
+    let get_status = |simulation: &Simulation| simulation.cluster().get_store_status(store).unwrap();
+    simulation.start_fault(Fault::Hosts(vec![store], HostFault::FullDisk(0)));
+    simulation.request_update(0);
+    simulation
+        .wait_until("failed write", 10 * SECOND, |simulation| get_status(simulation).replica.disk_error_count > 0)?;
+    // The next attempt is slow, and the process is paused while it runs.
+    let slow_jobs = simulation.start_fault(Fault::Hosts(vec![store], HostFault::SlowJobs(1000 * SECOND)));
+    simulation.run_for(SECOND)?;
+    simulation.end_fault(slow_jobs);
+    simulation.run_with_fault(Fault::Hosts(vec![store], HostFault::Pause), BEYOND_FRESHNESS)?;
+    simulation.run_for(SECOND)?;
+    simulation.end_all_faults();
+    let version = Some(simulation.get_saved_version());
+    simulation.wait_until("retry", 35 * SECOND, |simulation| get_status(simulation).saved_version >= version)?;
+    simulation.finish()
+}
