@@ -57,3 +57,11 @@ The review changed one of these tests itself, and the idle-versus-busy test chan
 |---|---|
 | `worker_with_wrong_data_is_named_and_left_out` (workers 1 and 5) | Accepted. It keeps every assertion and adds a worker of the second sub-table. With the partition left out of the worker's index again, it fails with `[1]` for `[5]`. |
 | `server_metrics_and_logs_are_the_same_for_an_idle_and_a_busy_client` (three rounds, no buckets) | Accepted. It is weaker by itself: one disturbed round hides a difference, and it sees only differences above 10% of a rate plus 20% of the check rate. The filter drops only the margin's buckets and keeps their sum and count. `reports_are_identical_for_idle_and_overloaded_clients` compares the buckets exactly, in simulated time. With a planted client that omits every second request without a real lookup, it fails: 80 to 83 answered slots/s idle, 111 to 166 busy. Real scan time that depended on the keys would show in neither test. |
+
+## Changes to the simulator's checkers
+
+Someone who did not write them read the changes that [simulator.md](simulator.md) lists under "Failures that were the
+simulator's", as described there and not line by line in the code. Each exempts behaviour that the docs state: no admission to
+a full group, refusals until an overloaded queue has drained, the freshness limit after two lost disks, and the daily scrub.
+None touches the checks for wrong answers, lost versions or leaks. Accepted. The exemption for replies to hellos does hide one
+real deviation, which the packet captures then found: see [final-check.md](final-check.md).

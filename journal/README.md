@@ -1,0 +1,67 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, what failed, and the choice.
+
+## Measurements
+
+- [Baseline](baseline.md)
+- [Scan kernel results](scan-results.md)
+- [Running the full list on many machines](fleet-runs.md)
+
+## Trade-offs
+
+- [Erasure coding, replication or no redundancy; the choice of k, m and partitions](erasure-coding.md)
+- [Batch size against wait](batch-size.md)
+- [One or two frontends per client](frontends-per-client.md)
+- [Two, four or eight records per row](records-per-row.md)
+
+## Scan
+
+- [The DPF: a half-tree with 1,024-row leaves](dpf-half-tree.md)
+- [Loop order, prefetching and threads](scan-memory.md)
+- [Where the time goes on narrow rows](scan-narrow-rows.md)
+- [Using the execution ports that GFNI leaves idle](scan-overlap.md)
+- [The innermost loop of each backend](scan-register-tiles.md)
+- [Strassen's algorithm in the scan](scan-strassen.md)
+
+## Table and feeds
+
+- [Merkle hash function](table-merkle-hash.md)
+- [Cuckoo placement and updates](table-placement.md)
+- [Prefilter encoding](prefilter-encoding.md)
+- [Feed import](feed-import.md)
+
+## Links and the lookup path
+
+- [CPU time and memory of link cryptography](link-cryptography.md)
+- [Where a handshake travels](link-handshake.md)
+- [How a lane chooses what to send](link-lane.md)
+- [The UDP driver: batching, wake-ups and priorities](runtime-driver.md)
+- [Clients keep their own schedule, and frontends place them](schedules.md)
+- [Admission without agreement between frontends](admission.md)
+- [A fleet client's bytes](client-bytes.md)
+- [The client's CPU time and memory](client-cpu.md)
+- [Keeping demand away from the sending thread](client-queue.md)
+
+## Versions
+
+- [Agreement between two operators](versions-agreement.md)
+- [Storing and moving the history](versions-history.md)
+
+## Tools
+
+- [Long inputs through each interface](browser-batches.md)
+- [The extension's transport and its warning page](browser-extension.md)
+- [Moving an agent to a second generation](operations-generations.md)
+- [One site directory per party, and a manual that is its own test](operations-sites.md)
+- [Sizing profile `small`, and pacing `check`](small-profile-sizing.md)
+
+## Checks
+
+- [Independent check on separate machines](final-check.md)
+- [Load generator: sessions, time stamps and expected answers](load-generator.md)
+- [Independent check of the promises, on one machine](load-independent-check.md)
+- [Independent review of the code](review-findings.md)
+- [Fuzzing the state machines](review-fuzzing.md)
+- [The traffic audit: from packets to ticks](runtime-audit.md)
+- [The deterministic simulator](simulator.md)
