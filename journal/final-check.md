@@ -12,9 +12,9 @@ the method and the figures, for commit `5734fad`. Two fixes to a store's disk ha
 | P2 exact answers; a client never goes back | 17,357,020 answers in three histories, each compared with its named version | Kept |
 | P3 durability; every version stays exportable | 96 versions from each of six stores, after a power loss of all six, a replaced store and a wiped publisher | Kept |
 | P4 freshness; a cut-off frontend refuses in time | With a 20 s bound, the clients of a cut-off group stopped at 13.2 s of staleness | Kept |
-| P5 constant traffic | 100 captures, 68.9 million ticks | **One deviation**, finding 1 |
+| P5 constant traffic | 99 captures, 68.9 million ticks | **One deviation**, finding 1 |
 | P6 overload and shard loss only delay or refuse | 2.2 times overload, and 4 of 16 workers lost: one result per check, a reason for each refusal | Kept |
-| Tolerated faults cause no refusal | 21 faults, 9 of them with 1% loss | Kept |
+| Tolerated faults cause no refusal | 21 faults, 10 of them with 1% loss | Kept |
 | An empty worker serves in 2 minutes, an empty store in 15 | 15 to 19 s, and 12 s, at 1M records | Kept |
 | Clock steps change neither answers nor rates | Steps of 1 h both ways; capture timestamps corrected by exactly that step | Kept |
 
@@ -27,12 +27,12 @@ the method and the figures, for commit `5734fad`. Two fixes to a store's disk ha
    trailer of the open session's tick, or state it as an exception. The audit's rule was left as it is.
 2. **A worker reports "not ready" during every update.** `is_caught_up` requires the newest version, although the worker still serves the
    previous one. One 0.5 s poll found 35 of 64 workers in that state. No lookup is affected.
-3. **Frontends are occasionally "not ready" for one poll** outside faults of their own: 5 times in 640 s, and 6 of 16 in one poll just
+3. **Frontends are occasionally "not ready" for one poll** outside faults of their own: 4 times in 640 s, and 6 of 16 in one poll just
    after the run. None of these came with a refusal. The 75 ms silence timeout for workers is the likely cause; that is not established.
 4. **A backlog drains slowly at 98% utilisation.** Refusals ended 0.8 s after the loss of 4 workers did, but waits stayed high for 80 s. After
    the overload, p99 fell from 1.66 s to 0.7 s in 40 s. "Recovery within seconds" holds for refusals, and for waits only with spare slots.
 5. **A client's queue overflows once when freshness returns.** After the 35 s cut, 2,981 checks were refused with `queue_full` and 135
-   with `timeout`, all of which had started by 0.4 s after the cut ended.
+   with `timeout`, all of which had started in the last 4 s of the cut or within 0.4 s after it.
 
 Weak points of the check: the full disk kept 76 KB free, so only one of its two stores saw `ENOSPC`. The first fault, a wiped publisher, was a
 `SIGKILL` and not a power loss, because its machine also recorded a history. A capture loses its last second in a power loss, and those of the
