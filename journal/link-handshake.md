@@ -45,3 +45,13 @@ a route that the test itself injected.
 
 Three deliberate bugs each fail the tests: a counter that does not advance after a trailer, keeping the sessions of an
 older incarnation, and keeping pending sessions after one is confirmed.
+
+## A reply beside a running session
+
+Packet captures of a one-way partition ([final-check.md](final-check.md)) showed 112 datagrams per tick on client links that
+have 111. The client heard nothing and sent hellos; the frontend answered each in a datagram of its own, while the old session's
+responses continued. It depended on no lookup, but it broke the promise of constant traffic, and the simulator had counted the
+reply as a new link.
+
+Ending the old session on a hello would let anyone who forges the client's address do so. Instead the hello names the abandoned
+session, and the reply takes the trailer room that its responses already keep for rekeys.

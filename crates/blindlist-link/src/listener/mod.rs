@@ -145,7 +145,7 @@ impl Listener {
         let has_hello = header.trailer_kind == TrailerKind::ClientHello;
         if !header.is_sealed {
             if has_hello {
-                let handled = self.handle_hello(now.time, source, header.get_trailer(datagram), datagram.len());
+                let handled = self.handle_hello(now.time, source, &header, datagram);
                 self.counters.record(handled);
             }
             return None;
@@ -201,6 +201,14 @@ impl Listener {
         let buffer = output.allocate_datagrams(socket, session.address, shape.datagram_size, shape.datagram_count);
         session.write_tick(now.time, buffer, shape, write);
         true
+    }
+
+    /// Records whether the owner sends to `session` in every tick. If so, those ticks carry the replies to a client that
+    /// has abandoned the session for a new handshake.
+    pub fn set_periodic(&mut self, session: SessionId, is_periodic: bool) {
+        if let Some(session) = self.get_session_mut(session) {
+            session.is_periodic = is_periodic;
+        }
     }
 
     /// Erases a session. A stale ID has no effect.
@@ -281,16 +289,26 @@ impl Listener {
         &mut self,
         now: Time,
         source: SocketAddr,
-        trailer: &[u8],
-        datagram_size: usize,
+        header: &Header,
+        datagram: &[u8],
     ) -> Result<(), DropCause> {
         // The response must not be larger than the datagram of an unvalidated address.
-        if datagram_size < MIN_DATAGRAM_SIZE {
+        if datagram.len() < MIN_DATAGRAM_SIZE {
             return Err(DropCause::Malformed);
         }
-        let (cookie, message) = trailer.split_at(COOKIE_SIZE);
+        let (cookie, message) = header.get_trailer(datagram).split_at(COOKIE_SIZE);
         let route = u32::from_le_bytes(read_array(&message[KEY_SIZE..]));
         let (connection_id, hello_digest) = self.assign_connection_id(source, message)?;
+        // While the session that the client has abandoned still gets its ticks, a reply beside them would change the link's
+        // count and bytes, so it rides in them.
+        let predecessor_index =
+            self.session_indices.get(&header.connection_id).map(|&index| index as usize).filter(|&index| {
+                self.slots[index].session.as_ref().is_some_and(|session| {
+                    session.is_periodic
+                        && session.can_send()
+                        && (session.address, session.get_route()) == (source, route)
+                })
+            });
         if !self.pending.contains_key(&connection_id) {
             let group = match self.admission.check_cookie(now, source.ip(), cookie, message) {
                 CookieCheck::Passed(group) => group,
@@ -298,6 +316,10 @@ impl Listener {
                     let mut trailer = [0; ECHO_SIZE + COOKIE_SIZE];
                     trailer[..ECHO_SIZE].copy_from_slice(&message[..ECHO_SIZE]);
                     trailer[ECHO_SIZE..].copy_from_slice(&cookie);
+                    if let Some(predecessor) = predecessor_index.and_then(|index| self.slots[index].session.as_mut()) {
+                        predecessor.successor_reply = Some(Box::new((TrailerKind::Cookie, trailer.to_vec())));
+                        return Ok(());
+                    }
                     return self.queue_cookie_reply(CookieReply { destination: source, route, trailer });
                 }
             };
@@ -311,9 +333,13 @@ impl Listener {
             self.admission.add_pending(group);
         }
         if let Some(pending) = self.pending.get_mut(&connection_id).filter(|pending| !pending.is_reply_queued) {
-            pending.is_reply_queued = true;
             pending.session.address = source;
-            self.queued_responses.push(connection_id);
+            if let Some(predecessor) = predecessor_index.and_then(|index| self.slots[index].session.as_mut()) {
+                predecessor.successor_reply = Some(Box::new((TrailerKind::Response, pending.response.to_vec())));
+            } else {
+                pending.is_reply_queued = true;
+                self.queued_responses.push(connection_id);
+            }
         }
         Ok(())
     }

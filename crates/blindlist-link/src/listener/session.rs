@@ -32,12 +32,26 @@ pub(super) struct Session {
     is_suspended: bool,
     channel: ClientChannel,
     other_phase: Option<Box<OtherPhase>>,
+    /// Whether the owner sends to this session in every tick.
+    pub is_periodic: bool,
+    /// The reply to the hello of this session's successor, which the next tick carries.
+    pub successor_reply: Option<Box<(TrailerKind, Vec<u8>)>>,
 }
 
 impl Session {
     pub(super) fn new(channel: ClientChannel, address: SocketAddr, connection_id: u32, hello_digest: u64) -> Self {
         let receive_time = channel.creation_time;
-        Self { address, connection_id, hello_digest, receive_time, is_suspended: false, channel, other_phase: None }
+        Self {
+            address,
+            connection_id,
+            hello_digest,
+            receive_time,
+            is_suspended: false,
+            channel,
+            other_phase: None,
+            is_periodic: false,
+            successor_reply: None,
+        }
     }
 
     pub(super) fn get_route(&self) -> u32 {
@@ -112,7 +126,12 @@ impl Session {
         self.other_phase
             .take_if(|other| other.response.is_none() && now - self.channel.creation_time >= PREVIOUS_KEY_LIFETIME);
         let response = self.other_phase.as_ref().and_then(|other| other.response.as_deref());
-        let trailer = response.map_or(Trailer::NONE, |bytes| Trailer { kind: TrailerKind::Response, bytes });
+        let successor_reply = self.successor_reply.take();
+        let trailer = match (successor_reply.as_deref(), response) {
+            (Some((kind, bytes)), _) => Trailer { kind: *kind, bytes },
+            (None, Some(bytes)) => Trailer { kind: TrailerKind::Response, bytes },
+            (None, None) => Trailer::NONE,
+        };
         self.channel.seal_tick(buffer, shape, trailer, write);
     }
 }

@@ -334,3 +334,26 @@ fn lost_request_is_retried_before_its_deadline() {
     assert_eq!(cluster.collect_results(Duration::from_millis(400)).answer_count, 1);
     assert_ne!(cluster.get_client_status(0).slots.lost, 0);
 }
+
+#[test]
+fn frontend_that_is_not_heard_sends_nothing_extra_to_its_reconnecting_client() {
+    for (mut cluster, tick) in [(start_reference(1, 13), TICK), (start_fleet(1, 13), 30 * SECOND)] {
+        cluster.world.run_for(2 * tick);
+        let frontend_index =
+            (0..2).find(|&index| cluster.get_frontend_report(Operator::A, index).lease_count == 1).unwrap();
+        let (frontend, client) = (cluster.get_host(Operator::A, Role::Frontend, frontend_index), cluster.clients[0].0);
+        let (sender, receiver) = std::sync::mpsc::channel();
+        cluster.world.set_send_observer(move |sent| {
+            if sent.host == frontend && sent.destination == ([10, 1, 0, 0], 1).into() {
+                sender.send((sent.datagram_size, sent.bytes.len())).unwrap();
+            }
+        });
+        cluster.world.partition_one_way(&[frontend], &[client]);
+        cluster.world.run_for((3 * SECOND).max(2 * tick));
+        assert!(!cluster.get_client_status(0).is_connected);
+        cluster.world.heal_partitions();
+        cluster.wait_until_ready(1, SECOND + 4 * tick);
+        let shapes: std::collections::BTreeSet<_> = receiver.try_iter().collect();
+        assert_eq!(shapes.len(), 1, "{shapes:?}");
+    }
+}
