@@ -12,7 +12,7 @@ the method and the figures, for commit `5734fad`. Two fixes to a store's disk ha
 | P2 exact answers; a client never goes back | 17,357,020 answers in three histories, each compared with its named version | Kept |
 | P3 durability; every version stays exportable | 96 versions from each of six stores, after a power loss of all six, a replaced store and a wiped publisher | Kept |
 | P4 freshness; a cut-off frontend refuses in time | With a 20 s bound, the clients of a cut-off group stopped at 13.2 s of staleness | Kept |
-| P5 constant traffic | 99 captures, 68.9 million ticks | **One deviation**, finding 1 |
+| P5 constant traffic | 99 captures, 68.9 million ticks | **Broken in one case**, and fixed afterwards: finding 1 |
 | P6 overload and shard loss only delay or refuse | 2.2 times overload, and 4 of 16 workers lost: one result per check, a reason for each refusal | Kept |
 | Tolerated faults cause no refusal | 21 faults, 10 of them with 1% loss | Kept |
 | An empty worker serves in 2 minutes, an empty store in 15 | 15 to 19 s, and 12 s, at 1M records | Kept |
@@ -25,6 +25,8 @@ the method and the figures, for commit `5734fad`. Two fixes to a store's disk ha
    had 350 bytes more in most ticks for 4 s (888 bursts). A pause gave 21 such bursts and a two-way partition 53. It leaks no lookup,
    but P5 says "whatever any other process does". The audit in CI has no one-way partition. Options: carry the response as a
    trailer of the open session's tick, or state it as an exception. The audit's rule was left as it is.
+   Commit `eea6007` chose the trailer. In profile `small` on one machine, with two frontends paused for 3.5 and 4 s and one partitioned, two captures
+   had 6 violations each before it and 0 after it. The one-way partition was not repeated on real processes.
 2. **A worker reports "not ready" during every update.** `is_caught_up` requires the newest version, although the worker still serves the
    previous one. One 0.5 s poll found 35 of 64 workers in that state. No lookup is affected.
 3. **Frontends are occasionally "not ready" for one poll** outside faults of their own: 4 times in 640 s, and 6 of 16 in one poll just
