@@ -24,7 +24,7 @@ repeat.
 
 ## Bugs found in the product
 
-All were losses of availability. No seed has produced a wrong answer, a lost version or a leak.
+All but one were losses of availability. No seed has produced a wrong answer, a lost version or a leak.
 
 | Found by | Symptom | Cause | Fix |
 |---|---|---|---|
@@ -34,6 +34,7 @@ All were losses of availability. No seed has produced a wrong answer, a lost ver
 | Up to 6 seeds in 2,000 | Every slot lost, also after the attack | A replayed status gave two clients one ticket, and each request displaced the other's session | A displaced session cannot use that ticket again |
 | 1 seed in about 4,000, malicious | A client never saw a new version again | A status that acknowledged a future request stayed the newest | Such a status is ignored |
 | 1 seed in 100,050 | A store stayed behind for over 90 s | A failed write is repeated after 8 times its duration, and that included a 12 s pause | The delay is at most 20 s |
+| Seed 300,549, of 1,500 further ones | **A validity 8.7 s beyond the bound** at one operator; no stale answer was seen | All its stores restarted while all three of the other operator came back with old disks. They learned the successor again, counted from then, and passed that validity on | A store that recovers through the other operator alone vouches only for its newest version. That also hit rolling restarts, where the other operator often answers first, so a store now waits 2 s for its own peers |
 | 3 seeds in 100,050 | A corrupt snapshot stayed on the disk for ever | The loader reported it, but the history did not need it, so nothing replaced it | It is removed at start |
 
 The 1% loss scenario also failed at first, and passed once the reply backlog drained, a fault that `replay` had found

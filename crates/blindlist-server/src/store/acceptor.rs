@@ -1,6 +1,7 @@
 //! A store's part in the agreement: its durable state, its recovery and its receipts.
 
 use std::io;
+use std::time::Duration;
 
 use blindlist_protocol::messages::replication::{Ballot, Recovery, ReplicaReport};
 use blindlist_protocol::{Delegated, NodeId, NodeSecret, Operator, Receipt, Role, VersionId, decode, encode};
@@ -13,6 +14,9 @@ use crate::replica::agreement::{Report, State, View};
 use crate::replica::files::{HistoryError, open_file, seal_file};
 use crate::replica::jobs::DurableWrite;
 use crate::replica::peers::get_proposal;
+
+/// How long after its start a store waits for a peer of its own operator before it recovers through the other alone.
+const OWN_WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The name of the file with the [`DurableState`], and of its format.
 const STATE_FILE: &str = "state";
@@ -155,9 +159,17 @@ impl Acceptor {
             return;
         };
         let get_report = |(operator, index)| replica.peers.get_report(NodeId::new(operator, Role::Store, index));
+        let has_own_witness = witnesses.iter().any(|&(operator, _)| operator == self.operator);
+        if !has_own_witness && !witnesses.is_empty() && now.time - self.start_time < OWN_WITNESS_TIMEOUT {
+            return;
+        }
         let reports: Vec<_> = witnesses.into_iter().filter_map(get_report).collect();
         let newest_held = self.durable.saved + u64::from(self.durable.staged.is_some());
         self.freshness.inherit_expiries(replica.trust.generation(), newest_held, self.start_time, &reports);
+        if !has_own_witness {
+            // The other operator alone is not trusted with the age of superseded versions: it may have old disks, or lie.
+            self.freshness.set_expiry(self.durable.saved, Time(0));
+        }
         self.freshness.record_newer_version(replica.history().get_newest_number(), now.time);
         self.is_caught_up = true;
         tracing::info!(version = self.durable.saved, "caught up");
