@@ -69,3 +69,5 @@ a few minutes earlier.
 | 0 to 9,999 | 3 | All three were the checkers' |
 | 10,000 to 27,999 | 0 | 92 to 211 s per 2,000 seeds on 28 shared vCPUs. The oldest answer was at 98.5% of the bound |
 | 100,000 to 200,049 | 6 | On 47 machines. Two bugs of the product, two of the simulator |
+| 300,000 to 301,499 | 1 | The validity beyond the bound, in the table above |
+| 300,000 to 302,999 | 0 | After that fix |
