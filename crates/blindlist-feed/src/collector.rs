@@ -59,13 +59,13 @@ impl<'a> Collector<'a> {
         Ok(())
     }
 
-    /// Sorts by hash, keeps the last entry of each hash, and checks the counts against `max_records`.
+    /// Sorts by hash, keeps one entry of each hash, and checks the counts against `max_records`.
     fn remove_duplicates(&mut self) -> Result<(), RefusalReason> {
         let get_prefix = |entry: &Entry| entry.hash.first_chunk().map(|&prefix| u64::from_be_bytes(prefix));
         self.entries.par_sort_by(|a, b| get_prefix(a).cmp(&get_prefix(b)).then_with(|| a.hash.cmp(&b.hash)));
         self.entries.dedup_by(|later, kept| {
             let is_duplicate = later.hash == kept.hash;
-            if is_duplicate {
+            if is_duplicate && later.supersedes(kept) {
                 std::mem::swap(later, kept);
             }
             is_duplicate

@@ -8,6 +8,19 @@ use serde::de::value::{Error as ValueError, StrDeserializer};
 use crate::location::{covers_public_suffix, parse_location, trim_padding};
 use crate::{ImportMode, ImportOptions, Operation, RefusalReason, SkipReason};
 
+/// Ranks records that have the same hash: the highest value wins, and the last of equal values.
+///
+/// The order is malware, phishing, unwanted, other. Within one threat type, a record with a `detail` ranks higher.
+pub fn get_specificity(threat_type: ThreatType, detail: &str) -> u8 {
+    let threat_rank = match threat_type {
+        ThreatType::Malware => 3,
+        ThreatType::Phishing => 2,
+        ThreatType::Unwanted => 1,
+        ThreatType::Other => 0,
+    };
+    2 * threat_rank + u8::from(!detail.is_empty())
+}
+
 /// A change in a fifth of the size of a [`Change`], which makes sorting cheaper.
 pub(crate) struct Entry {
     pub hash: [u8; 32],
@@ -15,9 +28,17 @@ pub(crate) struct Entry {
     pub threat_type: Option<ThreatType>,
     /// At most [`MAX_DETAIL_SIZE`].
     detail: Box<str>,
+    /// Whether the entry has an `op` field. Operations apply in input order.
+    has_operation: bool,
 }
 
 impl Entry {
+    /// Returns whether `self` wins over `earlier`, which has the same hash and precedes it in the input.
+    pub fn supersedes(&self, earlier: &Self) -> bool {
+        let get_rank = |entry: &Self| entry.threat_type.map(|threat_type| get_specificity(threat_type, &entry.detail));
+        self.has_operation || get_rank(self) >= get_rank(earlier)
+    }
+
     pub fn into_change(self) -> Change {
         let Some(threat_type) = self.threat_type else { return Change::Delete(self.hash) };
         Change::Upsert(Record::new(self.hash, threat_type, &self.detail).expect("add_fields checks the detail length"))
@@ -85,7 +106,7 @@ impl<'a> EntryBuffer<'a> {
 
     /// Adds an upsert with the default threat type and no detail.
     pub fn add_url(&mut self, url: &CanonicalUrl) -> Result<(), SkipReason> {
-        self.add_entry(url, Some(self.options.default_threat_type), "")
+        self.add_entry(url, Some(self.options.default_threat_type), "", false)
     }
 
     pub fn add_fields(&mut self, fields: &Fields<'_>) -> Result<(), SkipReason> {
@@ -105,9 +126,14 @@ impl<'a> EntryBuffer<'a> {
             let threat_type = threat_type.or(fields.implied_threat_type).unwrap_or(self.options.default_threat_type);
             (Some(threat_type), select_detail(fields)?)
         };
-        self.add_entry(&url, threat_type, detail)?;
+        self.add_entry(&url, threat_type, detail, operation.is_some())?;
         if fields.is_html_escaped && url_text.contains("&amp;") {
-            self.add_entry(&parse_location(&url_text.replace("&amp;", "&"))?, threat_type, detail)?;
+            self.add_entry(
+                &parse_location(&url_text.replace("&amp;", "&"))?,
+                threat_type,
+                detail,
+                operation.is_some(),
+            )?;
         }
         Ok(())
     }
@@ -117,6 +143,7 @@ impl<'a> EntryBuffer<'a> {
         url: &CanonicalUrl,
         threat_type: Option<ThreatType>,
         detail: &str,
+        has_operation: bool,
     ) -> Result<(), SkipReason> {
         // A delete is exempt, so that a public suffix that was once allowed can always be removed.
         if threat_type.is_some() && !self.options.allow_public_suffixes && covers_public_suffix(url) {
@@ -126,6 +153,7 @@ impl<'a> EntryBuffer<'a> {
             hash: hash_expression(url.as_entry_expression()),
             threat_type,
             detail: detail.into(),
+            has_operation,
         });
         Ok(())
     }

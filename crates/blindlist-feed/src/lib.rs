@@ -30,6 +30,7 @@ use std::path::{Path, PathBuf};
 use blindlist_table::ThreatType;
 
 use collector::Collector;
+pub use entry::get_specificity;
 pub use error::{ImportError, RefusalReason};
 pub use list_line::{ListLine, Operation};
 pub use report::{FeedFormat, FileSummary, Import, SkipReason, SkippedEntry};

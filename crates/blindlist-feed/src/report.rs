@@ -8,13 +8,14 @@ use serde::Serialize;
 
 /// An accepted import.
 pub struct Import {
-    /// One change per hash, in ascending hash order. Of several entries with one hash, the last in input order wins.
+    /// One change per hash, in ascending hash order. Of several entries with one hash, the highest
+    /// [`get_specificity`](crate::get_specificity) wins, except that an entry with `op` overrides all earlier ones.
     pub changes: Vec<Change>,
     /// The first skipped entries, in input order, at most `max_skipped_samples`.
     pub skipped: Vec<SkippedEntry>,
     /// Number of skipped entries, including those not in `skipped`.
     pub skipped_count: u64,
-    /// Number of valid entries that a later entry with the same hash superseded.
+    /// Number of valid entries that another entry with the same hash superseded.
     pub duplicate_count: u64,
     /// One summary per input file, in input order.
     pub files: Vec<FileSummary>,

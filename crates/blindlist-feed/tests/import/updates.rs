@@ -70,3 +70,44 @@ fn empty_update_must_be_explicit() {
     assert!(import_with_options("Not Found", &options).is_err());
     assert!(import_with_options("", &ImportOptions { mode: ImportMode::Replace, ..options }).is_err());
 }
+
+#[test]
+fn most_specific_duplicate_wins_in_any_order() {
+    let descending = [
+        (ThreatType::Malware, "loader"),
+        (ThreatType::Malware, ""),
+        (ThreatType::Phishing, "Bank"),
+        (ThreatType::Unwanted, "adware"),
+        (ThreatType::Other, "note"),
+        (ThreatType::Other, ""),
+    ];
+    let serialize = |(threat_type, detail)| serialize_lines(&[ListLine::new("a.test/", threat_type, detail)]);
+    for (index, &higher) in descending.iter().enumerate() {
+        for &lower in &descending[index + 1..] {
+            let (high, low) = (serialize(higher), serialize(lower));
+            let inputs = [
+                vec![high.clone() + &low],
+                vec![low.clone() + &high],
+                vec![high.clone(), low.clone()],
+                vec![low, high],
+            ];
+            for files in inputs {
+                for mode in [ImportMode::Replace, ImportMode::Update] {
+                    let readers = files.iter().map(|file| ("feed", file.as_bytes()));
+                    let import = import_readers(readers, &create_options(mode), &|_| {}).unwrap();
+                    assert_eq!(import.changes, [create_upsert("a.test/", higher.0, higher.1)], "files={files:?}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn explicit_upsert_overrides_a_more_specific_entry() {
+    let lines =
+        [ThreatType::Malware, ThreatType::Other].map(|threat_type| ListLine::new_upsert("a.test/", threat_type, ""));
+    assert_eq!(
+        import_update(&serialize_lines(&lines)).unwrap().changes,
+        [create_upsert("a.test/", ThreatType::Other, "")]
+    );
+}
