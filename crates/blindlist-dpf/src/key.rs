@@ -90,25 +90,28 @@ pub fn generate_keys(prg: &Prg, row_count: u32, row: u32, seeds: &[[u8; 16]; 2],
 /// If `key.len()` is not [`get_key_size`] of `row_count`.
 pub fn evaluate_key(prg: &Prg, row_count: u32, key: &[u8]) -> Vec<u8> {
     let key = KeyView::new(row_count, key);
-    let correct = |value: u128, correction: &[u8; BLOCK_SIZE], seed: u128| {
-        value ^ select_or_zero(u128::from_le_bytes(*correction), get_control_bit(seed))
-    };
     let mut seeds = vec![u128::from_le_bytes(*key.root)];
     for correction_word in key.correction_words {
-        let expand_node = |seed: u128| {
-            let left = correct(prg.hash_nodes([seed])[0], correction_word, seed);
-            [left, left ^ seed]
-        };
-        seeds = seeds.into_iter().flat_map(expand_node).collect();
+        seeds = seeds.into_iter().flat_map(|seed| expand_node(prg, seed, correction_word)).collect();
     }
     let mut bits = Vec::new();
     for &seed in &seeds[..get_leaf_count(row_count)] {
         let [output] = prg.expand_leaves([seed]);
         for (block, correction) in output.into_iter().zip(key.leaf_correction) {
-            bits.extend(correct(block, correction, seed).to_le_bytes());
+            bits.extend(apply_correction(block, correction, seed).to_le_bytes());
         }
     }
     bits
+}
+
+/// Returns the left and the right child of `seed`.
+pub(crate) fn expand_node(prg: &Prg, seed: u128, correction_word: &[u8; BLOCK_SIZE]) -> [u128; 2] {
+    let left = apply_correction(prg.hash_nodes([seed])[0], correction_word, seed);
+    [left, left ^ seed]
+}
+
+fn apply_correction(value: u128, correction: &[u8; BLOCK_SIZE], seed: u128) -> u128 {
+    value ^ select_or_zero(u128::from_le_bytes(*correction), get_control_bit(seed))
 }
 
 fn get_control_bit(seed: u128) -> Choice {

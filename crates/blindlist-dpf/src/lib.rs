@@ -9,9 +9,11 @@
 
 #![forbid(unsafe_code)]
 
+mod combined;
 mod key;
 mod prg;
 
+pub use combined::{derive_subtable_key, generate_combined_keys, get_combined_key_size};
 pub use key::{KeyView, evaluate_key, generate_keys, get_key_size, get_level_count};
 pub use prg::Prg;
 

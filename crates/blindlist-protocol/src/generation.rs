@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindlist_table::{CELLS_PER_ROW, Geometry};
+use blindlist_table::{CELLS_PER_ROW, Geometry, PrefilterFormat};
 use serde::{Deserialize, Serialize};
 
 use crate::config::check_range;
@@ -90,6 +90,11 @@ impl Generation {
     pub fn get_max_lane_delta_size(&self) -> u64 {
         let tick_count = (self.freshness_ms / 4 / self.request_interval_ms).max(1);
         (2 * u64::from(self.client_lane_bytes) * u64::from(tick_count)).min(1 << 20)
+    }
+
+    /// Returns the format of the prefilter, or `None` if the generation has no prefilter.
+    pub fn get_prefilter_format(&self) -> Option<PrefilterFormat> {
+        self.prefilter_bits.map(|prefix_bits| PrefilterFormat { prefix_bits, is_located: false })
     }
 
     /// Checks every value and returns the table geometry.

@@ -17,7 +17,7 @@ use rayon::prelude::*;
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
 const SEED: Seed = [1; 32];
-const PREFIX_BITS: u32 = 40;
+const FORMAT: PrefilterFormat = PrefilterFormat { prefix_bits: 45, is_located: true };
 const CLIENT_DELTA_COUNT: u64 = 48;
 const PEAK_CHANGE_COUNT: u64 = 10_000;
 
@@ -83,7 +83,7 @@ fn measure_table(record_count: u64) -> Result {
     let mut table = build_table(record_count)?;
     print_memory("after build")?;
     let mut state =
-        measure("prefilter from_table", || PrefilterState::from_table(PREFIX_BITS, &table, &Default::default()))?;
+        measure("prefilter from_table", || PrefilterState::from_table(FORMAT, &table, &Default::default()))?;
     let mut ids = 0..record_count;
     for change_count in [300, PEAK_CHANGE_COUNT, 300_000].into_iter().filter(|&count| count <= record_count) {
         println!("{change_count} changes");
@@ -91,7 +91,7 @@ fn measure_table(record_count: u64) -> Result {
         let (delta, _) = measure("  compute_delta", || table.compute_delta(changes, false))?;
         let applied = measure("  apply_delta", || table.apply_delta(&delta, &SEED))?;
         println!("  diff (rows, nodes): {:?}", applied.diff().map(|diff| (diff.rows.len(), diff.nodes.len())));
-        let filter_applied = measure("  prefilter apply_delta", || state.apply_delta(&delta, &table, None))?;
+        let filter_applied = measure("  prefilter apply_delta", || state.apply_delta(&applied, &table, None))?;
         println!("  prefilter delta: {} bytes", filter_applied.delta().encode().len());
     }
     let snapshot = measure("encode_snapshot", || table.encode_snapshot());
@@ -140,14 +140,14 @@ fn measure_verification(table: &Table, ids: Range<u64>) {
 /// Sends a filter, and then each (digest, size, delta), to a child process that runs [`measure_client`].
 fn send_filter_updates(record_count: u64) -> Result {
     let mut table = build_table(record_count)?;
-    let mut state = PrefilterState::from_table(PREFIX_BITS, &table, &PopularSites::default())?;
+    let mut state = PrefilterState::from_table(FORMAT, &table, &PopularSites::default())?;
     let mut input = state.filter().encode();
     println!("prefilter: {} bytes", input.len());
     let mut ids = 0..record_count;
     for _ in 0..CLIENT_DELTA_COUNT {
         let (delta, _) = table.compute_delta(create_churn(&mut ids, PEAK_CHANGE_COUNT), false)?;
-        table.apply_delta(&delta, &SEED)?;
-        let bytes = state.apply_delta(&delta, &table, None)?.delta().encode();
+        let applied = table.apply_delta(&delta, &SEED)?;
+        let bytes = state.apply_delta(&applied, &table, None)?.delta().encode();
         input.extend([&state.filter().digest()[..], &bytes.len().to_le_bytes(), &bytes].concat());
     }
     let mut command = Command::new(std::env::current_exe()?);

@@ -24,10 +24,10 @@ pub use geometry::{
 };
 pub use merkle::{Node, Roots};
 pub use prefilter::{
-    MAX_POPULAR_SITES, PREFIX_BITS_RANGE, PopularSites, Prefilter, PrefilterApplied, PrefilterDelta, PrefilterError,
-    PrefilterState, ReadError, get_max_prefilter_delta_size, get_max_prefilter_size,
+    Location, MAX_POPULAR_SITES, PREFIX_BITS_RANGE, PopularSites, Prefilter, PrefilterApplied, PrefilterDelta,
+    PrefilterError, PrefilterFormat, PrefilterState, ReadError, get_max_prefilter_delta_size, get_max_prefilter_size,
 };
-pub use proof::{VerifiedRows, VerifyError, verify_answer};
+pub use proof::{VerifiedRow, VerifiedRows, VerifyError, verify_answer, verify_row};
 pub use record::{Change, MAX_DETAIL_SIZE, RECORD_SIZE, Record, RecordError, ThreatType};
 pub use snapshot::get_max_snapshot_size;
 pub use table::{Table, TableError};

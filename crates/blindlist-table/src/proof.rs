@@ -14,7 +14,7 @@ use crate::record::{RECORD_SIZE, Record};
 /// An answer that must not be used. No variant identifies a row or a sub-table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum VerifyError {
-    /// The answer does not have [`Geometry::answer_size`] bytes.
+    /// The answer does not have the size that the geometry gives.
     #[error("answer has {actual} bytes, expected {expected}")]
     WrongSize {
         /// The geometry's answer size.
@@ -28,54 +28,85 @@ pub enum VerifyError {
         /// The geometry's row count.
         row_count: u32,
     },
+    /// The caller passed a sub-table other than 0 or 1.
+    #[error("the sub-table index is not below {SUBTABLE_COUNT}")]
+    SubtableOutOfRange,
     /// The answer is not the content of the queried rows in the named version.
     #[error("answer does not match the Merkle roots")]
     RootMismatch,
 }
 
-/// One row of each sub-table, proven to belong to the roots passed to [`verify_answer`].
+/// One row, proven to belong to the roots passed to [`verify_row`].
 #[derive(Clone)]
-pub struct VerifiedRows {
-    rows: [Row; SUBTABLE_COUNT],
-}
+pub struct VerifiedRow(Row);
 
-impl VerifiedRows {
-    /// Returns the record with `hash`. `None` proves absence only if the verified rows are its candidate rows.
+impl VerifiedRow {
+    /// Returns the record with `hash`. `None` proves absence only if this is its candidate row, and the prefilter of
+    /// the same version gives this sub-table as its [`Location`](crate::Location).
     pub fn find_record(&self, hash: &[u8; 32]) -> Option<Record> {
-        let (cells, _) = self.rows.as_flattened().as_chunks::<RECORD_SIZE>();
+        let (cells, _) = self.0.as_chunks::<RECORD_SIZE>();
         // Stores recompute the roots from validated records, so a verified cell is empty or well-formed.
         cells.iter().filter(|cell| cell.starts_with(hash)).find_map(|cell| Record::decode_cell(cell).ok().flatten())
     }
 }
 
-/// Omits the rows, which identify the query.
-impl fmt::Debug for VerifiedRows {
+/// Omits the row, which identifies the query.
+impl fmt::Debug for VerifiedRow {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("VerifiedRows").finish_non_exhaustive()
+        formatter.debug_struct("VerifiedRow").finish_non_exhaustive()
     }
 }
 
-/// Verifies `answer`, the XOR of both operators' shares, for `rows`. The work done does not depend on the rows.
+/// One row of each sub-table, proven to belong to the roots passed to [`verify_answer`].
+#[derive(Clone, Debug)]
+pub struct VerifiedRows([VerifiedRow; SUBTABLE_COUNT]);
+
+impl VerifiedRows {
+    /// Returns the record with `hash`. `None` proves absence only if the verified rows are its candidate rows.
+    pub fn find_record(&self, hash: &[u8; 32]) -> Option<Record> {
+        self.0.iter().find_map(|row| row.find_record(hash))
+    }
+}
+
+/// Verifies `answer`, the XOR of both operators' shares, for one row of each sub-table. The work done does not depend
+/// on `rows`.
 pub fn verify_answer(
     geometry: Geometry,
     roots: &Roots,
     rows: [u32; SUBTABLE_COUNT],
     answer: &[u8],
 ) -> Result<VerifiedRows, VerifyError> {
-    if answer.len() != geometry.answer_size() {
-        return Err(VerifyError::WrongSize { expected: geometry.answer_size(), actual: answer.len() });
+    check_size(answer, geometry.answer_size())?;
+    let (first, second) = answer.split_at(geometry.subtable_answer_size());
+    let first = verify_row(geometry, roots, 0, rows[0], first);
+    let second = verify_row(geometry, roots, 1, rows[1], second);
+    Ok(VerifiedRows([first?, second?]))
+}
+
+/// Verifies `answer`, the XOR of both operators' shares, for `row` of `subtable` (0 or 1). It has
+/// [`Geometry::subtable_answer_size`] bytes. No branch or memory access depends on a valid `subtable` or `row`.
+pub fn verify_row(
+    geometry: Geometry,
+    roots: &Roots,
+    subtable: u8,
+    row: u32,
+    answer: &[u8],
+) -> Result<VerifiedRow, VerifyError> {
+    check_size(answer, geometry.subtable_answer_size())?;
+    if usize::from(subtable) >= SUBTABLE_COUNT {
+        return Err(VerifyError::SubtableOutOfRange);
     }
-    if rows.iter().any(|&row| row >= geometry.row_count()) {
+    if row >= geometry.row_count() {
         return Err(VerifyError::RowOutOfRange { row_count: geometry.row_count() });
     }
-    let mut verified = VerifiedRows { rows: [[0; ROW_SIZE]; SUBTABLE_COUNT] };
-    let mut is_valid = Choice::from(1);
-    for (subtable, subtable_answer) in answer.chunks_exact(geometry.subtable_answer_size()).enumerate() {
-        let (row, path) = subtable_answer.split_at(ROW_SIZE);
-        is_valid &= compute_root(subtable, rows[subtable], row, path.as_chunks().0).ct_eq(&roots[subtable]);
-        verified.rows[subtable].copy_from_slice(row);
-    }
-    if is_valid.into() { Ok(verified) } else { Err(VerifyError::RootMismatch) }
+    let (contents, path) = answer.split_first_chunk::<ROW_SIZE>().expect("an answer starts with a row");
+    let root = compute_root(subtable.into(), row, contents, path.as_chunks().0);
+    let is_valid = Choice::conditional_select(&root.ct_eq(&roots[0]), &root.ct_eq(&roots[1]), Choice::from(subtable));
+    if is_valid.into() { Ok(VerifiedRow(*contents)) } else { Err(VerifyError::RootMismatch) }
+}
+
+fn check_size(answer: &[u8], expected: usize) -> Result<(), VerifyError> {
+    if answer.len() == expected { Ok(()) } else { Err(VerifyError::WrongSize { expected, actual: answer.len() }) }
 }
 
 fn compute_root(subtable: usize, row_index: u32, row: &[u8], path: &[Node]) -> Node {

@@ -136,6 +136,11 @@ impl Record {
     }
 }
 
+/// Returns the hash of the record in the valid `cell`, or `None` if the cell is empty.
+pub(crate) fn get_cell_hash(cell: &Cell) -> Option<&[u8; 32]> {
+    (cell[THREAT_CODE_OFFSET] != 0).then(|| CompactRecord::from_validated(cell).hash())
+}
+
 /// A valid record without its zero padding, as deltas and snapshots store it.
 #[derive(Clone, Copy)]
 pub(crate) struct CompactRecord<'a>(&'a [u8]);

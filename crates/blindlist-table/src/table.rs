@@ -111,12 +111,14 @@ impl Table {
 
     /// Returns what the XOR of both operators' shares equals for `rows`, which must be below `row_count`.
     pub fn read_answer(&self, rows: [u32; SUBTABLE_COUNT]) -> Vec<u8> {
-        let mut answer = Vec::with_capacity(self.geometry.answer_size());
-        for (subtable, row) in rows.into_iter().enumerate() {
-            answer.extend_from_slice(&get_subtable_rows(&self.rows, subtable)[row as usize]);
-            for level in 1..=self.geometry.depth() {
-                answer.extend(self.get_node(subtable, level, self.geometry.get_ancestor_index(row, level)));
-            }
+        [0, 1].map(|subtable| self.read_row_answer(subtable, rows[subtable])).concat()
+    }
+
+    /// Returns `row` (below `row_count`) of `subtable` (0 or 1), followed by its authentication path.
+    pub fn read_row_answer(&self, subtable: usize, row: u32) -> Vec<u8> {
+        let mut answer = get_subtable_rows(&self.rows, subtable)[row as usize].to_vec();
+        for level in 1..=self.geometry.depth() {
+            answer.extend(self.get_node(subtable, level, self.geometry.get_ancestor_index(row, level)));
         }
         answer
     }

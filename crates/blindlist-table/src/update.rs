@@ -50,7 +50,8 @@ pub struct TableDiff {
 
 /// The result of [`Table::apply_delta`]. Without a diff it holds the whole previous table, so drop it when done.
 pub struct Applied {
-    new_roots: Roots,
+    pub(crate) old_roots: Roots,
+    pub(crate) new_roots: Roots,
     undo: Undo,
 }
 
@@ -107,6 +108,7 @@ impl Table {
         let edits = self.locate_entries(delta)?;
         let record_count = self.record_count + delta.counts().added - delta.counts().removed;
         self.check_record_count(record_count)?;
+        let old_roots = self.roots();
         let undo = if *seed == self.seed && delta.len() <= self.rows.len() / MIN_ROWS_PER_DIFF_ENTRY {
             self.patch_in_place(delta, &edits)?
         } else {
@@ -114,7 +116,7 @@ impl Table {
             Undo::Replace(Box::new(std::mem::replace(self, successor)))
         };
         self.record_count = record_count;
-        Ok(Applied { new_roots: self.roots(), undo })
+        Ok(Applied { old_roots, new_roots: self.roots(), undo })
     }
 
     /// Restores the table to its state before the [`Table::apply_delta`] that returned `applied`.

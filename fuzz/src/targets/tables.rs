@@ -5,27 +5,34 @@ use std::sync::LazyLock;
 
 use blindlist_protocol::Digest;
 use blindlist_table::{
-    Change, Delta, Geometry, PopularSites, Prefilter, PrefilterDelta, PrefilterState, Record, Table, ThreatType,
-    get_candidate_rows, verify_answer,
+    Change, Delta, Geometry, PopularSites, Prefilter, PrefilterDelta, PrefilterFormat, PrefilterState, Record, Table,
+    ThreatType, get_candidate_rows, verify_answer, verify_row,
 };
 
 use super::check_canonical;
 
 const SEED: [u8; 32] = [1; 32];
-/// The widths of the prefilter seeds. At 6 bits, records and popular sites share prefixes.
-const PREFIX_BITS: [u32; 3] = [6, 40, 64];
+/// The formats of the prefilter seeds. At 6 bits, records and popular sites share prefixes.
+const FORMATS: [PrefilterFormat; 6] = [
+    PrefilterFormat { prefix_bits: 6, is_located: false },
+    PrefilterFormat { prefix_bits: 6, is_located: true },
+    PrefilterFormat { prefix_bits: 40, is_located: false },
+    PrefilterFormat { prefix_bits: 45, is_located: true },
+    PrefilterFormat { prefix_bits: 64, is_located: false },
+    PrefilterFormat { prefix_bits: 63, is_located: true },
+];
 
 pub static TABLE: LazyLock<Table> =
     LazyLock::new(|| Table::build(Geometry::new(100).unwrap(), SEED, create_records(0..40, "first")).unwrap());
 
-/// For each width, the prefilter of [`TABLE`], a delta, and the digest after that delta.
-static PREFILTERS: LazyLock<[(Prefilter, PrefilterDelta, [u8; 32]); 3]> = LazyLock::new(|| {
+/// For each format, the prefilter of [`TABLE`], a delta with a reseed, and the digest after that delta.
+static PREFILTERS: LazyLock<[(Prefilter, PrefilterDelta, [u8; 32]); FORMATS.len()]> = LazyLock::new(|| {
     let (mut table, delta) = (TABLE.clone(), create_delta());
-    table.apply_delta(&delta, &SEED).unwrap();
-    PREFIX_BITS.map(|prefix_bits| {
-        let mut state = PrefilterState::from_table(prefix_bits, &TABLE, &create_popular_sites()).unwrap();
+    let table_applied = table.apply_delta(&delta, &[2; 32]).unwrap();
+    FORMATS.map(|format| {
+        let mut state = PrefilterState::from_table(format, &TABLE, &create_popular_sites()).unwrap();
         let filter = state.filter().clone();
-        let applied = state.apply_delta(&delta, &table, None).unwrap();
+        let applied = state.apply_delta(&table_applied, &table, None).unwrap();
         (filter, applied.delta().clone(), state.filter().digest())
     })
 });
@@ -63,10 +70,12 @@ pub fn run_delta(input: &[u8]) -> bool {
         let actual = table.get_record(&change.hash());
         assert_eq!(actual.map_or(Change::Delete(change.hash()), Change::Upsert), change);
     }
-    let create_state = |table| PrefilterState::from_table(PREFIX_BITS[0], table, &create_popular_sites()).unwrap();
-    let mut state = create_state(&TABLE);
-    state.apply_delta(&delta, &table, None).unwrap();
-    assert_eq!(state.filter().digest(), create_state(&table).filter().digest());
+    for format in &FORMATS[..2] {
+        let create_state = |table| PrefilterState::from_table(*format, table, &create_popular_sites()).unwrap();
+        let mut state = create_state(&TABLE);
+        state.apply_delta(&applied, &table, None).unwrap();
+        assert_eq!(state.filter().digest(), create_state(&table).filter().digest());
+    }
     table.undo(applied);
     assert_eq!(table.roots(), TABLE.roots());
     true
@@ -93,13 +102,17 @@ fn get_rows(index: u8) -> [u32; 2] {
 
 /// An input is the index of a hash and then an answer for its rows.
 pub fn create_answer_seeds() -> Vec<Vec<u8>> {
-    [0, 200].map(|index| [vec![index], TABLE.read_answer(get_rows(index))].concat()).into()
+    [0, 201].map(|index| [vec![index], TABLE.read_answer(get_rows(index))].concat()).into()
 }
 
 pub fn run_answer(input: &[u8]) -> bool {
     let [index, ref answer @ ..] = *input else { return false };
     let verified = verify_answer(TABLE.geometry(), &TABLE.roots(), get_rows(index), answer);
     assert_eq!(verified.is_ok(), answer == TABLE.read_answer(get_rows(index)));
+    let (subtable, row) = (index % 2, get_rows(index)[usize::from(index % 2)]);
+    let row_answer = answer.chunks(TABLE.geometry().subtable_answer_size()).nth(subtable.into()).unwrap_or_default();
+    let verified_row = verify_row(TABLE.geometry(), &TABLE.roots(), subtable, row, row_answer);
+    assert_eq!(verified_row.is_ok(), row_answer == TABLE.read_row_answer(subtable.into(), row));
     let hash = compute_hash(index);
     verified.map(|rows| assert_eq!(rows.find_record(&hash), TABLE.get_record(&hash))).is_ok()
 }

@@ -66,12 +66,12 @@ fn add_hashes(hashes: &mut Vec<[u8; 32]>, filter: &Prefilter, change_count: u64)
     let candidates = (0..).map(|index| hash_expression(&format!("{}-{index}.test/", hashes.len())));
     let added: Vec<_> = candidates.filter(|hash| !filter.contains(hash)).take(change_count as usize).collect();
     let mut table = Table::new(Geometry::new(2 * change_count)?, [0; 32]);
-    let mut state = PrefilterState::from_table(PREFIX_BITS, &table, &PopularSites::default())?;
+    let mut state = PrefilterState::from_table(filter.format(), &table, &PopularSites::default())?;
     let records = added.iter().filter_map(|&hash| Record::new(hash, ThreatType::Malware, "").ok());
     let (delta, _) = table.compute_delta(records.map(Change::Upsert).collect::<Vec<_>>(), false)?;
-    table.apply_delta(&delta, &[0; 32])?;
+    let applied = table.apply_delta(&delta, &[0; 32])?;
     hashes.extend(added);
-    Ok(state.apply_delta(&delta, &table, None)?.delta().encode())
+    Ok(state.apply_delta(&applied, &table, None)?.delta().encode())
 }
 
 pub fn measure_agent(max_records: u64, tick_ms: u32, binary: &str) -> Result {

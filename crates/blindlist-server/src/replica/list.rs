@@ -57,8 +57,8 @@ pub(crate) fn build_prefilter(
     table: &Table,
     popular_sites: &PopularSites,
 ) -> Result<Option<PrefilterState>, HistoryError> {
-    let build = |bits: u8| PrefilterState::from_table(bits.into(), table, popular_sites);
-    Ok(trust.generation().prefilter_bits.map(build).transpose()?)
+    let build = |format| PrefilterState::from_table(format, table, popular_sites);
+    Ok(trust.generation().get_prefilter_format().map(build).transpose()?)
 }
 
 /// Returns the digests of `prefilter`. Without `filter_delta`, the size keeps clients from requesting one.
@@ -120,7 +120,7 @@ impl List {
         new_popular_sites: Option<&PopularSites>,
     ) -> Result<(), HistoryError> {
         let table = self.table.apply_delta(delta, seed)?;
-        let applied = self.prefilter.as_mut().map(|state| state.apply_delta(delta, &self.table, new_popular_sites));
+        let applied = self.prefilter.as_mut().map(|state| state.apply_delta(&table, &self.table, new_popular_sites));
         let prefilter = match applied.transpose() {
             Ok(prefilter) => prefilter,
             Err(error) => {

@@ -100,11 +100,12 @@ impl History {
 
 /// Returns the table's delta and diff, the new prefilter and its encoded delta.
 fn apply_changes(table: &mut Table, changes: Vec<Change>) -> (Delta, Option<TableDiff>, PrefilterState, Vec<u8>) {
-    let mut filter = PrefilterState::from_table(40, table, &PopularSites::default()).unwrap();
+    let format = blindlist_table::PrefilterFormat { prefix_bits: 40, is_located: false };
+    let mut filter = PrefilterState::from_table(format, table, &PopularSites::default()).unwrap();
     let (delta, _) = table.compute_delta(changes, false).unwrap();
-    let diff = table.apply_delta(&delta, &[0; 32]).unwrap().into_diff();
-    let filter_delta = filter.apply_delta(&delta, table, None).unwrap().delta().encode();
-    (delta, diff, filter, filter_delta)
+    let applied = table.apply_delta(&delta, &[0; 32]).unwrap();
+    let filter_delta = filter.apply_delta(&applied, table, None).unwrap().delta().encode();
+    (delta, applied.into_diff(), filter, filter_delta)
 }
 
 #[derive(Default)]

@@ -1,9 +1,10 @@
-//! One block of the prefix set: an Elias-Fano encoding of the suffixes that share a block index.
+//! One block of the member set: an Elias-Fano encoding of the suffixes that share a block index.
 
 use std::io::Read;
+use std::ops::RangeInclusive;
 
 use super::bits::{WORD_BITS, Word, get_low_mask, load_word, pack_fields, read_field, select_bit, set_bits};
-use super::stream::{ReadError, read_array};
+use super::stream::ReadError;
 use crate::encoding::DecodeError;
 
 const DIGEST_DOMAIN: &[u8; 28] = b"blindlist prefilter block v1";
@@ -32,6 +33,12 @@ impl Layout {
     }
 }
 
+/// A result of [`Block::iter_range`].
+pub(super) struct Entry {
+    pub(super) index: usize,
+    pub(super) value: u64,
+}
+
 /// A sorted set of integers below `2^suffix_bits`. The owner stores `suffix_bits`, which all blocks share.
 #[derive(Clone, Default)]
 pub(super) struct Block {
@@ -43,7 +50,7 @@ pub(super) struct Block {
 impl Block {
     /// Encodes the low `suffix_bits` bits of `values`, which must be strictly increasing.
     pub(super) fn new(values: &[u64], suffix_bits: u32) -> Self {
-        let count = u32::try_from(values.len()).expect("a filter has at most MAX_RECORDS prefixes");
+        let count = u32::try_from(values.len()).expect("a filter has at most MAX_RECORDS members");
         let layout = Layout::new(count, suffix_bits);
         let mut words = vec![Word::default(); layout.word_count].into_boxed_slice();
         let (high_words, low_words) = words.split_at_mut(layout.high_word_count);
@@ -67,17 +74,14 @@ impl Block {
         (self.count, self.words) = (other.count, words.into_boxed_slice());
     }
 
-    /// Reads a block and checks that it is the canonical encoding of a set. `scratch` is overwritten.
+    /// Reads the words of `count` entries and checks that they are the canonical encoding of a set.
+    /// `scratch` is overwritten.
     pub(super) fn read_from(
         reader: &mut impl Read,
+        count: u32,
         suffix_bits: u32,
-        max_count: u64,
         scratch: &mut Vec<u64>,
     ) -> Result<Self, ReadError> {
-        let count = u32::from_le_bytes(read_array(reader)?);
-        if u64::from(count) > max_count {
-            return Err(DecodeError::Invalid("block counts exceed the prefix count").into());
-        }
         let size = Layout::new(count, suffix_bits).word_count * size_of::<Word>();
         // The buffer grows with the bytes that are present, not with the claimed count.
         let mut bytes = Vec::with_capacity(size.min(1 << 16));
@@ -92,17 +96,12 @@ impl Block {
         }
     }
 
-    pub(super) fn write_to(&self, output: &mut Vec<u8>) {
-        output.extend(self.count.to_le_bytes());
-        output.extend_from_slice(self.words.as_flattened());
-    }
-
     pub(super) fn len(&self) -> usize {
         self.count as usize
     }
 
-    pub(super) fn encoded_size(&self) -> usize {
-        size_of::<u32>() + size_of_val(&*self.words)
+    pub(super) fn words(&self) -> &[Word] {
+        &self.words
     }
 
     pub(super) fn compute_digest(&self) -> [u8; 32] {
@@ -131,20 +130,33 @@ impl Block {
         }
     }
 
-    /// Returns the index of the entry that equals the low `suffix_bits` bits of `value`.
-    pub(super) fn find_index(&self, suffix_bits: u32, value: u64) -> Option<usize> {
-        let layout = Layout::new(self.count, suffix_bits);
-        let (high_words, low_words) = self.words.split_at(layout.high_word_count);
-        let high = (value & get_low_mask(suffix_bits)).unbounded_shr(layout.low_bits) as usize;
-        let low_mask = get_low_mask(layout.low_bits);
-        // The entries with these high bits are the run of ones that follows `high` zeros.
-        let first_index = match high.checked_sub(1) {
-            Some(zero_rank) => select_bit(high_words, false, zero_rank)? - zero_rank,
+    /// Returns the entries in `range`, whose ends must be equal above their low `suffix_bits` bits.
+    pub(super) fn iter_range(&self, suffix_bits: u32, range: RangeInclusive<u64>) -> impl Iterator<Item = Entry> {
+        let Layout { low_bits, high_word_count, .. } = Layout::new(self.count, suffix_bits);
+        let (high_words, low_words) = self.words.split_at(high_word_count);
+        let (suffix_mask, low_mask) = (get_low_mask(suffix_bits), get_low_mask(low_bits));
+        let base = range.start() & !suffix_mask;
+        let [mut high, last_high] = [range.start(), range.end()].map(|end| (end & suffix_mask).unbounded_shr(low_bits));
+        // The entries with the high bits `high` are the run of ones that follows `high` zeros.
+        let mut index = match (high as usize).checked_sub(1) {
+            Some(zero_rank) => select_bit(high_words, false, zero_rank).map_or(self.len(), |bit| bit - zero_rank),
             None => 0,
         };
-        (first_index..self.len())
-            .take_while(|index| read_field(high_words, index + high) & 1 == 1)
-            .find(|index| (read_field(low_words, index * layout.low_bits as usize) ^ value) & low_mask == 0)
+        std::iter::from_fn(move || {
+            while index < self.len() && high <= last_high {
+                if read_field(high_words, index + high as usize) & 1 == 0 {
+                    high += 1;
+                    continue;
+                }
+                let low = read_field(low_words, index * low_bits as usize) & low_mask;
+                let entry = Entry { index, value: base | high.unbounded_shl(low_bits) | low };
+                index += 1;
+                if range.contains(&entry.value) {
+                    return Some(entry);
+                }
+            }
+            None
+        })
     }
 
     /// Returns the entry with `index`, which must be below the block's length.

@@ -2,69 +2,84 @@
 
 use std::fmt;
 
-use super::rice::{SEQUENCE_HEADER_SIZE, read_sequence, write_sequence};
+use super::MAX_POPULAR_SITES;
+use super::format::{HEADER_SIZE, Magics, PrefilterFormat};
+use super::rice::{SEQUENCE_HEADER_SIZE, Sequence};
 use super::stream::{ReadError, read_hashes, write_hashes};
-use super::{MAX_POPULAR_SITES, read_prefix_bits};
-use crate::encoding::{DecodeError, FORMAT_HEADER_SIZE, Format};
+use crate::encoding::{DecodeError, Format, Reader};
 use crate::geometry::{Geometry, MAX_RECORDS};
 
-const FORMAT: Format = Format { magic: "BLPD", version: 1 };
+const MAGICS: Magics =
+    Magics { unlocated: Format { magic: "BLPD", version: 1 }, located: Format { magic: "BLLD", version: 1 } };
 /// A new popular-site list can remove every exemption and add as many.
 const MAX_TOGGLED_EXEMPTIONS: usize = 2 * MAX_POPULAR_SITES;
 
 /// Returns an upper bound of the size of [`PrefilterDelta::encode`] between two lists that fit `geometry`.
-pub fn get_max_prefilter_delta_size(geometry: Geometry, prefix_bits: u32) -> usize {
-    // A Rice code averages at most 3 bits more than the width of its values, and ranks are no wider than prefixes.
-    let sequence_size = SEQUENCE_HEADER_SIZE + geometry.max_records() as usize * (prefix_bits as usize + 3).div_ceil(8);
-    FORMAT_HEADER_SIZE + 1 + 2 * sequence_size + 4 + 32 * MAX_TOGGLED_EXEMPTIONS
+pub fn get_max_prefilter_delta_size(geometry: Geometry, format: PrefilterFormat) -> usize {
+    let count = geometry.max_records() as usize;
+    // A Rice code averages at most 3 bits more than the width of its values, and ranks are no wider than members.
+    let sequence_size = SEQUENCE_HEADER_SIZE + count * (format.member_bits() as usize + 3).div_ceil(8);
+    // It also takes at most 3 bits per possible value.
+    let moves_size = if format.is_located { SEQUENCE_HEADER_SIZE + (3 * count).div_ceil(8) } else { 0 };
+    HEADER_SIZE + 2 * sequence_size + moves_size + 4 + 32 * MAX_TOGGLED_EXEMPTIONS
 }
 
-/// A difference of prefix sets: a prefix that two records share is removed only with the second of them.
+/// A difference of member sets: a member that two records share is removed only with the second of them.
 #[derive(Clone, PartialEq, Eq)]
 pub struct PrefilterDelta {
-    pub(super) prefix_bits: u32,
-    pub(super) added_prefixes: Vec<u64>,
-    /// Indices into the sorted prefixes of the previous filter. At 16M records an index is 16 bits shorter than a
-    /// 40-bit prefix.
-    pub(super) removed_ranks: Vec<u64>,
+    pub(super) format: PrefilterFormat,
+    pub(super) added_members: Sequence,
+    /// Indices into the sorted members of the previous filter. At 16M records an index has 24 bits.
+    pub(super) removed_ranks: Sequence,
+    /// Like `removed_ranks`, for the pairs whose sub-table changes. Empty unless `format.is_located`.
+    pub(super) moved_ranks: Sequence,
     /// The symmetric difference of the exemptions.
     pub(super) toggled_exemptions: Vec<[u8; 32]>,
 }
 
 impl PrefilterDelta {
-    /// Returns the number of prefixes that enter the set.
+    /// Returns the number of members that enter the set, other than by a move.
     pub fn added_count(&self) -> usize {
-        self.added_prefixes.len()
+        self.added_members.len()
     }
 
-    /// Returns the number of prefixes that leave the set.
+    /// Returns the number of members that leave the set, other than by a move.
     pub fn removed_count(&self) -> usize {
         self.removed_ranks.len()
     }
 
+    /// Returns the number of pairs whose sub-table changes.
+    pub fn moved_count(&self) -> usize {
+        self.moved_ranks.len()
+    }
+
     /// Returns the canonical encoding.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = FORMAT.encode_header();
-        bytes.push(self.prefix_bits as u8);
-        write_sequence(&self.added_prefixes, &mut bytes);
-        write_sequence(&self.removed_ranks, &mut bytes);
+        let mut bytes = self.format.encode_header(&MAGICS);
+        self.added_members.write_to(&mut bytes);
+        self.removed_ranks.write_to(&mut bytes);
+        if self.format.is_located {
+            self.moved_ranks.write_to(&mut bytes);
+        }
         write_hashes(&self.toggled_exemptions, &mut bytes);
         bytes
     }
 
-    /// Decodes the output of [`PrefilterDelta::encode`]. The result takes 8 bytes of memory per change.
+    /// Decodes the output of [`PrefilterDelta::encode`]. The result takes about as much memory as `bytes`.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let mut reader = FORMAT.open_reader(bytes)?;
-        let prefix_bits = read_prefix_bits(&mut reader)?;
-        let added_prefixes = read_sequence(&mut reader, MAX_RECORDS)?;
-        if added_prefixes.last().is_some_and(|prefix| prefix.unbounded_shr(prefix_bits) != 0) {
+        let mut reader = Reader(bytes);
+        let format = PrefilterFormat::decode_header(reader.read_array()?, &MAGICS)?;
+        let added_members = Sequence::read_from(&mut reader, MAX_RECORDS)?;
+        if added_members.last().is_some_and(|member| member.unbounded_shr(format.member_bits()) != 0) {
             return Err(DecodeError::Invalid("an added prefix is wider than prefix_bits"));
         }
-        let removed_ranks = read_sequence(&mut reader, MAX_RECORDS)?;
+        let removed_ranks = Sequence::read_from(&mut reader, MAX_RECORDS)?;
+        let moved_ranks =
+            if format.is_located { Sequence::read_from(&mut reader, MAX_RECORDS)? } else { Sequence::default() };
         let toggled_exemptions =
             read_hashes(&mut reader.0, MAX_TOGGLED_EXEMPTIONS).map_err(ReadError::into_decode_error)?;
         reader.finish()?;
-        Ok(Self { prefix_bits, added_prefixes, removed_ranks, toggled_exemptions })
+        Ok(Self { format, added_members, removed_ranks, moved_ranks, toggled_exemptions })
     }
 }
 
@@ -72,6 +87,6 @@ impl fmt::Debug for PrefilterDelta {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut fields = formatter.debug_struct("PrefilterDelta");
         fields.field("added_count", &self.added_count()).field("removed_count", &self.removed_count());
-        fields.finish_non_exhaustive()
+        fields.field("moved_count", &self.moved_count()).finish_non_exhaustive()
     }
 }

@@ -1,131 +1,131 @@
-//! A set of fixed-width prefixes, partitioned by their leading bits into blocks that are replaced independently.
+//! A set of fixed-width integers, partitioned by their leading bits into blocks that are replaced independently.
 
-use std::io::Read;
+use std::ops::RangeInclusive;
 
 use super::block::Block;
-use super::stream::{ReadError, read_array};
 use super::toggle_sorted;
-use crate::encoding::DecodeError;
-use crate::geometry::MAX_RECORDS;
+use crate::parallel;
 
-/// Upper bound of the mean number of prefixes in a block. Smaller blocks make lookups and deltas faster; each block
+/// Upper bound of the mean number of members in a block. Smaller blocks make lookups and deltas faster; each block
 /// costs about 64 bytes of memory beside its entries.
 const MAX_MEAN_BLOCK_LENGTH: usize = 1024;
 
 /// The representation, block count included, is a function of the contents alone.
 #[derive(Clone)]
-pub(super) struct PrefixSet {
-    prefix_bits: u32,
+pub(super) struct MemberSet {
+    member_bits: u32,
     count: usize,
     /// A power of two of blocks.
     blocks: Vec<Block>,
     block_digests: Vec<[u8; 32]>,
 }
 
-impl PrefixSet {
-    /// Returns the set of `prefixes`, which must be strictly increasing.
-    pub(super) fn new(prefix_bits: u32, prefixes: &[u64]) -> Self {
-        Self::from_sorted(prefix_bits, prefixes.len(), get_block_bits(prefixes.len()), prefixes.iter().copied())
+impl MemberSet {
+    /// Returns the set of `members`, which must be strictly increasing.
+    pub(super) fn new(member_bits: u32, members: &[u64]) -> Self {
+        Self::from_sorted(member_bits, get_block_bits(members.len()), members.iter().copied())
     }
 
-    pub(super) fn read_from(reader: &mut impl Read, prefix_bits: u32) -> Result<Self, ReadError> {
-        let count = u64::from(u32::from_le_bytes(read_array(reader)?));
-        if count > MAX_RECORDS || count.saturating_sub(1).unbounded_shr(prefix_bits) > 0 {
-            return Err(DecodeError::Invalid("prefix count exceeds the largest possible set").into());
-        }
-        let block_bits = get_block_bits(count as usize);
-        let mut set = Self { prefix_bits, count: 0, blocks: Vec::new(), block_digests: Vec::new() };
-        let mut scratch = Vec::new();
-        for _ in 0..1 << block_bits {
-            let block = Block::read_from(reader, prefix_bits - block_bits, count - set.count as u64, &mut scratch)?;
-            set.count += block.len();
-            set.push_block(block);
-        }
-        if set.count as u64 != count {
-            return Err(DecodeError::Invalid("block counts do not sum to the prefix count").into());
-        }
-        Ok(set)
-    }
-
-    pub(super) fn write_to(&self, output: &mut Vec<u8>) {
-        output.reserve(size_of::<u32>() + self.blocks.iter().map(Block::encoded_size).sum::<usize>());
-        output.extend((self.count as u32).to_le_bytes());
-        self.blocks.iter().for_each(|block| block.write_to(output));
-    }
-
-    pub(super) fn prefix_bits(&self) -> u32 {
-        self.prefix_bits
+    pub(super) fn from_blocks(member_bits: u32, blocks: Vec<Block>) -> Self {
+        let block_digests = blocks.iter().map(Block::compute_digest).collect();
+        Self { member_bits, count: blocks.iter().map(Block::len).sum(), blocks, block_digests }
     }
 
     pub(super) fn len(&self) -> usize {
         self.count
     }
 
+    pub(super) fn blocks(&self) -> &[Block] {
+        &self.blocks
+    }
+
     pub(super) fn block_digests(&self) -> &[[u8; 32]] {
         &self.block_digests
     }
 
-    pub(super) fn contains(&self, prefix: u64) -> bool {
-        self.blocks[self.get_block_index(prefix)].find_index(self.suffix_bits(), prefix).is_some()
+    /// Returns the members in `range`, whose ends may differ only in bit 0. Such a range lies in one block, because a
+    /// set has fewer blocks than half of its possible members.
+    pub(super) fn iter_range(&self, range: RangeInclusive<u64>) -> impl Iterator<Item = u64> {
+        let block = &self.blocks[self.get_block_index(*range.start())];
+        block.iter_range(self.suffix_bits(), range).map(|entry| entry.value)
+    }
+
+    pub(super) fn contains(&self, member: u64) -> bool {
+        self.iter_range(member..=member).next().is_some()
     }
 
     /// Returns the number of smaller members for each of `members`, which must be in the set.
     pub(super) fn get_ranks(&self, members: &[u64]) -> Vec<u64> {
         let first_ranks = self.list_first_ranks();
-        let get_rank = |&prefix: &u64| {
-            let block_index = self.get_block_index(prefix);
-            let index = self.blocks[block_index].find_index(self.suffix_bits(), prefix).expect("prefix is a member");
-            first_ranks[block_index] + index as u64
-        };
-        members.iter().map(get_rank).collect()
+        parallel::map_items(members, |&member| {
+            let block_index = self.get_block_index(member);
+            let entry = self.blocks[block_index].iter_range(self.suffix_bits(), member..=member).next();
+            first_ranks[block_index] + entry.expect("member is in the set").index as u64
+        })
     }
 
     /// Returns the members with the increasing `ranks`, which must be below the set's length.
-    pub(super) fn get_members(&self, ranks: &[u64]) -> Vec<u64> {
+    pub(super) fn get_members(&self, ranks: impl Iterator<Item = u64>) -> Vec<u64> {
         let first_ranks = self.list_first_ranks();
-        let get_member = |&rank: &u64| {
+        let get_member = |rank: u64| {
             let block_index = first_ranks.partition_point(|&first_rank| first_rank <= rank) - 1;
             let suffix =
                 self.blocks[block_index].get_suffix(self.suffix_bits(), (rank - first_ranks[block_index]) as usize);
             get_base(block_index, self.suffix_bits()) | suffix
         };
-        ranks.iter().map(get_member).collect()
+        ranks.map(get_member).collect()
     }
 
-    /// Inserts those of the strictly increasing `prefixes` that are absent and removes the others. A second call with
-    /// the same `prefixes` restores the set, so a failed update needs no copy of it.
-    pub(super) fn toggle_prefixes(&mut self, prefixes: &[u64]) {
-        if prefixes.len() > self.count {
+    /// Inserts those of the strictly increasing `members` that are absent and removes the others. A second call with
+    /// the same `members` restores the set, so a failed update needs no copy of it.
+    pub(super) fn toggle_members(&mut self, members: &[u64]) {
+        if members.len() > self.count {
             // A bulk insertion would otherwise expand a few blocks to the size of the whole set.
-            self.repartition(get_block_bits(prefixes.len()));
+            self.repartition(get_block_bits(members.len()));
         }
         let suffix_bits = self.suffix_bits();
         let (mut old_values, mut new_values) = (Vec::new(), Vec::new());
-        for group in prefixes.chunk_by(|left, right| (left ^ right).unbounded_shr(suffix_bits) == 0) {
+        for group in members.chunk_by(|left, right| (left ^ right).unbounded_shr(suffix_bits) == 0) {
             let block_index = self.get_block_index(group[0]);
-            old_values.clear();
-            self.blocks[block_index].append_values(suffix_bits, get_base(block_index, suffix_bits), &mut old_values);
+            self.decode_block(block_index, &mut old_values);
             toggle_sorted(&old_values, group, &mut new_values);
-            self.count = self.count + new_values.len() - old_values.len();
-            self.blocks[block_index].overwrite_with(&Block::new(&new_values, suffix_bits));
-            self.block_digests[block_index] = self.blocks[block_index].compute_digest();
+            self.replace_block(block_index, &new_values);
         }
         self.repartition(get_block_bits(self.count));
     }
 
-    fn from_sorted(prefix_bits: u32, count: usize, block_bits: u32, prefixes: impl Iterator<Item = u64>) -> Self {
-        let suffix_bits = prefix_bits - block_bits;
-        let mut set = Self { prefix_bits, count, blocks: Vec::new(), block_digests: Vec::new() };
-        let mut prefixes = prefixes.peekable();
-        let mut values = Vec::new();
-        for block_index in 0..1 << block_bits {
-            values.clear();
-            while let Some(prefix) = prefixes.next_if(|prefix| prefix.unbounded_shr(suffix_bits) == block_index) {
-                values.push(prefix);
+    /// Inverts bit 0 of each member that has one of the increasing `ranks`, unless the result is a member too. No rank
+    /// changes, so a second call with the same `ranks` restores the set.
+    pub(super) fn flip_lowest_bits(&mut self, ranks: impl Iterator<Item = u64>) {
+        let (mut ranks, mut values) = (ranks.peekable(), Vec::new());
+        for (block_index, first_rank) in self.list_first_ranks().into_iter().enumerate() {
+            let end_rank = first_rank + self.blocks[block_index].len() as u64;
+            if ranks.peek().is_none_or(|&rank| rank >= end_rank) {
+                continue;
             }
-            set.push_block(Block::new(&values, suffix_bits));
+            self.decode_block(block_index, &mut values);
+            while let Some(rank) = ranks.next_if(|&rank| rank < end_rank) {
+                let index = (rank - first_rank) as usize;
+                let flipped = values[index] ^ 1;
+                if ![index.wrapping_sub(1), index + 1].iter().any(|&other| values.get(other) == Some(&flipped)) {
+                    values[index] = flipped;
+                }
+            }
+            self.replace_block(block_index, &values);
         }
-        set
+    }
+
+    fn from_sorted(member_bits: u32, block_bits: u32, members: impl Iterator<Item = u64>) -> Self {
+        let suffix_bits = member_bits - block_bits;
+        let (mut members, mut values) = (members.peekable(), Vec::new());
+        let create_block = |block_index| {
+            values.clear();
+            while let Some(member) = members.next_if(|member| member.unbounded_shr(suffix_bits) == block_index) {
+                values.push(member);
+            }
+            Block::new(&values, suffix_bits)
+        };
+        Self::from_blocks(member_bits, (0..1 << block_bits).map(create_block).collect())
     }
 
     /// Changes the block count to `2^block_bits`. Each old block is freed once read, so memory use does not double.
@@ -134,17 +134,25 @@ impl PrefixSet {
             return;
         }
         let suffix_bits = self.suffix_bits();
-        let prefixes = std::mem::take(&mut self.blocks).into_iter().enumerate().flat_map(|(block_index, block)| {
+        let members = std::mem::take(&mut self.blocks).into_iter().enumerate().flat_map(|(block_index, block)| {
             let mut values = Vec::new();
             block.append_values(suffix_bits, get_base(block_index, suffix_bits), &mut values);
             values
         });
-        *self = Self::from_sorted(self.prefix_bits, self.count, block_bits, prefixes);
+        *self = Self::from_sorted(self.member_bits, block_bits, members);
     }
 
-    fn push_block(&mut self, block: Block) {
-        self.block_digests.push(block.compute_digest());
-        self.blocks.push(block);
+    /// Sets `values` to the members of a block.
+    fn decode_block(&self, block_index: usize, values: &mut Vec<u64>) {
+        values.clear();
+        self.blocks[block_index].append_values(self.suffix_bits(), get_base(block_index, self.suffix_bits()), values);
+    }
+
+    fn replace_block(&mut self, block_index: usize, values: &[u64]) {
+        let block = Block::new(values, self.suffix_bits());
+        self.count = self.count + block.len() - self.blocks[block_index].len();
+        self.block_digests[block_index] = block.compute_digest();
+        self.blocks[block_index].overwrite_with(&block);
     }
 
     /// Returns, for each block, the number of members in the blocks before it.
@@ -153,20 +161,20 @@ impl PrefixSet {
     }
 
     fn suffix_bits(&self) -> u32 {
-        self.prefix_bits - self.blocks.len().ilog2()
+        self.member_bits - self.blocks.len().ilog2()
     }
 
-    fn get_block_index(&self, prefix: u64) -> usize {
-        prefix.unbounded_shr(self.suffix_bits()) as usize
+    fn get_block_index(&self, member: u64) -> usize {
+        member.unbounded_shr(self.suffix_bits()) as usize
     }
 }
 
-/// Returns log2 of the number of blocks in a set of `count` prefixes.
+/// Returns log2 of the number of blocks in a set of `count` members.
 pub(super) fn get_block_bits(count: usize) -> u32 {
     count.div_ceil(MAX_MEAN_BLOCK_LENGTH).next_power_of_two().ilog2()
 }
 
-/// Returns the smallest prefix of a block.
+/// Returns the smallest member that a block can hold.
 fn get_base(block_index: usize, suffix_bits: u32) -> u64 {
     (block_index as u64).unbounded_shl(suffix_bits)
 }

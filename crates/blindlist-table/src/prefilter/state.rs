@@ -1,80 +1,28 @@
-//! The server-side state that turns a table delta into the next prefilter and its delta.
+//! The server-side state that turns a change of the table into the next prefilter and its delta.
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::Arc;
 
-use super::set::PrefixSet;
-use super::stream::{ReadError, read_hashes, write_hashes};
-use super::{Prefilter, PrefilterDelta, PrefilterError, check_hash_count, get_prefix, sort_prefixes, toggle_sorted};
-use crate::delta::{Delta, Operation};
-use crate::encoding::{DecodeError, FORMAT_HEADER_SIZE, Format};
-use crate::table::Table;
-
-/// Maximum number of hashes in [`PopularSites`].
-pub const MAX_POPULAR_SITES: usize = 1 << 20;
-
-const POPULAR_SITES_FORMAT: Format = Format { magic: "BLPS", version: 1 };
-
-/// Hashes of popular expressions. They match the prefilter only when they are listed, so that grinding a prefix
-/// collision cannot make a popular site `suspected`. The default is the empty set.
-#[derive(Clone, Default, PartialEq, Eq)]
-pub struct PopularSites(Arc<[[u8; 32]]>);
-
-impl PopularSites {
-    /// Largest size of [`PopularSites::encode`].
-    pub const MAX_ENCODED_SIZE: usize = FORMAT_HEADER_SIZE + 4 + 32 * MAX_POPULAR_SITES;
-
-    /// Returns the set of `hashes`. Fails above [`MAX_POPULAR_SITES`] distinct hashes.
-    pub fn new(hashes: impl IntoIterator<Item = [u8; 32]>) -> Result<Self, PrefilterError> {
-        let mut hashes: Vec<_> = hashes.into_iter().collect();
-        hashes.sort_unstable();
-        hashes.dedup();
-        check_hash_count(hashes.len(), MAX_POPULAR_SITES)?;
-        Ok(Self(hashes.into()))
-    }
-
-    /// Returns the sorted hashes.
-    pub fn as_slice(&self) -> &[[u8; 32]] {
-        &self.0
-    }
-
-    /// Returns the canonical encoding.
-    pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = POPULAR_SITES_FORMAT.encode_header();
-        write_hashes(&self.0, &mut bytes);
-        bytes
-    }
-
-    /// Decodes the output of [`PopularSites::encode`].
-    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let mut reader = POPULAR_SITES_FORMAT.open_reader(bytes)?;
-        let hashes = read_hashes(&mut reader.0, MAX_POPULAR_SITES).map_err(ReadError::into_decode_error)?;
-        reader.finish()?;
-        Ok(Self(hashes.into()))
-    }
-
-    fn find_by_prefix(&self, prefix_bits: u32, prefix: u64) -> impl Iterator<Item = &[u8; 32]> {
-        let start = self.0.partition_point(|hash| get_prefix(prefix_bits, hash) < prefix);
-        self.0[start..].iter().take_while(move |hash| get_prefix(prefix_bits, hash) == prefix)
-    }
-}
-
-impl fmt::Debug for PopularSites {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("PopularSites").field("count", &self.0.len()).finish()
-    }
-}
+use super::rice::Sequence;
+use super::set::MemberSet;
+use super::{PopularSites, Prefilter, PrefilterDelta, PrefilterError, PrefilterFormat, toggle_sorted};
+use crate::encoding::xor_arrays;
+use crate::geometry::{LEAF_ROWS, Row};
+use crate::merkle::Roots;
+use crate::parallel;
+use crate::record::{RECORD_SIZE, get_cell_hash};
+use crate::table::{Table, get_subtable_rows};
+use crate::update::{Applied, TableDiff};
 
 /// The result of [`PrefilterState::apply_delta`].
 pub struct PrefilterApplied {
     delta: PrefilterDelta,
+    new_roots: Roots,
     new_digest: [u8; 32],
-    toggled_prefixes: Vec<u64>,
-    /// Previous entries of `shared_prefixes`; a count below 2 stands for no entry.
-    old_multiplicities: Vec<(u64, u64)>,
+    toggled_members: Vec<u64>,
+    old_record_counts: Vec<RecordCount>,
     old_popular_sites: PopularSites,
-    old_record_count: u64,
+    old_roots: Roots,
 }
 
 impl PrefilterApplied {
@@ -90,39 +38,55 @@ impl fmt::Debug for PrefilterApplied {
     }
 }
 
-/// The changes of the prefix multiset that a table delta causes. Each list is sorted by prefix.
-#[derive(Default)]
-struct PrefixChanges {
-    added: Vec<u64>,
-    removed: Vec<u64>,
-    /// (prefix, new number of records) for each prefix that is or becomes shared.
-    multiplicities: Vec<(u64, u64)>,
-    /// The popular hashes whose exemption may change.
-    popular_hashes: Vec<[u8; 32]>,
+/// An entry of `shared_members`, or its absence if `count` is below 2.
+struct RecordCount {
+    member: u64,
+    count: usize,
 }
 
-/// The prefilter of a table, with what a store or the publisher needs to update it from a [`Delta`].
+/// The sorted members, duplicates included, of the records in the part of a table that a delta may have changed.
+#[derive(Default)]
+struct ChangedCells {
+    old_members: Vec<u64>,
+    new_members: Vec<u64>,
+}
+
+/// The changes of the multiset of members. Each list is sorted by member.
+#[derive(Default)]
+struct MemberChanges {
+    added: Vec<u64>,
+    removed: Vec<u64>,
+    /// The pairs that are replaced by the pair of the other sub-table.
+    moved: Vec<u64>,
+    /// The new count of each member that is or becomes shared.
+    record_counts: Vec<RecordCount>,
+}
+
+/// The prefilter of a table, with what a store or the publisher needs to update it along with the table.
 #[derive(Clone)]
 pub struct PrefilterState {
     filter: Prefilter,
-    /// The number of records of each prefix that has more than one.
-    shared_prefixes: BTreeMap<u64, u64>,
+    /// The number of records of each member that has more than one.
+    shared_members: BTreeMap<u64, usize>,
     popular_sites: PopularSites,
-    record_count: u64,
+    /// The roots of the table that `filter` describes.
+    roots: Roots,
 }
 
 impl PrefilterState {
     /// Computes the filter of `table`.
-    pub fn from_table(prefix_bits: u32, table: &Table, popular_sites: &PopularSites) -> Result<Self, PrefilterError> {
-        let hashes = table.iter_occupied_cells().map(|cell| *table.get_cell_record(cell).hash());
-        let mut prefixes = sort_prefixes(prefix_bits, hashes)?;
-        let shared_groups = prefixes.chunk_by(u64::eq).filter(|group| group.len() > 1);
-        let shared_prefixes = shared_groups.map(|group| (group[0], group.len() as u64)).collect();
-        prefixes.dedup();
-        let prefixes = PrefixSet::new(prefix_bits, &prefixes);
-        let exemptions = popular_sites.0.iter().filter(|hash| is_exempt(&prefixes, table, hash)).copied().collect();
-        let filter = Prefilter::from_parts(prefixes, exemptions);
-        Ok(Self { filter, shared_prefixes, popular_sites: popular_sites.clone(), record_count: table.record_count() })
+    pub fn from_table(
+        format: PrefilterFormat,
+        table: &Table,
+        popular_sites: &PopularSites,
+    ) -> Result<Self, PrefilterError> {
+        let mut members = list_members(format.validate()?, table);
+        let shared_groups = members.chunk_by(u64::eq).filter(|group| group.len() > 1);
+        let shared_members = shared_groups.map(|group| (group[0], group.len())).collect();
+        members.dedup();
+        let mut filter = Prefilter::from_parts(format, MemberSet::new(format.member_bits(), &members), Vec::new());
+        filter.toggle_exemptions(&list_exemptions(&filter, table, popular_sites));
+        Ok(Self { filter, shared_members, popular_sites: popular_sites.clone(), roots: table.roots() })
     }
 
     /// Returns the filter that clients hold.
@@ -135,42 +99,60 @@ impl PrefilterState {
         &self.popular_sites
     }
 
-    /// Updates the filter for `delta`, which `table` must already have applied, and adopts `new_popular_sites` if
-    /// given. The result equals [`PrefilterState::from_table`]. On error the state is unchanged.
+    /// Updates the filter for `applied`, the result of the last [`Table::apply_delta`] of `table`, and adopts
+    /// `new_popular_sites` if given. The result equals [`PrefilterState::from_table`]. Only the changed rows are read,
+    /// unless `applied` has no diff. On error the state is unchanged.
     pub fn apply_delta(
         &mut self,
-        delta: &Delta,
+        applied: &Applied,
         table: &Table,
         new_popular_sites: Option<&PopularSites>,
     ) -> Result<PrefilterApplied, PrefilterError> {
-        if self.record_count + delta.counts().added != table.record_count() + delta.counts().removed {
+        if applied.old_roots != self.roots || applied.new_roots != table.roots() {
             return Err(PrefilterError::DeltaMismatch);
         }
+        let format = self.filter.format;
         let popular_sites = new_popular_sites.unwrap_or(&self.popular_sites).clone();
-        let changes = self.compute_prefix_changes(delta, table, &popular_sites)?;
-        let removed_ranks = self.filter.prefixes.get_ranks(&changes.removed);
-        let mut toggled_prefixes = Vec::new();
-        toggle_sorted(&changes.added, &changes.removed, &mut toggled_prefixes);
-        self.filter.prefixes.toggle_prefixes(&toggled_prefixes);
-
-        let is_exempt_now = |hash: &[u8; 32]| is_exempt(&self.filter.prefixes, table, hash);
-        let mut toggled_exemptions = changes.popular_hashes;
-        if new_popular_sites.is_some() {
-            let exemptions: Vec<_> = popular_sites.0.iter().copied().filter(is_exempt_now).collect();
-            toggle_sorted(&self.filter.exemptions, &exemptions, &mut toggled_exemptions);
-        } else {
-            toggled_exemptions.retain(|hash| is_exempt_now(hash) != self.filter.exemptions.binary_search(hash).is_ok());
+        let (mut cells, mut popular_hashes) = (ChangedCells::default(), Vec::new());
+        if let Some(diff) = applied.diff() {
+            cells = list_changed_cells(format, diff, table, |hash| {
+                popular_hashes.extend(popular_sites.find_by_prefix(format, hash));
+            });
+        } else if let Some(previous_table) = applied.previous_table() {
+            cells.old_members = list_members(format, previous_table);
+            cells.new_members = list_members(format, table);
         }
-        self.filter.toggle_members(&[], &toggled_exemptions);
+        let changes = self.compute_member_changes(cells);
+        let mut delta = PrefilterDelta {
+            format,
+            added_members: Sequence::new(&changes.added),
+            removed_ranks: Sequence::new(&self.filter.members.get_ranks(&changes.removed)),
+            moved_ranks: Sequence::new(&self.filter.members.get_ranks(&changes.moved)),
+            toggled_exemptions: Vec::new(),
+        };
+        let toggled_members = self.filter.update_members(&delta);
 
-        let prefix_bits = self.filter.prefix_bits();
+        let filter = &self.filter;
+        if new_popular_sites.is_some() || applied.diff().is_none() {
+            let exemptions = list_exemptions(filter, table, &popular_sites);
+            toggle_sorted(&filter.exemptions, &exemptions, &mut delta.toggled_exemptions);
+        } else {
+            popular_hashes.sort_unstable();
+            popular_hashes.dedup();
+            popular_hashes
+                .retain(|hash| is_exempt(filter, table, hash) != filter.exemptions.binary_search(hash).is_ok());
+            delta.toggled_exemptions = popular_hashes;
+        }
+        self.filter.toggle_exemptions(&delta.toggled_exemptions);
+
         Ok(PrefilterApplied {
-            delta: PrefilterDelta { prefix_bits, added_prefixes: changes.added, removed_ranks, toggled_exemptions },
+            delta,
+            new_roots: applied.new_roots,
             new_digest: self.filter.digest,
-            toggled_prefixes,
-            old_multiplicities: self.replace_multiplicities(changes.multiplicities),
+            toggled_members,
+            old_record_counts: self.replace_record_counts(changes.record_counts),
             old_popular_sites: std::mem::replace(&mut self.popular_sites, popular_sites),
-            old_record_count: std::mem::replace(&mut self.record_count, table.record_count()),
+            old_roots: std::mem::replace(&mut self.roots, applied.new_roots),
         })
     }
 
@@ -179,59 +161,50 @@ impl PrefilterState {
     /// # Panics
     /// If the filter is not in the state that that call left. Undo several deltas in reverse order.
     pub fn undo(&mut self, applied: PrefilterApplied) {
-        assert!(self.filter.digest == applied.new_digest, "applied is not the last delta of this filter");
-        self.filter.toggle_members(&applied.toggled_prefixes, &applied.delta.toggled_exemptions);
-        self.replace_multiplicities(applied.old_multiplicities);
+        let is_last = self.filter.digest == applied.new_digest && self.roots == applied.new_roots;
+        assert!(is_last, "applied is not the last delta of this filter");
+        self.filter.revert_delta(&applied.delta, &applied.toggled_members);
+        self.replace_record_counts(applied.old_record_counts);
         self.popular_sites = applied.old_popular_sites;
-        self.record_count = applied.old_record_count;
+        self.roots = applied.old_roots;
     }
 
-    fn compute_prefix_changes(
-        &self,
-        delta: &Delta,
-        table: &Table,
-        popular_sites: &PopularSites,
-    ) -> Result<PrefixChanges, PrefilterError> {
-        let prefix_bits = self.filter.prefix_bits();
-        let mut changes = PrefixChanges::default();
-        let mut entries = (0..delta.len()).map(|index| delta.get_entry(index)).peekable();
-        while let Some(prefix) = entries.peek().map(|(_, hash)| get_prefix(prefix_bits, hash)) {
-            let old_count = self.count_records(prefix);
-            let popular_count = changes.popular_hashes.len();
-            changes.popular_hashes.extend(popular_sites.find_by_prefix(prefix_bits, prefix));
-            let is_popular_prefix = changes.popular_hashes.len() > popular_count;
-            let mut new_count = old_count as i64;
-            while let Some((operation, hash)) = entries.next_if(|(_, hash)| get_prefix(prefix_bits, hash) == prefix) {
-                // An exemption derived from a table that lacks the delta could hide a listed site.
-                if is_popular_prefix && table.find_cell(hash).is_some() == (operation == Operation::Remove) {
-                    return Err(PrefilterError::DeltaMismatch);
-                }
-                new_count += i64::from(operation == Operation::Add) - i64::from(operation == Operation::Remove);
+    fn compute_member_changes(&self, cells: ChangedCells) -> MemberChanges {
+        let mut changes = MemberChanges::default();
+        let mut old_members = cells.old_members.into_iter().peekable();
+        let mut new_members = cells.new_members.into_iter().peekable();
+        while let Some(&member) = old_members.peek().into_iter().chain(new_members.peek()).min() {
+            let [removed_count, added_count] = [&mut old_members, &mut new_members]
+                .map(|members| std::iter::from_fn(|| members.next_if_eq(&member)).count());
+            if removed_count == added_count {
+                continue;
             }
-            let new_count = u64::try_from(new_count).map_err(|_| PrefilterError::DeltaMismatch)?;
-            match (old_count, new_count) {
-                (0, 1..) => changes.added.push(prefix),
-                (1.., 0) => changes.removed.push(prefix),
+            let is_present = removed_count > 0 || self.filter.members.contains(member);
+            let old_count = if is_present { self.shared_members.get(&member).copied().unwrap_or(1) } else { 0 };
+            let count = old_count + added_count - removed_count;
+            // A pair and the pair of the other sub-table are consecutive, so a move cancels the last entry of a list.
+            let is_other_pair = |other: &mut u64| self.filter.format.is_located && *other == member ^ 1;
+            match (old_count, count) {
+                (0, _) if changes.removed.pop_if(is_other_pair).is_some() => changes.moved.push(member ^ 1),
+                (0, _) => changes.added.push(member),
+                (_, 0) if changes.added.pop_if(is_other_pair).is_some() => changes.moved.push(member),
+                (_, 0) => changes.removed.push(member),
                 _ => {}
             }
-            if old_count.max(new_count) > 1 {
-                changes.multiplicities.push((prefix, new_count));
+            if old_count.max(count) > 1 {
+                changes.record_counts.push(RecordCount { member, count });
             }
         }
-        Ok(changes)
+        changes
     }
 
-    fn count_records(&self, prefix: u64) -> u64 {
-        if self.filter.prefixes.contains(prefix) { self.shared_prefixes.get(&prefix).copied().unwrap_or(1) } else { 0 }
-    }
-
-    /// Stores the (prefix, record count) pairs of `multiplicities` and returns the pairs that restore the old ones.
-    fn replace_multiplicities(&mut self, mut multiplicities: Vec<(u64, u64)>) -> Vec<(u64, u64)> {
-        for (prefix, count) in &mut multiplicities {
-            let shared = &mut self.shared_prefixes;
-            *count = if *count > 1 { shared.insert(*prefix, *count) } else { shared.remove(prefix) }.unwrap_or(0);
+    /// Stores `record_counts` and returns the entries that restore the old ones.
+    fn replace_record_counts(&mut self, mut record_counts: Vec<RecordCount>) -> Vec<RecordCount> {
+        for RecordCount { member, count } in &mut record_counts {
+            let shared = &mut self.shared_members;
+            *count = if *count > 1 { shared.insert(*member, *count) } else { shared.remove(member) }.unwrap_or(0);
         }
-        multiplicities
+        record_counts
     }
 }
 
@@ -241,7 +214,52 @@ impl fmt::Debug for PrefilterState {
     }
 }
 
-/// Returns true if the popular `hash` would match `prefixes` although `table` does not list it.
-fn is_exempt(prefixes: &PrefixSet, table: &Table, hash: &[u8; 32]) -> bool {
-    prefixes.contains(get_prefix(prefixes.prefix_bits(), hash)) && table.find_cell(hash).is_none()
+/// Returns the sorted members of all records of `table`, duplicates included.
+fn list_members(format: PrefilterFormat, table: &Table) -> Vec<u64> {
+    let leaf_count = if table.record_count() == 0 { 0 } else { table.geometry().total_row_count() / LEAF_ROWS };
+    let leaves = parallel::map_indices(leaf_count, parallel::is_large(table.record_count() as usize), |leaf| {
+        let subtable = leaf / table.geometry().leaf_count() as usize;
+        let cells = table.iter_occupied_cells_in(leaf * LEAF_ROWS..(leaf + 1) * LEAF_ROWS);
+        cells.map(|cell| format.get_member(table.get_cell_record(cell).hash(), subtable)).collect::<Vec<_>>()
+    });
+    let mut members = leaves.concat();
+    parallel::sort_by(&mut members, u64::cmp);
+    members
+}
+
+/// Lists the cells whose hash `diff` changes, and passes each old and new hash to `visit_hash`.
+fn list_changed_cells(
+    format: PrefilterFormat,
+    diff: &TableDiff,
+    table: &Table,
+    mut visit_hash: impl FnMut(&[u8; 32]),
+) -> ChangedCells {
+    let mut cells = ChangedCells::default();
+    for row_diff in &diff.rows {
+        let new_row: &Row = &get_subtable_rows(&table.rows, row_diff.subtable)[row_diff.index as usize];
+        let differences = row_diff.difference.as_chunks::<RECORD_SIZE>().0;
+        for (new_cell, difference) in new_row.as_chunks().0.iter().zip(differences) {
+            let old_cell = xor_arrays(new_cell, difference);
+            let (old_hash, new_hash) = (get_cell_hash(&old_cell), get_cell_hash(new_cell));
+            for (hash, members) in [(old_hash, &mut cells.old_members), (new_hash, &mut cells.new_members)] {
+                if let Some(hash) = hash.filter(|_| old_hash != new_hash) {
+                    members.push(format.get_member(hash, row_diff.subtable));
+                    visit_hash(hash);
+                }
+            }
+        }
+    }
+    parallel::sort_by(&mut cells.old_members, u64::cmp);
+    parallel::sort_by(&mut cells.new_members, u64::cmp);
+    cells
+}
+
+fn list_exemptions(filter: &Prefilter, table: &Table, popular_sites: &PopularSites) -> Vec<[u8; 32]> {
+    popular_sites.as_slice().iter().filter(|hash| is_exempt(filter, table, hash)).copied().collect()
+}
+
+/// Returns true if the popular `hash` would match the members of `filter` although `table` does not list it.
+fn is_exempt(filter: &Prefilter, table: &Table, hash: &[u8; 32]) -> bool {
+    let mut members = filter.members.iter_range(filter.format.get_candidate_members(hash));
+    members.next().is_some() && table.find_cell(hash).is_none()
 }

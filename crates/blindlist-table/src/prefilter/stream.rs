@@ -34,6 +34,10 @@ pub(super) fn read_array<const N: usize>(reader: &mut impl Read) -> Result<[u8; 
     }
 }
 
+pub(super) fn read_u32(reader: &mut impl Read) -> Result<u32, ReadError> {
+    read_array(reader).map(u32::from_le_bytes)
+}
+
 /// Writes a `u32` count and the strictly increasing `hashes`.
 pub(super) fn write_hashes(hashes: &[[u8; 32]], output: &mut Vec<u8>) {
     output.extend((hashes.len() as u32).to_le_bytes());
@@ -42,7 +46,7 @@ pub(super) fn write_hashes(hashes: &[[u8; 32]], output: &mut Vec<u8>) {
 
 /// Reads the output of [`write_hashes`].
 pub(super) fn read_hashes(reader: &mut impl Read, max_count: usize) -> Result<Vec<[u8; 32]>, ReadError> {
-    let count = u32::from_le_bytes(read_array(reader)?) as usize;
+    let count = read_u32(reader)? as usize;
     if count > max_count {
         return Err(DecodeError::Invalid("hash count exceeds the limit of popular sites").into());
     }

@@ -14,10 +14,12 @@ const LEAF_SIZES_OFFSET: usize = 45;
 type Reencode = fn(&[u8]) -> Result<Vec<u8>, DecodeError>;
 
 /// Returns the name, a sample and a decode-then-encode function of each format.
-fn create_samples() -> [(&'static str, Vec<u8>, Reencode); 5] {
+fn create_samples() -> [(&'static str, Vec<u8>, Reencode); 7] {
     let mut table = build_table(MAX_RECORDS, 12);
     let popular_sites = PopularSites::new((10..40).map(create_hash)).unwrap();
-    let mut state = PrefilterState::from_table(7, &table, &popular_sites).unwrap();
+    let mut state = PrefilterState::from_table(create_format(7, false), &table, &popular_sites).unwrap();
+    let mut located_state = PrefilterState::from_table(create_format(7, true), &table, &popular_sites).unwrap();
+    let mut reseeded_table = build_table(2 * MAX_RECORDS, 12);
     let mut changes = create_upserts(12..16);
     changes.extend([
         Change::Delete(create_hash(2)),
@@ -25,8 +27,14 @@ fn create_samples() -> [(&'static str, Vec<u8>, Reencode); 5] {
         Change::Upsert(create_record(3, 1)),
     ]);
     let (delta, _) = table.compute_delta(changes, false).unwrap();
-    table.apply_delta(&delta, &SEED).unwrap();
-    let filter_delta = state.apply_delta(&delta, &table, None).unwrap().delta().encode();
+    let applied = table.apply_delta(&delta, &SEED).unwrap();
+    let filter_delta = state.apply_delta(&applied, &table, None).unwrap().delta().encode();
+    // A record enters sub-table 1 only if its row in sub-table 0 is occupied, so the reseed needs more records.
+    let applied = apply_changes(&mut reseeded_table, create_upserts(40..120));
+    located_state.apply_delta(&applied, &reseeded_table, None).unwrap();
+    let applied = reseeded_table.apply_delta(&delta, &[8; 32]).unwrap();
+    let located_delta = located_state.apply_delta(&applied, &reseeded_table, None).unwrap().delta().clone();
+    assert!(located_delta.added_count() * located_delta.removed_count() * located_delta.moved_count() > 0);
     [
         ("delta-v1.bin", delta.encode(), |bytes| {
             let delta = Delta::decode(bytes)?;
@@ -36,6 +44,8 @@ fn create_samples() -> [(&'static str, Vec<u8>, Reencode); 5] {
         ("snapshot-v1.bin", table.encode_snapshot(), |bytes| Ok(decode_snapshot(bytes)?.encode_snapshot())),
         ("prefilter-v1.bin", state.filter().encode(), |bytes| Ok(Prefilter::decode(bytes)?.encode())),
         ("prefilter-delta-v1.bin", filter_delta, |bytes| Ok(PrefilterDelta::decode(bytes)?.encode())),
+        ("located-prefilter-v1.bin", located_state.filter().encode(), |bytes| Ok(Prefilter::decode(bytes)?.encode())),
+        ("located-prefilter-delta-v1.bin", located_delta.encode(), |bytes| Ok(PrefilterDelta::decode(bytes)?.encode())),
         ("popular-sites-v1.bin", popular_sites.encode(), |bytes| Ok(PopularSites::decode(bytes)?.encode())),
     ]
 }
@@ -72,11 +82,14 @@ fn roots_and_digests_match_fixture() {
     lines.push(format!("reseed {}", hex::encode(table.roots().as_flattened())));
     lines.push(format!("full {}", hex::encode(build_table(15_630, 15_630).roots().as_flattened())));
     let popular_sites = PopularSites::new((0..300).map(create_hash)).unwrap();
-    for prefix_bits in [16, 40] {
-        let digest = PrefilterState::from_table(prefix_bits, &table, &popular_sites).unwrap().filter().digest();
-        lines.push(format!("prefilter-{prefix_bits} {}", hex::encode(digest)));
-    }
+    let compute_digest = |prefix_bits, is_located| {
+        let state = PrefilterState::from_table(create_format(prefix_bits, is_located), &table, &popular_sites).unwrap();
+        format!("prefilter-{prefix_bits} {}", hex::encode(state.filter().digest()))
+    };
+    lines.extend([16, 40].map(|prefix_bits| compute_digest(prefix_bits, false)));
     assert_matches_fixture("digests-v1.txt", (lines.join("\n") + "\n").as_bytes());
+    let lines = [16, 45].map(|prefix_bits| compute_digest(prefix_bits, true));
+    assert_matches_fixture("located-digests-v1.txt", (lines.join("\n") + "\n").as_bytes());
 }
 
 #[test]
@@ -106,12 +119,15 @@ fn altered_encodings_are_rejected_or_canonical() {
 
 #[test]
 fn altered_prefilter_is_rejected_or_has_another_digest() {
-    let filter = Prefilter::build(24, (0..1_100).map(create_hash)).unwrap();
-    let mut bytes = filter.encode();
-    for bit in 0..8 * bytes.len() {
-        bytes[bit / 8] ^= 1 << (bit % 8);
-        assert!(!Prefilter::decode(&bytes).is_ok_and(|altered| altered.digest() == filter.digest()), "bit={bit}");
-        bytes[bit / 8] ^= 1 << (bit % 8);
+    for is_located in [false, true] {
+        let table = build_table(1_100, 1_100);
+        let state = PrefilterState::from_table(create_format(24, is_located), &table, &Default::default()).unwrap();
+        let (digest, mut bytes) = (state.filter().digest(), state.filter().encode());
+        for bit in 0..8 * bytes.len() {
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert!(!Prefilter::decode(&bytes).is_ok_and(|altered| altered.digest() == digest), "bit={bit}");
+            bytes[bit / 8] ^= 1 << (bit % 8);
+        }
     }
 }
 
@@ -162,14 +178,18 @@ fn size_limits_cover_largest_encodings() {
         table.compute_delta((9_000..18_000).map(create_largest).map(Change::Upsert).collect(), true).unwrap();
     assert_eq!(delta.encode().len(), get_max_delta_size(geometry));
 
-    let mut next_table = table.clone();
-    next_table.apply_delta(&delta, &SEED).unwrap();
     // There are no exemptions here, so their allowance is left out of the limits.
     let exemptions_size = 32 * MAX_POPULAR_SITES;
-    for prefix_bits in [1, 13, 40, 64] {
-        let mut state = PrefilterState::from_table(prefix_bits, &table, &PopularSites::default()).unwrap();
-        assert!(state.filter().encode().len() + exemptions_size <= get_max_prefilter_size(geometry, prefix_bits));
-        let size = state.apply_delta(&delta, &next_table, None).unwrap().delta().encode().len();
-        assert!(size + 2 * exemptions_size <= get_max_prefilter_delta_size(geometry, prefix_bits));
+    for delta in [delta, Delta::default()] {
+        let mut next_table = table.clone();
+        let applied = next_table.apply_delta(&delta, &[8; 32]).unwrap();
+        let unlocated = [1, 13, 40, 64].map(|prefix_bits| create_format(prefix_bits, false));
+        let located = [1, 12, 13, 45, 63].map(|prefix_bits| create_format(prefix_bits, true));
+        for format in unlocated.into_iter().chain(located) {
+            let mut state = PrefilterState::from_table(format, &table, &PopularSites::default()).unwrap();
+            assert!(state.filter().encode().len() + exemptions_size <= get_max_prefilter_size(geometry, format));
+            let size = state.apply_delta(&applied, &next_table, None).unwrap().delta().encode().len();
+            assert!(size + 2 * exemptions_size <= get_max_prefilter_delta_size(geometry, format));
+        }
     }
 }

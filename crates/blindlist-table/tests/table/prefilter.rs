@@ -1,16 +1,29 @@
 //! The prefilter, its deltas and the popular-site rule.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindlist_table::*;
 use proptest::prelude::*;
 
 use crate::support::*;
 
-const ID_COUNT: u64 = 5_000;
+/// Nearly fills a table of one leaf, so that additions move other records.
+const ID_COUNT: u64 = 7_800;
 
 fn get_prefix(prefix_bits: u32, hash: &[u8; 32]) -> u64 {
     u64::from_be_bytes(*hash.first_chunk().unwrap()) >> (64 - prefix_bits)
+}
+
+/// Returns the sub-tables that hold a record with each prefix, read from the rows.
+fn compute_model(prefix_bits: u32, table: &Table) -> BTreeMap<u64, BTreeSet<u8>> {
+    let mut model = BTreeMap::<_, BTreeSet<_>>::new();
+    for subtable in 0..2 {
+        let (cells, _) = table.get_rows(subtable.into()).as_chunks::<RECORD_SIZE>();
+        for cell in cells.iter().filter(|cell| **cell != [0; RECORD_SIZE]) {
+            model.entry(get_prefix(prefix_bits, cell.first_chunk().unwrap())).or_default().insert(subtable);
+        }
+    }
+    model
 }
 
 /// Returns a record whose hash shares its first 31 bytes with the hash of `id`.
@@ -28,21 +41,30 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn new(prefix_bits: u32, table: Table, popular_sites: &PopularSites) -> Self {
-        let state = PrefilterState::from_table(prefix_bits, &table, popular_sites).unwrap();
+    fn new(format: PrefilterFormat, table: Table, popular_sites: &PopularSites) -> Self {
+        let state = PrefilterState::from_table(format, &table, popular_sites).unwrap();
         let client = Prefilter::decode(&state.filter().encode()).unwrap();
         Self { table, state, client }
     }
 
-    /// Publishes `changes` after one undone attempt, and returns the filter delta.
     fn publish_changes(&mut self, changes: Vec<Change>, popular_sites: Option<&PopularSites>) -> PrefilterDelta {
+        self.publish_with_seed(changes, &self.table.seed(), popular_sites)
+    }
+
+    /// Publishes `changes` after one undone attempt, and returns the filter delta.
+    fn publish_with_seed(
+        &mut self,
+        changes: Vec<Change>,
+        seed: &Seed,
+        popular_sites: Option<&PopularSites>,
+    ) -> PrefilterDelta {
         let (delta, _) = self.table.compute_delta(changes, false).unwrap();
-        self.table.apply_delta(&delta, &SEED).unwrap();
-        let undone = self.state.apply_delta(&delta, &self.table, popular_sites).unwrap();
+        let applied = self.table.apply_delta(&delta, seed).unwrap();
+        let undone = self.state.apply_delta(&applied, &self.table, popular_sites).unwrap();
         let filter_delta = PrefilterDelta::decode(&undone.delta().encode()).unwrap();
         self.state.undo(undone);
         assert!(self.state.filter().encode() == self.client.encode(), "undo did not restore the filter");
-        assert_eq!(*self.state.apply_delta(&delta, &self.table, popular_sites).unwrap().delta(), filter_delta);
+        assert_eq!(*self.state.apply_delta(&applied, &self.table, popular_sites).unwrap().delta(), filter_delta);
 
         let previous = (self.client.encode(), self.client.digest());
         assert_eq!(self.client.apply_delta(&filter_delta, &[0; 32]), Err(PrefilterError::DigestMismatch));
@@ -52,37 +74,56 @@ impl Fixture {
     }
 
     fn assert_matches_table(&self) {
-        let prefix_bits = self.client.prefix_bits();
+        let (format, prefix_bits) = (self.client.format(), self.client.prefix_bits());
         let popular_sites = self.state.popular_sites();
-        let rebuilt = PrefilterState::from_table(prefix_bits, &self.table, popular_sites).unwrap();
+        let rebuilt = PrefilterState::from_table(format, &self.table, popular_sites).unwrap();
         assert_eq!(self.client.digest(), rebuilt.filter().digest());
         assert!(self.client.encode() == rebuilt.filter().encode(), "the encoding depends on the history");
-        let prefixes: BTreeSet<_> =
-            self.table.iter_records().map(|record| get_prefix(prefix_bits, &record.hash())).collect();
-        assert_eq!(self.client.prefix_count(), prefixes.len());
-        for hash in (0..ID_COUNT).map(create_hash) {
-            let expected = match popular_sites.as_slice().binary_search(&hash) {
-                Ok(_) => self.table.get_record(&hash).is_some(),
-                Err(_) => prefixes.contains(&get_prefix(prefix_bits, &hash)),
+        let model = compute_model(prefix_bits, &self.table);
+        let expected_count = if format.is_located { model.values().map(BTreeSet::len).sum() } else { model.len() };
+        assert_eq!(self.client.prefix_count(), expected_count);
+        for hash in (0..ID_COUNT).map(create_hash).chain(self.table.iter_records().map(|record| record.hash())) {
+            let is_exempt =
+                popular_sites.as_slice().binary_search(&hash).is_ok() && self.table.get_record(&hash).is_none();
+            let expected = match model.get(&get_prefix(prefix_bits, &hash)).filter(|_| !is_exempt) {
+                None => Location::Absent,
+                Some(subtables) if format.is_located && subtables.len() == 1 => {
+                    Location::Subtable(*subtables.first().unwrap())
+                }
+                Some(_) => Location::Unknown,
             };
-            assert_eq!(self.client.contains(&hash), expected);
+            assert_eq!(self.client.locate(&hash), expected);
+            assert_eq!(self.client.contains(&hash), expected != Location::Absent);
         }
     }
 }
 
+/// At 9 to 14 bits, many records share a prefix.
+fn generate_format() -> impl Strategy<Value = PrefilterFormat> {
+    (prop_oneof![1..=64u8, 9..=14u8, Just(64)], any::<bool>())
+        .prop_map(|(bits, is_located)| create_format(bits.min(64 - u8::from(is_located)), is_located))
+}
+
 proptest! {
-    #![proptest_config(create_config(48))]
+    #![proptest_config(create_config(96))]
 
     #[test]
     fn filter_matches_table_after_each_delta(
-        prefix_bits in prop_oneof![1..=64u32, 9..=14u32, Just(64)],
+        format in generate_format(),
+        initial_count in prop_oneof![Just(0), Just(ID_COUNT - 400)],
         steps in prop::collection::vec(
-            (0..ID_COUNT, prop_oneof![0..40u64, 0..ID_COUNT], any::<bool>(), prop::option::weighted(0.3, 1..9usize)),
+            (
+                0..ID_COUNT,
+                prop_oneof![0..40u64, 0..250u64, 0..ID_COUNT],
+                any::<bool>(),
+                prop::option::weighted(0.3, 1..9usize),
+                prop::option::weighted(0.15, any::<Seed>()),
+            ),
             1..7,
         ),
     ) {
-        let mut fixture = Fixture::new(prefix_bits, build_table(ID_COUNT, 0), &PopularSites::default());
-        for (first_id, count, is_deletion, popular_stride) in steps {
+        let mut fixture = Fixture::new(format, build_table(ID_COUNT, initial_count), &PopularSites::default());
+        for (first_id, count, is_deletion, popular_stride, new_seed) in steps {
             // Every fifth change has the opposite kind, so one delta both adds and removes.
             let create_change = |id| match is_deletion ^ (id % 5 == first_id % 5) {
                 true => Change::Delete(create_hash(id)),
@@ -91,26 +132,29 @@ proptest! {
             let changes = (first_id..first_id + count).map(|id| create_change(id % ID_COUNT)).collect();
             let popular_sites =
                 popular_stride.map(|stride| PopularSites::new((0..ID_COUNT).step_by(stride).map(create_hash)).unwrap());
-            fixture.publish_changes(changes, popular_sites.as_ref());
+            fixture.publish_with_seed(changes, &new_seed.unwrap_or(fixture.table.seed()), popular_sites.as_ref());
             fixture.assert_matches_table();
         }
     }
 
     #[test]
     fn clustered_prefixes_round_trip(
-        prefix_bits in 1..=64u32,
+        format in generate_format(),
         values in prop::collection::vec(prop_oneof![0..3000u64, u64::MAX - 3000..=u64::MAX, any::<u64>()], 0..4000),
     ) {
         let create_raw_hash = |value: u64| *[value.to_be_bytes(); 4].as_flattened().first_chunk().unwrap();
         let hashes: Vec<[u8; 32]> = values.iter().copied().map(create_raw_hash).collect();
-        let mut fixture = Fixture::new(prefix_bits, build_table(ID_COUNT, 0), &PopularSites::default());
+        let prefix_bits = u32::from(format.prefix_bits);
+        let mut fixture = Fixture::new(format, build_table(ID_COUNT, 0), &PopularSites::default());
         let upserts = hashes.iter().map(|hash| Change::Upsert(Record::new(*hash, ThreatType::Other, "").unwrap()));
         fixture.publish_changes(upserts.collect(), None);
         let built = Prefilter::build(prefix_bits, hashes.iter().copied()).unwrap();
-        assert_eq!(Prefilter::decode(&built.encode()).unwrap().digest(), fixture.client.digest());
+        fixture.assert_matches_table();
+        assert_eq!(Prefilter::decode(&built.encode()).unwrap().digest() != fixture.client.digest(), format.is_located);
         let prefixes: BTreeSet<_> = hashes.iter().map(|hash| get_prefix(prefix_bits, hash)).collect();
         for hash in values.iter().flat_map(|value| [*value, value.wrapping_add(1)]).map(create_raw_hash) {
             assert_eq!(built.contains(&hash), prefixes.contains(&get_prefix(prefix_bits, &hash)));
+            assert_eq!(fixture.client.contains(&hash), built.contains(&hash));
         }
         fixture.publish_changes(hashes.into_iter().map(Change::Delete).collect(), None);
         assert_eq!(fixture.client.prefix_count(), 0);
@@ -119,7 +163,7 @@ proptest! {
 
 #[test]
 fn shared_prefix_stays_until_its_last_record_is_removed() {
-    let mut fixture = Fixture::new(40, build_table(100, 10), &PopularSites::default());
+    let mut fixture = Fixture::new(create_format(40, false), build_table(100, 10), &PopularSites::default());
     let colliding = create_colliding_record(3);
     assert_eq!(fixture.publish_changes(vec![Change::Upsert(colliding.clone())], None).added_count(), 0);
     assert_eq!(fixture.publish_changes(vec![Change::Delete(create_hash(3))], None).removed_count(), 0);
@@ -131,7 +175,8 @@ fn shared_prefix_stays_until_its_last_record_is_removed() {
 #[test]
 fn popular_site_matches_only_while_it_is_listed() {
     let popular_hash = create_hash(50);
-    let mut fixture = Fixture::new(40, build_table(100, 10), &PopularSites::new([popular_hash]).unwrap());
+    let mut fixture =
+        Fixture::new(create_format(40, false), build_table(100, 10), &PopularSites::new([popular_hash]).unwrap());
     let colliding = create_colliding_record(50);
     fixture.publish_changes(vec![Change::Upsert(colliding.clone())], None);
     assert!(fixture.client.contains(&colliding.hash()) && !fixture.client.contains(&popular_hash));
@@ -145,19 +190,23 @@ fn popular_site_matches_only_while_it_is_listed() {
 
 #[test]
 fn state_rejects_table_that_lacks_the_delta() {
-    let mut table = build_table(100, 10);
-    let mut state = PrefilterState::from_table(40, &table, &PopularSites::new([create_hash(50)]).unwrap()).unwrap();
+    let old_table = build_table(100, 10);
+    let popular_sites = PopularSites::new([create_hash(50)]).unwrap();
+    let mut state = PrefilterState::from_table(create_format(40, false), &old_table, &popular_sites).unwrap();
     let digest = state.filter().digest();
-    let (delta, _) = table.compute_delta(create_upserts(50..51), false).unwrap();
-    assert_eq!(state.apply_delta(&delta, &table, None).unwrap_err(), PrefilterError::DeltaMismatch);
-    apply_changes(&mut table, create_upserts(51..52));
-    assert_eq!(state.apply_delta(&delta, &table, None).unwrap_err(), PrefilterError::DeltaMismatch);
+    let (mut table, mut other_table) = (old_table.clone(), old_table.clone());
+    let applied = apply_changes(&mut table, create_upserts(50..51));
+    assert_eq!(state.apply_delta(&applied, &old_table, None).unwrap_err(), PrefilterError::DeltaMismatch);
+    apply_changes(&mut other_table, create_upserts(51..52));
+    assert_eq!(state.apply_delta(&applied, &other_table, None).unwrap_err(), PrefilterError::DeltaMismatch);
+    let second_applied = apply_changes(&mut table, create_upserts(51..52));
+    assert_eq!(state.apply_delta(&second_applied, &table, None).unwrap_err(), PrefilterError::DeltaMismatch);
     assert_eq!(state.filter().digest(), digest);
 }
 
 #[test]
 fn delta_of_another_filter_changes_nothing() {
-    let mut fixture = Fixture::new(40, build_table(1000, 1000), &PopularSites::default());
+    let mut fixture = Fixture::new(create_format(40, false), build_table(1000, 1000), &PopularSites::default());
     let delta = fixture.publish_changes((0..500).map(|id| Change::Delete(create_hash(id))).collect(), None);
     for (prefix_bits, ids, expected) in [
         (40, 0..10, PrefilterError::DeltaMismatch),
@@ -173,7 +222,7 @@ fn delta_of_another_filter_changes_nothing() {
 
 #[test]
 fn peak_delta_fits_the_client_lane() {
-    let mut fixture = Fixture::new(40, build_table(20_000, 10_000), &PopularSites::default());
+    let mut fixture = Fixture::new(create_format(40, false), build_table(20_000, 10_000), &PopularSites::default());
     // The entropy of 10,000 uniform 40-bit prefixes is 35,193 bytes; the lane carries 40,000 per five minutes.
     let size = fixture.publish_changes(create_upserts(10_000..20_000), None).encode().len();
     assert!(size <= 35_400, "delta has {size} bytes");
@@ -181,7 +230,9 @@ fn peak_delta_fits_the_client_lane() {
 
 #[test]
 fn build_rejects_invalid_prefix_bits() {
-    for prefix_bits in [0, 65] {
+    let result = PrefilterState::from_table(create_format(64, true), &build_table(100, 0), &PopularSites::default());
+    assert_eq!(result.unwrap_err(), PrefilterError::InvalidPrefixBits(64));
+    for prefix_bits in [0, 65, 256 + 40] {
         assert_eq!(Prefilter::build(prefix_bits, []).unwrap_err(), PrefilterError::InvalidPrefixBits(prefix_bits));
     }
 }

@@ -14,6 +14,10 @@ pub fn create_config(cases: u32) -> Config {
     Config { cases, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() }
 }
 
+pub fn create_format(prefix_bits: u8, is_located: bool) -> PrefilterFormat {
+    PrefilterFormat { prefix_bits, is_located }
+}
+
 pub fn create_hash(id: u64) -> [u8; 32] {
     blake3::hash(&id.to_le_bytes()).into()
 }

@@ -59,9 +59,8 @@ impl FilterSource {
 
 /// Installs files from `source` whenever the client needs one, until `stop_flag` is set.
 pub fn load_filter_files(source: &FilterSource, trust: &Trust, checker: &Checker, stop_flag: &AtomicBool) {
-    let (geometry, prefix_bits) = (trust.geometry(), trust.generation().prefilter_bits.unwrap_or_default().into());
-    let max_payload_size =
-        get_max_prefilter_size(geometry, prefix_bits).max(get_max_prefilter_delta_size(geometry, prefix_bits));
+    let (geometry, Some(format)) = (trust.geometry(), trust.generation().get_prefilter_format()) else { return };
+    let max_payload_size = get_max_prefilter_size(geometry, format).max(get_max_prefilter_delta_size(geometry, format));
     let install_file = |name: &str| -> Result<u64> {
         // A longer file is cut here and then fails verification.
         let reader = source.open_file(name).with_context(|| format!("cannot read {name}"))?;
