@@ -1,5 +1,7 @@
 //! The plaintext of a datagram: frames, then zero padding. Callers define the frame kinds from 16.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use crate::Shape;
 use crate::datagram::{DATAGRAM_OVERHEAD, HEADER_SIZE};
 
@@ -10,6 +12,21 @@ pub const FRAME_LANE_REQUEST: u8 = 1;
 /// The kind of a frame for [`Download::handle_chunk`](crate::Download::handle_chunk).
 pub const FRAME_LANE_CHUNK: u8 = 2;
 const FRAME_PADDING: u8 = 0;
+
+static FRAME_OVERFLOW_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Counts a frame that exceeded the room that its link's shape reserves for it, which is a bug.
+///
+/// Panics with debug assertions, so that tests and the simulator fail. A release build keeps its schedule.
+pub fn record_frame_overflow(kind: u8, body_size: usize) {
+    FRAME_OVERFLOW_COUNT.fetch_add(1, Ordering::Relaxed);
+    debug_assert!(false, "frame overflow: kind={kind} body_size={body_size} exceeds the reserved size");
+}
+
+/// Returns the number of [`record_frame_overflow`] calls in this process.
+pub fn get_frame_overflow_count() -> u64 {
+    FRAME_OVERFLOW_COUNT.load(Ordering::Relaxed)
+}
 
 /// Packs frames into the datagrams of one tick, in place.
 ///
@@ -37,6 +54,15 @@ impl<'a> FrameWriter<'a> {
         let end = self.shape.datagram_count.min(self.datagram_index + 2);
         self.datagram_index = (self.datagram_index..end).find(|&index| self.get_free_size(index) >= frame_size)?;
         Some(self.push_into(self.datagram_index, kind, size))
+    }
+
+    /// Like [`push`](Self::push), for a frame that the shape reserves room for. Lack of room is a frame overflow.
+    pub fn push_reserved(&mut self, kind: u8, size: usize) -> Option<&mut [u8]> {
+        let body = self.push(kind, size);
+        if body.is_none() {
+            record_frame_overflow(kind, size);
+        }
+        body
     }
 
     /// Appends a frame with a copy of `body`. Returns whether it fitted.

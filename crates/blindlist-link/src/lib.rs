@@ -23,7 +23,10 @@ pub use channel::RekeyPolicy;
 pub use client::ClientLink;
 pub use counters::LinkCounters;
 pub use datagram::{MAX_CREDENTIAL_SIZE, get_route};
-pub use frame::{FRAME_HEADER_SIZE, FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, FrameWriter, Frames, PlaintextTick};
+pub use frame::{
+    FRAME_HEADER_SIZE, FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, FrameWriter, Frames, PlaintextTick,
+    get_frame_overflow_count, record_frame_overflow,
+};
 pub use identity::{Authorizer, Identity, PeerId, derive_public_key};
 pub use lane::{ChecksumError, Download, LaneSender, MAX_NAME_SIZE, Object, UnverifiedObject, get_lane_request_size};
 pub use listener::{AddressGroup, Listener, ListenerLimits, SessionId};

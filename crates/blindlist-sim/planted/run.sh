@@ -55,6 +55,20 @@ check_planted_bug silence-towards-dead-peer blindlist-server/src/worker/mod.rs \
     'self.links.links.send_tick(now, store_index,' \
     'if self.links.links.get_silence(store_index, now).as_secs() == 5 { continue; } self.links.links.send_tick(now, store_index,' \
     one_dead_store 'promise: ConstantTraffic'
+check_planted_bug response-after-removal blindlist-server/src/frontend/mod.rs \
+    'for id in self.clients.remove_silent_sessions(now.time) {' \
+    'let lease_count = self.clients.leases.count_leases();
+     let removed_ids = self.clients.remove_silent_sessions(now.time);
+     for index in (0..64).filter(|_| self.clients.leases.count_leases() < lease_count).collect::<Vec<_>>() {
+         if let Some(session) = self.clients.get_session(index).filter(|session| session.phase.is_some()) {
+             self.listener.send_tick(now, session.id, self.layout.response_shape, output, |_| ());
+         }
+     }
+     for id in removed_ids {' \
+    every_seed_keeps 'ConstantTraffic violated'
+check_planted_bug frame-overflow blindlist-server/src/frontend/responses.rs \
+    'status.write_frame(writer);' 'for _ in 0..200 { status.write_frame(writer); }' \
+    one_dead_store 'frame overflow'
 check_planted_bug lease-needs-every-store blindlist-server/src/frontend/versions.rs \
     'expiries[STORE_COUNT - STORE_QUORUM]' 'expiries[0]' \
     every_tolerated_fault 'promise: Liveness'

@@ -15,12 +15,11 @@ use blindlist_runtime::{Random, SocketIndex, Time};
 use blindlist_server::{FrontendReport, PublisherStatus, StoreStatus, WorkerReport};
 
 use crate::Parameters;
+use crate::observer::CleartextHeader;
 use crate::process::{ClientProcess, Environment, Process};
 
 pub(crate) const PUBLIC_SOCKET: SocketIndex = 1;
 const CREDENTIAL_LIFETIME_SECONDS: u64 = 365 * 24 * 3600;
-/// The flags, connection ID and counter at the start of every datagram.
-const CLEARTEXT_HEADER_SIZE: usize = 13;
 
 /// The datagrams that one host sent to one destination at one instant.
 pub(crate) struct SendRecord {
@@ -31,7 +30,9 @@ pub(crate) struct SendRecord {
     pub source: SocketAddr,
     pub destination: SocketAddr,
     pub shape: Shape,
-    pub cleartext_header: [u8; CLEARTEXT_HEADER_SIZE],
+    pub header: CleartextHeader,
+    /// The end of the first datagram, which in a client's hello is its route.
+    pub hello_route: u32,
 }
 
 /// What the send observer has collected since it was last emptied.
@@ -46,9 +47,10 @@ impl SendLog {
     fn record_send(&mut self, sent: &SentDatagrams<'_>) {
         let SentDatagrams { host, time, source, destination, datagram_size, .. } = *sent;
         let shape = Shape { datagram_size, datagram_count: sent.bytes.len() / datagram_size };
-        let cleartext_header = sent.bytes.first_chunk().copied().unwrap_or_default();
+        let header = CleartextHeader::read(sent.bytes);
+        let hello_route = sent.bytes[..datagram_size].last_chunk().copied().map_or(0, u32::from_le_bytes);
         let local_time = sent.now.time;
-        self.records.push(SendRecord { host, time, local_time, source, destination, shape, cleartext_header });
+        self.records.push(SendRecord { host, time, local_time, source, destination, shape, header, hello_route });
         if let Some(datagrams) = &mut self.datagrams {
             datagrams.push((source, destination, sent.bytes[..datagram_size].to_vec()));
         }
@@ -93,6 +95,7 @@ impl Cluster {
             trust: Arc::new(Trust::new(&deployment.trust).expect("the generated anchors are valid")),
             deployment,
             interception: Rc::default(),
+            public_log: Rc::default(),
             faulty_workers: RefCell::default(),
             filter_disk: Arc::default(),
         });

@@ -7,6 +7,7 @@ mod adversary;
 mod checkers;
 mod cluster;
 mod faults;
+mod observer;
 mod parameters;
 mod planted;
 mod process;

@@ -8,6 +8,8 @@ use blindlist_sim::run_seeds;
 use clap::Parser;
 
 /// Run the deterministic simulator. Exit status 1 means that a seed broke a promise.
+///
+/// It needs a build with debug assertions: the Cargo profile `checked` or `dev`.
 #[derive(Parser)]
 struct Arguments {
     /// The first seed.
@@ -25,6 +27,10 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
+    if !cfg!(debug_assertions) {
+        eprintln!("error: this build lacks debug assertions, which are checks of every seed; use `--profile checked`");
+        return ExitCode::from(2);
+    }
     let mut thread_count =
         arguments.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     if let Some(level) = arguments.log {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_client::{Checker, ClientNode, ClientOptions};
+use blindlist_protocol::messages::client::{Admission, ResponseStatus};
 use blindlist_protocol::{Deployment, NodeId, Role, Trust};
 use blindlist_runtime::simulation::{HostContext, SimulatedDisk};
 use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
@@ -15,6 +16,7 @@ use blindlist_scan::{Backend, Scanner};
 use blindlist_server::{Frontend, Publisher, Resources, StartError, Store, Worker, WorkerOptions};
 
 use crate::adversary::{FaultyWorker, Interception, ProxiedFrontend};
+use crate::observer::{ObservedFrontend, PublicLog, find_message, observe_frames};
 use crate::planted::{RepeatingRandom, UnsyncedDisk};
 use crate::{Parameters, PlantedBug};
 
@@ -24,6 +26,7 @@ pub(crate) struct Environment {
     pub deployment: Deployment,
     pub trust: Arc<Trust>,
     pub interception: Rc<RefCell<Interception>>,
+    pub public_log: PublicLog,
     /// The workers that return wrong data from their next start.
     pub faulty_workers: RefCell<BTreeSet<NodeId>>,
     /// The web server with the static prefilter files.
@@ -35,7 +38,7 @@ pub(crate) enum Process {
     Store(Box<Store>),
     Worker(Box<Worker>),
     FaultyWorker(Box<FaultyWorker>),
-    Frontend(Box<Frontend>),
+    Frontend(Box<ObservedFrontend>),
     ProxiedFrontend(Box<ProxiedFrontend>),
     Client(Box<ClientProcess>),
 }
@@ -63,12 +66,15 @@ impl Environment {
                 let options = WorkerOptions { backend: Backend::detect(), scanner: Scanner::new(1, || ()) };
                 Process::Worker(Box::new(Worker::new(&config, secret, resources, options, now)?))
             }
-            Role::Frontend if self.parameters.is_intercepted => {
+            Role::Frontend => {
                 let frontend = Frontend::new(&config, secret.clone(), resources, now)?;
+                let frontend = ObservedFrontend::new(frontend, node, Rc::clone(&self.public_log), now);
+                if !self.parameters.is_intercepted {
+                    return Ok(Process::Frontend(Box::new(frontend)));
+                }
                 let (trust, shared) = (Arc::clone(&self.trust), Rc::clone(&self.interception));
                 Process::ProxiedFrontend(Box::new(ProxiedFrontend::new(frontend, &secret, trust, shared, random)))
             }
-            Role::Frontend => Process::Frontend(Box::new(Frontend::new(&config, secret, resources, now)?)),
         })
     }
 
@@ -79,7 +85,8 @@ impl Environment {
         }
         let config = self.deployment.get_client_config();
         let (node, checker) = ClientNode::new(&config, ClientOptions::default(), random, context.now)?;
-        let client = ClientProcess { node, checker, bug, clock_lag: Duration::ZERO, last_time: context.now };
+        let client =
+            ClientProcess { node, checker, bug, clock_lag: Duration::ZERO, last_time: context.now, refusal_time: None };
         Ok(Process::Client(Box::new(client)))
     }
 }
@@ -87,8 +94,8 @@ impl Environment {
 impl Process {
     pub fn as_frontend(&self) -> Option<&Frontend> {
         match self {
-            Self::Frontend(frontend) => Some(frontend),
-            Self::ProxiedFrontend(proxy) => Some(&proxy.frontend),
+            Self::Frontend(observed) => Some(&observed.frontend),
+            Self::ProxiedFrontend(proxy) => Some(&proxy.frontend.frontend),
             _ => None,
         }
     }
@@ -135,6 +142,8 @@ pub(crate) struct ClientProcess {
     /// The suspended time that a faulty clock has not counted.
     clock_lag: Duration,
     last_time: Now,
+    /// When a frontend last told the client that it is full, on the host's clock.
+    pub refusal_time: Option<Time>,
 }
 
 impl ClientProcess {
@@ -156,7 +165,12 @@ impl ClientProcess {
 
 impl Node for ClientProcess {
     fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
-        self.node.handle_datagram(self.read_clock(now), socket, source, datagram);
+        let client_now = self.read_clock(now);
+        let frames =
+            observe_frames(datagram, |datagram| self.node.handle_datagram(client_now, socket, source, datagram));
+        if frames.and_then(find_message).is_some_and(|status: ResponseStatus| status.admission == Admission::Full) {
+            self.refusal_time = Some(now.time);
+        }
     }
 
     fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {

@@ -119,7 +119,9 @@ impl Download {
         if matches!(self.mode, Mode::Exclusive { source, .. } if source != source_index) {
             return false;
         }
-        let Some(body) = writer.push(FRAME_LANE_REQUEST, get_lane_request_size(self.name.len())) else { return false };
+        let Some(body) = writer.push_reserved(FRAME_LANE_REQUEST, get_lane_request_size(self.name.len())) else {
+            return false;
+        };
         let ranges = self.choose_ranges(budget);
         encode_request(body, &self.name, &ranges);
         let in_flight = self.in_flight.entry(source_index).or_default();

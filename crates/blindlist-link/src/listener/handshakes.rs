@@ -39,6 +39,12 @@ impl Listener {
     /// Answers the hellos since the last call, each with at most one datagram that is no larger. Call it once per tick.
     pub fn send_handshake_replies(&mut self, now: Now, output: &mut dyn Transmit) {
         let mut send_reply = |destination, route, trailer: Trailer| {
+            // The client was admitted after its hello arrived. A datagram beside its ticks would change the link's count.
+            let periodic_id = self.periodic_sessions.get(&(destination, route));
+            if periodic_id.and_then(|id| self.slots[id.index as usize].session.as_ref()).is_some_and(Session::can_send)
+            {
+                return;
+            }
             let size = DATAGRAM_OVERHEAD + trailer.kind.get_size();
             write_unsealed(output.allocate_datagrams(self.socket, destination, size, 1), size, route, trailer);
         };

@@ -165,6 +165,22 @@ fn forged_hellos_from_the_address_of_a_session_do_not_suppress_its_rekeys() {
 }
 
 #[test]
+fn hello_that_arrives_just_before_admission_gets_no_datagram_beside_the_ticks() {
+    for (is_admitted, expected_count) in [(false, 1), (true, 0)] {
+        let mut connection = Connection::new(0);
+        connection.run_ticks(2);
+        let now = get_now(connection.tick, INTERVAL);
+        let mut hello = capture_tick(get_shapes()[0], get_address(0), |output| {
+            create_client(get_shapes()[0], ROUTE).send_tick(now, &mut connection.random, 0, output, |_| {});
+        });
+        connection.deliver_datagram(0, connection.client_address, hello.remove(0));
+        connection.listener.set_periodic(connection.session.unwrap(), is_admitted);
+        let replies = capture_datagrams(|output| connection.listener.send_handshake_replies(now, output));
+        assert_eq!(replies.len(), expected_count, "is_admitted={is_admitted}");
+    }
+}
+
+#[test]
 fn link_survives_faults_replays_and_corruption() {
     for seed in 0..20 {
         let mut connection = Connection::new(seed);

@@ -11,7 +11,7 @@ pub mod replication;
 
 pub use fetcher::Fetcher;
 
-use blindlist_link::{FrameWriter, get_lane_request_size};
+use blindlist_link::{FrameWriter, get_lane_request_size, record_frame_overflow};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes};
@@ -25,11 +25,14 @@ pub trait Message: Serialize + DeserializeOwned {
     /// An upper bound of the encoded size, which link shapes reserve.
     const MAX_SIZE: usize;
 
-    /// Appends the message to the tick, and returns whether it had room.
+    /// Appends the message to the tick, and returns whether it had room. Lack of room is a frame overflow.
     fn write_frame(&self, writer: &mut FrameWriter<'_>) -> bool {
         let body = encode(self);
-        debug_assert!(body.len() <= Self::MAX_SIZE, "frame kind {} has {} bytes", Self::KIND, body.len());
-        writer.push_bytes(Self::KIND, &body)
+        if body.len() > Self::MAX_SIZE {
+            record_frame_overflow(Self::KIND, body.len());
+            return false;
+        }
+        writer.push_reserved(Self::KIND, body.len()).map(|destination| destination.copy_from_slice(&body)).is_some()
     }
 
     /// Decodes the body of a frame.
@@ -41,9 +44,7 @@ pub trait Message: Serialize + DeserializeOwned {
 /// Appends a frame whose body is a fixed-layout `header` and then `payload`. The link's shape reserves the room.
 pub fn push_frame(writer: &mut FrameWriter<'_>, kind: u8, header: &(impl IntoBytes + Immutable), payload: &[u8]) {
     let header = header.as_bytes();
-    let body = writer.push(kind, header.len() + payload.len());
-    debug_assert!(body.is_some(), "the link's shape has no room for a frame of kind {kind}");
-    if let Some(body) = body {
+    if let Some(body) = writer.push_reserved(kind, header.len() + payload.len()) {
         body[..header.len()].copy_from_slice(header);
         body[header.len()..].copy_from_slice(payload);
     }

@@ -8,9 +8,9 @@ use std::net::SocketAddr;
 
 use blindlist_dpf::get_key_size;
 use blindlist_link::{FRAME_LANE_CHUNK, LinkCounters};
-use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::batch::{KeyHeader, SlotAddress, get_answer_shape};
 use blindlist_protocol::messages::control::{ControlShapes, SliceAssignment};
+use blindlist_protocol::messages::{Message, push_frame};
 use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT};
 use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
 use blindlist_scan::{Backend, Scanner};
@@ -151,7 +151,7 @@ impl Worker {
                 self.links.links.send_tick(now, peer_index, output, |writer| {
                     status.write_frame(writer);
                     for frame in frames.chunks_exact(frame_size) {
-                        writer.push_bytes(SlotAddress::KIND, frame);
+                        push_frame(writer, SlotAddress::KIND, &(), frame);
                     }
                 });
             }

@@ -5,5 +5,5 @@ mod proxy;
 mod worker;
 
 pub use attack::Attack;
-pub(crate) use proxy::{Interception, ObservedFrame, ProxiedFrontend};
+pub(crate) use proxy::{Interception, ObservedFrame, ProxiedFrontend, UPSTREAM_ROUTE};
 pub(crate) use worker::FaultyWorker;

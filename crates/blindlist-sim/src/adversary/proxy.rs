@@ -13,13 +13,15 @@ use std::time::Duration;
 use blindlist_link::{ClientLink, Frames, Listener, ListenerLimits, SessionId, Shape};
 use blindlist_protocol::{CLIENT_DATAGRAM_SIZE, NodeId, NodeSecret, Operator, Trust};
 use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
-use blindlist_server::Frontend;
 
 use super::attack::{Attack, Attacker, Frame};
 use crate::cluster::PUBLIC_SOCKET;
+use crate::observer::{BufferedOutput, ObservedFrontend};
 
 /// Holds the frames of one client datagram beside a handshake message.
 const UPSTREAM_SHAPE: Shape = Shape { datagram_size: 2 * CLIENT_DATAGRAM_SIZE, datagram_count: 1 };
+/// Each session with the production frontend has its own address, so one route serves all.
+pub(crate) const UPSTREAM_ROUTE: u32 = 1;
 const LIMITS: ListenerLimits = ListenerLimits { max_sessions: 256, handshakes_per_second: 1000, pending_capacity: 256 };
 const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -41,36 +43,13 @@ pub(crate) struct Interception {
     pub rewritten_frame_count: u64,
 }
 
-/// Collects the datagrams for `captured_socket` and passes the others on.
-struct SplitOutput<'a> {
-    captured_socket: SocketIndex,
-    captured: Vec<(SocketAddr, Shape, Vec<u8>)>,
-    other: Option<&'a mut dyn Transmit>,
-}
-
-impl Transmit for SplitOutput<'_> {
-    fn allocate_datagrams(
-        &mut self,
-        socket: SocketIndex,
-        destination: SocketAddr,
-        datagram_size: usize,
-        datagram_count: usize,
-    ) -> &mut [u8] {
-        if let Some(other) = self.other.as_mut().filter(|_| socket != self.captured_socket) {
-            return other.allocate_datagrams(socket, destination, datagram_size, datagram_count);
-        }
-        let shape = Shape { datagram_size, datagram_count };
-        &mut self.captured.push_mut((destination, shape, vec![0; shape.get_total_size()])).2
-    }
-}
-
 struct Upstream {
     session: SessionId,
     link: ClientLink,
 }
 
 pub(crate) struct ProxiedFrontend {
-    pub frontend: Frontend,
+    pub frontend: ObservedFrontend,
     node: NodeId,
     operator: Operator,
     trust: Arc<Trust>,
@@ -88,7 +67,7 @@ fn copy_frames(frames: Frames<'_>) -> impl Iterator<Item = Frame> {
 
 impl ProxiedFrontend {
     pub fn new(
-        frontend: Frontend,
+        frontend: ObservedFrontend,
         secret: &NodeSecret,
         trust: Arc<Trust>,
         shared: Rc<RefCell<Interception>>,
@@ -118,14 +97,17 @@ impl ProxiedFrontend {
         let address = SocketAddr::from((Ipv4Addr::from_bits(0xac10_0000 + session.index), session.generation as u16));
         let upstream = self.upstreams.entry(address).or_insert_with(|| {
             let (prologue, trust) = (self.trust.get_prologue(), self.trust.clone());
-            Upstream { session, link: ClientLink::new(address, self.node.into(), UPSTREAM_SHAPE, 1, prologue, trust) }
+            Upstream {
+                session,
+                link: ClientLink::new(address, self.node.into(), UPSTREAM_SHAPE, UPSTREAM_ROUTE, prologue, trust),
+            }
         });
-        let mut output = SplitOutput { captured_socket: 0, captured: Vec::new(), other: None };
+        let mut output = BufferedOutput::default();
         upstream.link.send_tick(now, &mut *self.random, 0, &mut output, |writer| {
             frames.iter().for_each(|(kind, body)| _ = writer.push_bytes(*kind, body));
         });
-        for (_, _, mut datagram) in output.captured {
-            self.frontend.handle_datagram(now, PUBLIC_SOCKET, address, &mut datagram);
+        for mut send in output.sends {
+            self.frontend.handle_datagram(now, PUBLIC_SOCKET, address, &mut send.bytes);
         }
     }
 
@@ -173,10 +155,14 @@ impl Node for ProxiedFrontend {
     }
 
     fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
-        let mut split = SplitOutput { captured_socket: PUBLIC_SOCKET, captured: Vec::new(), other: Some(&mut *output) };
-        self.frontend.handle_timeout(now, &mut split);
-        for (address, shape, mut bytes) in split.captured {
-            self.forward_response(now, address, shape, &mut bytes, output);
+        let mut buffer = BufferedOutput::default();
+        self.frontend.handle_timeout(now, &mut buffer);
+        for mut send in buffer.sends {
+            if send.socket == PUBLIC_SOCKET {
+                self.forward_response(now, send.destination, send.shape, &mut send.bytes, output);
+            } else {
+                send.transmit(output);
+            }
         }
         self.listener.send_handshake_replies(now, output);
         self.upstreams.retain(|_, upstream| {

@@ -86,7 +86,7 @@ impl PrivacyChecker {
 
     pub fn record_send(&mut self, send: &SendRecord) {
         let shape = (send.shape.datagram_size, send.shape.datagram_count);
-        self.trace.add_event(send.time, (send.source, send.destination, shape, send.cleartext_header));
+        self.trace.add_event(send.time, (send.source, send.destination, shape, send.header));
     }
 
     pub fn record_frame(&mut self, time: Time, frame: &ObservedFrame) {

@@ -60,13 +60,6 @@ pub enum HostFault {
     Rebind,
 }
 
-impl HostFault {
-    /// Returns whether the fault can keep datagrams of the host from being sent or received.
-    pub(crate) fn can_interrupt_links(self) -> bool {
-        !matches!(self, Self::FullDisk(_) | Self::CorruptFile | Self::SlowJobs(_) | Self::ClockStep(_))
-    }
-}
-
 /// A fault, which lasts from [`Simulation::start_fault`](crate::Simulation::start_fault) to its end.
 #[derive(Clone, Debug)]
 pub enum Fault {

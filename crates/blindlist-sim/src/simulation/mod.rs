@@ -244,12 +244,12 @@ impl Simulation {
             ("real slots with tested keys", real_count),
             ("dummy slots with tested keys", dummy_count),
             ("frames rewritten by an operator", rewritten_frame_count),
-            ("link ticks", self.traffic.checked_tick_count),
             ("saved versions", number),
             ("simulated seconds", (self.cluster.get_time() - Time(0)).as_secs()),
         ] {
             self.statistics.add_count(name, count);
         }
+        self.traffic.add_counts(&mut self.statistics);
         Ok(())
     }
 }

@@ -3,12 +3,11 @@
 use blindlist_client::CheckResult;
 use blindlist_protocol::{Operator, Role, STORE_QUORUM};
 use blindlist_runtime::Time;
-use blindlist_runtime::simulation::HostId;
 
 use super::{STEP, Simulation};
 use crate::faults::FORGED_ADDRESS;
 use crate::workload::{PendingCheck, install_filter_files};
-use crate::{Attack, Fault, Promise, Violation, checkers};
+use crate::{Fault, Promise, Violation, checkers};
 
 const FILTER_POLL_STEP_COUNT: u64 = 16;
 
@@ -46,52 +45,24 @@ impl Simulation {
         result.map_err(|message| Violation { promise, time: self.cluster.get_time(), message })
     }
 
-    /// Passes the active faults on to the workload, the send log and the traffic checker.
+    /// Passes the active faults on to the workload and the send log.
     pub(super) fn observe_faults(&mut self) {
-        let has_sessions =
-            |host: &HostId| self.cluster.get_node_id(*host).is_none_or(|node| node.role == Role::Frontend);
         // The first steps hold the clients' handshakes, which the flood replays.
         let mut records_datagrams = self.step_count < 8;
         self.workload.overload_factor = 0;
         for (_, fault) in self.injector.iter_active() {
-            let can_end_sessions = match fault {
-                Fault::Hosts(hosts, fault) => hosts.iter().any(has_sessions) && fault.can_interrupt_links(),
-                Fault::Partition(first, second) | Fault::OneWayPartition(first, second) => {
-                    first.iter().any(has_sessions) && second.iter().any(has_sessions)
-                }
-                Fault::Attack(_, Attack::CorruptFrames | Attack::ReplayResponses) => {
-                    self.traffic.service_full_time = Some(self.cluster.get_time());
-                    true
-                }
-                Fault::Network(_) | Fault::Attack(..) => true,
-                Fault::Flood => {
-                    records_datagrams = true;
-                    self.traffic.flood_time = Some(self.cluster.get_time());
-                    // A replay of a lost datagram prolongs the session of a client's previous process, at the same address.
-                    self.cluster.list_clients().into_iter().any(|client| self.cluster.get_start_count(client) > 1)
-                }
+            match fault {
+                Fault::Flood => records_datagrams = true,
                 Fault::Overload(factor) => {
                     (self.workload.overload_factor, self.overload_time) = (*factor, Some(self.cluster.get_time()));
-                    false
                 }
-                Fault::SecondPublisher => false,
-            };
-            if can_end_sessions {
-                self.traffic.session_fault_time = self.cluster.get_time();
+                _ => {}
             }
         }
         self.cluster.send_log.borrow_mut().datagrams = records_datagrams.then(Vec::new);
     }
 
     fn check_traffic(&mut self, running_since: &[Option<Time>]) -> Result<(), Violation> {
-        let mut frontends = self
-            .cluster
-            .list_role(Role::Frontend)
-            .into_iter()
-            .filter_map(|host| self.cluster.get_frontend_status(host));
-        if frontends.any(|status| status.lease_count == status.lease_capacity as usize) {
-            self.traffic.service_full_time = Some(self.cluster.get_time());
-        }
         for send in self.cluster.send_log.borrow_mut().records.drain(..) {
             self.privacy.record_send(&send);
             let result = if send.destination == FORGED_ADDRESS {
@@ -106,7 +77,8 @@ impl Simulation {
         for frame in self.cluster.environment.interception.borrow_mut().frames.drain(..) {
             self.privacy.record_frame(self.cluster.get_time(), &frame);
         }
-        self.require_promise(Promise::ConstantTraffic, self.traffic.check_silence(&self.cluster))
+        let result = self.traffic.check_step(&self.cluster);
+        self.require_promise(Promise::ConstantTraffic, result)
     }
 
     fn check_versions(&mut self) -> Result<(), Violation> {

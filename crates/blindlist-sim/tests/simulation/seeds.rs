@@ -27,9 +27,16 @@ fn every_seed_keeps_every_promise() {
         ("saved versions", 4 * SEED_COUNT),
         ("real slots with tested keys", 1000),
         ("seeds compared with idle clients", 10),
+        ("server ticks checked", 30_000 * SEED_COUNT),
+        ("request ticks checked", 500 * SEED_COUNT),
+        ("response ticks checked", 1000 * SEED_COUNT),
         ("max staleness, in 1/1000 of the bound", 800),
     ] {
         assert!(statistics.get_count(name) >= minimum, "{name} is below {minimum}:\n{statistics}");
+    }
+    for kind in ["server", "request", "response"] {
+        let [checked, exempt] = ["checked", "exempt"].map(|name| statistics.get_count(&format!("{kind} ticks {name}")));
+        assert!(exempt * 50 <= checked, "over 2% of the {kind} ticks are exempt:\n{statistics}");
     }
 }
 

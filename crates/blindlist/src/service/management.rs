@@ -33,6 +33,7 @@ impl Reporter {
     fn create_report(&self) -> StatusReport {
         let (health, mut details) = (self.source)();
         details["release"] = env!("CARGO_PKG_VERSION").into();
+        details["frame_overflow_count"] = blindlist_link::get_frame_overflow_count().into();
         let counters = &self.counters;
         let traffic = Traffic {
             uptime_ms: (read_clock().time - self.start_time).as_millis() as u64,

@@ -72,6 +72,7 @@ const DEFINITIONS: &[Definition] = &[
     ("damaged_files", Counter, "/details/damaged_file_count", Number, "Files that were missing, unreadable or corrupt"),
     ("disk_errors", Counter, "/details/disk_error_count", Number, "Failed disk operations"),
     ("skipped_ticks", Counter, "/details/skipped_tick_count", Number, "Ticks that were skipped because the process ran late"),
+    ("frame_overflows", Counter, "/details/frame_overflow_count", Number, "Frames that were dropped because their tick had no room"),
     ("link_events", Counter, "/details/links", Label("event"), "Handshakes and dropped datagrams on server links"),
     ("client_link_events", Counter, "/details/client_links", Label("event"), "Handshakes and dropped datagrams on the public socket"),
     ("agent_slots", Counter, "/details/slots", Label("outcome"), "The agent's real and dummy slots"),

@@ -1,0 +1,115 @@
+//! The requests of a client to one operator, whichever frontend serves it.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use blindlist_link::Shape;
+use blindlist_protocol::{Party, SocketPurpose};
+use blindlist_runtime::Time;
+use blindlist_runtime::simulation::HostId;
+
+use super::{Tick, TickCounts, check_shape, is_overdue};
+use crate::Cluster;
+use crate::cluster::SendRecord;
+
+/// A client with a longer tick asks for admission at this pace, for at most `JOIN_TIMEOUT`.
+const JOIN_INTERVAL: Duration = Duration::from_millis(250);
+const JOIN_TIMEOUT: Duration = Duration::from_millis(15_500);
+/// A refused client sends nothing for between one and two times this, or its tick if that is longer.
+const BACKOFF_TIME: Duration = Duration::from_secs(2);
+/// From a refusal to the backoff: a client waits for a newer directory, for a silent member and for a lease conflict.
+const MAX_BACKOFF_DELAY: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+struct RequestLink {
+    previous: Option<Tick>,
+    /// The frontends that got the request of `previous`.
+    copy_count: u8,
+    /// When the client began to ask for admission, until it sends at its normal pace.
+    join_start: Option<Time>,
+}
+
+pub(super) struct RequestChecker {
+    shape: Shape,
+    links: BTreeMap<(HostId, Party), RequestLink>,
+    pub counts: TickCounts,
+}
+
+/// Each request leaves at a random time within a window of at most an eighth of the tick.
+fn get_gap_range(interval: Duration) -> RangeInclusive<Duration> {
+    interval - interval / 8..=interval + interval / 8
+}
+
+/// Returns the longest gap when a client changes its pace, which restarts its schedule at a random phase.
+fn get_max_transition_gap(interval: Duration) -> Duration {
+    interval + interval / 8 + JOIN_INTERVAL
+}
+
+/// Returns the longest gap of a backoff, if a frontend told the client on `host` that it is full shortly before `tick`.
+fn find_max_backoff_gap(cluster: &Cluster, host: HostId, tick: Tick) -> Option<Duration> {
+    let (refusal_time, generation) = (cluster.get_client(host)?.refusal_time?, cluster.generation());
+    let interval = generation.request_interval();
+    // A pause of the client, unless it outlasts the lease, delays the backoff.
+    let has_paused = tick.local_time - refusal_time > tick.time - tick.running_since;
+    let max_delay = MAX_BACKOFF_DELAY + 2 * interval + generation.get_lease_timeout() * has_paused.into();
+    (tick.local_time - refusal_time <= max_delay).then(|| 2 * BACKOFF_TIME.max(interval) + 2 * JOIN_INTERVAL)
+}
+
+impl RequestChecker {
+    pub fn new(shape: Shape) -> Self {
+        Self { shape, links: BTreeMap::new(), counts: TickCounts::default() }
+    }
+
+    pub fn check_send(&mut self, cluster: &Cluster, send: &SendRecord, tick: Tick) -> Result<(), String> {
+        let receiver = cluster.sockets.get(&send.destination).filter(|(_, purpose)| *purpose == SocketPurpose::Public);
+        let frontend = receiver.and_then(|&(host, _)| cluster.get_node_id(host)).ok_or("that is no public address")?;
+        check_shape(send.shape, self.shape)?;
+        let link = self.links.entry((send.host, frontend.party)).or_default();
+        if link.previous.is_some_and(|previous| previous.time == tick.time) {
+            link.copy_count += 1;
+            return Ok(());
+        }
+        let (copy_count, generation) = (std::mem::replace(&mut link.copy_count, 1), cluster.generation());
+        if link.previous.is_some() && copy_count != generation.frontends_per_client {
+            return Err(format!("the previous tick went to {copy_count} frontends"));
+        }
+        let interval = generation.request_interval();
+        let previous = link.previous.replace(tick).filter(|previous| previous.running_since == tick.running_since);
+        let Some(previous) = previous else {
+            link.join_start = Some(tick.time);
+            return self.counts.check_gap(Duration::ZERO, None);
+        };
+        let gap = tick.local_time - previous.local_time;
+        let is_backoff = gap >= BACKOFF_TIME.max(interval)
+            && find_max_backoff_gap(cluster, send.host, previous).is_some_and(|max_gap| gap <= max_gap);
+        // A client that wakes sends the request that is due at once, and may find only then that its lease has ended.
+        let was_late = previous.time - previous.running_since <= interval.min(JOIN_INTERVAL) / 8;
+        if is_backoff || was_late {
+            link.join_start = Some(tick.time);
+            return self.counts.check_gap(gap, None);
+        }
+        let Some(join_start) = link.join_start.filter(|_| interval > JOIN_INTERVAL) else {
+            return self.counts.check_gap(gap, Some(get_gap_range(interval)));
+        };
+        if get_gap_range(JOIN_INTERVAL).contains(&gap) && previous.time - join_start <= JOIN_TIMEOUT {
+            return self.counts.check_gap(gap, Some(get_gap_range(JOIN_INTERVAL)));
+        }
+        // The one gap between the two paces. `check_silence` bounds it.
+        link.join_start = None;
+        self.counts.check_gap(gap, None)
+    }
+
+    pub fn check_silence(&self, cluster: &Cluster) -> Result<(), String> {
+        let interval = cluster.generation().request_interval();
+        for (&(host, party), link) in &self.links {
+            let max_backoff_gap = link.previous.and_then(|previous| find_max_backoff_gap(cluster, host, previous));
+            // After a wake, a client may skip a late tick and then restart its schedule.
+            let limit = max_backoff_gap.unwrap_or_default().max(interval + get_max_transition_gap(interval));
+            if is_overdue(cluster, host, link.previous, limit) {
+                return Err(format!("{} is running and silent towards operator {party}", cluster.get_name(host)));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,244 @@
+//! The responses of a frontend to one client. The link starts with the first response and ends with the lease.
+//!
+//! The checker follows each lease by the requests that the frontend received. It may end for these reasons only: the
+//! client sent nothing for the lease timeout, asked for no responses, or left its IP address; another session presented
+//! a ticket for it; or the frontend restarted.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use blindlist_protocol::messages::client::{ClientLayout, Intent};
+use blindlist_protocol::{NodeId, Role};
+use blindlist_runtime::Time;
+use blindlist_runtime::simulation::HostId;
+
+use super::{TOLERANCE, TickCounts, check_shape};
+use crate::Cluster;
+use crate::adversary::UPSTREAM_ROUTE;
+use crate::cluster::SendRecord;
+use crate::faults::FORGED_ADDRESS;
+use crate::observer::{PublicEvent, PublicRequest, PublicSend};
+
+/// The error of a time that is converted to a drifting clock after one step.
+const CLOCK_ERROR: Duration = Duration::from_micros(100);
+
+/// Names a link across its sessions. A restarted client has a new route, and so a new link.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Endpoint {
+    address: SocketAddr,
+    route: u32,
+}
+
+/// Times are on the frontend's clock.
+#[derive(Default)]
+struct ResponseLink {
+    response_time: Option<Time>,
+    request_time: Time,
+    has_request_since_response: bool,
+    has_unanswered_request: bool,
+    /// Whether the lease may have ended since the previous response, other than by the silence since `request_time`.
+    may_have_ended: bool,
+    /// The lease that the client's newest ticket names.
+    lease_index: Option<u32>,
+}
+
+struct Session {
+    endpoint: Endpoint,
+    highest_counter: u64,
+}
+
+struct FrontendLinks {
+    host: HostId,
+    /// When the process last started or resumed, in the simulation's time and on its own clock.
+    running_since: Time,
+    resume_time: Time,
+    links: BTreeMap<Endpoint, ResponseLink>,
+    /// By connection ID.
+    sessions: BTreeMap<u32, Session>,
+    /// The hellos from each address that have had no reply.
+    hello_counts: BTreeMap<SocketAddr, u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Timing {
+    interval: Duration,
+    lease_timeout: Duration,
+    /// With a tick of several batches, a session's responses follow its requests to another batch.
+    max_slew: Duration,
+}
+
+pub(super) struct ResponseChecker {
+    layout: ClientLayout,
+    timing: Timing,
+    frontends: BTreeMap<NodeId, FrontendLinks>,
+    /// The route in the last hello of each client to each frontend.
+    hello_routes: BTreeMap<(HostId, NodeId), u32>,
+    /// The route of each connection ID at each frontend.
+    session_routes: BTreeMap<(NodeId, u32), u32>,
+    pub counts: TickCounts,
+}
+
+impl ResponseLink {
+    fn must_continue(&self, now: Time, timing: Timing) -> bool {
+        self.response_time.is_some() && !self.may_have_ended && now - self.request_time <= timing.lease_timeout
+    }
+
+    /// Returns the allowed time from the previous response to one at `now`, or `None` if that one starts the link.
+    fn get_gap_range(&self, now: Time, resume_time: Time, timing: Timing) -> Option<RangeInclusive<Duration>> {
+        let previous_time = self.response_time.filter(|&time| time + CLOCK_ERROR >= resume_time)?;
+        if self.has_request_since_response && !self.must_continue(now, timing) {
+            return None;
+        }
+        let slew = timing.max_slew * self.has_request_since_response.into() + TOLERANCE;
+        // A process that wakes sends the tick that is due at once, and the next one at its usual time.
+        let was_late = previous_time - resume_time <= CLOCK_ERROR;
+        Some(if was_late { Duration::from_nanos(1) } else { timing.interval - slew }..=timing.interval + slew)
+    }
+}
+
+impl FrontendLinks {
+    fn new(host: HostId) -> Self {
+        let (links, sessions, hello_counts) = Default::default();
+        Self { host, running_since: Time::MAX, resume_time: Time(0), links, sessions, hello_counts }
+    }
+
+    fn record_request(&mut self, now: Time, request: &PublicRequest, route: u32, timing: Timing) {
+        let (source, counter) = (Endpoint { address: request.source, route }, request.header.get_counter());
+        // A copy from a forged address opens no session.
+        if source.address == FORGED_ADDRESS && !self.sessions.contains_key(&request.header.get_connection_id()) {
+            return;
+        }
+        let session = (self.sessions.entry(request.header.get_connection_id()))
+            .or_insert(Session { endpoint: source, highest_counter: counter });
+        let is_newest = counter >= session.highest_counter;
+        session.highest_counter = session.highest_counter.max(counter);
+        if source.address.ip() != session.endpoint.address.ip() {
+            self.links.entry(session.endpoint).or_default().may_have_ended |= is_newest;
+            return;
+        }
+        if is_newest && source != session.endpoint {
+            let link = self.links.remove(&std::mem::replace(&mut session.endpoint, source));
+            self.links.insert(source, link.unwrap_or_default());
+        }
+        let endpoint = session.endpoint;
+        let link = self.links.entry(endpoint).or_default();
+        link.may_have_ended |= !link.must_continue(now, timing);
+        (link.request_time, link.has_request_since_response, link.has_unanswered_request) = (now, true, true);
+        let Some(header) = &request.request_header else { return };
+        link.may_have_ended |= header.intent != Intent::Query;
+        let lease_index = header.ticket.map(|ticket| ticket.lease_index);
+        link.lease_index = lease_index;
+        // A ticket takes its lease from a session that holds a ticket for it, or that was only offered it.
+        for (_, other) in self.links.iter_mut().filter(|(other, _)| lease_index.is_some() && **other != endpoint) {
+            other.may_have_ended |= other.lease_index.is_none() || other.lease_index == lease_index;
+        }
+    }
+
+    fn check_silence(&self, now: Time, timing: Timing) -> Result<(), String> {
+        let max_gap = timing.interval + timing.max_slew + CLOCK_ERROR;
+        let is_silent = |link: &ResponseLink| {
+            link.must_continue(now, timing)
+                && link.response_time.is_some_and(|time| now - time.max(self.resume_time) > max_gap)
+        };
+        match self.links.iter().find(|(_, link)| is_silent(link)) {
+            Some((endpoint, _)) => Err(format!("stopped responding to {}", endpoint.address)),
+            None => Ok(()),
+        }
+    }
+}
+
+impl ResponseChecker {
+    pub fn new(cluster: &Cluster, layout: ClientLayout) -> Self {
+        let (generation, batch) = (cluster.generation(), cluster.parameters().spec.settings.batch_interval());
+        let interval = generation.request_interval();
+        let max_slew = if interval > batch { interval / 2 } else { Duration::ZERO };
+        let hosts = cluster.list_role(Role::Frontend).into_iter();
+        Self {
+            layout,
+            timing: Timing { interval, lease_timeout: generation.get_lease_timeout(), max_slew },
+            frontends: hosts.filter_map(|host| Some((cluster.get_node_id(host)?, FrontendLinks::new(host)))).collect(),
+            hello_routes: BTreeMap::new(),
+            session_routes: BTreeMap::new(),
+            counts: TickCounts::default(),
+        }
+    }
+
+    /// Learns from a client's `send` which route its session has.
+    pub fn record_route(&mut self, cluster: &Cluster, send: &SendRecord) {
+        let frontend = cluster.sockets.get(&send.destination).and_then(|&(host, _)| cluster.get_node_id(host));
+        let Some(node) = frontend else { return };
+        if !send.header.is_sealed() {
+            self.hello_routes.insert((send.host, node), send.hello_route);
+        } else if let Some(&route) = self.hello_routes.get(&(send.host, node)) {
+            self.session_routes.insert((node, send.header.get_connection_id()), route);
+        }
+    }
+
+    /// Checks the frontends' events of the last step.
+    pub fn check_step(&mut self, cluster: &Cluster) -> Result<(), String> {
+        for frontend in self.frontends.values_mut() {
+            if let Some(since) = cluster.get_running_since(frontend.host).filter(|&time| time != frontend.running_since)
+            {
+                let elapsed = (cluster.get_time() - since).as_nanos() as u64;
+                let local_time = cluster.world.read_clock(frontend.host).time;
+                (frontend.running_since, frontend.resume_time) = (since, Time(local_time.0.saturating_sub(elapsed)));
+            }
+        }
+        for record in cluster.environment.public_log.take() {
+            let (node, now) = (record.node, record.local_time);
+            let frontend = self.frontends.get_mut(&node).expect("only frontends are observed");
+            match record.event {
+                PublicEvent::Start => (frontend.links, frontend.sessions, frontend.hello_counts) = Default::default(),
+                PublicEvent::Hello(source) => *frontend.hello_counts.entry(source).or_default() += 1,
+                PublicEvent::Request(request) => {
+                    let route = if cluster.parameters().is_intercepted {
+                        UPSTREAM_ROUTE
+                    } else {
+                        self.session_routes[&(node, request.header.get_connection_id())]
+                    };
+                    frontend.record_request(now, &request, route, self.timing);
+                }
+                PublicEvent::Send(send) => (self.check_send(node, now, &send))
+                    .map_err(|error| format!("{node} to {}: {error}", send.destination))?,
+            }
+        }
+        for (node, frontend) in &self.frontends {
+            if cluster.get_running_since(frontend.host).is_some() {
+                let now = cluster.world.read_clock(frontend.host).time;
+                frontend.check_silence(now, self.timing).map_err(|error| format!("{node} {error}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_send(&mut self, node: NodeId, now: Time, send: &PublicSend) -> Result<(), String> {
+        let frontend = self.frontends.get_mut(&node).expect("only frontends are observed");
+        let endpoint = Endpoint { address: send.destination, route: send.header.get_connection_id() };
+        let link = frontend.links.get_mut(&endpoint);
+        if send.shape == self.layout.response_shape {
+            let link = link.ok_or("sent a response without a request")?;
+            let expected = link.get_gap_range(now, frontend.resume_time, self.timing);
+            let gap = now - link.response_time.replace(now).unwrap_or(now);
+            (link.has_request_since_response, link.has_unanswered_request, link.may_have_ended) = (false, false, false);
+            return self.counts.check_gap(gap, expected);
+        }
+        // Before admission, each hello or request gets at most one small reply.
+        if link.as_ref().is_some_and(|link| link.must_continue(now, self.timing)) {
+            return Err(format!("sent {:?} to an admitted client", send.shape));
+        }
+        if send.header.is_sealed() {
+            if !link.is_some_and(|link| std::mem::take(&mut link.has_unanswered_request)) {
+                return Err("sent a status without a request".to_owned());
+            }
+            return check_shape(send.shape, self.layout.status_shape);
+        }
+        let hello_count = frontend.hello_counts.entry(send.destination).or_default();
+        *hello_count = hello_count.checked_sub(1).ok_or("sent a handshake reply without a hello")?;
+        if send.shape.get_total_size() > self.layout.request_shape.datagram_size {
+            return Err(format!("sent {:?} in reply to a hello", send.shape));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,89 @@
+//! The links between servers. They are derived from the topology, so a link that is never used is a violation too.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindlist_link::Shape;
+use blindlist_protocol::{NodeId, Role, SocketPurpose};
+use blindlist_runtime::simulation::HostId;
+
+use super::{TOLERANCE, Tick, TickCounts, check_shape, is_overdue};
+use crate::Cluster;
+use crate::cluster::SendRecord;
+
+struct ServerLink {
+    sender: HostId,
+    roles: (Role, Role),
+    interval: Duration,
+    previous: Option<Tick>,
+}
+
+pub(super) struct ServerChecker {
+    links: BTreeMap<(SocketAddr, SocketAddr), ServerLink>,
+    /// The first shape seen between each pair of roles.
+    shapes: BTreeMap<(Role, Role), Shape>,
+    pub counts: TickCounts,
+}
+
+/// Returns the tick of the link between two server sockets, if the topology has one.
+fn find_link_interval(cluster: &Cluster, nodes: [NodeId; 2], purpose: SocketPurpose) -> Option<Duration> {
+    let spec = &cluster.parameters().spec;
+    let get_cell = |node: NodeId| {
+        let frontend_count = spec.settings.groups_per_cell * usize::from(spec.generation.frontends_per_client);
+        node.index as usize / if node.role == Role::Worker { spec.settings.get_worker_count() } else { frontend_count }
+    };
+    let store_count = nodes.iter().filter(|node| node.role == Role::Store).count();
+    match purpose {
+        SocketPurpose::Replication if store_count > 0 => {
+            Some(Duration::from_millis(spec.replication_interval_ms.into()))
+        }
+        SocketPurpose::Internal if nodes[0].party == nodes[1].party && nodes[0].role != nodes[1].role => {
+            match store_count {
+                0 => (get_cell(nodes[0]) == get_cell(nodes[1])).then(|| spec.settings.batch_interval()),
+                _ => Some(spec.settings.control_interval()),
+            }
+        }
+        _ => None,
+    }
+}
+
+impl ServerChecker {
+    pub fn new(cluster: &Cluster) -> Self {
+        let mut links = BTreeMap::new();
+        for (&source, &(sender, purpose)) in &cluster.sockets {
+            for (&destination, &(receiver, _)) in cluster.sockets.iter().filter(|(_, other)| other.1 == purpose) {
+                let nodes =
+                    [sender, receiver].map(|host| cluster.get_node_id(host).expect("servers own these sockets"));
+                if let Some(interval) = find_link_interval(cluster, nodes, purpose).filter(|_| sender != receiver) {
+                    let link = ServerLink { sender, roles: (nodes[0].role, nodes[1].role), interval, previous: None };
+                    links.insert((source, destination), link);
+                }
+            }
+        }
+        Self { links, shapes: BTreeMap::new(), counts: TickCounts::default() }
+    }
+
+    pub fn check_send(&mut self, send: &SendRecord, tick: Tick) -> Result<(), String> {
+        let link = self.links.get_mut(&(send.source, send.destination)).ok_or("the topology has no such link")?;
+        check_shape(send.shape, *self.shapes.entry(link.roles).or_insert(send.shape))?;
+        let Some(previous) =
+            link.previous.replace(tick).filter(|previous| previous.running_since == tick.running_since)
+        else {
+            return self.counts.check_gap(Duration::ZERO, None);
+        };
+        // A process that wakes sends the tick that is due at once, and the next one at its usual time.
+        let was_late = previous.time - previous.running_since <= TOLERANCE;
+        let min_gap = if was_late { Duration::from_nanos(1) } else { link.interval - TOLERANCE };
+        self.counts.check_gap(tick.local_time - previous.local_time, Some(min_gap..=link.interval + TOLERANCE))
+    }
+
+    pub fn check_silence(&self, cluster: &Cluster) -> Result<(), String> {
+        match self.links.iter().find(|(_, link)| is_overdue(cluster, link.sender, link.previous, link.interval)) {
+            Some(((_, destination), link)) => {
+                Err(format!("{} is running and silent towards {destination}", cluster.get_name(link.sender)))
+            }
+            None => Ok(()),
+        }
+    }
+}
