@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use blindlist_protocol::{Generation, Trust};
 use blindlist_runtime::Now;
-use blindlist_url::{CanonicalUrl, MAX_EXPRESSION_COUNT, UrlError};
+use blindlist_url::{CheckTarget, MAX_EXPRESSION_COUNT};
 use serde::{Deserialize, Serialize};
 
 use crate::filter::FilterState;
@@ -96,13 +96,18 @@ impl Checker {
     /// Starts a check of `url`, without blocking. `events` receives exactly one final update for `check_id`.
     ///
     /// An answer that the prefilter or the cache gives is sent before this returns. Text without a host, such as
-    /// `mailto:` and `data:` URLs, is not listed.
+    /// `mailto:` and `data:` URLs, is not listed. Text that is not exactly one URL is listed or refused.
     pub fn submit_check(&self, now: Now, caller: CallerId, check_id: u64, url: &[u8], events: &Sender<CheckEvent>) {
-        let parsed = CanonicalUrl::parse(url);
-        let is_too_long = matches!(parsed, Err(UrlError::TooLong { .. }));
-        let check = Check::new(check_id, caller, parsed.ok(), now.time + self.shared.timeout, events.clone());
-        if is_too_long {
-            check.send_refusal(now.time, Refusal::UrlTooLong);
+        let parsed = CheckTarget::parse(url);
+        let refusal = match parsed {
+            Err(_) => Some(Refusal::UrlTooLong),
+            Ok(CheckTarget { url: None, defect }) => defect.map(Refusal::InvalidUrl),
+            Ok(_) => None,
+        };
+        let check =
+            Check::new(check_id, caller, parsed.unwrap_or_default(), now.time + self.shared.timeout, events.clone());
+        if let Some(reason) = refusal {
+            check.send_refusal(now.time, reason);
         } else {
             lock(&self.shared.queue).0.submit_check(now.time, check);
         }

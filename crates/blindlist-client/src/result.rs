@@ -30,6 +30,8 @@ pub enum Refusal {
     TooManyLookups { lookup_count: usize, capacity: usize },
     #[error("url_too_long: the URL exceeds {} bytes", blindlist_url::MAX_URL_BYTES)]
     UrlTooLong,
+    #[error("invalid_url: {0}")]
+    InvalidUrl(blindlist_url::UrlDefect),
     #[error("timeout: the check did not get its slots in time")]
     Timeout,
     #[error("no_response: an operator did not answer in time")]

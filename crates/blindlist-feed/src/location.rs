@@ -61,13 +61,7 @@ fn canonicalize_url(text: &str) -> Result<CanonicalUrl, SkipReason> {
         UrlError::NoHost => SkipReason::InvalidUrl,
         UrlError::TooLong { .. } => SkipReason::UrlTooLong,
     })?;
-    if url.has_ip_host() || is_valid_name(url.host()) { Ok(url) } else { Err(SkipReason::InvalidUrl) }
-}
-
-/// A browser treats a name whose last label is a number as a malformed IPv4 address.
-fn is_valid_name(name: &str) -> bool {
-    name.bytes().all(|byte| byte.is_ascii_alphanumeric() || matches!(byte, b'.' | b'-' | b'_'))
-        && name.bytes().rev().take_while(|&byte| byte != b'.').any(|byte| !byte.is_ascii_digit())
+    if url.has_valid_host(has_scheme(text)) { Ok(url) } else { Err(SkipReason::InvalidUrl) }
 }
 
 /// Returns whether an entry for `url` would list every site under a public suffix.

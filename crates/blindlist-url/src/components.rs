@@ -1,49 +1,82 @@
-//! Splits a URL at its literal delimiters, as the WHATWG URL Standard does.
+//! Splits a URL at its literal delimiters, as Chromium does.
 
 use std::borrow::Cow;
+use std::net::Ipv6Addr;
 
 /// Schemes after which a browser accepts any number of slashes and backslashes, including none.
 const SPECIAL_SCHEMES: [&str; 5] = ["http", "https", "ftp", "ws", "wss"];
 
+/// Schemes whose content is another URL. The browser loads that URL, or data that its origin created.
+const WRAPPER_SCHEMES: [&str; 3] = ["view-source", "blob", "filesystem"];
+
 /// Schemes that never have a host, although their content may resemble a port (`tel:110`) or an authority
 /// (`javascript://comment`).
-const HOSTLESS_SCHEMES: [&str; 10] =
-    ["about", "blob", "callto", "data", "fax", "geo", "javascript", "mailto", "sms", "tel"];
+const HOSTLESS_SCHEMES: [&str; 11] =
+    ["about", "callto", "data", "fax", "geo", "javascript", "magnet", "mailto", "sms", "tel", "urn"];
 
-const DEFAULT_SCHEME: &[u8] = b"http";
+/// The reason why a text has no [`Components`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum NoAuthority {
+    /// The text is a URL of a kind that has no host.
+    HostlessUrl,
+    /// The text is a relative path, or has an unknown scheme without `//`.
+    Unrecognized,
+}
 
-/// The components that the canonical form keeps, still percent-encoded.
+/// The components of a URL without its fragment, still percent-encoded.
 pub(crate) struct Components<'a> {
-    pub scheme: &'a [u8],
+    pub scheme: Option<&'a [u8]>,
+    pub user_information: Option<&'a [u8]>,
     pub host: &'a [u8],
+    pub port: Option<&'a [u8]>,
     pub path_and_query: &'a [u8],
 }
 
 impl<'a> Components<'a> {
-    /// Splits `url` and drops its fragment, user information and port. Returns `None` if it has no authority.
-    pub fn split(url: &'a [u8]) -> Option<Self> {
+    pub fn split(url: &'a [u8]) -> Result<Self, NoAuthority> {
         let (url, _fragment) = split_before(url, |byte| byte == b'#');
         let (scheme, remainder) = split_scheme(url)?;
         let (authority, path_and_query) = split_before(remainder, is_authority_terminator);
-        let host_and_port = authority.rsplit(|&byte| byte == b'@').next()?;
-        let host = match host_and_port.iter().position(|&byte| byte == b']') {
-            Some(index) if host_and_port.starts_with(b"[") => &host_and_port[..=index],
-            _ => split_before(host_and_port, |byte| byte == b':').0,
+        let (user_information, host_and_port) = match authority.iter().rposition(|&byte| byte == b'@') {
+            Some(index) => (Some(&authority[..index]), &authority[index + 1..]),
+            None => (None, authority),
         };
-        Some(Self { scheme, host, path_and_query })
+        let is_bare_address = scheme.is_none() && is_ipv6_address(authority);
+        let (host, port) = if is_bare_address { (authority, None) } else { split_port(host_and_port) };
+        Ok(Self { scheme, user_information, host, port, path_and_query })
     }
+}
+
+/// Either bracket of an IPv6 address may be encoded or full-width. A literal `[` hides colons until a literal `]`.
+fn split_port(host_and_port: &[u8]) -> (&[u8], Option<&[u8]>) {
+    let is_unterminated = host_and_port.starts_with(b"[") && !host_and_port.contains(&b']');
+    match host_and_port.iter().rposition(|&byte| matches!(byte, b':' | b']')) {
+        Some(index) if host_and_port[index] == b':' && !is_unterminated => {
+            (&host_and_port[..index], Some(&host_and_port[index + 1..]))
+        }
+        _ => (host_and_port, None),
+    }
+}
+
+/// Trims outer spaces and control bytes.
+pub(crate) fn trim_padding(input: &[u8]) -> &[u8] {
+    let (_, input) = split_before(input, |byte| byte > b' ');
+    &input[..input.iter().rposition(|&byte| byte > b' ').map_or(0, |index| index + 1)]
 }
 
 /// Trims outer spaces and control bytes, and deletes every tab, CR and LF.
 pub(crate) fn remove_ignored_bytes(input: &[u8]) -> Cow<'_, [u8]> {
-    let is_ignored = |byte: &u8| matches!(byte, b'\t' | b'\r' | b'\n');
-    let (_, input) = split_before(input, |byte| byte > b' ');
-    let input = &input[..input.iter().rposition(|&byte| byte > b' ').map_or(0, |index| index + 1)];
-    if input.iter().any(is_ignored) {
-        input.iter().copied().filter(|byte| !is_ignored(byte)).collect()
+    let input = trim_padding(input);
+    if contains_byte(input, |byte| byte < b' ') {
+        input.iter().copied().filter(|byte| !matches!(byte, b'\t' | b'\r' | b'\n')).collect()
     } else {
         Cow::Borrowed(input)
     }
+}
+
+/// Like `any`, without the early exit that prevents vectorisation.
+pub(crate) fn contains_byte(bytes: &[u8], predicate: impl Fn(u8) -> bool) -> bool {
+    bytes.iter().fold(false, |is_found, &byte| is_found | predicate(byte))
 }
 
 /// Splits `bytes` before the first byte that satisfies `predicate`, or at the end.
@@ -55,31 +88,67 @@ pub(crate) fn is_slash(byte: u8) -> bool {
     matches!(byte, b'/' | b'\\')
 }
 
+/// Returns whether `text` is an IPv6 address without brackets.
+pub(crate) fn is_ipv6_address(text: &[u8]) -> bool {
+    text.contains(&b':') && str::from_utf8(text).is_ok_and(|text| text.parse::<Ipv6Addr>().is_ok())
+}
+
 fn is_authority_terminator(byte: u8) -> bool {
     is_slash(byte) || byte == b'?'
 }
 
-/// Returns the scheme and the text from the start of the authority.
-fn split_scheme(url: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (scheme, remainder) = split_before(url, |byte| !byte.is_ascii_alphanumeric() && !b"+-.".contains(&byte));
-    let has_scheme_syntax = scheme.first().is_some_and(u8::is_ascii_alphabetic);
-    let Some(remainder) = remainder.strip_prefix(b":").filter(|_| has_scheme_syntax) else {
-        // One leading slash starts a relative path; two start a scheme-relative URL.
-        let (slashes, remainder) = split_before(url, |byte| !is_slash(byte));
-        return (slashes.len() != 1).then_some((DEFAULT_SCHEME, remainder));
-    };
+fn is_scheme_in(scheme: &[u8], names: &[&str]) -> bool {
+    names.iter().any(|name| scheme.eq_ignore_ascii_case(name.as_bytes()))
+}
 
-    let is_scheme_in = |names: &[&str]| names.iter().any(|name| scheme.eq_ignore_ascii_case(name.as_bytes()));
-    if is_scheme_in(&SPECIAL_SCHEMES) {
-        return Some((scheme, split_before(remainder, |byte| !is_slash(byte)).1));
+/// Splits `url` at the colon that ends a prefix with the syntax of a scheme.
+fn split_at_colon(url: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (scheme, remainder) = split_before(url, |byte| !byte.is_ascii_alphanumeric() && !b"+-.".contains(&byte));
+    Some((scheme, remainder.strip_prefix(b":")?)).filter(|_| scheme.first().is_some_and(u8::is_ascii_alphabetic))
+}
+
+/// Returns the scheme of the innermost URL and the text from the start of its authority.
+fn split_scheme(mut url: &[u8]) -> Result<(Option<&[u8]>, &[u8]), NoAuthority> {
+    while let Some((scheme, remainder)) = split_at_colon(url) {
+        if is_scheme_in(scheme, &SPECIAL_SCHEMES) {
+            return Ok((Some(scheme), split_before(remainder, |byte| !is_slash(byte)).1));
+        }
+        if !is_scheme_in(scheme, &WRAPPER_SCHEMES) {
+            return split_other_scheme(url, scheme, remainder);
+        }
+        // The blob of an opaque origin.
+        if remainder.starts_with(b"null/") {
+            return Err(NoAuthority::HostlessUrl);
+        }
+        url = match is_scheme_in(scheme, &["blob"]) {
+            true => trim_padding(split_before(remainder, |byte| byte == b'?').0),
+            false => split_before(remainder, |byte| byte > b' ').1,
+        };
     }
-    if is_scheme_in(&HOSTLESS_SCHEMES) {
-        return None;
+    // One leading slash starts a relative path; two start a scheme-relative URL.
+    let (slashes, remainder) = split_before(url, |byte| !is_slash(byte));
+    if slashes.len() == 1 { Err(NoAuthority::Unrecognized) } else { Ok((None, remainder)) }
+}
+
+/// `url` is `scheme`, a colon and `remainder`. `scheme` may also be a host, or the first group of an IPv6 address.
+fn split_other_scheme<'a>(
+    url: &'a [u8],
+    scheme: &'a [u8],
+    remainder: &'a [u8],
+) -> Result<(Option<&'a [u8]>, &'a [u8]), NoAuthority> {
+    if is_scheme_in(scheme, &HOSTLESS_SCHEMES) {
+        return Err(NoAuthority::HostlessUrl);
+    }
+    if is_scheme_in(scheme, &["file"]) {
+        let (slashes, remainder) = split_before(remainder, |byte| !is_slash(byte));
+        return if slashes.len() == 2 { Ok((Some(scheme), remainder)) } else { Err(NoAuthority::HostlessUrl) };
     }
     if let Some(remainder) = remainder.strip_prefix(b"//") {
-        return Some((scheme, remainder));
+        return Ok((Some(scheme), remainder));
     }
     let (port, _) = split_before(remainder, is_authority_terminator);
-    let is_host_and_port = scheme.contains(&b'.') || (!port.is_empty() && port.iter().all(u8::is_ascii_digit));
-    is_host_and_port.then_some((DEFAULT_SCHEME, url))
+    let is_authority = scheme.contains(&b'.')
+        || (!port.is_empty() && port.iter().all(u8::is_ascii_digit))
+        || is_ipv6_address(split_before(url, is_authority_terminator).0);
+    if is_authority { Ok((None, url)) } else { Err(NoAuthority::Unrecognized) }
 }

@@ -2,10 +2,14 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use crate::components::contains_byte;
 use crate::percent;
 
 /// The well-known NAT64 prefix `64:ff9b::/96` (RFC 6052).
 const NAT64_PREFIX: [u16; 6] = [0x64, 0xff9b, 0, 0, 0, 0];
+
+/// Bytes that Chromium accepts in a host name and that do not separate or quote URLs in text.
+const SUBDOMAIN_PUNCTUATION: &[u8] = b"!$&()+=`{}~";
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum HostKind {
@@ -15,18 +19,15 @@ pub(crate) enum HostKind {
 
 /// Appends the canonical form of the percent-encoded `host`. Returns `None` if it is empty.
 pub(crate) fn append_host(output: &mut String, host: &[u8]) -> Option<HostKind> {
-    if let Some(address) = parse_bracketed_address(host) {
-        return Some(append_address(output, address));
-    }
     let mut name = normalize_name(percent::decode_repeatedly(host).into_owned());
     // A name that IDNA rejects cannot be opened by a browser. It keeps its bytes, percent-encoded.
     if !name.is_ascii()
-        && let Ok(ascii_name) = idna::domain_to_ascii_cow(&name, idna::AsciiDenyList::URL)
+        && let Some(ascii_name) = convert_name_to_ascii(&name)
     {
-        name = normalize_name(ascii_name.into_owned().into_bytes());
+        name = normalize_name(ascii_name);
     }
-    if let Some(address) = parse_ipv4_address(&name) {
-        return Some(append_address(output, address.into()));
+    if let Some(address) = parse_ipv4_address(&name).map(IpAddr::from).or_else(|| parse_ipv6_address(&name)) {
+        return Some(append_address(output, address));
     }
     for &byte in &name {
         // A decoded delimiter stays encoded, so that it cannot change where the canonical host starts or ends.
@@ -37,6 +38,32 @@ pub(crate) fn append_host(output: &mut String, host: &[u8]) -> Option<HostKind> 
         }
     }
     (!name.is_empty()).then_some(HostKind::Name)
+}
+
+/// A registrable domain has no punctuation, so `lure.example)` and `lure(.)example` are invalid. A subdomain may have it.
+pub(crate) fn is_valid_name(name: &str, allows_punctuation: bool) -> bool {
+    let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || matches!(byte, b'.' | b'-' | b'_');
+    // A browser treats a name whose last label is a number as a malformed IPv4 address.
+    if name.bytes().rev().take_while(|&byte| byte != b'.').all(|byte| byte.is_ascii_digit()) {
+        return false;
+    }
+    if !contains_byte(name.as_bytes(), |byte| !is_name_byte(byte)) {
+        return true;
+    }
+    let (subdomain, domain) = name.split_at(name.rmatch_indices('.').nth(1).map_or(0, |(index, _)| index));
+    let is_balanced = |label: &str| label.matches(['(', '{']).count() == label.matches([')', '}']).count();
+    allows_punctuation
+        && subdomain.split('.').all(is_balanced)
+        && domain.bytes().all(is_name_byte)
+        && subdomain.bytes().all(|byte| is_name_byte(byte) || SUBDOMAIN_PUNCTUATION.contains(&byte))
+}
+
+/// Applies IDNA as Chromium does. It escapes a space and `*` first, denies no ASCII character, and then decodes again,
+/// which includes the escapes that a full-width `%` forms.
+fn convert_name_to_ascii(name: &[u8]) -> Option<Vec<u8>> {
+    let name = str::from_utf8(name).ok()?.replace(' ', "%20").replace('*', "%2A");
+    let mapped = idna::domain_to_ascii_cow(name.as_bytes(), idna::AsciiDenyList::EMPTY).ok()?;
+    Some(percent::decode_repeatedly(mapped.as_bytes()).into_owned()).filter(|name| name.is_ascii())
 }
 
 fn append_address(output: &mut String, address: IpAddr) -> HostKind {
@@ -56,9 +83,15 @@ fn normalize_name(mut name: Vec<u8>) -> Vec<u8> {
     name
 }
 
-/// Parses `[IPv6]`. An address that embeds an IPv4 address reaches that host, so it is mapped to it.
-fn parse_bracketed_address(host: &[u8]) -> Option<IpAddr> {
-    let address: Ipv6Addr = str::from_utf8(host.strip_prefix(b"[")?.strip_suffix(b"]")?).ok()?.parse().ok()?;
+/// Parses an IPv6 address, with or without brackets. One that embeds an IPv4 address reaches that host, and becomes it.
+fn parse_ipv6_address(host: &[u8]) -> Option<IpAddr> {
+    let text = host.strip_prefix(b"[").and_then(|text| text.strip_suffix(b"]")).unwrap_or(host);
+    let text = str::from_utf8(text.contains(&b':').then_some(text)?).ok()?;
+    // Chromium accepts octal and hexadecimal numbers in the embedded IPv4 address.
+    let address: Ipv6Addr = match text.rsplit_once(':').filter(|(_, tail)| tail.contains('.')) {
+        Some((head, tail)) => format!("{head}:{}", parse_ipv4_address(tail.as_bytes())?).parse().ok()?,
+        None => text.parse().ok()?,
+    };
     if address.segments().starts_with(&NAT64_PREFIX) {
         return Some(Ipv4Addr::from(*address.octets().last_chunk::<4>()?).into());
     }

@@ -18,6 +18,7 @@ mod components;
 mod host;
 mod path;
 mod percent;
+mod target;
 
 use std::fmt;
 
@@ -25,15 +26,20 @@ use sha2::{Digest, Sha256};
 
 use components::Components;
 use host::HostKind;
+use path::{MAX_DIRECTORY_DEPTH, PathLayout};
+pub use target::{CheckTarget, UrlDefect};
 
 /// Maximum input length in bytes. Chromium opens no longer URL, so padding cannot hide a link from a check.
 pub const MAX_URL_BYTES: usize = 2 * 1024 * 1024;
 
-/// Maximum number of expressions of one URL: 5 hosts times 6 paths.
+/// Maximum number of expressions of a URL whose path has the same structure after decoding: 5 hosts times 6 paths.
 pub const MAX_EXPRESSION_COUNT: usize = MAX_SUFFIX_LABEL_COUNT * (MAX_DIRECTORY_DEPTH + 3);
 
+/// Maximum number of further expressions if decoding restructures the path: 5 hosts times 4 paths as they are requested.
+pub const MAX_EXTRA_EXPRESSION_COUNT: usize = MAX_SUFFIX_LABEL_COUNT * (MAX_DIRECTORY_DEPTH + 1);
+
 const MAX_SUFFIX_LABEL_COUNT: usize = 5;
-const MAX_DIRECTORY_DEPTH: usize = 3;
+const DEFAULT_SCHEME: &[u8] = b"http";
 
 /// The reason why an input has no canonical form. No variant contains the input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,25 +64,36 @@ pub struct CanonicalUrl {
     /// Offset of the `?`, or the length of `text` if there is no query.
     path_end: usize,
     host_kind: HostKind,
+    /// See [`PathLayout::requested_paths`].
+    requested_paths: Vec<String>,
 }
 
 impl CanonicalUrl {
     /// Canonicalises `input`, which need not be UTF-8 or have a scheme, in time linear in its length.
+    ///
+    /// Nearly any text has a canonical form. [`CheckTarget`] also determines whether the text is one URL.
     pub fn parse(input: &[u8]) -> Result<Self, UrlError> {
         if input.len() > MAX_URL_BYTES {
             return Err(UrlError::TooLong { length: input.len() });
         }
         let input = components::remove_ignored_bytes(input);
-        let components = Components::split(&input).ok_or(UrlError::NoHost)?;
+        Components::split(&input).ok().as_ref().and_then(Self::from_components).ok_or(UrlError::NoHost)
+    }
 
-        let mut text = String::with_capacity(input.len() + "http:///".len());
-        text.extend(components.scheme.iter().map(|byte| char::from(byte.to_ascii_lowercase())));
+    /// Returns `None` if the host is empty.
+    fn from_components(components: &Components) -> Option<Self> {
+        let mut text =
+            String::with_capacity("https:///".len() + components.host.len() + components.path_and_query.len());
+        text.extend(
+            components.scheme.unwrap_or(DEFAULT_SCHEME).iter().map(|byte| char::from(byte.to_ascii_lowercase())),
+        );
         text.push_str("://");
         let host_start = text.len();
-        let host_kind = host::append_host(&mut text, components.host).ok_or(UrlError::NoHost)?;
+        let host_kind = host::append_host(&mut text, components.host)?;
         let path_start = text.len();
-        let path_end = path::append_path_and_query(&mut text, components.path_and_query);
-        Ok(Self { text, host_start, path_start, path_end, host_kind })
+        let PathLayout { path_end, requested_paths } =
+            path::append_path_and_query(&mut text, components.path_and_query);
+        Some(Self { text, host_start, path_start, path_end, host_kind, requested_paths })
     }
 
     /// Returns the canonical form, scheme included.
@@ -99,6 +116,12 @@ impl CanonicalUrl {
         self.host_kind == HostKind::IpAddress
     }
 
+    /// Returns whether the host is an IP address or a name that can resolve. With `allows_punctuation`, a subdomain may
+    /// contain characters such as `$` and `(`, which are part of the host only in text that has a scheme.
+    pub fn has_valid_host(&self, allows_punctuation: bool) -> bool {
+        self.has_ip_host() || host::is_valid_name(self.host(), allows_punctuation)
+    }
+
     /// Returns the most specific expression without allocating.
     pub fn as_entry_expression(&self) -> &str {
         &self.text[self.host_start..]
@@ -109,8 +132,8 @@ impl CanonicalUrl {
         self.as_entry_expression().to_owned()
     }
 
-    /// Returns the distinct expressions, at most [`MAX_EXPRESSION_COUNT`], ordered by descending host length and then
-    /// by descending path length. The URL is listed if any of them is a list entry.
+    /// Returns the distinct expressions, by descending host length. For each host the canonical path is first, and the
+    /// others follow by descending length. The URL is listed if any of them is a list entry.
     pub fn get_expressions(&self) -> Vec<String> {
         let (hosts, paths) = (self.get_host_suffixes(), self.get_path_prefixes());
         let mut expressions = Vec::with_capacity(hosts.len() * paths.len());
@@ -145,6 +168,13 @@ impl CanonicalUrl {
         prefixes.extend([path, self.path_and_query()]);
         prefixes.dedup();
         prefixes.reverse();
+        for path in &self.requested_paths {
+            if !prefixes.contains(&path.as_str()) {
+                // The entry expression stays first.
+                let index = 1 + prefixes[1..].partition_point(|prefix| prefix.len() >= path.len());
+                prefixes.insert(index, path);
+            }
+        }
         prefixes
     }
 }

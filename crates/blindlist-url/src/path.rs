@@ -3,23 +3,77 @@
 use crate::components::{is_slash, split_before};
 use crate::percent;
 
-/// Appends the canonical form of `input`, which is empty or starts with a slash or `?`. Returns the offset in `output`
-/// at which the path ends.
-pub(crate) fn append_path_and_query(output: &mut String, input: &[u8]) -> usize {
+/// The number of directories, after `/`, whose entries cover the paths below them.
+pub(crate) const MAX_DIRECTORY_DEPTH: usize = 3;
+
+/// The result of [`append_path_and_query`].
+pub(crate) struct PathLayout {
+    /// The offset in the output at which the path ends.
+    pub path_end: usize,
+    /// The canonical forms of the requested path and of its directories, if decoding changed its structure.
+    ///
+    /// The browser requests `/kit/%252e%252e/x` from the directory `/kit/`, but the canonical form is `/x`.
+    pub requested_paths: Vec<String>,
+}
+
+/// Appends the canonical form of `input`, which is empty or starts with a slash or `?`.
+pub(crate) fn append_path_and_query(output: &mut String, input: &[u8]) -> PathLayout {
     // A browser resolves dot segments before anything is decoded: it opens `/a%2Fb/../c` and `/a%3F/../c` as `/c`.
     let (path, query) = split_before(input, |byte| byte == b'?');
-    let mut resolved = resolve_dot_segments(path);
-    resolved.extend_from_slice(query);
+    let requested_path = resolve_dot_segments(path);
+    let DecodedPath { path_end, is_restructured } = append_decoded_path(output, &requested_path);
+    percent::append_encoded(output, &percent::decode_repeatedly(query));
+    let requested_paths = if is_restructured { canonicalize_prefixes(&requested_path) } else { Vec::new() };
+    PathLayout { path_end, requested_paths }
+}
 
-    let decoded = percent::decode_repeatedly(&resolved);
+struct DecodedPath {
+    path_end: usize,
+    /// Whether decoding produced a dot segment, a backslash or a `?`.
+    is_restructured: bool,
+}
+
+/// Appends the canonical form of `requested_path`, in which an encoded `?` starts the query.
+fn append_decoded_path(output: &mut String, requested_path: &[u8]) -> DecodedPath {
+    let decoded = percent::decode_repeatedly(requested_path);
+    if decoded.len() == requested_path.len() {
+        append_segments(output, requested_path);
+        return DecodedPath { path_end: output.len(), is_restructured: false };
+    }
     let (path, query) = split_before(&decoded, |byte| byte == b'?');
-    let mut path = if decoded.len() == resolved.len() { path.to_vec() } else { resolve_dot_segments(path) };
-    path.dedup_by(|byte, previous| *byte == b'/' && *previous == b'/');
-
-    percent::append_encoded(output, &path);
+    let resolved = resolve_dot_segments(path);
+    append_segments(output, &resolved);
     let path_end = output.len();
     percent::append_encoded(output, query);
-    path_end
+    DecodedPath { path_end, is_restructured: resolved != *decoded }
+}
+
+/// Appends `path`, which starts with `/`, with repeated slashes merged.
+fn append_segments(output: &mut String, path: &[u8]) {
+    output.push('/');
+    for segment in path.split_inclusive(|&byte| byte == b'/').filter(|segment| *segment != b"/") {
+        percent::append_encoded(output, segment);
+    }
+}
+
+/// Returns the paths that list entries for the first directories of `requested_path`, and for the whole of it, store.
+fn canonicalize_prefixes(requested_path: &[u8]) -> Vec<String> {
+    let canonicalize_prefix = |prefix| {
+        let mut path = String::new();
+        append_decoded_path(&mut path, prefix);
+        path
+    };
+    let (mut paths, mut has_query) = (Vec::new(), false);
+    for end in (2..requested_path.len()).filter(|&end| requested_path[end - 1] == b'/') {
+        // Repeated slashes are merged, except after an encoded `?`.
+        if paths.len() < MAX_DIRECTORY_DEPTH && (has_query || requested_path[end - 2] != b'/') {
+            let path = canonicalize_prefix(&requested_path[..end]);
+            has_query = path.contains('?');
+            paths.push(path);
+        }
+    }
+    paths.push(canonicalize_prefix(requested_path));
+    paths
 }
 
 /// Resolves `.` and `..` and replaces backslashes. The result starts with `/`.

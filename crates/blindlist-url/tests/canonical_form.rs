@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use blindlist_url::{CanonicalUrl, MAX_EXPRESSION_COUNT, MAX_URL_BYTES, UrlError, hash_expression};
+use blindlist_url::{
+    CanonicalUrl, MAX_EXPRESSION_COUNT, MAX_EXTRA_EXPRESSION_COUNT, MAX_URL_BYTES, UrlError, hash_expression,
+};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -55,7 +57,13 @@ fn ip_addresses_have_one_spelling() {
     {
         assert_eq!(parse_url(host).get_expressions(), ["192.0.2.10/"], "host={host}");
     }
-    assert_eq!(parse_url("http://[2001:DB8:0:0::5]:80/").host(), "[2001:db8::5]");
+    for host in ["[::ffff:192.0.2.012]", "[::ffff:0xc0.0.2.10]", "[::%66fff:c000:20a]", "［::ffff:c000:20a]"] {
+        assert_eq!(parse_url(&format!("http://{host}/")).get_expressions(), ["192.0.2.10/"], "host={host}");
+    }
+    for input in ["http://[2001:DB8:0:0::5]:80/", "2001:db8::5", "2001:db8::5/a"] {
+        assert_eq!(parse_url(input).host(), "[2001:db8::5]", "input={input}");
+    }
+    assert_eq!(parse_url("fd00::80").host(), "[fd00::80]");
     for name in ["1.2.3.256", "256.1.1.1", "1.2.3.4.0", "1.2.3.08", "4294967296", "1.2.65536"] {
         assert!(!parse_url(name).has_ip_host(), "name={name}");
     }
@@ -100,6 +108,29 @@ fn expressions_are_ordered_by_specificity() {
 }
 
 #[test]
+fn requested_path_adds_expressions_if_decoding_restructures_it() {
+    let expected = ["a.test/x", "a.test/kit/a.php/", "a.test/kit/", "a.test/"];
+    assert_eq!(parse_url("a.test/kit/a.php/%252e%252e/%252e%252e/x").get_expressions(), expected);
+    assert_eq!(
+        parse_url("a.test/a%3Fb/c?d").get_expressions(),
+        ["a.test/a?b/c?d", "a.test/a?b/c", "a.test/a?b/", "a.test/a", "a.test/"]
+    );
+    let url = parse_url("a.b.c.d.e.f.test/1/2/3/..%2F..%2F..%2F4/5/6/7%3F?q");
+    assert_eq!(url.get_expressions().len(), MAX_EXPRESSION_COUNT + MAX_EXTRA_EXPRESSION_COUNT);
+}
+
+#[test]
+fn wrapper_schemes_yield_the_inner_url() {
+    assert_canonical_forms(&[
+        ("VIEW-SOURCE:view-source: https://evil.test/a", "https://evil.test/a"),
+        ("view-source:evil.test", "http://evil.test/"),
+        ("blob:https://evil.test/1234", "https://evil.test/1234"),
+        ("filesystem:http://evil.test/temporary/a", "http://evil.test/temporary/a"),
+        (r"file:\\evil.test\share", "file://evil.test/share"),
+    ]);
+}
+
+#[test]
 fn expression_hash_is_sha256() {
     assert_eq!(hex::encode(hash_expression("abc")), "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad");
 }
@@ -124,7 +155,9 @@ proptest! {
         let input: Vec<u8> = scheme.bytes().chain(text.bytes()).chain(suffix).collect();
         if let Ok(url) = CanonicalUrl::parse(&input) {
             prop_assert!(url.as_str().bytes().all(|byte| byte.is_ascii_graphic()));
-            prop_assert!(parse_url(url.as_str()) == url, "canonical={}", url.as_str());
+            let reparsed = parse_url(url.as_str());
+            prop_assert_eq!((reparsed.as_str(), reparsed.host()), (url.as_str(), url.host()));
+            prop_assert!(reparsed.get_expressions().iter().all(|expression| url.get_expressions().contains(expression)));
             prop_assert_eq!(parse_url(url.as_entry_expression()).get_entry_expression(), url.get_entry_expression());
 
             let expressions = url.get_expressions();

@@ -5,7 +5,7 @@ use std::io::Write;
 
 use blindlist_audit::{AuditOptions, Capture, Report, render_plot};
 use blindlist_feed::{ImportMode, ImportOptions, import_readers};
-use blindlist_url::{CanonicalUrl, MAX_EXPRESSION_COUNT};
+use blindlist_url::{CanonicalUrl, CheckTarget, MAX_EXPRESSION_COUNT, MAX_EXTRA_EXPRESSION_COUNT};
 use etherparse::PacketBuilder;
 use flate2::Compression;
 use flate2::write::GzEncoder;
@@ -25,13 +25,14 @@ pub fn create_url_seeds() -> Vec<Vec<u8>> {
 }
 
 pub fn run_url(input: &[u8]) -> bool {
-    let Ok(url) = CanonicalUrl::parse(input) else { return false };
+    let Ok(CheckTarget { url: Some(url), .. }) = CheckTarget::parse(input) else { return false };
     let text = url.as_str();
     assert!(text.bytes().all(|byte| byte.is_ascii_graphic()), "{text:?} is not printable ASCII");
     let reparsed = CanonicalUrl::parse(text.as_bytes());
     assert_eq!(reparsed.as_ref().map(CanonicalUrl::as_str), Ok(text), "canonicalisation is not idempotent");
     let expressions = url.get_expressions();
-    assert!(expressions.len() <= MAX_EXPRESSION_COUNT && expressions[0] == url.as_entry_expression());
+    assert!(expressions.len() <= MAX_EXPRESSION_COUNT + MAX_EXTRA_EXPRESSION_COUNT);
+    assert_eq!(expressions[0], url.as_entry_expression());
     for index in 0..=expressions.len() {
         assert_eq!(url.get_expression(index).as_ref(), expressions.get(index));
         assert!(expressions.get(index).is_none_or(|expression| !expressions[..index].contains(expression)));

@@ -3,7 +3,7 @@
 use std::sync::mpsc::Sender;
 
 use blindlist_runtime::Time;
-use blindlist_url::{CanonicalUrl, hash_expression};
+use blindlist_url::{CanonicalUrl, CheckTarget, UrlDefect, hash_expression};
 
 use super::{Answer, Hash};
 use crate::{CallerId, CheckEvent, CheckResult, CheckUpdate, Match, Refusal};
@@ -16,6 +16,7 @@ pub(crate) struct Check {
     id: u64,
     pub(super) caller: CallerId,
     events: Sender<CheckEvent>,
+    defect: Option<UrlDefect>,
     /// `None` for text without a host, which has no expressions.
     url: Option<CanonicalUrl>,
     pub(super) hashes: Vec<Hash>,
@@ -35,7 +36,7 @@ impl Check {
     pub fn new(
         id: u64,
         caller: CallerId,
-        url: Option<CanonicalUrl>,
+        CheckTarget { url, defect }: CheckTarget,
         deadline: Time,
         events: Sender<CheckEvent>,
     ) -> Self {
@@ -44,6 +45,7 @@ impl Check {
             id,
             caller,
             events,
+            defect,
             hashes: expressions.map(|expression| hash_expression(&expression)).collect(),
             url,
             deadline,
@@ -77,10 +79,10 @@ impl Check {
     pub(super) fn send_answer(mut self, now: Time, version: u64) {
         self.matches.sort_by_key(|&(index, _)| index);
         let matches: Vec<_> = self.matches.drain(..).map(|(_, found)| found).collect();
-        let result = if matches.is_empty() {
-            CheckResult::NotListed { version }
-        } else {
-            CheckResult::Listed { version, matches }
+        let result = match self.defect {
+            _ if !matches.is_empty() => CheckResult::Listed { version, matches },
+            Some(defect) => CheckResult::Refused { reason: Refusal::InvalidUrl(defect), suspected: false },
+            None => CheckResult::NotListed { version },
         };
         self.send_update(now, CheckUpdate::Final(result));
     }

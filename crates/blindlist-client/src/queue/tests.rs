@@ -41,7 +41,7 @@ impl Fixture {
     }
 
     fn submit(&mut self, id: u64, caller: u64, url: &str) {
-        let url = CanonicalUrl::parse(url.as_bytes()).ok();
+        let url = blindlist_url::CheckTarget::parse(url.as_bytes()).unwrap();
         self.queue
             .submit_check(self.now, Check::new(id, CallerId(caller), url, self.now + TIMEOUT, self.sender.clone()));
     }

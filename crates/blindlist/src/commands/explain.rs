@@ -5,10 +5,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use blindlist_url::{CanonicalUrl, UrlError};
+use blindlist_url::{CanonicalUrl, CheckTarget};
 use serde_json::json;
 
-use crate::output::{print_json, print_line};
+use crate::output::{print_json, print_line, print_progress};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -20,11 +20,10 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    // As in `check`, text without a host is valid input with no expressions.
-    let url = match CanonicalUrl::parse(arguments.url.as_bytes()) {
-        Err(UrlError::NoHost) => None,
-        result => Some(result.context("invalid URL")?),
-    };
+    let CheckTarget { url, defect } = CheckTarget::parse(arguments.url.as_bytes()).context("invalid URL")?;
+    if let Some(defect) = defect {
+        print_progress(format_args!("`check` refuses this text unless an expression is listed: {defect}"));
+    }
     let canonical = url.as_ref().map(CanonicalUrl::as_str);
     let expressions = url.as_ref().map(CanonicalUrl::get_expressions).unwrap_or_default();
     if arguments.json {

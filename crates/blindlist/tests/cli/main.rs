@@ -6,4 +6,5 @@ mod harness;
 mod lifecycle;
 mod offline;
 mod prefilter;
+mod urls;
 mod workloads;

@@ -22,7 +22,7 @@ impl ApiError {
         let reason = report.reason.as_deref().unwrap_or_default();
         let code = match reason.split(':').next() {
             Some("queue_full") => StatusCode::TOO_MANY_REQUESTS,
-            Some("url_too_long" | "too_many_lookups") => StatusCode::BAD_REQUEST,
+            Some("url_too_long" | "invalid_url" | "too_many_lookups") => StatusCode::BAD_REQUEST,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
         let state = if report.suspected { "is suspected, but was refused" } else { "was refused" };
