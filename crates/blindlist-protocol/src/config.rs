@@ -61,10 +61,17 @@ pub struct Replication {
     pub datagram_size: usize,
     /// How long stores keep a saved version after a newer one exists.
     pub retention_seconds: u64,
+    /// Stores stop vouching for a version that they have held for this long, so that nobody can freeze the list.
+    #[serde(default = "get_default_max_version_age_seconds")]
+    pub max_version_age_seconds: u64,
     /// The addresses at which a publisher may run. The one that started last fences the others.
     pub publishers: Vec<SocketAddr>,
     /// The stores' replication sockets, indexed by operator.
     pub stores: [[SocketAddr; STORE_COUNT]; 2],
+}
+
+pub(crate) fn get_default_max_version_age_seconds() -> u64 {
+    24 * 3600
 }
 
 /// Everything that a server process needs other than its [`NodeSecret`].
@@ -101,6 +108,13 @@ impl NodeConfig {
         }
         if let Some(replication) = &self.replication {
             check_range("interval_ms", replication.interval_ms, 1..=trust.generation().freshness_ms / 4)?;
+            // The publisher renews a version one freshness bound before the limit.
+            let min_age_seconds = (2 * u64::from(trust.generation().freshness_ms)).div_ceil(1000);
+            check_range(
+                "max_version_age_seconds",
+                replication.max_version_age_seconds,
+                min_age_seconds..=u32::MAX.into(),
+            )?;
             check_range("lane_bytes", replication.lane_bytes, 256..=1 << 26)?;
             check_range("datagram_size", replication.datagram_size, 1200..=65_000)?;
             check_range("the number of publishers", replication.publishers.len(), 1..=4)?;

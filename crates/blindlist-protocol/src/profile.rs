@@ -6,6 +6,7 @@ use blindlist_table::RECORD_SIZE;
 use serde::{Deserialize, Serialize};
 
 use crate::config::check_range;
+use crate::config::get_default_max_version_age_seconds;
 use crate::{ConfigError, Generation, OperatorSettings, Replication, STORE_COUNT};
 
 /// The width of a prefilter's prefixes unless the spec sets another.
@@ -100,6 +101,9 @@ pub struct DeploymentSpec {
     pub replication_lane_bytes: usize,
     /// See [`Replication::retention_seconds`].
     pub retention_seconds: u64,
+    /// See [`Replication::max_version_age_seconds`].
+    #[serde(default = "get_default_max_version_age_seconds")]
+    pub max_version_age_seconds: u64,
 }
 
 impl DeploymentSpec {
@@ -151,6 +155,7 @@ impl DeploymentSpec {
             replication_interval_ms: 50,
             replication_lane_bytes: 0,
             retention_seconds: 7 * 24 * 3600,
+            max_version_age_seconds: get_default_max_version_age_seconds(),
         };
         match profile {
             Profile::Small => spec.set_recovery_targets(30, 120),
@@ -185,6 +190,7 @@ impl DeploymentSpec {
             lane_bytes: self.replication_lane_bytes,
             datagram_size: self.settings.datagram_size,
             retention_seconds: self.retention_seconds,
+            max_version_age_seconds: self.max_version_age_seconds,
             publishers,
             stores,
         }

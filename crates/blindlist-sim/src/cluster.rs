@@ -224,7 +224,7 @@ impl Cluster {
     pub fn is_serving(&self, host: HostId) -> bool {
         let is_serving = || match self.get_node_id(host).map(|node| node.role) {
             Some(Role::Publisher) => Some(self.get_publisher_status(host)?.is_leader),
-            Some(Role::Store) => Some(self.get_store_status(host)?.is_caught_up),
+            Some(Role::Store) => Some(self.get_store_status(host)?.is_vouching),
             Some(Role::Worker) => Some(self.get_worker_status(host)?.is_caught_up),
             Some(Role::Frontend) => self
                 .get_frontend_status(host)

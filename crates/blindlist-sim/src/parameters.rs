@@ -64,6 +64,7 @@ impl Default for Parameters {
             replication_interval_ms: 250,
             replication_lane_bytes: 4000,
             retention_seconds: 7 * 24 * 3600,
+            max_version_age_seconds: 24 * 3600,
         };
         Self { spec, client_count: 2, load: 0.2, is_intercepted: false, planted_bug: None }
     }

@@ -99,7 +99,7 @@ impl Run {
     /// Leaving out the repeated reports keeps the scripts small.
     fn is_new_report(&mut self, link: (Subject, Subject), body: &[u8]) -> bool {
         let report = ReplicaReport::decode_frame(body).unwrap();
-        let report = ReplicaReport { sequence: 0, validities_ms: Default::default(), ..report };
+        let report = ReplicaReport { sequence: 0, current: None, ..report };
         self.last_reports.insert(link, report.clone()) != Some(report)
     }
 }

@@ -36,7 +36,7 @@ impl Message for WorkerStatus {
     const MAX_SIZE: usize = 33;
 }
 
-/// A frontend's request for a freshness lease. A store that restarted with a staged version asks the other stores too.
+/// A frontend's request for a freshness lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FreshnessRequest {
     /// Identifies the run of the frontend, whose clock `send_time` was read from.

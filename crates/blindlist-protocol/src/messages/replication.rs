@@ -4,9 +4,7 @@ use blindlist_link::{Shape, get_lane_request_size};
 use serde::{Deserialize, Serialize};
 
 use super::Message;
-use crate::{
-    ConfigError, Delegated, Digest, MAX_LIVE_VERSIONS, Receipt, Replication, STORE_COUNT, Signable, VersionId,
-};
+use crate::{ConfigError, Delegated, Digest, Receipt, Replication, STORE_COUNT, Signable, VersionId};
 
 /// A publisher's claim to an epoch, and its proposal of a version in that epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +33,15 @@ pub enum Recovery {
     CaughtUp,
 }
 
+/// A saved version that a store knows no successor of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CurrentVersion {
+    /// The version.
+    pub version: VersionId,
+    /// For how long the stores of the sender's operator have held it.
+    pub age_ms: u64,
+}
+
 /// The whole replication state of a store or publisher, sent in every tick once its disk is loaded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaReport {
@@ -56,13 +63,13 @@ pub struct ReplicaReport {
     pub receipt: Option<Delegated<Receipt>>,
     /// The numbers of the sender's oldest and newest snapshot. It holds every version from the oldest to `saved`.
     pub snapshots: Option<(u64, u64)>,
-    /// For how long the store would vouch for `saved` and its predecessors, newest first.
-    pub validities_ms: [u32; MAX_LIVE_VERSIONS],
+    /// The version `saved`, if the store vouches for it for the whole freshness bound and has no successor staged.
+    pub current: Option<CurrentVersion>,
 }
 
 impl Message for ReplicaReport {
     const KIND: u8 = 64;
-    const MAX_SIZE: usize = 940;
+    const MAX_SIZE: usize = 978;
 }
 
 /// The name of an object that a store or publisher pulls through its lane.
@@ -124,7 +131,7 @@ mod tests {
             is_vote: true,
             receipt: Some(Delegated::sign(Receipt { version, incarnation: u64::MAX }, &secret)),
             snapshots: Some((u64::MAX, u64::MAX)),
-            validities_ms: [u32::MAX; MAX_LIVE_VERSIONS],
+            current: Some(CurrentVersion { version, age_ms: u64::MAX }),
         };
         assert_eq!(encode(&report).len(), ReplicaReport::MAX_SIZE);
         let name = HistoryObject::Deltas { first: u64::MAX, last: version };

@@ -7,9 +7,12 @@
 #[cfg(test)]
 mod model;
 mod recovery;
+mod vouching;
 
 use blindlist_protocol::messages::replication::Recovery;
 use blindlist_protocol::{Operator, STORE_COUNT, STORE_QUORUM, VersionId};
+
+pub(crate) use self::vouching::VouchingRule;
 
 /// The epoch of seed files. Nothing precedes a proposal in it, so it gets no votes.
 pub(crate) const SEED_EPOCH: u64 = 0;

@@ -24,7 +24,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_protocol::messages::replication::{Ballot, HistoryObject};
+use blindlist_protocol::messages::replication::{Ballot, HistoryObject, ReplicaReport};
 use blindlist_protocol::{
     CertifiedManifest, ConfigError, Delegated, Manifest, NodeConfig, NodeId, NodeSecret, Operator, Receipt,
     Replication, Role, Trust, VersionId, decode,
@@ -39,7 +39,7 @@ pub use self::files::HistoryError;
 use self::history::History;
 use self::jobs::Jobs;
 use self::objects::ObjectCache;
-use self::peers::{Peers, TickContents};
+use self::peers::Peers;
 use self::pipeline::Pipeline;
 use self::plan::Planner;
 use self::quota::{LargeObjectQuota, classify_large_object};
@@ -64,6 +64,7 @@ pub(crate) struct Replica {
     pub jobs: Jobs,
     pub peers: Peers,
     pub pipeline: Pipeline,
+    pub max_version_age: Duration,
     archive: Archive,
     downloads: Downloads,
     objects: ObjectCache<HistoryObject, ReadFailure>,
@@ -90,6 +91,7 @@ impl Replica {
             config: config.clone(),
             jobs: Jobs::new(resources),
             pipeline: Pipeline::new(Arc::clone(&trust)),
+            max_version_age: Duration::from_secs(replication.max_version_age_seconds),
             archive: Archive::new(get_retention_seconds(config.node, replication)),
             downloads: Downloads::new(Arc::clone(&trust), peers.peer_count(), replication.lane_bytes, stall_timeout),
             objects: ObjectCache::new(MAX_CONCURRENT_READS),
@@ -101,13 +103,14 @@ impl Replica {
         })
     }
 
-    /// Adopts the peer addresses and the retention of `config`, unless it has a change that needs a restart.
+    /// Adopts the peer addresses, the retention and the age limit of `config`, unless it has a change that needs a restart.
     pub fn reload(&mut self, config: &NodeConfig, secret: &NodeSecret, now: Now) -> Result<(), ConfigError> {
         config.validate(self.config.node.role, secret, now.unix_seconds)?;
         self.config.check_reload(config)?;
         let replication = config.get_replication()?;
         self.peers.update_addresses(replication);
         self.archive.retention_seconds = get_retention_seconds(config.node, replication);
+        self.max_version_age = Duration::from_secs(replication.max_version_age_seconds);
         Ok(())
     }
 
@@ -159,21 +162,21 @@ impl Replica {
         self.wake_time = if self.jobs.has_uncollected_job() { now.time + JOB_POLL_INTERVAL } else { Time::MAX };
     }
 
-    /// Sends the tick that is due, if any. `create_contents` returns `None` until the disk has been loaded.
+    /// Sends the tick that is due, if any. `create_report` returns `None` until the disk has been loaded.
     pub fn send_due_tick(
         &mut self,
         now: Now,
         output: &mut dyn Transmit,
-        create_contents: impl FnOnce(&Self) -> Option<TickContents>,
+        create_report: impl FnOnce(&Self) -> Option<ReplicaReport>,
     ) {
         let Some(sequence) = self.peers.poll_tick(now) else { return };
-        let mut contents = create_contents(self);
-        if let Some(TickContents { report, .. }) = &mut contents {
+        let mut report = create_report(self);
+        if let Some(report) = &mut report {
             (report.sequence, report.incarnations) = (sequence, self.peers.get_incarnations());
             report.snapshots = self.archive.coverage.get_snapshot_range();
             self.reported_staged = report.staged.as_ref().and_then(|ballot| ballot.get_unverified().version);
         }
-        self.peers.send_tick(now, output, contents.as_ref(), |peer_index, peer, lane, writer| {
+        self.peers.send_tick(now, output, report.as_ref(), |peer_index, peer, lane, writer| {
             self.downloads.write_requests(writer, peer_index);
             let other_operator = peer.party.operator().filter(|_| peer.party != self.config.node.party);
             lane.write_chunks(writer, |name| {

@@ -118,7 +118,7 @@ impl Pipeline {
         jobs: &Jobs,
         stage: impl FnOnce(&mut Option<List>) -> Option<Staging> + Send + 'static,
     ) {
-        debug_assert!(self.is_idle(), "one version is staged at a time");
+        assert!(self.is_idle(), "one version is staged at a time");
         let (list, has_saved_version) = (self.list.clone(), self.saved > 0);
         self.staged = None;
         self.activity = Activity::Applying(jobs.spawn_compute(move || {

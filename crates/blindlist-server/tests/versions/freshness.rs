@@ -1,16 +1,19 @@
 //! What the stores of operator A vouch for.
 
-use blindlist_protocol::messages::replication::{Recovery, ReplicaReport};
-use blindlist_protocol::{NodeId, Operator, Role};
+use blindlist_protocol::messages::replication::{CurrentVersion, Recovery, ReplicaReport};
+use blindlist_protocol::{DeploymentSpec, NodeId, Operator, Role};
 use blindlist_runtime::simulation::HostId;
 
 use crate::cluster::*;
 
-const FRESHNESS_MS: u32 = 10_000;
+pub const FRESHNESS_MS: u32 = 10_000;
 
 /// Returns a cluster with version 1, and the probe that receives the grants.
-fn start_with_frontend(seed: u64) -> (Cluster, HostId) {
-    let mut spec = create_spec();
+pub fn start_with_frontend(seed: u64) -> (Cluster, HostId) {
+    start_spec_with_frontend(create_spec(), seed)
+}
+
+pub fn start_spec_with_frontend(mut spec: DeploymentSpec, seed: u64) -> (Cluster, HostId) {
     spec.generation.freshness_ms = FRESHNESS_MS;
     let mut cluster = Cluster::start(&spec, seed);
     let frontend = cluster.add_probe(NodeId::new(Operator::A, Role::Frontend, 0));
@@ -18,16 +21,28 @@ fn start_with_frontend(seed: u64) -> (Cluster, HostId) {
     (cluster, frontend)
 }
 
-fn list_validities_ms(cluster: &Cluster, frontend: HostId, number: u64) -> [u32; 3] {
+pub fn list_validities_ms(cluster: &Cluster, frontend: HostId, number: u64) -> [u32; 3] {
     [0, 1, 2].map(|store_index| cluster.get_validity_ms(frontend, store_index, number))
 }
 
-/// Starts `A[0]` and returns the validities that it grants for versions 1 and 2 once it has caught up.
-fn restart_store_and_get_validities_ms(cluster: &mut Cluster, frontend: HostId) -> [u32; 2] {
+/// Starts `A[0]` while its peers are down or lagging, and expects no validity for versions 1 and 2 from it. Then starts
+/// the other stores of A, and expects them to vouch for a new version only.
+fn expect_refusal_until_renewal(cluster: &mut Cluster, frontend: HostId) {
     cluster.start_hosts(&[A[0]]);
     cluster.wait_for_stores(&[A[0]], 2);
     cluster.run_for(SECOND / 2);
-    [1, 2].map(|number| cluster.get_validity_ms(frontend, 0, number))
+    assert_eq!([1, 2].map(|number| cluster.get_validity_ms(frontend, 0, number)), [0; 2]);
+    cluster.start_hosts(&A);
+    expect_renewal(cluster, frontend, 3);
+    assert_eq!(cluster.get_validity_ms(frontend, 0, 1), 0);
+}
+
+/// Expects that within 3 s version `number` is the newest, and that all stores of A vouch for it in full.
+#[track_caller]
+fn expect_renewal(cluster: &mut Cluster, frontend: HostId, number: u64) {
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_newest_number(), number);
+    assert_eq!(list_validities_ms(cluster, frontend, number), [FRESHNESS_MS; 3]);
 }
 
 #[test]
@@ -63,7 +78,7 @@ fn validity_runs_from_the_receipt_because_a_certificate_may_form_elsewhere() {
     cluster.wait_for_stores(&[A[1]], 1);
     cluster.run_for(SECOND / 2);
     let validities = list_validities_ms(&cluster, frontend, 1);
-    assert!(validities.iter().all(|&validity| (1..=validities[2] + 100).contains(&validity)), "{validities:?}");
+    assert!(validities[..2] == [0; 2] && (1..=4600).contains(&validities[2]), "{validities:?}");
     cluster.restart_hosts(&A);
     cluster.wait_for_stores(&A, 1);
     cluster.run_for(SECOND / 2);
@@ -81,17 +96,16 @@ fn staged_version_without_receipts_expires_nothing() {
 }
 
 #[test]
-fn rolling_restart_keeps_the_live_versions() {
+fn rolling_restart_keeps_the_newest_version_and_needs_no_other() {
     let (mut cluster, frontend) = start_with_frontend(4);
     cluster.publish_versions(2);
     for host in A {
         cluster.restart_hosts(&[host]);
-        cluster.wait_for_stores(&[host], 3);
+        cluster.wait_until("the store vouches", |cluster| cluster.get_status(host).unwrap().is_vouching);
     }
-    cluster.run_for(SECOND / 2);
-    for number in 1..=3 {
-        assert!(list_validities_ms(&cluster, frontend, number).iter().all(|&validity| validity > 5000));
-    }
+    expect_renewal(&mut cluster, frontend, 3);
+    // The restarted processes do not know when their stores signed the successors of these.
+    assert_eq!([1, 2].map(|number| list_validities_ms(&cluster, frontend, number)), [[0; 3]; 2]);
 }
 
 #[test]
@@ -121,7 +135,11 @@ fn witness_with_an_old_disk_does_not_renew_an_expired_version() {
     cluster.wait_for_stores(&A, 2);
     cluster.run_for(SECOND / 2);
     assert_eq!(list_validities_ms(&cluster, frontend, 1)[..2], [0; 2]);
-    assert_eq!(list_validities_ms(&cluster, frontend, 2), [FRESHNESS_MS; 3]);
+    assert_eq!(list_validities_ms(&cluster, frontend, 2), [0, 0, FRESHNESS_MS]);
+    [A[1], A[2]].iter().for_each(|&host| cluster.world.set_job_duration(host, POLL_INTERVAL..=POLL_INTERVAL));
+    cluster.world.heal_partitions();
+    expect_renewal(&mut cluster, frontend, 3);
+    assert_eq!(list_validities_ms(&cluster, frontend, 1)[..2], [0; 2]);
 }
 
 #[test]
@@ -139,7 +157,7 @@ fn other_operator_does_not_renew_an_expired_version() {
     cluster.wait_for_stores(&B, 2);
     cluster.crash_hosts(&A);
     cluster.world.heal_partitions();
-    assert_eq!(restart_store_and_get_validities_ms(&mut cluster, frontend), [0, FRESHNESS_MS]);
+    expect_refusal_until_renewal(&mut cluster, frontend);
 }
 
 #[test]
@@ -154,7 +172,7 @@ fn other_operator_and_one_lagging_peer_do_not_renew_an_expired_version() {
     cluster.world.heal_partitions();
     cluster.start_hosts(&B);
     cluster.wait_for_stores(&[A[2], B[0], B[1], B[2]], 2);
-    assert_eq!(restart_store_and_get_validities_ms(&mut cluster, frontend), [0, FRESHNESS_MS]);
+    expect_refusal_until_renewal(&mut cluster, frontend);
 }
 
 #[test]
@@ -168,10 +186,10 @@ fn other_operator_does_not_make_a_store_forget_its_receipt() {
     cluster.run_for(12 * SECOND);
     assert_eq!([A[0], B[0]].map(|host| cluster.get_status(host).unwrap().saved_version), [Some(1), Some(2)]);
     cluster.crash_hosts(&A);
+    let current = Some(CurrentVersion { version: cluster.get_manifest(A[0], 1).compute_id(), age_ms: 0 });
     for index in 0..B.len() {
         let (probe, _) = cluster.replace_store_of_b(index);
-        let (recovery, validities_ms) = (Recovery::CaughtUp, [FRESHNESS_MS; 3]);
-        let report = ReplicaReport { saved: 1, recovery, validities_ms, ..ReplicaReport::default() };
+        let report = ReplicaReport { saved: 1, recovery: Recovery::CaughtUp, current, ..ReplicaReport::default() };
         cluster.with_probe(probe, |probe| probe.report = Some(report));
     }
     cluster.start_hosts(&[A[0]]);
@@ -181,7 +199,7 @@ fn other_operator_does_not_make_a_store_forget_its_receipt() {
 }
 
 #[test]
-fn parent_of_an_unfinished_version_stays_valid_while_the_witnesses_vouch() {
+fn restarted_store_does_not_vouch_for_the_parent_of_a_staged_version() {
     let (mut cluster, frontend) = start_with_frontend(10);
     cluster.crash_hosts(&[A[0], A[2]]);
     cluster.submit_changes(PUBLISHER, Vec::new());
@@ -191,12 +209,15 @@ fn parent_of_an_unfinished_version_stays_valid_while_the_witnesses_vouch() {
     cluster.start_hosts(&[A[0]]);
     cluster.run_for(25 * SECOND);
     assert_eq!(cluster.get_status(A[0]).unwrap().replica.staged_version, Some(2));
-    assert!(cluster.get_validity_ms(frontend, 0, 1) > FRESHNESS_MS - 1000);
-    // A[0] gets neither the certificate nor another grant.
+    assert_eq!(list_validities_ms(&cluster, frontend, 1), [0, FRESHNESS_MS, 0]);
+    // A[0] does not get the certificate.
     cluster.world.partition_both_ways(&[A[0]], &[A[1], A[2], B[0], B[1], B[2]]);
     cluster.start_hosts(&[A[2]]);
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.get_validity_ms(frontend, 0, 1), 0);
+    cluster.world.heal_partitions();
+    cluster.start_hosts(&[PUBLISHER]);
+    expect_renewal(&mut cluster, frontend, 3);
 }
 
 #[test]
@@ -212,6 +233,8 @@ fn store_that_may_not_vote_finishes_the_version_that_it_voted_for() {
         let number = cluster.get_newest_number();
         let receipt_numbers = [A[1], B[0]].map(|host| cluster.get_status(host).unwrap().receipt_version);
         assert_eq!(receipt_numbers, [Some(number); 2], "step={step}");
-        assert!(cluster.get_validity_ms(frontend, 0, number) > FRESHNESS_MS - 1000, "step={step}");
+        assert_eq!(list_validities_ms(&cluster, frontend, number), [0, FRESHNESS_MS, 0], "step={step}");
+        cluster.start_hosts(&[A[2], PUBLISHER]);
+        expect_renewal(&mut cluster, frontend, number + 1);
     }
 }

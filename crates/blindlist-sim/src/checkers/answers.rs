@@ -45,21 +45,10 @@ pub(crate) fn check_freshness(
 /// Checks that no frontend of `operator` lists a version as fresh for longer than the bound allows.
 ///
 /// A client takes the lower of two validities, so its answers alone would hide a fault of one operator. Yet that
-/// operator's validity is all that protects the client when the other one is malicious. An operator that lost two disks
-/// at `loss_time` cannot know when the versions before that were saved or that it had confirmed one, so those are left out.
-pub(crate) fn check_listed_validity(
-    cluster: &Cluster,
-    ledger: &Ledger,
-    operator: Operator,
-    loss_time: Time,
-) -> Result<(), String> {
+/// operator's validity is all that protects the client when the other one is malicious.
+pub(crate) fn check_listed_validity(cluster: &Cluster, ledger: &Ledger, operator: Operator) -> Result<(), String> {
     for host in cluster.list_nodes(operator, Role::Frontend) {
         for version in cluster.get_frontend_status(host).into_iter().flat_map(|status| status.versions) {
-            let successor = version.number + 1;
-            let was_saved = ledger.get_save_time(successor).is_some_and(|save_time| save_time <= loss_time);
-            if was_saved || ledger.is_confirmed_by(operator, successor, loss_time) {
-                continue;
-            }
             let expiry = cluster.get_time() + Duration::from_millis(version.validity_ms.into());
             check_freshness(ledger, version.number, expiry, cluster.generation().freshness())
                 .map_err(|error| format!("{} lists a validity that allows {error}", cluster.get_name(host)))?;

@@ -108,10 +108,9 @@ impl Simulation {
             if stores.into_iter().filter(|&host| self.injector.is_damaged(host)).count() >= STORE_QUORUM {
                 self.disk_loss_times[operator.index()] = self.cluster.get_time();
             }
-            let loss_time = self.disk_loss_times[operator.index()];
             self.require_promise(
                 Promise::Freshness,
-                checkers::check_listed_validity(&self.cluster, &self.ledger, operator, loss_time),
+                checkers::check_listed_validity(&self.cluster, &self.ledger, operator),
             )?;
         }
         Ok(())

@@ -72,13 +72,21 @@ fn two_publishers_that_each_reach_one_operator_save_one_version_per_number() -> 
 
 /// Waiting for a caught-up peer deadlocks when all stores restart.
 #[test]
-fn all_stores_restart_at_once_without_a_publisher() -> TestResult {
+fn all_stores_restart_at_once_and_refuse_only_without_a_publisher() -> TestResult {
     let mut simulation = Simulation::start(4, Parameters::default())?;
     simulation.publish_update()?;
+    let stores = simulation.cluster().list_role(Role::Store);
     simulation.allow_refusals(false);
-    simulation.start_fault(crash_hosts(&simulation.cluster().list_role(Role::Publisher), DiskFault::Current));
-    simulation.run_with_fault(crash_hosts(&simulation.cluster().list_role(Role::Store), DiskFault::Current), SECOND)?;
+    simulation.run_with_fault(crash_hosts(&stores, DiskFault::Current), SECOND)?;
     assert!(count_results(&mut simulation, BEYOND_FRESHNESS)?.0 > 0);
+    // Without a publisher they cannot tell their disks from old copies.
+    simulation.allow_refusals(true);
+    simulation.start_fault(crash_hosts(&simulation.cluster().list_role(Role::Publisher), DiskFault::Current));
+    simulation.run_with_fault(crash_hosts(&stores, DiskFault::Current), SECOND)?;
+    assert!(count_results(&mut simulation, BEYOND_FRESHNESS)?.0 > 0);
+    let mut statuses = stores.iter().map(|&host| simulation.cluster().get_store_status(host).unwrap());
+    assert!(statuses.all(|status| status.is_caught_up && !status.is_vouching));
+    assert_eq!(count_results(&mut simulation, 8 * SECOND)?.0, 0);
     simulation.finish()
 }
 
@@ -138,12 +146,12 @@ fn receipt_from_before_a_wipe_completes_no_certificate() -> TestResult {
 
 /// With one store dead, a second one that restarts has only one peer of its own operator.
 #[test]
-fn one_dead_store_and_one_restart_stop_no_lookup() -> TestResult {
+fn one_dead_store_and_one_restart_stop_lookups_only_with_a_standby_publisher() -> TestResult {
     for publisher_count in [1, 2] {
         let mut parameters = Parameters::default();
         parameters.spec.publisher_count = publisher_count;
         let mut simulation = start_with_updates(7, parameters)?;
-        simulation.allow_refusals(false);
+        simulation.allow_refusals(publisher_count > 1);
         let stores = simulation.cluster().list_nodes(Operator::A, Role::Store);
         simulation.start_fault(crash_hosts(&stores[..1], DiskFault::Current));
         for disk in [DiskFault::Current, DiskFault::Old, DiskFault::Empty] {
@@ -152,6 +160,8 @@ fn one_dead_store_and_one_restart_stop_no_lookup() -> TestResult {
             simulation.run_for(BEYOND_FRESHNESS)?;
             // A leader with a standby may have been fenced, so its answer does not let the store vote.
             assert_eq!(simulation.get_saved_version() > version, publisher_count == 1, "{disk:?}");
+            let status = simulation.cluster().get_store_status(stores[1]).unwrap();
+            assert_eq!((status.is_caught_up, status.is_vouching), (true, publisher_count == 1), "{disk:?}");
         }
         simulation.finish()?;
     }

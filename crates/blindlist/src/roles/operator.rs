@@ -97,7 +97,8 @@ impl ManagedNode for Store {
     }
 
     fn get_health(status: &StoreStatus) -> Health {
-        Health { is_ready: status.is_caught_up, version: status.saved_version }
+        let is_ready = status.is_caught_up && (status.is_vouching || status.saved_version.is_none());
+        Health { is_ready, version: status.saved_version }
     }
 
     fn apply_config(&mut self, config: &NodeConfig, now: Now) -> Result<()> {

@@ -93,11 +93,11 @@ fn shrunken_list_needs_confirmation_where_no_store_can_undo_it() {
         run_command(command.current_dir(fixture.root.path()), b"")
     };
     publish("").expect_error("under half of the 3000");
-    assert_eq!(fixture.run_json("cluster status --json")["saved_version"], 1);
+    assert_eq!(fixture.run_json("cluster status --json")["saved_version"], 2);
     assert_eq!(publish("--allow-shrink").expect_exit_code(0).parse_lines()[0]["removed"], 2999);
 
-    assert_eq!(fixture.run_json("rollback --to 1")["version"], 3);
-    assert!(fixture.run("publish cut.txt").expect_exit_code(0).stderr.contains("rollback --to 3"));
+    assert_eq!(fixture.run_json("rollback --to 1")["version"], 4);
+    assert!(fixture.run("publish cut.txt").expect_exit_code(0).stderr.contains("rollback --to 4"));
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn refused_publications_keep_the_saved_version() {
     let fixture = Fixture::start_cluster("--max-records 3");
     assert_eq!(fixture.run("export").expect_exit_code(0).stdout, "");
     fixture.write_file("two.txt", "a.example\nb.example\n");
-    assert_eq!(fixture.run_json("publish two.txt")["version"], 2);
+    assert_eq!(fixture.run_json("publish two.txt")["version"], 3);
     fixture.write_file("more.txt", "c.example\nd.example\n");
     fixture.write_file("empty.txt", "");
     for (arguments, expected) in [
@@ -113,12 +113,12 @@ fn refused_publications_keep_the_saved_version() {
         ("publish more.txt missing.txt", "missing.txt"),
         ("publish two.txt more.txt", "max_records"),
         ("publish --update more.txt", "max_records"),
-        ("rollback --to 9", "versions 1 to 2"),
-        ("export --version 9", "versions 1 to 2"),
+        ("rollback --to 9", "versions 1 to 3"),
+        ("export --version 9", "versions 1 to 3"),
         ("export --seed-file two.txt", "is not a seed file"),
     ] {
         fixture.run(arguments).expect_error(expected);
     }
-    assert_eq!(fixture.run_json("cluster status --json")["saved_version"], 2);
+    assert_eq!(fixture.run_json("cluster status --json")["saved_version"], 3);
     assert_eq!(fixture.check_urls("a.example c.example"), ["listed", "not_listed"]);
 }

@@ -22,7 +22,7 @@ fn checks_continue_through_crashes_and_start_restores_the_cluster() {
     let before = fixture.run_json("cluster status --json");
     let (worker, agent) = (find_node(&before, "b-worker-1"), find_node(&before, "agent"));
     assert_eq!([&worker["operator"], &worker["role"], &worker["index"]], [&json!("b"), &json!("worker"), &json!(1)]);
-    assert!(before["saved_version"] == 1 && agent["operator"].is_null() && agent["pid"].is_u64(), "{before}");
+    assert!(before["saved_version"] == 2 && agent["operator"].is_null() && agent["pid"].is_u64(), "{before}");
 
     let cluster = fixture.open_cluster();
     for name in ["a-worker-0", "a-frontend-1", "b-store-2", "publisher-0"] {
@@ -33,7 +33,7 @@ fn checks_continue_through_crashes_and_start_restores_the_cluster() {
     }
     assert_eq!(fixture.check_urls(URLS), EXPECTED);
     let during = fixture.run_json("cluster status --json");
-    assert!(during["saved_version"] == 1 && find_node(&during, "b-worker-1")["pid"].is_null(), "{during}");
+    assert!(during["saved_version"] == 2 && find_node(&during, "b-worker-1")["pid"].is_null(), "{during}");
 
     fixture.run("cluster start").expect_exit_code(0);
     let after = fixture.run_json("cluster status --json");

@@ -31,7 +31,7 @@ fn versions_are_published_exported_rolled_back_and_survive_a_restart() {
     fixture.run("cluster up --list list.jsonl").expect_exit_code(0);
     assert_eq!(fixture.check_urls(URLS), ["listed", "listed", "not_listed"]);
     let human = fixture.run("check lure.example").expect_exit_code(1).stdout;
-    assert_eq!(human, "LISTED      lure.example  (version 1; phishing by lure.example/: first \\u{1b}[2J)\n");
+    assert_eq!(human, "LISTED      lure.example  (version 2; phishing by lure.example/: first \\u{1b}[2J)\n");
     let first_export = fixture.run("export").expect_exit_code(0);
     let expected = json!({ "hash": hex::encode(hash_expression("shared.example/files/a.exe")), "threat_type": "malware", "detail": "second" });
     assert!(
@@ -39,12 +39,12 @@ fn versions_are_published_exported_rolled_back_and_survive_a_restart() {
         "{first_export:?}"
     );
 
-    assert_eq!(get_counts(&fixture.run_json("publish --update --dry-run update.jsonl")), [1, 1, 1, 1, 2]);
+    assert_eq!(get_counts(&fixture.run_json("publish --update --dry-run update.jsonl")), [2, 1, 1, 1, 2]);
     let report = fixture.run_json("publish --update update.jsonl");
-    assert_eq!(get_counts(&report), [2, 1, 1, 1, 2]);
+    assert_eq!(get_counts(&report), [3, 1, 1, 1, 2]);
     assert_eq!(report["skipped_entries"], json!([{ "file": "update.jsonl", "line": 4, "reason": "public_suffix" }]));
     let [from_a, from_b] =
-        ["a", "b"].map(|side| fixture.run(&format!("export --operator {side} --version 2")).expect_exit_code(0).stdout);
+        ["a", "b"].map(|side| fixture.run(&format!("export --operator {side} --version 3")).expect_exit_code(0).stdout);
     assert!(from_a == from_b && from_a.contains("third") && !from_a.contains("first"), "{from_a}");
     assert_eq!(fixture.check_urls(URLS), ["not_listed", "listed", "listed"]);
 
@@ -98,7 +98,7 @@ fn check_paces_long_input_streams_and_accepts_any_bytes() {
     let mut child = fixture.create_command("check -").spawn().unwrap();
     writeln!(child.stdin.as_mut().unwrap(), "example.org").unwrap();
     let line = BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-    assert_eq!(line, "not listed  example.org  (version 1)");
+    assert_eq!(line, "not listed  example.org  (version 2)");
     assert_eq!(child.wait().unwrap().code(), Some(0));
 }
 

@@ -168,7 +168,7 @@ impl Agreement {
             reports[B] = Some(create_report(State::default()));
         }
         let (view, store_id) = (create_view(reports), (Operator::A, index));
-        view.find_recovery_witnesses(store_id)?;
+        view.allows_serving(store_id).then_some(())?;
         (view.allows_votes(store_id) || self.defect == Some(Defect::OtherOperatorSuffices)).then_some(())?;
         (store.report.recovery, store.answers) = (Recovery::CaughtUp, Default::default());
         Some(())
@@ -249,7 +249,6 @@ impl Model for Agreement {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("receipts name one version", |_, system: &System| system.signed.len() <= 1),
-            // A store derives the expiry of the parent version from what it holds when it has caught up.
             Property::always("a store holds what it has signed once it has caught up", |_, system: &System| {
                 let mut signers = system.stores.iter().filter(|store| store.has_signed);
                 signers.all(|Store { report, .. }| {

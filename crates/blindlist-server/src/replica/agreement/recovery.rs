@@ -13,13 +13,13 @@ use super::{Report, View};
 pub(crate) type StoreId = (Operator, usize);
 
 impl View {
-    /// Returns the other stores of `source` that satisfy `condition`, and whose reported states `store` covers.
-    fn list_covered_stores(&self, store: StoreId, source: Operator, condition: fn(&Report) -> bool) -> Vec<StoreId> {
+    /// Returns how many other stores of `source` satisfy `condition` and have reported a state that `store` covers.
+    fn count_covered_stores(&self, store: StoreId, source: Operator, condition: fn(&Report) -> bool) -> usize {
         let is_selected = |&peer: &StoreId| {
             let report = self.get_store(peer).filter(|report| condition(report));
             peer != store && report.is_some_and(|report| self.is_covered(store, report))
         };
-        (0..STORE_COUNT).map(|index| (source, index)).filter(is_selected).collect()
+        (0..STORE_COUNT).map(|index| (source, index)).filter(is_selected).count()
     }
 
     fn get_store(&self, (operator, index): StoreId) -> Option<&Report> {
@@ -39,36 +39,30 @@ impl View {
         self.has_single_publisher && self.covers_leader(store)
     }
 
-    /// Returns, if `store` has caught up, the stores that prove it.
-    ///
-    /// Every certificate with a receipt from an earlier process of that store also has one from a returned store,
-    /// unless the result is empty: then no quorum has a complete disk, and all five other stores have answered.
-    pub fn find_recovery_witnesses(&self, store: StoreId) -> Option<Vec<StoreId>> {
+    /// Returns whether `store` has caught up, so that it may sign receipts and feed workers.
+    pub fn allows_serving(&self, store: StoreId) -> bool {
         let (own, other) = (store.0, store.0.other());
+        let Some(saved) = self.get_store(store).map(|report| report.state.saved) else { return false };
         // All three disks of this operator may be old copies, which only the other operator can reveal.
-        let saved = self.get_store(store)?.state.saved;
         if self.find_quorum(other, |report| report.state.saved > saved).is_some() {
-            return None;
+            return false;
         }
-        let [own_witnesses, other_witnesses] = [own, other]
-            .map(|source| self.list_covered_stores(store, source, |report| report.recovery != Recovery::Incomplete));
-        if own_witnesses.len() == STORE_COUNT - 1 {
-            return Some(own_witnesses);
-        }
-        let [own_count, other_count] =
-            [own, other].map(|source| self.list_covered_stores(store, source, |_| true).len());
-        // Of two witnesses that have not both caught up, one may have an old disk and the other may have signed nothing.
+        let [own_complete_count, other_complete_count] = [own, other]
+            .map(|source| self.count_covered_stores(store, source, |report| report.recovery != Recovery::Incomplete));
+        let [own_count, other_count] = [own, other].map(|source| self.count_covered_stores(store, source, |_| true));
+        // Of two stores that have not both caught up, one may have an old disk and the other may have signed nothing.
         let is_other_current = other_count == STORE_COUNT
-            || self.list_covered_stores(store, other, Report::is_caught_up).len() >= STORE_QUORUM
+            || self.count_covered_stores(store, other, Report::is_caught_up) >= STORE_QUORUM
             || self.covers_all_proposals(store);
-        if other_witnesses.len() >= STORE_QUORUM && is_other_current && (own_count > 0 || self.covers_leader(store)) {
-            return Some([own_witnesses, other_witnesses].concat());
-        }
-        (own_count + other_count == 2 * STORE_COUNT - 1).then(Vec::new)
+        own_complete_count == STORE_COUNT - 1
+            || (other_complete_count >= STORE_QUORUM
+                && is_other_current
+                && (own_count > 0 || self.covers_leader(store)))
+            || own_count + other_count == 2 * STORE_COUNT - 1
     }
 
     /// Returns whether `store`, which has caught up, holds everything that it may have voted for or promised.
     pub fn allows_votes(&self, store: StoreId) -> bool {
-        self.list_covered_stores(store, store.0, |_| true).len() == STORE_COUNT - 1 || self.covers_all_proposals(store)
+        self.count_covered_stores(store, store.0, |_| true) == STORE_COUNT - 1 || self.covers_all_proposals(store)
     }
 }

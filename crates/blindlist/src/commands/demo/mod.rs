@@ -72,7 +72,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 fn run_phases(cluster: &LocalCluster, record_count: u64, request_interval: Duration) -> Result<()> {
     let killed_worker = NodeId::new(Operator::A, Role::Worker, 0);
     let mut meter = TrafficMeter::new(cluster, killed_worker.into(), request_interval);
-    let mut list = List { cluster, record_count, version: 1, is_updated: false };
+    let version = cluster.get_status().saved_version.unwrap_or_default();
+    let mut list = List { cluster, record_count, version, is_updated: false };
     meter.measure_phase("idle", || Ok(()))?;
 
     print_line("\n1. Check listed and unlisted URLs.")?;

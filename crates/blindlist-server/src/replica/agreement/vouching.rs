@@ -1,0 +1,63 @@
+//! From which version a store process vouches.
+//!
+//! A frontend's two grants and a certificate's two receipts share a store, so it suffices that a granting process knows
+//! every receipt that its store has signed for a successor. No disk can prove that. A process therefore vouches only for
+//! versions whose successors no earlier process of its store can have signed.
+
+use std::collections::BTreeMap;
+
+use blindlist_protocol::{STORE_COUNT, VersionId};
+
+use super::State;
+
+/// What one store process has learned from reports, all of which were sent after it started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct VouchingRule {
+    /// The lowest version number that the process vouches for.
+    first_number: Option<u64>,
+    /// Maps an epoch to the lowest version number that its publisher has reported as not proposed.
+    unproposed_numbers: BTreeMap<u64, u64>,
+}
+
+impl VouchingRule {
+    /// Returns whether the process may vouch for the saved version `number`.
+    pub fn allows_number(&self, number: u64) -> bool {
+        self.first_number.is_some_and(|first_number| number >= first_number)
+    }
+
+    /// Records a report of the publisher of `epoch` that holds the version `saved`.
+    pub fn record_publisher_report(&mut self, epoch: u64, saved: u64, has_proposal: bool) {
+        if self.first_number.is_none() {
+            self.unproposed_numbers.entry(epoch).or_insert(saved.saturating_add(1 + u64::from(has_proposal)));
+        }
+    }
+
+    /// Starts to vouch from `saved`, whose manifest has `epoch`, if that version is younger than the process.
+    ///
+    /// Its successors are then younger too. That the publisher calls a version its newest would prove nothing, because
+    /// a leader that has been fenced without knowing it does so truthfully.
+    pub fn accept_new_version(&mut self, saved: VersionId, epoch: u64) {
+        if self.unproposed_numbers.get(&epoch).is_some_and(|&number| saved.number >= number) {
+            self.start_vouching(saved);
+        }
+    }
+
+    /// Starts to vouch from `saved` if both other stores of the operator report it as `current`. Returns whether it did.
+    ///
+    /// A receipt for a successor needs the vote of one of those stores, which would still hold that successor.
+    pub fn accept_peer_versions(&mut self, saved: VersionId, current: impl Iterator<Item = VersionId>) -> bool {
+        current.filter(|&version| version == saved).count() == STORE_COUNT - 1 && self.start_vouching(saved)
+    }
+
+    /// Returns whether a store may report its newest saved version as current while it has the durable `state`.
+    pub fn is_current(&self, state: &State, has_full_validity: bool) -> bool {
+        self.allows_number(state.saved) && has_full_validity && state.staged.is_none()
+    }
+
+    fn start_vouching(&mut self, saved: VersionId) -> bool {
+        let is_first = self.first_number.is_none();
+        self.first_number.get_or_insert(saved.number);
+        self.unproposed_numbers.clear();
+        is_first
+    }
+}
