@@ -38,7 +38,7 @@ fn largest_messages_fill_their_reserved_size() {
     assert_fills_reserved_size(request);
     assert_fills_reserved_size(FreshnessGrant {
         request,
-        vouches: vec![Vouch { version, validity_ms: u32::MAX }; MAX_LIVE_VERSIONS],
+        validities: vec![VersionValidity { version, validity_ms: u32::MAX }; MAX_LIVE_VERSIONS],
     });
 }
 

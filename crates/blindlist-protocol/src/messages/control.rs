@@ -52,7 +52,7 @@ impl Message for FreshnessRequest {
 
 /// A store's statement that a saved version stays within the freshness bound.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Vouch {
+pub struct VersionValidity {
     /// The saved version.
     pub version: VersionId,
     /// The remaining validity when the store sent the grant.
@@ -65,7 +65,7 @@ pub struct FreshnessGrant {
     /// The frontend counts each validity from the `send_time` of this request.
     pub request: FreshnessRequest,
     /// At most [`MAX_LIVE_VERSIONS`](crate::MAX_LIVE_VERSIONS) versions, in ascending order.
-    pub vouches: Vec<Vouch>,
+    pub validities: Vec<VersionValidity>,
 }
 
 impl Message for FreshnessGrant {

@@ -64,9 +64,9 @@ impl VersionSet {
     pub fn handle_grant(&mut self, now: Time, store_index: usize, grant: &FreshnessGrant) {
         // Counting from the request means that a grant which waited in a queue is not worth more than it was.
         let request_time = Time(grant.request.send_time).min(now);
-        for vouch in grant.vouches.iter().take(MAX_LIVE_VERSIONS) {
-            let version = self.known.entry(vouch.version.number).or_insert_with(|| KnownVersion {
-                id: vouch.version,
+        for validity in grant.validities.iter().take(MAX_LIVE_VERSIONS) {
+            let version = self.known.entry(validity.version.number).or_insert_with(|| KnownVersion {
+                id: validity.version,
                 expiries: Default::default(),
                 certified_manifest: None,
                 issue_time: None,
@@ -75,8 +75,8 @@ impl VersionSet {
                 decodable_since: None,
                 is_rolled_out: false,
             });
-            if version.id == vouch.version {
-                let expiry = request_time + self.trust.generation().discount_validity(vouch.validity_ms);
+            if version.id == validity.version {
+                let expiry = request_time + self.trust.generation().discount_validity(validity.validity_ms);
                 version.expiries[store_index] = version.expiries[store_index].max(expiry);
             }
         }

@@ -13,7 +13,7 @@ use crate::replica::list::{List, RECENT_VERSION_COUNT};
 /// The deltas kept: a day of five-minute versions. A client that is further behind fetches the snapshot.
 const KEPT_DELTA_COUNT: u64 = 288;
 
-enum Activity {
+enum PipelineState {
     Idle,
     Encoding(u64, Task<Files>),
     Writing(u64, DurableWrite),
@@ -23,13 +23,13 @@ pub(super) struct FilterFiles {
     disk: Arc<dyn Disk>,
     /// The version whose files this process has written.
     pub written_version: u64,
-    activity: Activity,
+    activity: PipelineState,
     removal: Option<Task<io::Result<()>>>,
 }
 
 impl FilterFiles {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, written_version: 0, activity: Activity::Idle, removal: None }
+        Self { disk, written_version: 0, activity: PipelineState::Idle, removal: None }
     }
 
     /// Writes the files of the newest saved version. It must run before the next version starts to be staged.
@@ -38,17 +38,17 @@ impl FilterFiles {
             replica.jobs.report_disk_error(&error);
         }
         match &mut self.activity {
-            Activity::Idle => self.start_encoding(replica),
-            Activity::Encoding(number, task) => {
+            PipelineState::Idle => self.start_encoding(replica),
+            PipelineState::Encoding(number, task) => {
                 let Some(files) = task.take_result() else { return };
                 let write = DurableWrite::start_on_disk(&replica.jobs, Arc::clone(&self.disk), now, files);
-                self.activity = Activity::Writing(*number, write);
+                self.activity = PipelineState::Writing(*number, write);
             }
-            Activity::Writing(number, write) => {
+            PipelineState::Writing(number, write) => {
                 if write.poll_completion(&mut replica.jobs, now) {
                     let (disk, number) = (Arc::clone(&self.disk), *number);
                     self.removal = Some(replica.jobs.spawn_disk(move |_| remove_old_deltas(&*disk, number)));
-                    (self.written_version, self.activity) = (number, Activity::Idle);
+                    (self.written_version, self.activity) = (number, PipelineState::Idle);
                 }
             }
         }
@@ -64,7 +64,7 @@ impl FilterFiles {
         let versions: Vec<_> = entries.map(|entry| Arc::clone(&entry.certified)).collect();
         let list = pipeline.list.clone();
         let job = move || list.lock_list().as_ref().map(|list| encode_files(list, &versions)).unwrap_or_default();
-        self.activity = Activity::Encoding(pipeline.saved, replica.jobs.spawn_compute(job));
+        self.activity = PipelineState::Encoding(pipeline.saved, replica.jobs.spawn_compute(job));
     }
 }
 

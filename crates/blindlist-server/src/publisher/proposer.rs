@@ -4,7 +4,7 @@ use blindlist_protocol::messages::replication::{Ballot, Recovery, ReplicaReport}
 use blindlist_protocol::{Delegated, Digest, NodeSecret, STORE_QUORUM, VersionId};
 use blindlist_runtime::{Now, Random};
 
-use crate::replica::agreement::{Holdings, Proposal, State, View};
+use crate::replica::agreement::{Proposal, State, StoredVersions, View};
 use crate::replica::epoch::{draw_epoch, get_counter, get_publisher_index};
 use crate::replica::peers::is_within_delegation;
 
@@ -80,8 +80,8 @@ impl Proposer {
     }
 
     /// Follows the stores, proposes again what they may have chosen, and returns the version to stage.
-    pub fn advance_agreement(&mut self, view: &View, holdings: Holdings) -> Option<VersionId> {
-        self.state = State { promise: self.state.promise, ..self.state.follow_view(view, holdings) };
+    pub fn advance_agreement(&mut self, view: &View, stored: StoredVersions) -> Option<VersionId> {
+        self.state = State { promise: self.state.promise, ..self.state.follow_view(view, stored) };
         if !self.is_leader && self.fence.is_some() && view.allows_proposals(&self.state) {
             tracing::info!(epoch = self.state.promise, version = self.state.saved, "fenced both operators");
             self.is_leader = true;

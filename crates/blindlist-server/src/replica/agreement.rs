@@ -41,7 +41,7 @@ pub(crate) struct State {
 
 /// What a node's disk and table hold now, which may be ahead of its [`State`].
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Holdings {
+pub(crate) struct StoredVersions {
     pub saved: u64,
     pub staged: Option<VersionId>,
 }
@@ -78,14 +78,14 @@ impl State {
             .max_by_key(|proposal| proposal.epoch)
     }
 
-    /// Returns the state that records `holdings` and the highest epoch in `view`.
-    pub fn follow_view(&self, view: &View, holdings: Holdings) -> Self {
+    /// Returns the state that records `stored` and the highest epoch in `view`.
+    pub fn follow_view(&self, view: &View, stored: StoredVersions) -> Self {
         let mut next = *self;
         next.promise = view.iter_reports().map(|report| report.state.promise).fold(self.promise, u64::max);
-        if holdings.saved != self.saved {
-            (next.saved, next.staged, next.is_vote) = (holdings.saved, None, false);
+        if stored.saved != self.saved {
+            (next.saved, next.staged, next.is_vote) = (stored.saved, None, false);
         }
-        let held = next.select_proposal(view).filter(|proposal| Some(proposal.version) == holdings.staged);
+        let held = next.select_proposal(view).filter(|proposal| Some(proposal.version) == stored.staged);
         if let Some(proposal) = held.filter(|_| held != next.staged) {
             (next.staged, next.is_vote, next.promise) = (held, false, next.promise.max(proposal.epoch));
         }

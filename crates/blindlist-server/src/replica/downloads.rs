@@ -10,14 +10,14 @@ use blindlist_runtime::Time;
 
 use super::jobs::Jobs;
 use super::plan::Planner;
-use super::transfer::{Contents, Transfer};
+use super::transfer::{Transfer, VerifiedObject};
 
 /// A download whose verified contents have arrived.
-pub(crate) enum Arrival {
+pub(crate) enum CompletedDownload {
     /// Certificates, or files of newer versions.
-    Forward(Contents),
+    Forward(VerifiedObject),
     /// Files of older versions.
-    Backfill(Contents),
+    Backfill(VerifiedObject),
 }
 
 pub(crate) struct Downloads {
@@ -65,7 +65,7 @@ impl Downloads {
     }
 
     /// Returns the contents of the downloads that have been verified, and ends those downloads.
-    pub fn collect_arrivals(&mut self, jobs: &Jobs, now: Time) -> Vec<Arrival> {
+    pub fn collect_completed(&mut self, jobs: &Jobs, now: Time) -> Vec<CompletedDownload> {
         let mut poll_contents = |slot: &mut Option<Transfer>| {
             let transfer = slot.as_mut()?;
             let result = transfer.poll_contents(jobs, &self.trust, now)?.inspect_err(|error| {
@@ -75,9 +75,9 @@ impl Downloads {
             result.ok().inspect(|_| *slot = None)
         };
         let forward = self.certificates.iter_mut().chain([&mut self.forward]);
-        let mut arrivals: Vec<_> = forward.filter_map(&mut poll_contents).map(Arrival::Forward).collect();
-        arrivals.extend(poll_contents(&mut self.backfill).map(Arrival::Backfill));
-        arrivals
+        let mut downloads: Vec<_> = forward.filter_map(&mut poll_contents).map(CompletedDownload::Forward).collect();
+        downloads.extend(poll_contents(&mut self.backfill).map(CompletedDownload::Backfill));
+        downloads
     }
 
     /// Starts, replaces and ends downloads. Files are requested only while the node is ready to take them.

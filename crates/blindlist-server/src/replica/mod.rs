@@ -31,9 +31,9 @@ use blindlist_protocol::{
 };
 use blindlist_runtime::{Now, Time, Transmit};
 
-use self::agreement::{Holdings, View};
+use self::agreement::{StoredVersions, View};
 use self::archive::Archive;
-use self::downloads::{Arrival, Downloads};
+use self::downloads::{CompletedDownload, Downloads};
 pub use self::export::{export_seed_file, list_saved_versions, read_saved_version};
 pub use self::files::HistoryError;
 use self::history::History;
@@ -46,7 +46,7 @@ use self::quota::{LargeObjectQuota, classify_large_object};
 pub use self::seed::SEED_FILE_NAME;
 use self::startup::Loaded;
 pub use self::status::{PeerStatus, ReplicaStatus};
-use self::transfer::{Contents, ReadFailure, Transfer, build_object};
+use self::transfer::{ReadFailure, Transfer, VerifiedObject, build_object};
 use crate::Resources;
 
 /// How often results are collected while a job runs. Nothing is sent at these times.
@@ -138,8 +138,8 @@ impl Replica {
         Some(self.history().get_entry(self.pipeline.saved)?.manifest())
     }
 
-    pub fn get_holdings(&self) -> Holdings {
-        Holdings { saved: self.pipeline.saved, staged: self.pipeline.get_staged_id() }
+    pub fn get_stored_versions(&self) -> StoredVersions {
+        StoredVersions { saved: self.pipeline.saved, staged: self.pipeline.get_staged_id() }
     }
 
     pub fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
@@ -196,13 +196,13 @@ impl Replica {
     /// Collects finished jobs and downloads.
     pub fn collect_results(&mut self, now: Now) {
         self.pipeline.collect_results(&mut self.jobs, &mut self.archive, now.time);
-        for arrival in self.downloads.collect_arrivals(&self.jobs, now.time) {
-            match arrival {
-                Arrival::Forward(Contents { certificates, files }) if files.is_empty() => {
+        for download in self.downloads.collect_completed(&self.jobs, now.time) {
+            match download {
+                CompletedDownload::Forward(VerifiedObject { certificates, files }) if files.is_empty() => {
                     certificates.into_iter().for_each(|certified| self.archive.history.insert_certificate(certified));
                 }
-                Arrival::Forward(contents) => self.pipeline.set_inbox(&self.jobs, contents.files),
-                Arrival::Backfill(Contents { mut files, .. }) => {
+                CompletedDownload::Forward(contents) => self.pipeline.set_pending_files(&self.jobs, contents.files),
+                CompletedDownload::Backfill(VerifiedObject { mut files, .. }) => {
                     let contents = files.iter_mut().map(|file| (file.get_name(), std::mem::take(&mut file.bytes)));
                     self.archive.store_files(&self.jobs, now.time, contents.collect());
                     self.jobs.drop_value(files);

@@ -50,7 +50,7 @@ impl Staging {
     }
 }
 
-enum Activity {
+enum PipelineState {
     Idle,
     Applying(Task<(Option<Staging>, ListSummary)>),
     Staging(HistoryWrite, Box<Staged>),
@@ -73,8 +73,8 @@ pub(crate) struct Pipeline {
     /// A version with a valid signature whose contents do not match its manifest.
     rejected: Arc<Mutex<Option<VersionId>>>,
     /// Downloaded files that wait for their turn.
-    inbox: BTreeMap<VersionId, VerifiedFile>,
-    activity: Activity,
+    pending_files: BTreeMap<VersionId, VerifiedFile>,
+    state: PipelineState,
     commit: Option<Task<ListSummary>>,
     snapshot: Option<SnapshotJob>,
 }
@@ -88,8 +88,8 @@ impl Pipeline {
             staged: None,
             summary: ListSummary::default(),
             rejected: Arc::default(),
-            inbox: BTreeMap::new(),
-            activity: Activity::Idle,
+            pending_files: BTreeMap::new(),
+            state: PipelineState::Idle,
             commit: None,
             snapshot: None,
         }
@@ -100,7 +100,7 @@ impl Pipeline {
     }
 
     pub fn is_idle(&self) -> bool {
-        matches!(self.activity, Activity::Idle)
+        matches!(self.state, PipelineState::Idle)
     }
 
     pub fn is_rejected(&self, version: VersionId) -> bool {
@@ -108,8 +108,11 @@ impl Pipeline {
     }
 
     /// Replaces the files that wait to be applied.
-    pub fn set_inbox(&mut self, jobs: &Jobs, files: Vec<VerifiedFile>) {
-        jobs.drop_value(std::mem::replace(&mut self.inbox, files.into_iter().map(|file| (file.id, file)).collect()));
+    pub fn set_pending_files(&mut self, jobs: &Jobs, files: Vec<VerifiedFile>) {
+        jobs.drop_value(std::mem::replace(
+            &mut self.pending_files,
+            files.into_iter().map(|file| (file.id, file)).collect(),
+        ));
     }
 
     /// Discards the staged version, runs `stage` on the list, and writes the version that it has staged, if any.
@@ -121,7 +124,7 @@ impl Pipeline {
         assert!(self.is_idle(), "one version is staged at a time");
         let (list, has_saved_version) = (self.list.clone(), self.saved > 0);
         self.staged = None;
-        self.activity = Activity::Applying(jobs.spawn_compute(move || {
+        self.state = PipelineState::Applying(jobs.spawn_compute(move || {
             let mut list = list.lock_list();
             list.take_if(|_| !has_saved_version);
             list.iter_mut().for_each(List::discard_staged);
@@ -134,7 +137,7 @@ impl Pipeline {
         let is_idle = self.is_idle();
         let Some(staged) = self.staged.take_if(|staged| is_idle && staged.file == file) else { return };
         let (list, summary) = (self.list.clone(), self.summary);
-        self.activity = Activity::Applying(jobs.spawn_compute(move || {
+        self.state = PipelineState::Applying(jobs.spawn_compute(move || {
             (list.lock_list().as_ref().map(|list| Staging { staged, bytes: list.encode_newest_file() }), summary)
         }));
     }
@@ -145,22 +148,22 @@ impl Pipeline {
             self.summary = summary;
         }
         self.advance_snapshot(jobs, archive, now);
-        match &mut self.activity {
-            Activity::Idle => {}
-            Activity::Applying(task) => {
+        match &mut self.state {
+            PipelineState::Idle => {}
+            PipelineState::Applying(task) => {
                 let Some((staging, summary)) = task.take_result() else { return };
                 (self.summary, self.commit) = (summary, None);
-                self.activity = staging.map_or(Activity::Idle, |Staging { staged, bytes }| {
-                    Activity::Staging(HistoryWrite::start(jobs, now, vec![(staged.file, bytes)]), Box::new(staged))
+                self.state = staging.map_or(PipelineState::Idle, |Staging { staged, bytes }| {
+                    PipelineState::Staging(HistoryWrite::start(jobs, now, vec![(staged.file, bytes)]), Box::new(staged))
                 });
             }
-            Activity::Staging(write, staged) => {
+            PipelineState::Staging(write, staged) => {
                 if write.poll_completion(jobs, &mut archive.history, now) {
                     self.staged = Some((**staged).clone());
-                    self.activity = Activity::Idle;
+                    self.state = PipelineState::Idle;
                 }
             }
-            Activity::Saving(write) => {
+            PipelineState::Saving(write) => {
                 if write.poll_completion(jobs, &mut archive.history, now) {
                     self.finish_saving(jobs, archive);
                 }
@@ -172,7 +175,7 @@ impl Pipeline {
         let staged = self.staged.take().expect("only the staged version is saved");
         tracing::info!(version = staged.id.number, "saved");
         archive.history.set_file_size(staged.file, Some(staged.file_size));
-        (self.saved, self.activity) = (staged.id.number, Activity::Idle);
+        (self.saved, self.state) = (staged.id.number, PipelineState::Idle);
         let list = self.list.clone();
         self.commit = Some(jobs.spawn_compute(move || {
             let mut list = list.lock_list();
@@ -189,7 +192,7 @@ impl Pipeline {
         if let Some(staged) = &self.staged {
             if let Some(entry) = archive.history.get_entry(staged.id.number).filter(|entry| entry.id == staged.id) {
                 let file = (FileName::new(entry.id, FileKind::Certificate), encode_certificate_file(&entry.certified));
-                self.activity = Activity::Saving(HistoryWrite::start(jobs, now, vec![file]));
+                self.state = PipelineState::Saving(HistoryWrite::start(jobs, now, vec![file]));
                 return;
             }
         } else {
@@ -201,15 +204,15 @@ impl Pipeline {
                 && file.id.number > self.saved
                 && Some(file.id) != self.get_staged_id()
         };
-        match self.inbox.values().find(|file| is_usable(file)).map(|file| file.id) {
+        match self.pending_files.values().find(|file| is_usable(file)).map(|file| file.id) {
             Some(id) => self.stage_download(jobs, id),
-            None if self.inbox.is_empty() => {}
-            None => self.set_inbox(jobs, Vec::new()),
+            None if self.pending_files.is_empty() => {}
+            None => self.set_pending_files(jobs, Vec::new()),
         }
     }
 
     fn stage_download(&mut self, jobs: &Jobs, id: VersionId) {
-        let Some(VerifiedFile { signed, bytes, list: snapshot, .. }) = self.inbox.remove(&id) else { return };
+        let Some(VerifiedFile { signed, bytes, list: snapshot, .. }) = self.pending_files.remove(&id) else { return };
         let (trust, rejected) = (Arc::clone(&self.trust), Arc::clone(&self.rejected));
         self.start_staging(jobs, move |list| {
             if snapshot.is_some() {

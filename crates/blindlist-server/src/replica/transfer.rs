@@ -87,7 +87,7 @@ impl VerifiedFile {
 
 /// The verified contents of one object.
 #[derive(Default)]
-pub(crate) struct Contents {
+pub(crate) struct VerifiedObject {
     pub certificates: Vec<CertifiedManifest>,
     pub files: Vec<VerifiedFile>,
 }
@@ -98,8 +98,8 @@ fn verify_object(
     name: HistoryObject,
     versions: &[VersionId],
     bytes: Vec<u8>,
-) -> Result<Contents, HistoryError> {
-    let mut contents = Contents::default();
+) -> Result<VerifiedObject, HistoryError> {
+    let mut contents = VerifiedObject::default();
     match name {
         HistoryObject::Certificates { first, last } => {
             contents.certificates = decode(&bytes)?;
@@ -140,7 +140,7 @@ pub(crate) struct Transfer {
     versions: Vec<VersionId>,
     download: Download,
     last_progress: Time,
-    verification: Option<Task<Result<Contents, HistoryError>>>,
+    verification: Option<Task<Result<VerifiedObject, HistoryError>>>,
 }
 
 impl Transfer {
@@ -191,7 +191,7 @@ impl Transfer {
         jobs: &Jobs,
         trust: &Arc<Trust>,
         now: Time,
-    ) -> Option<Result<Contents, HistoryError>> {
+    ) -> Option<Result<VerifiedObject, HistoryError>> {
         if let Some(object) = self.download.take_complete() {
             let (trust, name, versions) = (Arc::clone(trust), self.name, self.versions.clone());
             self.verification = Some(jobs.spawn_compute(move || {

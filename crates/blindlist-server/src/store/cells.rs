@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use blindlist_link::{FRAME_LANE_REQUEST, LaneSender, LinkCounters, Object, PeerConfig, PeerLinks, Schedule};
 use blindlist_protocol::messages::control::{
-    ControlShapes, FreshnessGrant, FreshnessRequest, SliceAssignment, Vouch, WorkerStatus,
+    ControlShapes, FreshnessGrant, FreshnessRequest, SliceAssignment, VersionValidity, WorkerStatus,
 };
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::{
@@ -29,7 +29,7 @@ struct Member {
 /// What a store that has caught up tells the members of its cells.
 pub(super) struct Announcement {
     pub assignment: SliceAssignment,
-    pub vouches: Vec<Vouch>,
+    pub validities: Vec<VersionValidity>,
 }
 
 pub(super) struct Cells {
@@ -137,10 +137,12 @@ impl Cells {
         let announcement = create_announcement();
         for (&node, member) in &mut self.members {
             self.links.send_tick(now, member.link_index, output, |writer| {
-                let Some(Announcement { assignment, vouches }) = &announcement else { return };
+                let Some(Announcement { assignment, validities }) = &announcement else { return };
                 match (node.role, member.request) {
                     (Role::Worker, _) => assignment.write_frame(writer),
-                    (_, Some(request)) => FreshnessGrant { request, vouches: vouches.clone() }.write_frame(writer),
+                    (_, Some(request)) => {
+                        FreshnessGrant { request, validities: validities.clone() }.write_frame(writer)
+                    }
                     (_, None) => false,
                 };
                 member.lane.write_chunks(writer, |name| resolve(node, member.link_index, decode(name).ok()?));

@@ -193,9 +193,10 @@ impl Node for ScriptedStore {
                     let live = live.iter().map(|version| version.id).collect();
                     SliceAssignment { live, staged: None, patch_floor, slice_floor: 0 }.write_frame(writer);
                 } else if let Some(request) = peer.freshness_request {
-                    let vouches =
-                        live.iter().map(|version| Vouch { version: version.id, validity_ms: self.validity_ms });
-                    FreshnessGrant { request, vouches: vouches.collect() }.write_frame(writer);
+                    let validities = live
+                        .iter()
+                        .map(|version| VersionValidity { version: version.id, validity_ms: self.validity_ms });
+                    FreshnessGrant { request, validities: validities.collect() }.write_frame(writer);
                 }
                 peer.lane.write_chunks(writer, |name| {
                     if peer.object.as_ref().is_none_or(|(cached_name, _)| cached_name != name) {

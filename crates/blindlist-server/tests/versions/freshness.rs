@@ -26,14 +26,14 @@ pub fn list_validities_ms(cluster: &Cluster, frontend: HostId, number: u64) -> [
 }
 
 /// Starts `A[0]` while its peers are down or lagging, and expects no validity for versions 1 and 2 from it. Then starts
-/// the other stores of A, and expects them to vouch for a new version only.
-fn expect_refusal_until_renewal(cluster: &mut Cluster, frontend: HostId) {
+/// the other stores of A, and expects them to vouch for the new version `number`.
+fn expect_refusal_until_renewal(cluster: &mut Cluster, frontend: HostId, number: u64) {
     cluster.start_hosts(&[A[0]]);
     cluster.wait_for_stores(&[A[0]], 2);
     cluster.run_for(SECOND / 2);
     assert_eq!([1, 2].map(|number| cluster.get_validity_ms(frontend, 0, number)), [0; 2]);
     cluster.start_hosts(&A);
-    expect_renewal(cluster, frontend, 3);
+    expect_renewal(cluster, frontend, number);
     assert_eq!(cluster.get_validity_ms(frontend, 0, 1), 0);
 }
 
@@ -157,7 +157,8 @@ fn other_operator_does_not_renew_an_expired_version() {
     cluster.wait_for_stores(&B, 2);
     cluster.crash_hosts(&A);
     cluster.world.heal_partitions();
-    expect_refusal_until_renewal(&mut cluster, frontend);
+    // Version 3 renews operator B, and was proposed before the stores of A restart.
+    expect_refusal_until_renewal(&mut cluster, frontend, 4);
 }
 
 #[test]
@@ -172,7 +173,7 @@ fn other_operator_and_one_lagging_peer_do_not_renew_an_expired_version() {
     cluster.world.heal_partitions();
     cluster.start_hosts(&B);
     cluster.wait_for_stores(&[A[2], B[0], B[1], B[2]], 2);
-    expect_refusal_until_renewal(&mut cluster, frontend);
+    expect_refusal_until_renewal(&mut cluster, frontend, 3);
 }
 
 #[test]

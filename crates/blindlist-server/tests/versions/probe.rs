@@ -140,8 +140,12 @@ impl Cluster {
 
     /// Returns for how many milliseconds store `store_index` vouches for the version `number` to the probe `host`.
     pub fn get_validity_ms(&self, host: HostId, store_index: usize, number: u64) -> u32 {
-        let vouches = self.get_message::<FreshnessGrant>(host, store_index).map(|grant| grant.vouches);
-        vouches.iter().flatten().find(|vouch| vouch.version.number == number).map_or(0, |vouch| vouch.validity_ms)
+        let validities = self.get_message::<FreshnessGrant>(host, store_index).map(|grant| grant.validities);
+        validities
+            .iter()
+            .flatten()
+            .find(|validity| validity.version.number == number)
+            .map_or(0, |validity| validity.validity_ms)
     }
 
     /// Downloads the object `name` from store `store_index` through the probe `host`.

@@ -84,7 +84,10 @@ fn create_view(reports: [Option<Report>; STORE_COUNT + 1]) -> View {
 fn receive_ballot(state: State, promise: u64, staged: Option<Proposal>) -> State {
     let view =
         View { publishers: vec![create_report(State { promise, staged, ..State::default() })], ..View::default() };
-    state.follow_view(&view, Holdings { saved: 0, staged: staged.or(state.staged).map(|proposal| proposal.version) })
+    state.follow_view(
+        &view,
+        StoredVersions { saved: 0, staged: staged.or(state.staged).map(|proposal| proposal.version) },
+    )
 }
 
 impl Agreement {

@@ -18,12 +18,12 @@ use crate::replica::seed::{SeedProof, encode_seed_file};
 const MAX_SEED_COUNT: usize = 16;
 
 /// A signed version and its file.
-pub(super) struct Draft {
+pub(super) struct ProposedVersion {
     pub signed: Delegated<Manifest>,
     pub bytes: Vec<u8>,
 }
 
-pub(super) struct Author {
+pub(super) struct VersionBuilder {
     pub trust: Arc<Trust>,
     pub secret: NodeSecret,
     pub random: Box<dyn Random>,
@@ -45,21 +45,21 @@ pub fn create_seed_file(
     unix_seconds: u64,
 ) -> Result<Vec<u8>, PublishError> {
     let (trust, secret, random) = (Arc::new(trust.clone()), secret.clone(), random.fork());
-    let mut author = Author { trust, secret, random, epoch: SEED_EPOCH, unix_seconds, popular_sites: None };
-    let (_, draft) = author.stage_publication(&mut None, Publication { changes, replace: true, dry_run: false })?;
-    let Draft { signed, bytes } = draft.expect("only a dry run yields no version");
+    let mut builder = VersionBuilder { trust, secret, random, epoch: SEED_EPOCH, unix_seconds, popular_sites: None };
+    let (_, proposed) = builder.stage_publication(&mut None, Publication { changes, replace: true, dry_run: false })?;
+    let ProposedVersion { signed, bytes } = proposed.expect("only a dry run yields no version");
     let version = Some(signed.get_unverified().compute_id());
-    let ballot = Ballot { generation: author.trust.generation_digest(), epoch: SEED_EPOCH, version };
-    Ok(encode_seed_file(&SeedProof::Proposed(Box::new(Delegated::sign(ballot, &author.secret))), &bytes))
+    let ballot = Ballot { generation: builder.trust.generation_digest(), epoch: SEED_EPOCH, version };
+    Ok(encode_seed_file(&SeedProof::Proposed(Box::new(Delegated::sign(ballot, &builder.secret))), &bytes))
 }
 
-impl Author {
+impl VersionBuilder {
     /// Stages the successor of `list`, or version 1 if there is no list. A dry run or an error changes nothing.
     pub fn stage_publication(
         &mut self,
         list: &mut Option<List>,
         publication: Publication,
-    ) -> Result<(Outcome, Option<Draft>), PublishError> {
+    ) -> Result<(Outcome, Option<ProposedVersion>), PublishError> {
         let empty_table = Table::new(self.trust.geometry(), Seed::default());
         let table = list.as_ref().map_or(&empty_table, List::table);
         let (delta, counts) = table.compute_delta(publication.changes, publication.replace)?;
@@ -70,12 +70,12 @@ impl Author {
             removed: counts.removed,
             record_count: table.record_count() + counts.added - counts.removed,
         };
-        let draft = match list {
+        let proposed = match list {
             _ if publication.dry_run => None,
             Some(list) => Some(self.stage_successor(list, &delta)?),
             None => Some(self.stage_first_version(list, empty_table, delta)?),
         };
-        Ok((outcome, draft))
+        Ok((outcome, proposed))
     }
 
     fn stage_first_version(
@@ -83,17 +83,17 @@ impl Author {
         list: &mut Option<List>,
         mut table: Table,
         delta: Delta,
-    ) -> Result<Draft, HistoryError> {
+    ) -> Result<ProposedVersion, HistoryError> {
         self.try_seeds(None, |seed| Ok(table.apply_delta(&delta, seed).map(drop)?))?;
         drop(delta);
         let prefilter = build_prefilter(&self.trust, &table, &self.popular_sites.clone().unwrap_or_default())?;
         let filter = prefilter.as_ref().map(|state| describe_prefilter(state, None));
         let signed = self.sign_manifest(VersionId::default(), &table, Digest::default(), filter);
         let bytes = list.insert(List::new(table, prefilter, signed.clone())).encode_newest_file();
-        Ok(Draft { signed, bytes })
+        Ok(ProposedVersion { signed, bytes })
     }
 
-    fn stage_successor(&mut self, list: &mut List, delta: &Delta) -> Result<Draft, HistoryError> {
+    fn stage_successor(&mut self, list: &mut List, delta: &Delta) -> Result<ProposedVersion, HistoryError> {
         let current_sites = list.get_base_prefilter().map(|state| state.popular_sites());
         let new_sites =
             self.popular_sites.clone().filter(|sites| current_sites.is_some_and(|current| current != sites));
@@ -102,7 +102,7 @@ impl Author {
         let digest = VersionFile::compute_delta_digest(popular_sites, payload);
         let signed = self.sign_manifest(list.get_base_id(), list.table(), digest, list.describe_prefilter());
         list.set_staged_file(&VersionFile { signed: signed.clone(), popular_sites, payload });
-        Ok(Draft { signed, bytes: list.encode_newest_file() })
+        Ok(ProposedVersion { signed, bytes: list.encode_newest_file() })
     }
 
     /// Calls `apply` with the `current` seed, and then with random ones for as long as an insertion fails.
