@@ -154,7 +154,7 @@ impl ClientNode {
         // With a long tick, one missed response is enough. With a short one, a frontend may pause briefly.
         let silence_timeout = (2 * deadline).max(Duration::from_secs(1));
         for link in &mut self.links {
-            link.discount_pause(pause);
+            link.extend_timeouts(pause);
             link.check_members(now, silence_timeout, &mut *self.random);
         }
         self.update_version(now);

@@ -24,8 +24,10 @@ struct Member {
     link: ClientLink,
     /// The newest status, unless the frontend has fallen silent since.
     status: Option<ResponseStatus>,
-    /// When the oldest request after the last sign of life was sent.
+    /// When the oldest request after the last status, cookie or completed handshake was sent.
     unanswered_since: Option<Time>,
+    /// When the first cookie since the last completed handshake arrived.
+    first_cookie_time: Option<Time>,
     /// Whether the frontend was silent for a whole timeout, and has not sent a status since.
     is_silent: bool,
 }
@@ -134,7 +136,8 @@ impl OperatorLink {
         self.leave_time = None;
         for member in &mut self.members {
             member.link.reconnect();
-            (member.status, member.unanswered_since, member.is_silent) = (None, None, false);
+            (member.status, member.is_silent) = (None, false);
+            (member.unanswered_since, member.first_cookie_time) = (None, None);
         }
     }
 
@@ -162,7 +165,7 @@ impl OperatorLink {
     }
 
     /// Keeps a `pause` of the client itself from counting as silence of its members.
-    pub fn discount_pause(&mut self, pause: Duration) {
+    pub fn extend_timeouts(&mut self, pause: Duration) {
         for member in &mut self.members {
             member.unanswered_since = member.unanswered_since.map(|since| since + pause);
         }
@@ -172,7 +175,10 @@ impl OperatorLink {
     pub fn check_members(&mut self, now: Time, silence_timeout: Duration, random: &mut dyn Random) {
         for member in &mut self.members {
             if member.unanswered_since.take_if(|since| now - *since > silence_timeout).is_some() {
-                member.link.reconnect();
+                // An unfinished handshake continues, since a new hello would discard its cookie.
+                if member.link.is_connected() {
+                    member.link.reconnect();
+                }
                 (member.status, member.is_silent) = (None, true);
             }
         }
@@ -193,7 +199,8 @@ impl OperatorLink {
             // Two clients that each hold the same lease at one member must not both leave.
             let wait =
                 CONFLICT_TIMEOUT + Duration::from_nanos(random.next_below(2 * CONFLICT_TIMEOUT.as_nanos() as u64));
-            self.leave_time = Some(if self.ticket.is_some() { now + wait } else { now });
+            let may_conflict = self.ticket.is_some() && !self.members.iter().all(Member::is_full);
+            self.leave_time = Some(if may_conflict { now + wait } else { now });
         }
     }
 
@@ -235,8 +242,14 @@ impl OperatorLink {
         let was_connected = member.link.is_connected();
         let frames = member.link.handle_datagram(now, source, datagram);
         if member.link.is_connected() && !was_connected {
-            // A completed handshake is a sign of life, and with a long tick the first status comes a tick later.
-            member.unanswered_since = None;
+            // With a long tick the first status comes a tick later.
+            (member.unanswered_since, member.first_cookie_time) = (None, None);
+        } else if member.link.take_cookie_event() {
+            // A frontend that sends only cookies for a whole lease timeout is overloaded, and counts as silent.
+            let first_cookie_time = *member.first_cookie_time.get_or_insert(now.time);
+            if now.time - first_cookie_time <= self.trust.generation().get_lease_timeout() {
+                member.unanswered_since = None;
+            }
         }
         frames
     }
@@ -260,6 +273,6 @@ impl OperatorLink {
             NodeId::new(self.operator, Role::Frontend, group.index as usize * group.frontends.len() + member_index);
         let (address, prologue) = (group.frontends[member_index], self.trust.get_prologue());
         let link = ClientLink::new(address, node.into(), self.shape, self.route, prologue, self.trust.clone());
-        Member { link, status: None, unanswered_since: None, is_silent: false }
+        Member { link, status: None, unanswered_since: None, first_cookie_time: None, is_silent: false }
     }
 }

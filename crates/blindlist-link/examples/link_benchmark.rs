@@ -60,7 +60,8 @@ fn read_resident_bytes() -> usize {
 }
 
 fn measure_client_links(count: usize) {
-    let limits = ListenerLimits { max_sessions: count, handshakes_per_second: 10_000, pending_capacity: 1_000 };
+    let limits =
+        ListenerLimits { max_sessions: count, handshakes_per_second: 10_000, client_interval: Duration::from_secs(30) };
     let (mut random, mut buffer, mut now) = (SeededRandom::new(1), Buffer::default(), Now::default());
     let authorizer = Arc::new(TrustingAuthorizer);
     let mut clients: Vec<_> = (0..count)

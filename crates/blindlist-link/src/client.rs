@@ -37,6 +37,7 @@ pub struct ClientLink {
     channel: Option<ClientChannel>,
     previous_channel: Option<Box<ClientChannel>>,
     hello: Option<Box<Hello>>,
+    has_new_cookie: bool,
     counters: LinkCounters,
 }
 
@@ -64,6 +65,7 @@ impl ClientLink {
             channel: None,
             previous_channel: None,
             hello: None,
+            has_new_cookie: false,
             counters: LinkCounters::default(),
         }
     }
@@ -81,6 +83,11 @@ impl ClientLink {
     /// Drops the session and starts a new handshake in the next tick.
     pub fn reconnect(&mut self) {
         (self.channel, self.previous_channel, self.hello) = (None, None, None);
+    }
+
+    /// Returns whether the server has answered a hello with a cookie since the last call.
+    pub fn take_cookie_event(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_cookie)
     }
 
     /// Returns the server's address.
@@ -181,6 +188,7 @@ impl ClientLink {
         };
         if header.trailer_kind == TrailerKind::Cookie {
             hello.trailer[..COOKIE_SIZE].copy_from_slice(&trailer[ECHO_SIZE..]);
+            self.has_new_cookie = true;
             return Ok(());
         }
         hello.response_budget = hello.response_budget.checked_sub(1).ok_or(DropCause::RateLimited)?;

@@ -89,9 +89,13 @@ impl OperatorSettings {
 
     /// Returns the slots that a link between a frontend and a worker carries in each tick.
     ///
-    /// It is a quarter more than the leased slots, so that the backlog after a late tick drains.
+    /// It is a quarter more than the leased slots, so that the backlog after a late tick drains. Clients choose their
+    /// batch at random, so a small batch has room for 2.5 standard deviations above the mean instead.
     pub fn get_link_slot_count(&self, generation: &Generation) -> usize {
-        (self.get_leases_per_batch(generation) * usize::from(generation.slots_per_request) * 5).div_ceil(4)
+        let (mean_count, slot_count) =
+            (self.get_leases_per_batch(generation), usize::from(generation.slots_per_request));
+        let peak_count = (mean_count + (mean_count * 25 / 4).isqrt()).min(self.leases_per_group as usize);
+        (mean_count * slot_count * 5).div_ceil(4).max(peak_count * slot_count)
     }
 
     /// Checks every value, also against `generation`.

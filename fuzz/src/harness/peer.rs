@@ -74,7 +74,11 @@ impl Peer {
                 Link::Server(Box::new(links))
             }
             (Subject::Server(local), Subject::Client) if local.role == Role::Frontend => {
-                let limits = ListenerLimits { max_sessions: 64, handshakes_per_second: 1000, pending_capacity: 64 };
+                let limits = ListenerLimits {
+                    max_sessions: 64,
+                    handshakes_per_second: 1000,
+                    client_interval: std::time::Duration::from_secs(30),
+                };
                 let identity = DEPLOYMENT.secrets[&local].create_identity();
                 Link::Frontend(Box::new(Listener::new(identity, prologue, random, 0, limits)), None)
             }

@@ -41,7 +41,11 @@ impl MockService {
         let interval = Duration::from_millis(spec.settings.batch_interval_ms.into());
         for (node, mut driver) in drivers {
             let identity = deployment.secrets[&node].create_identity();
-            let limits = ListenerLimits { max_sessions: 16, handshakes_per_second: 1000, pending_capacity: 1024 };
+            let limits = ListenerLimits {
+                max_sessions: 16,
+                handshakes_per_second: 1000,
+                client_interval: Duration::from_secs(30),
+            };
             let phase = Duration::from_nanos(OsRandom.next_below(interval.as_nanos() as u64));
             let mut frontend = MockFrontend {
                 listener: Listener::new(identity, trust.get_prologue(), Box::new(OsRandom), 0, limits),

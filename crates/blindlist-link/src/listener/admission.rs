@@ -7,66 +7,38 @@ use blindlist_runtime::{Random, Time};
 use subtle::ConstantTimeEq;
 
 use super::ListenerLimits;
+use super::token_bucket::TokenBucket;
 use crate::counters::DropCause;
 use crate::datagram::COOKIE_SIZE;
 use crate::handshake::read_array;
 
 const SECOND: Duration = Duration::from_secs(1);
-/// A cookie is valid in its own period and the next, so for at least two 30 s ticks.
-const COOKIE_PERIOD_NANOS: u64 = 64_000_000_000;
 /// Addresses are hashed into this many groups, so that a flood of addresses allocates nothing.
 const GROUP_COUNT: usize = 1 << 14;
-/// While a resource is scarce, an address group may use this fraction of it.
-const FAIR_SHARE_DIVISOR: usize = 64;
-const MIN_FAIR_SHARE: usize = 2;
-const MIN_BURST: u64 = 8;
+/// Unvalidated hellos, and the address groups with the highest counts, get no handshake beyond this utilization.
+const SHARED_UTILIZATION: f64 = 0.5;
+/// The utilization limit of a group falls in this many steps, one for each doubling of its handshake count.
+const PRIORITY_LEVEL_COUNT: u32 = 20;
 
-/// A rate limiter whose burst is a quarter of a second's tokens.
-struct TokenBucket {
-    token_nanos: u64,
-    burst_nanos: u64,
-    /// The time at which the bucket is full again.
-    full_time: Time,
-}
-
-impl TokenBucket {
-    fn new(tokens_per_second: u32) -> Self {
-        let rate = u64::from(tokens_per_second.max(1));
-        let token_nanos = 1_000_000_000_u64.div_ceil(rate);
-        Self { token_nanos, burst_nanos: token_nanos * (rate / 4).max(MIN_BURST), full_time: Time(0) }
-    }
-
-    fn is_half_empty(&self, now: Time) -> bool {
-        self.full_time.0.saturating_sub(now.0) >= self.burst_nanos / 2
-    }
-
-    fn take_token(&mut self, now: Time) -> bool {
-        let full_time = self.full_time.max(now) + Duration::from_nanos(self.token_nanos);
-        let is_available = full_time.0 - now.0 <= self.burst_nanos;
-        if is_available {
-            self.full_time = full_time;
-        }
-        is_available
-    }
-}
-
+/// The recent handshakes of one address group.
 #[derive(Clone, Copy, Default)]
 struct GroupUsage {
-    /// The second to which `handshake_count` belongs, modulo 2^32.
-    second: u32,
+    /// The period of the last update, modulo 2^32.
+    period: u32,
+    /// Halved at the start of each period.
     handshake_count: u32,
-    pending_count: u32,
 }
 
 /// The index of the hash bucket of an IPv4 address or an IPv6 /56 prefix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct AddressGroup(u16);
 
-pub(super) enum CookieCheck {
-    /// Names the group to charge. An address that is not validated has none, or a spoofer could spend its share.
-    Passed(Option<AddressGroup>),
+pub(super) enum HelloDecision {
+    Admitted,
     /// The sender must repeat this cookie.
-    Required([u8; COOKIE_SIZE]),
+    CookieRequired([u8; COOKIE_SIZE]),
+    /// The cookie was valid. The sender gets this one, which shows it that the listener is running.
+    RateLimited([u8; COOKIE_SIZE]),
 }
 
 pub(super) struct Admission {
@@ -78,7 +50,6 @@ pub(super) struct Admission {
     /// Cookies are required until this time.
     overload_end: Time,
     groups: Vec<GroupUsage>,
-    pending_count: usize,
 }
 
 impl Admission {
@@ -92,7 +63,6 @@ impl Admission {
             unvalidated_hellos: TokenBucket::new(limits.handshakes_per_second / 2),
             overload_end: Time(0),
             groups: vec![GroupUsage::default(); GROUP_COUNT],
-            pending_count: 0,
         }
     }
 
@@ -105,22 +75,40 @@ impl Admission {
         blake3::keyed_hash(&self.secret, &input).into()
     }
 
-    /// Decides whether the hello `message`, which repeats `cookie`, may proceed.
-    pub(super) fn check_cookie(&mut self, now: Time, address: IpAddr, cookie: &[u8], message: &[u8]) -> CookieCheck {
-        let period = now.0 / COOKIE_PERIOD_NANOS;
+    /// Returns the index of the period that contains `now`. A cookie is valid in its own period and the next.
+    fn get_period(&self, now: Time) -> u64 {
+        now.0 / self.limits.get_handshake_timeout().as_nanos() as u64
+    }
+
+    /// Charges one handshake for the hello `message`, which repeats `cookie`, or returns the cookie to reply with.
+    ///
+    /// `queue_length` counts the admitted handshakes that have not been computed yet.
+    pub(super) fn admit_hello(
+        &mut self,
+        now: Time,
+        address: IpAddr,
+        cookie: &[u8],
+        message: &[u8],
+        queue_length: usize,
+    ) -> HelloDecision {
+        let period = self.get_period(now);
         let compute_cookie = |period| read_array::<COOKIE_SIZE>(&self.hash_hello(period, address, message));
         let current = compute_cookie(period);
         let is_absent = cookie == [0; COOKIE_SIZE];
         if !is_absent && bool::from(current.ct_eq(cookie) | compute_cookie(period.saturating_sub(1)).ct_eq(cookie)) {
-            return CookieCheck::Passed(Some(self.get_group(address)));
+            return match self.admit_validated_handshake(now, address, queue_length) {
+                Ok(()) => HelloDecision::Admitted,
+                Err(_) => HelloDecision::RateLimited(current),
+            };
         }
+        // No group is charged for an unvalidated address, or a spoofer could lower its priority.
         if !self.unvalidated_hellos.take_token(now) {
             self.overload_end = now + SECOND;
         }
-        if now < self.overload_end || self.is_pending_scarce() || self.handshakes.is_half_empty(now) {
-            return CookieCheck::Required(current);
-        }
-        CookieCheck::Passed(None)
+        let is_admitted = now >= self.overload_end
+            && self.get_utilization(now, queue_length) < SHARED_UTILIZATION
+            && self.handshakes.take_token(now);
+        if is_admitted { HelloDecision::Admitted } else { HelloDecision::CookieRequired(current) }
     }
 
     pub(super) fn get_group(&self, address: IpAddr) -> AddressGroup {
@@ -132,54 +120,33 @@ impl Admission {
         AddressGroup(u16::from_le_bytes(read_array(&self.hash_hello(u64::MAX, prefix, &[]))) % GROUP_COUNT as u16)
     }
 
-    /// Charges one handshake. Any address may use the first half of the burst; the second is for light users.
-    pub(super) fn admit_handshake(&mut self, now: Time, group: Option<AddressGroup>) -> Result<(), DropCause> {
-        let mut unvalidated = GroupUsage::default();
-        let usage = group.map_or(&mut unvalidated, |group| &mut self.groups[usize::from(group.0)]);
-        let second = (now - Time(0)).as_secs() as u32;
-        if usage.second != second {
-            (usage.second, usage.handshake_count) = (second, 0);
-        }
-        let is_heavy = exceeds_fair_share(usage.handshake_count, self.limits.handshakes_per_second as usize);
-        if is_heavy && self.handshakes.is_half_empty(now) || !self.handshakes.take_token(now) {
+    /// Charges one handshake to the group of `address`.
+    ///
+    /// The utilization up to which a group is admitted falls with its `handshake_count`. Groups that flood thus hold
+    /// the utilization at their own limit, however many they are, and a group with a lower count is still admitted.
+    pub(super) fn admit_validated_handshake(
+        &mut self,
+        now: Time,
+        address: IpAddr,
+        queue_length: usize,
+    ) -> Result<(), DropCause> {
+        let (period, utilization) = (self.get_period(now) as u32, self.get_utilization(now, queue_length));
+        let group_index = usize::from(self.get_group(address).0);
+        let usage = &mut self.groups[group_index];
+        let handshake_count = usage.handshake_count.unbounded_shr(period.wrapping_sub(usage.period));
+        let level = (u32::BITS - handshake_count.leading_zeros()).min(PRIORITY_LEVEL_COUNT);
+        let max_utilization = 1.0 - (1.0 - SHARED_UTILIZATION) * f64::from(level) / f64::from(PRIORITY_LEVEL_COUNT);
+        if utilization >= max_utilization || !self.handshakes.take_token(now) {
             return Err(DropCause::RateLimited);
         }
-        usage.handshake_count += 1;
+        *usage = GroupUsage { period, handshake_count: handshake_count.saturating_add(1) };
         Ok(())
     }
 
-    /// Checks for room in the pending table. Any address may use its first half; the second is for light users.
-    pub(super) fn check_pending_room(&self, group: Option<AddressGroup>) -> Result<(), DropCause> {
-        let capacity = self.limits.pending_capacity;
-        let is_heavy =
-            group.is_some_and(|group| exceeds_fair_share(self.groups[usize::from(group.0)].pending_count, capacity));
-        if self.pending_count >= capacity || is_heavy && self.is_pending_scarce() {
-            return Err(DropCause::CapacityExceeded);
-        }
-        Ok(())
+    /// Returns the used fraction of the burst or of the queue, whichever is larger. The queue holds one second's tokens.
+    fn get_utilization(&self, now: Time, queue_length: usize) -> f64 {
+        self.handshakes.get_utilization(now).max(queue_length as f64 / f64::from(self.limits.handshakes_per_second))
     }
-
-    pub(super) fn add_pending(&mut self, group: Option<AddressGroup>) {
-        if let Some(group) = group {
-            self.groups[usize::from(group.0)].pending_count += 1;
-        }
-        self.pending_count += 1;
-    }
-
-    pub(super) fn remove_pending(&mut self, group: Option<AddressGroup>) {
-        if let Some(group) = group {
-            self.groups[usize::from(group.0)].pending_count -= 1;
-        }
-        self.pending_count -= 1;
-    }
-
-    fn is_pending_scarce(&self) -> bool {
-        self.pending_count >= self.limits.pending_capacity.div_ceil(2)
-    }
-}
-
-fn exceeds_fair_share(usage: u32, capacity: usize) -> bool {
-    usage as usize >= (capacity / FAIR_SHARE_DIVISOR).max(MIN_FAIR_SHARE)
 }
 
 fn encode_address(address: IpAddr) -> u128 {

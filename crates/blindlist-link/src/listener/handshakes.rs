@@ -1,30 +1,25 @@
 //! The listener's side of client handshakes: cookies, pending sessions, rekeys, and how each reply travels.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use blindlist_runtime::{Now, Time, Transmit};
 
-use super::admission::{AddressGroup, CookieCheck};
+use super::admission::HelloDecision;
+use super::responder::{FinishedHandshake, HandshakeJob, HandshakeTarget};
 use super::session::Session;
 use super::{Listener, SessionId};
 use crate::MIN_DATAGRAM_SIZE;
-use crate::channel::{ClientChannel, SessionKeys, write_unsealed};
+use crate::channel::{ClientChannel, write_unsealed};
 use crate::counters::DropCause;
 use crate::datagram::{COOKIE_SIZE, DATAGRAM_OVERHEAD, ECHO_SIZE, Header, KEY_SIZE, Trailer, TrailerKind};
-use crate::handshake::{Ephemeral, Handshake, Payload, Response, read_array};
+use crate::handshake::{Ephemeral, Response, read_array};
 
-/// How long a handshake awaits its first datagram: two 30 s client ticks and some slack.
-const PENDING_TIMEOUT: Duration = Duration::from_secs(75);
-/// Cookie replies per tick. Beyond it, each hello has the same chance of a reply.
-const MAX_COOKIE_REPLIES: usize = 1 << 14;
 const HELLO_DIGEST_DOMAIN: u64 = u64::MAX - 1;
 
 /// A handshake that awaits the client's first datagram.
 pub(super) struct PendingSession {
     pub session: Session,
     response: Response,
-    group: Option<AddressGroup>,
     deadline: Time,
     is_reply_queued: bool,
 }
@@ -38,6 +33,10 @@ pub(super) struct CookieReply {
 impl Listener {
     /// Answers the hellos since the last call, each with at most one datagram that is no larger. Call it once per tick.
     pub fn send_handshake_replies(&mut self, now: Now, output: &mut dyn Transmit) {
+        for handshake in self.responder.poll_jobs() {
+            let finished = self.finish_handshake(now.time, handshake);
+            self.counters.record_drop(finished);
+        }
         let mut send_reply = |destination, route, trailer: Trailer| {
             // The client was admitted after its hello arrived. A datagram beside its ticks would change the link's count.
             let periodic_id = self.periodic_sessions.get(&(destination, route));
@@ -61,15 +60,9 @@ impl Listener {
         self.cookie_demand_count = 0;
         while let Some((deadline, connection_id)) = self.pending_deadlines.pop_front_if(|entry| entry.0 <= now.time) {
             if self.pending.get(&connection_id).is_some_and(|pending| pending.deadline == deadline) {
-                self.remove_pending(connection_id);
+                self.pending.remove(&connection_id);
             }
         }
-    }
-
-    pub(super) fn remove_pending(&mut self, connection_id: u32) -> Option<Session> {
-        let pending = self.pending.remove(&connection_id)?;
-        self.admission.remove_pending(pending.group);
-        Some(pending.session)
     }
 
     pub(super) fn handle_hello(
@@ -86,35 +79,34 @@ impl Listener {
         let (cookie, message) = header.get_trailer(datagram).split_at(COOKIE_SIZE);
         let route = u32::from_le_bytes(read_array(&message[KEY_SIZE..]));
         let (connection_id, hello_digest) = self.assign_connection_id(source, message)?;
-        if !self.pending.contains_key(&connection_id) {
-            let group = match self.admission.check_cookie(now, source.ip(), cookie, message) {
-                CookieCheck::Passed(group) => group,
-                CookieCheck::Required(cookie) => {
-                    let mut trailer = [0; ECHO_SIZE + COOKIE_SIZE];
-                    trailer[..ECHO_SIZE].copy_from_slice(&message[..ECHO_SIZE]);
-                    trailer[ECHO_SIZE..].copy_from_slice(&cookie);
-                    if self.attach_reply((source, route), Trailer { kind: TrailerKind::Cookie, bytes: &trailer }) {
-                        return Ok(());
-                    }
-                    return self.queue_cookie_reply(CookieReply { destination: source, route, trailer });
-                }
-            };
-            self.admission.check_pending_room(group)?;
-            let (response, keys) = self.answer_hello(now, group, connection_id, route, message)?;
-            let session = Session::new(ClientChannel::new(keys, route, now), source, connection_id, hello_digest);
-            let deadline = now + PENDING_TIMEOUT;
-            let pending = PendingSession { session, response, group, deadline, is_reply_queued: false };
-            self.pending.insert(connection_id, Box::new(pending));
-            self.pending_deadlines.push_back((deadline, connection_id));
-            self.admission.add_pending(group);
+        if self.pending.contains_key(&connection_id) {
+            self.queue_response(connection_id, source);
+            return Ok(());
         }
-        let response = self.pending[&connection_id].response;
-        let is_attached = self.attach_reply((source, route), Trailer { kind: TrailerKind::Response, bytes: &response });
+        if self.responder.is_computing(connection_id) {
+            return Ok(());
+        }
+        match self.admission.admit_hello(now, source.ip(), cookie, message, self.responder.count_unfinished_jobs()) {
+            HelloDecision::Admitted => {
+                let target = HandshakeTarget::NewSession { source, hello_digest };
+                self.start_handshake(now, target, connection_id, route, message)
+            }
+            HelloDecision::CookieRequired(cookie) => self.queue_cookie_reply(source, route, message, cookie),
+            HelloDecision::RateLimited(cookie) => {
+                self.queue_cookie_reply(source, route, message, cookie).and(Err(DropCause::RateLimited))
+            }
+        }
+    }
+
+    /// Sends the response of the pending session `connection_id` to `destination` in the next tick.
+    fn queue_response(&mut self, connection_id: u32, destination: SocketAddr) {
+        let PendingSession { response, ref session, .. } = *self.pending[&connection_id];
+        let endpoint = (destination, session.get_route());
+        let is_attached = self.attach_reply(endpoint, Trailer { kind: TrailerKind::Response, bytes: &response });
         if let Some(pending) = self.pending.get_mut(&connection_id).filter(|pending| !pending.is_reply_queued) {
-            (pending.session.address, pending.is_reply_queued) = (source, !is_attached);
+            (pending.session.address, pending.is_reply_queued) = (destination, !is_attached);
             self.queued_responses.extend((!is_attached).then_some(connection_id));
         }
-        Ok(())
     }
 
     /// Puts `reply` into the next tick of the session that the client at `endpoint` has abandoned, and returns whether it did.
@@ -149,9 +141,22 @@ impl Listener {
     }
 
     /// Keeps a uniform sample of this tick's replies, so that a flood at the start of a tick displaces no later client.
-    fn queue_cookie_reply(&mut self, reply: CookieReply) -> Result<(), DropCause> {
+    fn queue_cookie_reply(
+        &mut self,
+        destination: SocketAddr,
+        route: u32,
+        message: &[u8],
+        cookie: [u8; COOKIE_SIZE],
+    ) -> Result<(), DropCause> {
+        let mut trailer = [0; ECHO_SIZE + COOKIE_SIZE];
+        trailer[..ECHO_SIZE].copy_from_slice(&message[..ECHO_SIZE]);
+        trailer[ECHO_SIZE..].copy_from_slice(&cookie);
+        if self.attach_reply((destination, route), Trailer { kind: TrailerKind::Cookie, bytes: &trailer }) {
+            return Ok(());
+        }
+        let reply = CookieReply { destination, route, trailer };
         self.cookie_demand_count += 1;
-        if self.cookie_replies.len() < MAX_COOKIE_REPLIES {
+        if self.cookie_replies.len() < self.limits.get_max_cookie_replies() {
             self.cookie_replies.push(reply);
             return Ok(());
         }
@@ -171,28 +176,44 @@ impl Listener {
         let Some(session) = self.get_session(id).filter(|session| session.accepts_rekey(now, header, message)) else {
             return Ok(());
         };
-        let group = Some(self.admission.get_group(session.address.ip()));
-        let (response, keys) = self.answer_hello(now, group, session.connection_id, session.get_route(), message)?;
-        self.get_session_mut(id).ok_or(DropCause::UnknownSession)?.start_rekey(now, response, keys);
-        Ok(())
+        let (address, connection_id, route) = (session.address.ip(), session.connection_id, session.get_route());
+        if self.responder.is_computing(connection_id) {
+            return Ok(());
+        }
+        self.admission.admit_validated_handshake(now, address, self.responder.count_unfinished_jobs())?;
+        self.start_handshake(now, HandshakeTarget::Rekey(id), connection_id, route, message)
     }
 
-    fn answer_hello(
+    fn start_handshake(
         &mut self,
         now: Time,
-        group: Option<AddressGroup>,
+        target: HandshakeTarget,
         connection_id: u32,
         route: u32,
         message: &[u8],
-    ) -> Result<(Response, SessionKeys), DropCause> {
-        self.admission.admit_handshake(now, group)?;
+    ) -> Result<(), DropCause> {
         self.counters.handshakes_computed += 1;
-        let ephemeral = &Ephemeral::generate(&mut *self.random);
-        let payload = &Payload { connection_id, incarnation: 0, credential: &self.identity.credential }.encode();
-        Handshake { prologue: &self.prologue, identity: Some(&self.identity), ephemeral, payload }.answer_hello(
-            TrailerKind::ClientHello,
-            message,
-            route,
-        )
+        let ephemeral = Ephemeral::generate(&mut *self.random);
+        let job = HandshakeJob { target, connection_id, route, message: read_array(message), ephemeral };
+        self.responder.submit_job(now, job).map_or(Ok(()), |handshake| self.finish_handshake(now, handshake))
+    }
+
+    fn finish_handshake(&mut self, now: Time, handshake: FinishedHandshake) -> Result<(), DropCause> {
+        let HandshakeJob { target, connection_id, route, .. } = handshake.job;
+        let (response, keys) = handshake.result?;
+        match target {
+            HandshakeTarget::Rekey(id) => {
+                self.get_session_mut(id).ok_or(DropCause::UnknownSession)?.start_rekey(now, response, keys);
+            }
+            HandshakeTarget::NewSession { source, hello_digest } => {
+                let session = Session::new(ClientChannel::new(keys, route, now), source, connection_id, hello_digest);
+                let deadline = now + self.limits.get_handshake_timeout();
+                let pending = PendingSession { session, response, deadline, is_reply_queued: false };
+                self.pending.insert(connection_id, Box::new(pending));
+                self.pending_deadlines.push_back((deadline, connection_id));
+                self.queue_response(connection_id, source);
+            }
+        }
+        Ok(())
     }
 }

@@ -3,36 +3,31 @@
 mod admission;
 mod connection_map;
 mod handshakes;
+mod limits;
+mod responder;
 mod session;
+mod token_bucket;
 
 use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_runtime::{Now, Random, SocketIndex, Time, Transmit};
+use blindlist_runtime::{Executor, Now, Random, SocketIndex, Time, Transmit};
 
 pub use self::admission::AddressGroup;
 use self::admission::Admission;
 use self::connection_map::ConnectionMap;
 use self::handshakes::{CookieReply, PendingSession};
+pub use self::limits::ListenerLimits;
+use self::responder::Responder;
 use self::session::Session;
 use crate::counters::DropCause;
 use crate::datagram::{COOKIE_SIZE, Header, TrailerKind};
-use crate::handshake::{Prologue, hash_prologue};
+use crate::handshake::hash_prologue;
 use crate::{FrameWriter, Frames, Identity, LinkCounters, Shape};
 
 const MAX_PREALLOCATED_SESSIONS: usize = 1 << 22;
-
-/// Bounds on a listener's memory and CPU time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ListenerLimits {
-    /// Open sessions. Every [`SessionId::index`] is below it.
-    pub max_sessions: usize,
-    /// The sustained rate of Diffie-Hellman handshakes, rekeys included.
-    pub handshakes_per_second: u32,
-    /// Handshakes that await their first datagram, which takes one client tick. One address can use half of it.
-    pub pending_capacity: usize,
-}
 
 /// Names a session until it is closed. It survives rekeys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -50,8 +45,7 @@ struct Slot {
 
 /// Accepts [`ClientLink`](crate::ClientLink)s on one socket. The owner closes the sessions that it no longer serves.
 pub struct Listener {
-    identity: Identity,
-    prologue: Prologue,
+    responder: Responder,
     random: Box<dyn Random>,
     socket: SocketIndex,
     limits: ListenerLimits,
@@ -83,8 +77,7 @@ impl Listener {
         let slot_capacity = limits.max_sessions.min(MAX_PREALLOCATED_SESSIONS);
         let map_capacity = slot_capacity * 3 / 2;
         Self {
-            identity,
-            prologue: hash_prologue(&[prologue.as_ref()]),
+            responder: Responder::new(identity, hash_prologue(&[prologue.as_ref()])),
             admission: Admission::new(limits, &mut *random),
             random,
             socket,
@@ -93,13 +86,18 @@ impl Listener {
             free_indices: Vec::new(),
             session_indices: ConnectionMap::with_capacity_and_hasher(map_capacity, Default::default()),
             periodic_sessions: HashMap::with_capacity(slot_capacity),
-            pending: ConnectionMap::default(),
+            pending: ConnectionMap::with_capacity_and_hasher(map_capacity, Default::default()),
             pending_deadlines: VecDeque::new(),
             queued_responses: Vec::new(),
             cookie_replies: Vec::new(),
             cookie_demand_count: 0,
             counters: LinkCounters::default(),
         }
+    }
+
+    /// Computes the handshakes beyond 2,000 per second on `executor`, so that they delay no tick.
+    pub fn set_executor(&mut self, executor: Arc<dyn Executor>) {
+        self.responder.executor = Some(executor);
     }
 
     /// Decrypts `datagram` in place and returns its session and its frames if it is authentic and new.
@@ -235,7 +233,7 @@ impl Listener {
             return Err(DropCause::CapacityExceeded);
         }
         pending.session.open_datagram(now, source, header, datagram)?;
-        let session = self.remove_pending(header.connection_id);
+        let session = self.pending.remove(&header.connection_id).map(|pending| pending.session);
         let index = self.free_indices.pop().unwrap_or_else(|| {
             self.slots.push(Slot { generation: 0, session: None });
             self.slots.len() as u32 - 1

@@ -10,7 +10,7 @@ use crate::client::PREVIOUS_KEY_LIFETIME;
 use crate::counters::DropCause;
 use crate::datagram::{Header, Trailer, TrailerKind};
 use crate::handshake::{Response, is_reply_to};
-use crate::{FrameWriter, Shape};
+use crate::{FrameWriter, RekeyPolicy, Shape};
 
 /// The minimum time between two Diffie-Hellman computations for one session.
 const MIN_REKEY_INTERVAL: Duration = Duration::from_secs(1);
@@ -75,6 +75,10 @@ impl Session {
         header: &Header,
         datagram: &mut [u8],
     ) -> Result<bool, DropCause> {
+        // A client that never rekeys is no longer heard, so the owner closes its session as a silent one.
+        if self.channel.is_expired(now, &RekeyPolicy::CLIENT) {
+            return Err(DropCause::UnknownSession);
+        }
         let mut is_rekeyed = false;
         let is_newest = if header.key_phase == self.channel.key_phase {
             self.channel.open_datagram(header, datagram)?

@@ -15,7 +15,8 @@ use snow::resolvers::{CryptoResolver, DefaultResolver};
 use crate::support::*;
 
 const INTERVAL: Duration = Duration::from_millis(200);
-const LIMITS: ListenerLimits = ListenerLimits { max_sessions: 100, handshakes_per_second: 100, pending_capacity: 100 };
+const LIMITS: ListenerLimits =
+    ListenerLimits { max_sessions: 100, handshakes_per_second: 100, client_interval: Duration::from_secs(30) };
 const ROUTE: u32 = 0xdead_beef;
 const FRAME_SIZE: usize = 800;
 

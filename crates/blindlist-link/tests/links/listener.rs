@@ -1,17 +1,18 @@
 //! Admission of many clients.
 
 use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use blindlist_link::{ClientLink, Listener, ListenerLimits, MIN_DATAGRAM_SIZE, Shape, get_route};
-use blindlist_runtime::{Now, Random, SeededRandom};
+use blindlist_link::{ClientLink, Listener, ListenerLimits, MIN_DATAGRAM_SIZE, RekeyPolicy, Shape, get_route};
+use blindlist_runtime::{Executor, Job, Now, Random, SeededRandom};
 
 use crate::support::*;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 const SHAPE: Shape = Shape { datagram_size: MIN_DATAGRAM_SIZE, datagram_count: 1 };
 const LIMITS: ListenerLimits =
-    ListenerLimits { max_sessions: 2_000, handshakes_per_second: 400, pending_capacity: 256 };
+    ListenerLimits { max_sessions: 2_000, handshakes_per_second: 400, client_interval: INTERVAL };
 
 struct Population {
     listener: Listener,
@@ -95,22 +96,120 @@ fn hello_flood_costs_no_diffie_hellman_and_admits_real_clients() {
 }
 
 #[test]
-fn slow_hello_flood_leaves_room_in_pending_table() {
+fn slow_hello_flood_does_not_delay_clients() {
     let mut population = Population::new(LIMITS);
     for _ in 0..50 {
         population.send_unanswered_hellos(10);
         population.run_tick();
     }
-    assert_eq!(population.listener.get_counters().handshakes_computed, 128);
     population.add_clients(1..=20);
-    population.run_ticks(3);
+    population.run_ticks(2);
     assert_eq!(population.listener.get_session_count(), 20);
-    // After the pending timeout no cookie round is needed.
-    population.tick += 400;
+}
+
+#[test]
+fn addresses_that_never_finish_handshakes_do_not_exclude_other_clients() {
+    for address_count in [1, 32, 200] {
+        let mut population = Population::new(LIMITS);
+        for tick in 0..45 {
+            if tick == 40 {
+                // These clients are last in each tick, after the others have taken every token that they can.
+                population.add_clients(1_000..1_005);
+            }
+            if tick == 0 {
+                population.add_clients((0..400).map(|index| 1 + index % address_count));
+            }
+            population.run_tick();
+            population.clients[..400]
+                .iter_mut()
+                .map(|(_, client)| client)
+                .filter(|client| client.is_connected())
+                .for_each(ClientLink::reconnect);
+        }
+        assert!(population.listener.get_counters().rate_limited > 5_000, "address_count={address_count}");
+        assert_eq!(population.listener.get_session_count(), 5, "address_count={address_count}");
+    }
+}
+
+#[test]
+fn rate_limited_hello_gets_a_cookie_in_every_tick() {
+    let mut population = Population::new(LIMITS);
+    population.add_clients([1; 500]);
+    for _ in 0..3 {
+        population.run_tick();
+        assert!(population.clients.iter_mut().all(|(_, client)| client.take_cookie_event() || client.is_connected()));
+    }
+    assert!(population.listener.get_counters().rate_limited > 0);
+}
+
+#[test]
+fn cookie_and_pending_session_outlast_the_longest_tick() {
+    const LONG_INTERVAL_TICKS: u64 = 600;
+    let mut population = Population::new(ListenerLimits::new(1, 1, INTERVAL * LONG_INTERVAL_TICKS as u32));
+    population.add_clients([1]);
+    for _ in 0..3 {
+        population.send_unanswered_hellos(1_000);
+        population.run_tick();
+        population.now = get_now(population.tick + LONG_INTERVAL_TICKS - 1, INTERVAL);
+        population.tick += LONG_INTERVAL_TICKS - 1;
+        capture_datagrams(|output| population.listener.send_handshake_replies(population.now, output));
+    }
+    assert_eq!(population.listener.get_session_count(), 1);
+}
+
+/// Holds its jobs until the test runs them.
+#[derive(Default)]
+struct ManualExecutor(Mutex<Vec<Job>>);
+
+impl Executor for ManualExecutor {
+    fn submit_job(&self, job: Job) {
+        self.0.lock().unwrap().push(job);
+    }
+}
+
+#[test]
+fn planned_reconnection_rate_needs_no_cookie_and_leaves_the_link_thread() {
+    // One 100 ms batch of 700,000 clients with a 30 s tick.
+    const CLIENT_COUNT: u32 = 2_334;
+    let mut population = Population::new(ListenerLimits::new(700_000, 0, Duration::from_secs(30)));
+    let executor = Arc::new(ManualExecutor::default());
+    population.listener.set_executor(executor.clone());
+    population.add_clients(1..=CLIENT_COUNT);
+    population.run_ticks(3);
+    assert_eq!(population.listener.get_session_count(), 500);
+    executor.0.lock().unwrap().drain(..).for_each(|job| job());
     population.run_ticks(2);
-    population.add_clients([21]);
+    assert_eq!(population.listener.get_session_count(), CLIENT_COUNT as usize);
+    assert_eq!(population.listener.get_counters().handshakes_computed, u64::from(CLIENT_COUNT));
+    assert!(!population.clients.iter_mut().any(|(_, client)| client.take_cookie_event()));
+}
+
+#[test]
+fn stalled_executor_queues_at_most_one_second_of_handshakes() {
+    let mut population = Population::new(ListenerLimits { handshakes_per_second: 4_000, ..LIMITS });
+    population.listener.set_executor(Arc::new(ManualExecutor::default()));
+    for _ in 0..12 {
+        population.add_clients([1; 900]);
+        population.run_tick();
+    }
+    let inline_count = population.clients.iter().filter(|(_, client)| client.is_connected()).count() as u64;
+    let queued_count = population.listener.get_counters().handshakes_computed - inline_count;
+    assert!((2_000..=4_000).contains(&queued_count), "queued_count={queued_count}");
+}
+
+#[test]
+fn session_that_never_rekeys_expires_at_the_listener() {
+    let mut population = Population::new(LIMITS);
+    population.add_clients([1]);
     population.run_ticks(2);
-    assert_eq!(population.listener.get_session_count(), 21);
+    let (address, client) = &mut population.clients[0];
+    client.set_rekey_policy(RekeyPolicy { interval: Duration::MAX, ..RekeyPolicy::CLIENT });
+    for (minutes, expected) in [(69, true), (71, false)] {
+        let now = get_now(minutes, Duration::from_secs(60));
+        let mut datagrams =
+            capture_datagrams(|output| client.send_tick(now, &mut population.random, 0, output, |_| ()));
+        assert_eq!(population.listener.handle_datagram(now, *address, &mut datagrams[0].1).is_some(), expected);
+    }
 }
 
 #[test]

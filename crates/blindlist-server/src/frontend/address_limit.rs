@@ -24,7 +24,7 @@ impl AddressLimit {
     }
 
     /// Returns whether `group` may take one more lease while `total_count` are taken.
-    pub fn has_room(&self, group: AddressGroup, total_count: usize) -> bool {
+    pub fn has_capacity(&self, group: AddressGroup, total_count: usize) -> bool {
         let fair_share = MIN_FAIR_SHARE.max(self.capacity / FAIR_SHARE_DIVISOR);
         total_count < self.capacity / 2 || self.lease_counts.get(&group).is_none_or(|&count| count < fair_share)
     }

@@ -16,8 +16,10 @@ use super::phases::PhaseTable;
 use super::session::{ReplyTiming, Session, Slot};
 use super::workers::SliceAnswers;
 
-/// How long a session without a lease outlives its last datagram.
+/// A session without a lease outlives its last datagram by one client tick and this time.
 const UNADMITTED_TIMEOUT: Duration = Duration::from_secs(3);
+/// A lease ends when this many of its requests have found no batch within the deadline. One delayed datagram does not.
+const MAX_MISSED_BATCHES: u8 = 3;
 /// The time in which every session is checked for silence once.
 const SWEEP_PERIOD_MS: u32 = 1000;
 
@@ -39,6 +41,7 @@ pub(super) struct ClientSet {
     slot_count: usize,
     link_slot_count: usize,
     lease_timeout: Duration,
+    unadmitted_timeout: Duration,
     sweep_tick_count: usize,
     sweep_index: usize,
     eviction_index: usize,
@@ -55,14 +58,16 @@ impl ClientSet {
     ) -> Self {
         let (slot_count, link_slot_count) =
             (generation.slots_per_request.into(), settings.get_link_slot_count(generation));
-        // A phase may fill its batch, so that a full group still has a near phase for each client. The average over the
-        // phases leaves the same room for a backlog.
-        let phases = PhaseTable::new(settings.get_phase_count(generation), link_slot_count / slot_count);
         let delay = u64::from(settings.reply_delay_ms / settings.batch_interval_ms);
         let slack = u64::from(settings.reply_timeout_ms / settings.batch_interval_ms) - delay;
-        let period = phases.get_phase_count();
+        let period = settings.get_phase_count(generation) as u64;
         // With a tick longer than the slack a response has one chance to leave, so it takes the latest time.
         let (delay, slack) = if period > slack { (delay + slack, 0) } else { (delay, slack) };
+        // One batch interval passes before the first batch leaves, and one is left for the network.
+        let max_wait_ticks = u64::from(generation.deadline_ms / settings.batch_interval_ms).saturating_sub(delay + 2);
+        // A phase may fill its batch, so that a full group still has a near phase for each client. The average over the
+        // phases leaves the same room for a backlog.
+        let phases = PhaseTable::new(period as usize, link_slot_count / slot_count, max_wait_ticks as usize);
         let timing = ReplyTiming { delay, slack, period, slot_count: generation.get_response_slot_count() };
         Self {
             sessions: Vec::new(),
@@ -75,6 +80,7 @@ impl ClientSet {
             slot_count,
             link_slot_count,
             lease_timeout: generation.get_lease_timeout(),
+            unadmitted_timeout: generation.request_interval() + UNADMITTED_TIMEOUT,
             sweep_tick_count: SWEEP_PERIOD_MS.div_ceil(settings.batch_interval_ms) as usize,
             sweep_index: 0,
             eviction_index: 0,
@@ -115,9 +121,7 @@ impl ClientSet {
         }
         session.acknowledged_sequence = Some(header.sequence);
         if header.intent == Intent::Release {
-            if let Some(lease_index) = self.revoke_lease(session_index) {
-                self.leases.release_lease(lease_index);
-            }
+            self.release_lease(session_index);
             return None;
         }
         let ticket = header.ticket.filter(|ticket| Some(ticket.id) != session.displacing_ticket_id);
@@ -130,10 +134,11 @@ impl ClientSet {
                 displaced.displacing_ticket_id = ticket.map(|ticket| ticket.id);
             }
         }
+        if header.intent == Intent::Query && grant.lease_index.is_some() {
+            self.assign_phase(session_index);
+        }
         let session = self.sessions[session_index as usize].as_mut()?;
-        if header.intent == Intent::Query && session.lease_index.is_some() {
-            session.phase = self.phases.place_session(session_index, session.phase, self.next_tick);
-        } else {
+        if header.intent != Intent::Query || session.lease_index.is_none() {
             self.phases.remove_session(session_index, session.phase.take());
             if !std::mem::replace(&mut session.is_in_status_queue, true) {
                 self.status_queue.push(session_index);
@@ -150,7 +155,11 @@ impl ClientSet {
         let sequence = header.sequence.get();
         let max_requests = ((self.timing.delay + self.timing.slack) / self.timing.period) as usize + 4;
         if session.open_request(sequence, self.slot_count, max_requests) {
-            session.phase = self.phases.place_session(session_index, session.phase, self.next_tick);
+            session.phase = self.phases.place_session(session_index, session.phase, self.next_tick).or(session.phase);
+            if self.phases.is_tick_past_deadline() {
+                // A request that missed its batch would take the batch of this one, and so on for ever.
+                session.requests.retain(|request| request.due_tick.is_some() || request.sequence == sequence);
+            }
         }
         let Some(request) = session.find_request(sequence) else { return };
         let slot_index = usize::from(header.slot_index.get());
@@ -204,7 +213,7 @@ impl ClientSet {
         for _ in 0..self.sessions.len().div_ceil(self.sweep_tick_count) {
             self.sweep_index = (self.sweep_index + 1) % self.sessions.len();
             let Some(session) = &self.sessions[self.sweep_index] else { continue };
-            let timeout = if session.lease_index.is_some() { self.lease_timeout } else { UNADMITTED_TIMEOUT };
+            let timeout = if session.lease_index.is_some() { self.lease_timeout } else { self.unadmitted_timeout };
             if now - session.last_heard > timeout {
                 removed.push(session.id);
                 self.remove_session(session.id.index);
@@ -255,19 +264,35 @@ impl ClientSet {
         Some(true)
     }
 
+    /// Puts the session in a batch that meets the deadline, or else ends its lease, so that its status is `Full`.
+    fn assign_phase(&mut self, session_index: u32) {
+        let Some(session) = self.sessions[session_index as usize].as_mut() else { return };
+        match self.phases.place_session(session_index, session.phase, self.next_tick) {
+            Some(phase) => session.phase = Some(phase),
+            None if session.phase.is_some() && session.missed_batch_count + 1 < MAX_MISSED_BATCHES => {
+                session.missed_batch_count += 1;
+            }
+            None => self.release_lease(session_index),
+        }
+    }
+
+    fn release_lease(&mut self, session_index: u32) {
+        if let Some(lease_index) = self.revoke_lease(session_index) {
+            self.leases.release_lease(lease_index);
+        }
+    }
+
     /// Stops the session's responses and returns the lease that it held.
     fn revoke_lease(&mut self, session_index: u32) -> Option<u32> {
         let session = self.sessions[session_index as usize].as_mut()?;
         self.phases.remove_session(session_index, session.phase.take());
-        session.requests = VecDeque::new();
+        (session.requests, session.missed_batch_count) = (VecDeque::new(), 0);
         session.lease_index.take()
     }
 
     /// Ends the session's lease and forgets it.
     pub fn remove_session(&mut self, session_index: u32) {
-        if let Some(lease_index) = self.revoke_lease(session_index) {
-            self.leases.release_lease(lease_index);
-        }
+        self.release_lease(session_index);
         self.sessions[session_index as usize] = None;
     }
 }

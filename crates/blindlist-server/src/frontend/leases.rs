@@ -110,15 +110,15 @@ impl LeaseTable {
                 return Grant { lease_index: current, displaced_session: None };
             }
         }
-        let has_room = current.is_some()
-            || claimant.address_group.is_none_or(|group| self.address_limit.has_room(group, self.count_leases()));
+        let has_capacity = current.is_some()
+            || claimant.address_group.is_none_or(|group| self.address_limit.has_capacity(group, self.count_leases()));
         // A ticket does not lift the limit, since one address could collect many. A reconnection adds no lease to it.
         let is_reconnection = |ticket: &Ticket| {
             self.get_holder(ticket.lease_index)
                 .is_some_and(|held| held.claimant.address_group == claimant.address_group)
         };
         if let Some(ticket) =
-            ticket.filter(|ticket| (has_room || is_reconnection(ticket)) && self.is_honoured(now, ticket))
+            ticket.filter(|ticket| (has_capacity || is_reconnection(ticket)) && self.is_honoured(now, ticket))
         {
             if let Some(lease_index) = current {
                 self.release_lease(lease_index);
@@ -130,7 +130,7 @@ impl LeaseTable {
                 displaced_session: displaced.map(|holder| holder.claimant.session_index),
             };
         }
-        let lease_index = if current.is_none() && has_room { self.allocate_lease(claimant) } else { current };
+        let lease_index = if current.is_none() && has_capacity { self.allocate_lease(claimant) } else { current };
         Grant { lease_index, displaced_session: None }
     }
 

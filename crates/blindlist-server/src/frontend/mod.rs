@@ -38,8 +38,6 @@ use crate::{Resources, StartError, create_coding};
 const PUBLIC_SOCKET: SocketIndex = 1;
 /// Room for sessions that hold no lease: clients that are refused, and the old sessions of clients that reconnect.
 const SPARE_SESSION_COUNT: usize = 4096;
-/// About a fifth of one core.
-const HANDSHAKES_PER_SECOND: u32 = 2000;
 
 /// The frontend's state machine.
 pub struct Frontend {
@@ -74,23 +72,16 @@ impl Frontend {
         let lease_timeout = generation.get_lease_timeout();
         let leases =
             LeaseTable::new(settings.leases_per_group, ticket_key, position, lease_timeout, random.fork(), now);
-        let limits = ListenerLimits {
-            max_sessions: settings.leases_per_group as usize + SPARE_SESSION_COUNT,
-            handshakes_per_second: HANDSHAKES_PER_SECOND,
-            // A client with a long tick confirms its handshake a whole tick later, and all may reconnect at once.
-            pending_capacity: 2 * settings.leases_per_group as usize + SPARE_SESSION_COUNT,
-        };
+        let limits =
+            ListenerLimits::new(settings.leases_per_group as usize, SPARE_SESSION_COUNT, generation.request_interval());
+        let mut listener =
+            Listener::new(secret.create_identity(), trust.get_prologue(), random.fork(), PUBLIC_SOCKET, limits);
+        listener.set_executor(resources.compute_executor);
         let control_shape = ControlShapes::new(settings)?.frontend_to_store;
         let key_shape = get_key_shape(generation, settings, layout.key_size)?;
         Ok(Self {
             layout,
-            listener: Listener::new(
-                secret.create_identity(),
-                trust.get_prologue(),
-                random.fork(),
-                PUBLIC_SOCKET,
-                limits,
-            ),
+            listener,
             links: OperatorLinks::new(config, &secret, &trust, control_shape, key_shape, random, now)?,
             clients: ClientSet::new(generation, settings, leases, ticket_key),
             versions: VersionSet::new(Arc::clone(&trust), settings),

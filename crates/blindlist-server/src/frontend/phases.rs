@@ -5,21 +5,28 @@
 //! crowd one instant cannot displace those that were there first.
 
 /// A session stays in its phase while its requests wait at most this many batches, which absorbs jitter.
-const MAX_WAIT_TICKS: usize = 1;
+const JITTER_TICKS: usize = 1;
 
 pub(super) struct PhaseTable {
     /// The session indices of each phase.
     phases: Vec<Vec<u32>>,
     phase_capacity: usize,
+    /// The most batches that a request can skip and still be answered within the deadline.
+    max_wait_ticks: usize,
 }
 
 impl PhaseTable {
-    pub fn new(phase_count: usize, phase_capacity: usize) -> Self {
-        Self { phases: vec![Vec::new(); phase_count], phase_capacity }
+    pub fn new(phase_count: usize, phase_capacity: usize, max_wait_ticks: usize) -> Self {
+        Self { phases: vec![Vec::new(); phase_count], phase_capacity, max_wait_ticks }
     }
 
     pub fn get_phase_count(&self) -> u64 {
         self.phases.len() as u64
+    }
+
+    /// Returns whether a request that waits for a whole client tick misses the deadline.
+    pub fn is_tick_past_deadline(&self) -> bool {
+        self.phases.len() > self.max_wait_ticks + 1
     }
 
     /// Returns the sessions whose batch is forwarded in `tick`.
@@ -27,17 +34,21 @@ impl PhaseTable {
         &self.phases[(tick % self.get_phase_count()) as usize]
     }
 
-    /// Returns the phase for a session whose request arrived before `next_tick`, and moves the session there.
+    /// Moves a session whose request arrived before `next_tick` to a phase that meets the deadline, and returns it.
+    ///
+    /// Returns `None`, and leaves the session in its `current` phase, if no such phase has room.
     pub fn place_session(&mut self, session_index: u32, current: Option<u32>, next_tick: u64) -> Option<u32> {
         let phase_count = self.phases.len();
         let first_phase = (next_tick % phase_count as u64) as usize;
         let wait = current.map_or(phase_count, |phase| (phase as usize + phase_count - first_phase) % phase_count);
-        if current.is_some() && wait <= MAX_WAIT_TICKS {
-            return current;
+        let timely_phase = current.filter(|_| wait <= self.max_wait_ticks);
+        if timely_phase.is_some() && wait <= JITTER_TICKS {
+            return timely_phase;
         }
-        let mut nearer_phases = (0..wait).map(|offset| (first_phase + offset) % phase_count);
+        let mut nearer_phases =
+            (0..wait.min(self.max_wait_ticks + 1)).map(|offset| (first_phase + offset) % phase_count);
         let Some(phase) = nearer_phases.find(|&phase| self.phases[phase].len() < self.phase_capacity) else {
-            return current;
+            return timely_phase;
         };
         self.remove_session(session_index, current);
         self.phases[phase].push(session_index);
@@ -58,16 +69,26 @@ mod tests {
 
     #[test]
     fn crowded_phase_keeps_its_first_sessions() {
-        let mut table = PhaseTable::new(4, 1);
+        let mut table = PhaseTable::new(4, 1, 3);
         let phases: Vec<_> = (0..5).map(|session_index| table.place_session(session_index, None, 6)).collect();
         assert_eq!(phases, [Some(2), Some(3), Some(0), Some(1), None]);
         assert_eq!(table.get_sessions(10), [0]);
     }
 
     #[test]
+    fn session_is_never_placed_past_the_deadline() {
+        let mut table = PhaseTable::new(10, 1, 1);
+        let phases: Vec<_> = (0..3).map(|session_index| table.place_session(session_index, None, 9)).collect();
+        assert_eq!(phases, [Some(9), Some(0), None]);
+        let phase = table.place_session(3, None, 5);
+        assert_eq!(table.place_session(3, phase, 9), None);
+        assert_eq!(table.get_sessions(5), [3]);
+    }
+
+    #[test]
     fn drifting_client_never_waits_more_than_two_batches() {
         for step in [1, 299] {
-            let mut table = PhaseTable::new(300, 4);
+            let mut table = PhaseTable::new(300, 4, 1);
             let mut phase = None;
             for request_index in 0..1000_u64 {
                 let next_tick = request_index * 300 + request_index / 3 * step;

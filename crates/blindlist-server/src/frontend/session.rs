@@ -60,6 +60,8 @@ pub(super) struct Session {
     pub displacing_ticket_id: Option<[u8; 8]>,
     /// Set while the session receives a response in every tick.
     pub phase: Option<u32>,
+    /// The requests under this lease that found no batch with room within the deadline.
+    pub missed_batch_count: u8,
     pub last_heard: Time,
     /// The sequence number of the newest request header.
     pub acknowledged_sequence: Option<u32>,
@@ -80,6 +82,7 @@ impl Session {
             lease_index: None,
             displacing_ticket_id: None,
             phase: None,
+            missed_batch_count: 0,
             last_heard: now,
             acknowledged_sequence: None,
             next_reply_tick: 0,

@@ -111,7 +111,7 @@ impl Cluster {
     pub fn add_clients(&mut self, count: usize) {
         for _ in 0..count {
             let (config, (sender, receiver)) = (self.deployment.get_client_config(), mpsc::channel());
-            let address = SocketAddr::from(([10, 1, 0, self.clients.len() as u8], 1));
+            let address = SocketAddr::from(((0x0a01_0000 + self.clients.len() as u32).to_be_bytes(), 1));
             let host = self.world.add_host(&[address], move |context| {
                 let options = ClientOptions { cache_capacity: 0, ..ClientOptions::default() };
                 let (node, checker) = ClientNode::new(&config, options, context.random, context.now).unwrap();

@@ -22,7 +22,8 @@ use crate::observer::{BufferedOutput, ObservedFrontend};
 const UPSTREAM_SHAPE: Shape = Shape { datagram_size: 2 * CLIENT_DATAGRAM_SIZE, datagram_count: 1 };
 /// Each session with the production frontend has its own address, so one route serves all.
 pub(crate) const UPSTREAM_ROUTE: u32 = 1;
-const LIMITS: ListenerLimits = ListenerLimits { max_sessions: 256, handshakes_per_second: 1000, pending_capacity: 256 };
+const LIMITS: ListenerLimits =
+    ListenerLimits { max_sessions: 256, handshakes_per_second: 1000, client_interval: Duration::from_secs(30) };
 const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A decrypted frame from a client.
