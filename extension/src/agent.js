@@ -43,8 +43,8 @@ class Connection {
     const check = this.#checks.get(event.id);
     if (!check) return;
     if (event.event === "suspected") {
+      if (!check.suspected) check.onSuspected();
       check.suspected = true;
-      check.onSuspected();
     } else {
       this.#checks.delete(event.id);
       const { status, version, matches, reason, suspected } = event;

@@ -23,6 +23,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     for event in events {
         let verdict = match event.update {
             CheckUpdate::Suspected => "suspected".to_owned(),
+            CheckUpdate::FirstMatch { found, .. } => format!("suspected of {}", found.threat_type),
             CheckUpdate::Final(CheckResult::Listed { matches, .. }) => format!("listed as {}", matches[0].threat_type),
             CheckUpdate::Final(CheckResult::NotListed { version }) => format!("not listed in version {version}"),
             CheckUpdate::Final(CheckResult::Refused { reason, .. }) => format!("refused: {reason}"),

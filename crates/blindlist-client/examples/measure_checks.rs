@@ -43,7 +43,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     drop(sender);
     let results = events.iter().filter_map(|event| match event.update {
         CheckUpdate::Final(result) => Some(result),
-        CheckUpdate::Suspected => None,
+        CheckUpdate::Suspected | CheckUpdate::FirstMatch { .. } => None,
     });
     print_row("Rust, submit_check without pacing", start, &results.collect::<Vec<_>>());
     Ok(())

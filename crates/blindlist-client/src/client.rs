@@ -17,8 +17,8 @@ pub enum StartError {
     /// The configuration is not usable.
     #[error(transparent)]
     Config(#[from] ConfigError),
-    /// The socket or the thread cannot be created.
-    #[error("cannot start the client's link thread: {0}")]
+    /// The socket or a thread cannot be created.
+    #[error("cannot start the client's socket or threads: {0}")]
     Io(#[from] io::Error),
 }
 
@@ -30,10 +30,11 @@ pub struct Client {
 }
 
 impl Client {
-    /// Opens the links to both operators. Checks may be submitted at once, and wait for the first version.
+    /// Opens the links to both operators. Checks may be submitted at once, and wait up to 3 s for the first version.
     pub fn start(config: &ClientConfig, options: ClientOptions) -> Result<Self, StartError> {
         let (mut node, checker) = ClientNode::new(config, options, Box::new(OsRandom), read_clock())?;
         let mut driver = Driver::bind(&[get_bind_address(config)])?;
+        node.spawn_filter_thread()?;
         let stop = Arc::new(AtomicBool::new(false));
         let thread_stop = Arc::clone(&stop);
         let thread =
@@ -53,7 +54,7 @@ impl Client {
         drop(sender);
         let result = receiver.iter().find_map(|event| match event.update {
             CheckUpdate::Final(result) => Some(result),
-            CheckUpdate::Suspected => None,
+            CheckUpdate::Suspected | CheckUpdate::FirstMatch { .. } => None,
         });
         result.unwrap_or(CheckResult::Refused { reason: Refusal::Stopped, suspected: false })
     }

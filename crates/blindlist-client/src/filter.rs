@@ -1,4 +1,4 @@
-//! The prefilter: verification of its files, and the copy that checks consult.
+//! The prefilter: verification of its files, and their application.
 
 use std::collections::BTreeMap;
 use std::io::{self, BufReader, Read};
@@ -10,7 +10,7 @@ use blindlist_protocol::{
 use blindlist_runtime::Now;
 use blindlist_table::{Prefilter, PrefilterDelta};
 
-use crate::checker::lock;
+use crate::shared::lock;
 
 /// Why a prefilter file is not accepted.
 #[derive(Debug, thiserror::Error)]
@@ -27,6 +27,9 @@ pub enum FilterError {
     /// The payload is not the one that the manifest names.
     #[error("the prefilter file is incomplete or does not match the manifest of version {0}")]
     Mismatch(u64),
+    /// A snapshot or another delta was served in place of the delta from this version.
+    #[error("the prefilter file is not the delta from version {0}")]
+    UnexpectedFile(u64),
 }
 
 #[derive(Clone)]
@@ -50,17 +53,22 @@ impl VerifiedFilterFile {
 
     /// Streams the file, so that a snapshot is never in memory twice.
     ///
-    /// `before_snapshot` gets the number of a snapshot's certified version before its payload is read.
+    /// With `delta_parent`, only the delta from the version of that number is accepted.
     pub(crate) fn verify(
         trust: &Trust,
         now: Now,
         mut reader: impl Read,
-        before_snapshot: impl FnOnce(u64),
+        delta_parent: Option<u64>,
     ) -> Result<Self, FilterError> {
         let mut start = Vec::new();
         reader.by_ref().take(2 * CertifiedManifest::MAX_SIZE as u64).read_to_end(&mut start)?;
         let file = FilterFile::decode(&start)?;
         let version = Arc::new(file.version.verify(trust, now.unix_seconds)?);
+        if let Some(parent_number) = delta_parent
+            && (file.kind != FilterFileKind::Delta || version.manifest().parent.number != parent_number)
+        {
+            return Err(FilterError::UnexpectedFile(parent_number));
+        }
         let mismatch = || FilterError::Mismatch(version.id().number);
         let digests = version.manifest().filter.ok_or_else(mismatch)?;
         let mut payload = BufReader::new(file.payload.chain(reader));
@@ -69,7 +77,6 @@ impl VerifiedFilterFile {
             payload.take(digests.delta_size.saturating_add(1)).read_to_end(&mut bytes)?;
             return Self::from_delta(version, &bytes);
         }
-        before_snapshot(version.id().number);
         let filter = Prefilter::read_from(&mut payload).map_err(|_| mismatch())?;
         if filter.digest() != digests.filter.0 || payload.read(&mut [0])? != 0 {
             return Err(mismatch());
@@ -82,6 +89,11 @@ impl VerifiedFilterFile {
         let delta = digests.and_then(|_| PrefilterDelta::decode(bytes).ok());
         let delta = delta.ok_or(FilterError::Mismatch(version.id().number))?;
         Ok(Self { version, payload: Payload::Delta(Arc::new(delta)) })
+    }
+
+    pub(crate) fn get_snapshot(&self) -> Option<VersionedFilter> {
+        let Payload::Snapshot(contents) = &self.payload else { return None };
+        Some(VersionedFilter::new(&self.version, Arc::clone(contents)))
     }
 
     pub(crate) fn is_same_file(&self, other: &Self) -> bool {
@@ -102,47 +114,40 @@ impl VerifiedFilterFile {
 #[derive(Clone, Debug, Default)]
 pub struct SharedFilters(Arc<Mutex<BTreeMap<VersionId, Weak<Prefilter>>>>);
 
-/// The prefilter and its version.
-pub(crate) struct FilterState {
-    current: Option<(u64, Arc<Prefilter>)>,
-    shared: SharedFilters,
+impl SharedFilters {
+    /// Returns the prefilter that `file` leads to, or `None` if it is a delta that does not yield it from `previous`.
+    pub(crate) fn apply_file(
+        &self,
+        previous: Option<&VersionedFilter>,
+        file: VerifiedFilterFile,
+    ) -> Option<VersionedFilter> {
+        let id = file.version.id();
+        let mut filters = lock(&self.0);
+        filters.retain(|_, filter| filter.strong_count() > 0);
+        let contents = filters.get(&id).and_then(Weak::upgrade).or_else(|| match file.payload {
+            Payload::Snapshot(contents) => Some(contents),
+            Payload::Delta(delta) => {
+                let mut contents = Prefilter::clone(&previous?.contents);
+                contents.apply_delta(&delta, &file.version.manifest().filter?.filter.0).ok()?;
+                Some(Arc::new(contents))
+            }
+        })?;
+        filters.insert(id, Arc::downgrade(&contents));
+        Some(VersionedFilter::new(&file.version, contents))
+    }
 }
 
-impl FilterState {
-    pub fn new(shared: SharedFilters) -> Self {
-        Self { current: None, shared }
-    }
+/// An immutable prefilter with the manifest that it matches.
+#[derive(Clone)]
+pub(crate) struct VersionedFilter {
+    pub id: VersionId,
+    /// Unix seconds on the publisher's clock.
+    pub issue_time: u64,
+    pub contents: Arc<Prefilter>,
+}
 
-    pub fn get_number(&self) -> Option<u64> {
-        self.current.as_ref().map(|&(number, _)| number)
-    }
-
-    /// Returns the prefilter if it is that of the version `number`.
-    pub fn get_filter(&self, number: u64) -> Option<&Prefilter> {
-        self.current.as_ref().filter(|current| current.0 == number).map(|(_, filter)| &**filter)
-    }
-
-    /// Frees the prefilter if it is older than `snapshot_number` and not that of `fresh_number`, which checks use.
-    pub fn drop_if_obsolete(&mut self, snapshot_number: u64, fresh_number: Option<u64>) {
-        self.current.take_if(|&mut (number, _)| number < snapshot_number && Some(number) != fresh_number);
-    }
-
-    /// Advances to the version of `file`. If a delta does not yield the manifest's filter, there is no filter afterwards.
-    pub fn apply_file(&mut self, file: VerifiedFilterFile) {
-        let id = file.version.id();
-        let previous = self.current.take();
-        let mut shared = lock(&self.shared.0);
-        shared.retain(|_, filter| filter.strong_count() > 0);
-        let filter = shared.get(&id).and_then(Weak::upgrade).or_else(|| match file.payload {
-            Payload::Snapshot(filter) => Some(filter),
-            Payload::Delta(delta) => {
-                let (_, mut filter) = previous?;
-                // In place unless another client still uses the previous version.
-                Arc::make_mut(&mut filter).apply_delta(&delta, &file.version.manifest().filter?.filter.0).ok()?;
-                Some(filter)
-            }
-        });
-        shared.extend(filter.iter().map(|filter| (id, Arc::downgrade(filter))));
-        self.current = filter.map(|filter| (id.number, filter));
+impl VersionedFilter {
+    fn new(version: &SavedVersion, contents: Arc<Prefilter>) -> Self {
+        Self { id: version.id(), issue_time: version.manifest().issue_time, contents }
     }
 }

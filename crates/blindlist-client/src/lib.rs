@@ -17,18 +17,22 @@
 //! # }
 //! ```
 //!
-//! A program with its own event loop drives a [`ClientNode`] instead, and submits checks through its [`Checker`].
+//! A program with its own event loop drives a [`ClientNode`] instead, calls
+//! [`ClientNode::spawn_filter_thread`], and submits checks through its [`Checker`].
 
 mod batch;
 mod checker;
 mod client;
 mod filter;
+mod filter_worker;
 mod node;
 mod operator_link;
 mod queue;
 mod result;
+mod shared;
 mod slots;
 mod versions;
+mod view;
 
 pub use blindlist_protocol::ClientConfig;
 pub use blindlist_runtime::read_clock;

@@ -1,8 +1,9 @@
 //! The client's state machine: the schedule of requests, and the exchange between the links and the queue.
 
 use std::collections::VecDeque;
+use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, TryLockError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{FRAME_LANE_CHUNK, Schedule};
@@ -11,9 +12,10 @@ use blindlist_protocol::messages::{Fetcher, Message, ObjectName};
 use blindlist_protocol::{ClientConfig, ConfigError, Directory, Operator, Trust, decode};
 use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
 
-use crate::checker::{Shared, lock};
+use crate::filter_worker::FilterWorker;
 use crate::operator_link::OperatorLink;
 use crate::queue::{FreshVersion, Lookup};
+use crate::shared::{QueueState, Shared, lock, try_lock};
 use crate::slots::{FrameSource, PreparedKeys, SlotTracker};
 use crate::versions::VersionTracker;
 use crate::{Checker, ClientOptions, ClientStatus, Refusal};
@@ -31,7 +33,9 @@ const MAX_SEND_WINDOW: Duration = Duration::from_millis(20);
 /// The wait before the queue's lock is tried again.
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_micros(100);
 /// How often a client with a long tick looks for installed prefilter files and expired checks.
-const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long after a start, a wake or an expiry checks wait for a fresh version. Later ones are refused on arrival.
+const VERSION_TIMEOUT: Duration = Duration::from_millis(2800);
 
 /// Whether the client holds leases.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,8 +78,11 @@ pub struct ClientNode {
     sequence: u32,
     /// When the requests before `sequence` were sent, oldest first.
     send_times: VecDeque<Time>,
-    /// When to next exchange news with the queue. It is set by time and by messages, never by a lookup.
+    /// The next time to pass `FreshVersion` to the queue and expire checks. It never depends on a lookup.
     exchange_time: Time,
+    /// While there is no fresh version, the time from which checks are refused.
+    version_deadline: Option<Time>,
+    filter_worker: FilterWorker,
     is_service_full: bool,
 }
 
@@ -106,6 +113,7 @@ impl ClientNode {
         let shared = Arc::new(Shared::new(Arc::clone(&trust), &options));
         let checker = Checker { shared: Arc::clone(&shared) };
         let mut node = Self {
+            filter_worker: FilterWorker::new(Arc::clone(&shared), options.shared_filters),
             shared,
             random,
             links: [a?, b?],
@@ -119,11 +127,20 @@ impl ClientNode {
             sequence: 0,
             send_times: VecDeque::new(),
             exchange_time: now.time,
+            version_deadline: None,
             is_service_full: false,
             versions: VersionTracker::new(trust),
         };
         node.start_joining(now.time);
         Ok((node, checker))
+    }
+
+    /// Moves the work that touches the prefilter to a thread, which ends with the node. Call it before the node runs.
+    ///
+    /// Otherwise the node does that work between two requests. That is deterministic, as a simulator needs, but a
+    /// delta or the restart of many checks can then delay a request, which a real user's client must not allow.
+    pub fn spawn_filter_thread(&mut self) -> io::Result<()> {
+        self.filter_worker.spawn_thread()
     }
 
     /// Restarts the schedule at a random phase, which spreads clients that start together over the batches.
@@ -198,24 +215,30 @@ impl ClientNode {
 
     /// Gives the queue the version and the outcomes, and takes up to `lookup_count` lookups.
     ///
-    /// Returns `None` if a caller holds the lock.
+    /// Returns `None` if another thread holds a lock.
     fn exchange_with_queue(&mut self, now: Time, lookup_count: usize) -> Option<Vec<Lookup>> {
         self.slots.expire_requests(now, self.links.each_ref().map(OperatorLink::get_serving_mask));
-        let mut guard = match self.shared.queue.try_lock() {
-            Ok(guard) => guard,
-            Err(TryLockError::Poisoned(error)) => error.into_inner(),
-            Err(TryLockError::WouldBlock) => return None,
-        };
-        let (queue, status) = &mut *guard;
-        for (lookup, outcome) in self.slots.outcomes.drain(..) {
-            let is_fresh = now < self.versions.get_expiry(lookup.version);
-            queue.complete_lookup(now, lookup, if is_fresh { outcome } else { Err(Refusal::NoFreshVersion) });
-        }
-        queue.set_version(now, self.versions.get_fresh_version(), self.versions.filter_updates.drain(..));
-        if queue.filter.get_number() != self.versions.get_filter_number() {
+        let mut state = try_lock(&self.shared.state)?;
+        let QueueState { queue, link_status: status, filter_updates } = &mut *state;
+        let (version, has_new_files) = (self.versions.get_fresh_version(), !self.versions.filter_updates.is_empty());
+        let mut view = try_lock(&self.shared.view)?;
+        view.set_version(version, self.versions.get_current().map(|current| current.id()), has_new_files);
+        let (is_filter_updating, filter_number) = (view.is_filter_updating(), view.get_filter_number());
+        drop(view);
+        filter_updates.append(&mut self.versions.filter_updates);
+        if !is_filter_updating && filter_number != self.versions.get_filter_number() {
             self.versions.discard_filter();
         }
-        queue.set_blanket_refusal(now, self.is_service_full.then_some(Refusal::ServiceFull));
+        let no_fresh_version = Refusal::NoFreshVersion { filter_age: None };
+        for (lookup, outcome) in self.slots.outcomes.drain(..) {
+            let is_fresh = now < self.versions.get_expiry(lookup.version);
+            queue.complete_lookup(now, lookup, if is_fresh { outcome } else { Err(no_fresh_version) });
+        }
+        queue.set_version(version);
+        self.version_deadline =
+            (now >= version.valid_until).then(|| self.version_deadline.unwrap_or(now + VERSION_TIMEOUT));
+        let version_refusal = self.version_deadline.filter(|&deadline| now >= deadline).map(|_| no_fresh_version);
+        queue.set_global_refusal(now, self.is_service_full.then_some(Refusal::ServiceFull).or(version_refusal));
         queue.expire_checks(now);
         *status = ClientStatus {
             is_connected: self.links.iter().all(OperatorLink::is_connected),
@@ -226,12 +249,19 @@ impl ClientNode {
         };
         // Only a client that waits for a file needs to wake often. Otherwise it wakes once more to expire its slots.
         let idle_time = if status.needs_filter_file || self.slots.has_requests() {
-            HOUSEKEEPING_INTERVAL
+            QUEUE_POLL_INTERVAL
         } else {
-            10 * HOUSEKEEPING_INTERVAL
+            10 * QUEUE_POLL_INTERVAL
         };
-        self.exchange_time = now + idle_time;
-        Some(std::iter::from_fn(|| queue.take_lookup(now)).take(lookup_count).collect())
+        let version_time = Some(self.version_deadline.unwrap_or(version.valid_until)).filter(|&time| time > now);
+        self.exchange_time = version_time.map_or(now + idle_time, |time| time.min(now + idle_time));
+        let lookups = std::iter::from_fn(|| queue.take_lookup(now)).take(lookup_count).collect();
+        let has_filter_work = has_new_files || !is_filter_updating && queue.needs_planning(now);
+        drop(state);
+        if has_filter_work {
+            self.filter_worker.schedule_run();
+        }
+        Some(lookups)
     }
 
     fn collect_lookups(&mut self, now: Time, cutoff: Time, send_time: Time) {
@@ -356,6 +386,9 @@ impl Node for ClientNode {
             }
             Step::Idle => {}
         }
+        if matches!(self.step, Step::Idle) {
+            self.filter_worker.run_inline(now);
+        }
     }
 
     fn get_next_deadline(&self) -> Time {
@@ -369,8 +402,9 @@ impl Node for ClientNode {
 
 impl Drop for ClientNode {
     fn drop(&mut self) {
-        let queue = &mut lock(&self.shared.queue).0;
-        queue.set_blanket_refusal(self.last_tick_time, Some(Refusal::Stopped));
-        queue.set_version(self.last_tick_time, FreshVersion::default(), std::iter::empty());
+        let queue = &mut lock(&self.shared.state).queue;
+        lock(&self.shared.view).set_version(FreshVersion::default(), None, false);
+        queue.set_global_refusal(self.last_tick_time, Some(Refusal::Stopped));
+        queue.set_version(FreshVersion::default());
     }
 }

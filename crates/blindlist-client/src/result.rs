@@ -1,5 +1,7 @@
 //! What a caller gets back.
 
+use std::time::Duration;
+
 use blindlist_runtime::Time;
 use blindlist_table::ThreatType;
 use serde::{Deserialize, Serialize};
@@ -24,28 +26,52 @@ pub struct Match {
 #[non_exhaustive]
 #[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum Refusal {
-    #[error("queue_full: more lookups are waiting than the client's slots can carry in time")]
+    #[error("{code}: more lookups are waiting than the client's slots can carry in time", code = self.code())]
     QueueFull,
-    #[error("too_many_lookups: the URL needs {lookup_count} lookups and the queue holds {capacity}")]
+    #[error("{code}: the URL needs {lookup_count} lookups and the queue holds {capacity}", code = self.code())]
     TooManyLookups { lookup_count: usize, capacity: usize },
-    #[error("url_too_long: the URL exceeds {} bytes", blindlist_url::MAX_URL_BYTES)]
+    #[error("{code}: the URL exceeds {} bytes", blindlist_url::MAX_URL_BYTES, code = self.code())]
     UrlTooLong,
-    #[error("invalid_url: {0}")]
+    #[error("{code}: {0}", code = self.code())]
     InvalidUrl(blindlist_url::UrlDefect),
-    #[error("timeout: the check did not get its slots in time")]
+    #[error("{code}: the check did not get its slots in time", code = self.code())]
     Timeout,
-    #[error("no_response: an operator did not answer in time")]
+    #[error("{code}: an operator did not answer in time", code = self.code())]
     NoResponse,
-    #[error("operator_refused: an operator could not compute its share")]
+    #[error("{code}: an operator could not compute its share", code = self.code())]
     OperatorRefused,
-    #[error("verification_failed: the operators' shares do not match the signed list")]
+    #[error("{code}: the operators' shares do not match the signed list", code = self.code())]
     VerificationFailed,
-    #[error("no_fresh_version: no list version is known that both operators serve and vouch for")]
-    NoFreshVersion,
-    #[error("service_full: an operator admits no more clients")]
+    /// `filter_age` is the time since the prefilter's version was issued, if there is a prefilter.
+    #[error("{code}: no list version is known that both operators serve and vouch for{}", describe_filter_age(*filter_age), code = self.code())]
+    NoFreshVersion { filter_age: Option<Duration> },
+    #[error("{code}: an operator admits no more clients", code = self.code())]
     ServiceFull,
-    #[error("stopped: the client has stopped")]
+    #[error("{code}: the client has stopped", code = self.code())]
     Stopped,
+}
+
+impl Refusal {
+    /// Returns the stable identifier with which the refusal's text begins, such as `queue_full`.
+    pub const fn code(&self) -> &'static str {
+        match self {
+            Self::QueueFull => "queue_full",
+            Self::TooManyLookups { .. } => "too_many_lookups",
+            Self::UrlTooLong => "url_too_long",
+            Self::InvalidUrl(_) => "invalid_url",
+            Self::Timeout => "timeout",
+            Self::NoResponse => "no_response",
+            Self::OperatorRefused => "operator_refused",
+            Self::VerificationFailed => "verification_failed",
+            Self::NoFreshVersion { .. } => "no_fresh_version",
+            Self::ServiceFull => "service_full",
+            Self::Stopped => "stopped",
+        }
+    }
+}
+
+fn describe_filter_age(filter_age: Option<Duration>) -> String {
+    filter_age.map_or_else(String::new, |age| format!("; the prefilter is {} s old", age.as_secs()))
 }
 
 /// The final result of a check.
@@ -67,7 +93,7 @@ pub enum CheckResult {
     Refused {
         /// The cause.
         reason: Refusal,
-        /// Whether the prefilter matched, in which case the URL is very probably listed.
+        /// Whether a prefilter of any age matched or a record was verified. The URL is then very probably listed.
         suspected: bool,
     },
 }
@@ -75,8 +101,16 @@ pub enum CheckResult {
 /// News about a check.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CheckUpdate {
-    /// The prefilter matched. The final result follows.
+    /// A prefilter of any age matched. The final result follows.
     Suspected,
+    /// The first verified record of a check whose other lookups are unfinished. The final result follows, with all
+    /// matches of one version, which may be a later one.
+    FirstMatch {
+        /// The version that holds the record.
+        version: u64,
+        /// The record.
+        found: Match,
+    },
     /// The last update of the check.
     Final(CheckResult),
 }
@@ -120,12 +154,17 @@ pub struct CheckReport {
     /// Present in a refusal: a stable code, a colon and an explanation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
-    /// Set in a refusal if the prefilter matched.
+    /// Set in a refusal if a prefilter of any age matched or a record was verified.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub suspected: bool,
 }
 
 impl CheckReport {
+    /// Returns the [code](Refusal::code) of a refusal.
+    pub fn get_refusal_code(&self) -> Option<&str> {
+        Some(self.reason.as_ref()?.split_once(':')?.0)
+    }
+
     /// Returns the report of `result` for `url`.
     pub fn new(url: String, result: &CheckResult) -> Self {
         let (status, version, matches, reason, suspected) = match result {

@@ -151,7 +151,7 @@ impl SlotTracker {
         let mut slots = Vec::with_capacity(self.slot_count);
         for (slot_index, randomness) in randomness.iter().enumerate() {
             let lookup = lookups.get(slot_index).copied();
-            let hash = lookup.map_or(randomness.dummy_hash, |lookup| lookup.hash);
+            let hash = lookup.map_or(randomness.dummy_hash, |lookup| lookup.target.hash);
             let rows = get_candidate_rows(self.geometry, &version.manifest().seed.0, &hash);
             for (subtable, (&row, seeds)) in rows.iter().zip(&randomness.seeds).enumerate() {
                 let offset = (slot_index * SUBTABLE_COUNT + subtable) * key_size;

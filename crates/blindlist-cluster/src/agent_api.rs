@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use blindlist_client::{CheckReport, CheckStatus, Refusal};
+use blindlist_client::{CheckReport, CheckStatus, Match, Refusal};
 use blindlist_url::CanonicalUrl;
 use serde::{Deserialize, Serialize};
 
@@ -71,8 +71,14 @@ impl From<Vec<u8>> for UrlBytes {
 pub enum Event {
     /// The first line: the lookups that one caller may queue, and the longest time until a check's result.
     Hello { queue_capacity: usize, check_timeout_ms: u64 },
-    /// The prefilter matched. The result follows.
-    Suspected { id: u64 },
+    /// The prefilter matched or, with `version` and `matches`, the first record was verified. The result follows.
+    Suspected {
+        id: u64,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        version: Option<u64>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        matches: Vec<Match>,
+    },
     /// The last event of a check.
     Result {
         id: u64,
@@ -199,7 +205,7 @@ impl CheckStream {
 
     fn handle_event(&mut self, event: Option<Event>) -> io::Result<()> {
         let (id, report) = match event {
-            Some(Event::Suspected { id }) => (id, None),
+            Some(Event::Suspected { id, .. }) => (id, None),
             Some(Event::Result { id, report }) => (id, Some(report)),
             Some(Event::Error { message }) => return Err(io::Error::other(message)),
             Some(Event::Hello { .. }) | None => return Err(io::Error::other("it closed the connection")),
@@ -215,9 +221,7 @@ impl CheckStream {
         };
         self.window.release(check.lookup_count, check.start.elapsed());
         // A caller's share of the queue shrinks when another caller arrives. Room returns as this one's checks finish.
-        if self.window.used > 0
-            && report.reason.as_ref().is_some_and(|reason| *reason == Refusal::QueueFull.to_string())
-        {
+        if self.window.used > 0 && report.get_refusal_code() == Some(Refusal::QueueFull.code()) {
             self.window.size = self.window.used / 2;
             self.unsent_ids.insert(id);
         } else {

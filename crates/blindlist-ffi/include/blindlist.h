@@ -43,7 +43,7 @@ typedef enum {
   BLINDLIST_VERDICT_NOT_LISTED = 1,
   // At least one expression of the URL is listed.
   BLINDLIST_VERDICT_LISTED = 2,
-  // The prefilter matched. The final event follows.
+  // A prefilter of any age matched or, if the event has a match, the first record was verified. The final event follows.
   BLINDLIST_VERDICT_SUSPECTED = 3,
 } BlindlistVerdict;
 
@@ -55,7 +55,7 @@ typedef enum {
   BLINDLIST_THREAT_TYPE_OTHER = 4,
 } BlindlistThreatType;
 
-// A running client: one thread and one UDP socket.
+// A running client: two threads and one UDP socket.
 typedef struct BlindlistClient BlindlistClient;
 
 // Text that is not NUL-terminated. In an event it is UTF-8.
@@ -82,13 +82,13 @@ typedef struct {
   uint64_t check_id;
   // The kind of update.
   BlindlistVerdict verdict;
-  // Whether the prefilter matched and no answer has confirmed or cleared the match. A refusal can have it set.
+  // Whether the URL is suspected and no final answer has confirmed or cleared that. A refusal can have it set.
   bool is_suspected;
-  // The list version of an answer, otherwise 0.
+  // The list version of an answer or of a provisional match, otherwise 0.
   uint64_t version;
   // The listed expressions, most specific first.
   const BlindlistMatch *matches;
-  // The length of `matches`; 0 unless the URL is listed.
+  // The length of `matches`; 0 unless a record was verified.
   size_t match_count;
   // Empty unless the check is refused: a stable code, a colon and an explanation.
   BlindlistText reason;
@@ -158,7 +158,7 @@ BlindlistCode blindlist_check_urls(const BlindlistClient *client,
 
 // Starts a check of `url` without blocking.
 //
-// `blindlist_receive_event` then returns at most one suspected event and exactly one final event with `check_id`.
+// `blindlist_receive_event` then returns up to two suspected events and exactly one final event with `check_id`.
 //
 // # Safety
 //

@@ -18,7 +18,7 @@ use crate::event::{BlindlistEvent, BlindlistText, create_event};
 /// The most submitted checks whose final event has not been received.
 pub const BLINDLIST_MAX_PENDING_CHECKS: usize = 65536;
 
-/// A running client: one thread and one UDP socket.
+/// A running client: two threads and one UDP socket.
 pub struct BlindlistClient {
     client: Client,
     event_sender: mpsc::Sender<CheckEvent>,
@@ -179,7 +179,7 @@ pub unsafe extern "C" fn blindlist_check_urls(
 
 /// Starts a check of `url` without blocking.
 ///
-/// `blindlist_receive_event` then returns at most one suspected event and exactly one final event with `check_id`.
+/// `blindlist_receive_event` then returns up to two suspected events and exactly one final event with `check_id`.
 ///
 /// # Safety
 ///

@@ -66,7 +66,7 @@ pub enum BlindlistVerdict {
     NotListed = 1,
     /// At least one expression of the URL is listed.
     Listed = 2,
-    /// The prefilter matched. The final event follows.
+    /// A prefilter of any age matched or, if the event has a match, the first record was verified. The final event follows.
     Suspected = 3,
 }
 
@@ -77,13 +77,13 @@ pub struct BlindlistEvent {
     pub check_id: u64,
     /// The kind of update.
     pub verdict: BlindlistVerdict,
-    /// Whether the prefilter matched and no answer has confirmed or cleared the match. A refusal can have it set.
+    /// Whether the URL is suspected and no final answer has confirmed or cleared that. A refusal can have it set.
     pub is_suspected: bool,
-    /// The list version of an answer, otherwise 0.
+    /// The list version of an answer or of a provisional match, otherwise 0.
     pub version: u64,
     /// The listed expressions, most specific first.
     pub matches: *const BlindlistMatch,
-    /// The length of `matches`; 0 unless the URL is listed.
+    /// The length of `matches`; 0 unless a record was verified.
     pub match_count: usize,
     /// Empty unless the check is refused: a stable code, a colon and an explanation.
     pub reason: BlindlistText,
@@ -101,6 +101,7 @@ pub(crate) fn create_event(check_id: u64, update: CheckUpdate) -> *mut Blindlist
     use BlindlistVerdict::{Listed, NotListed, Refused, Suspected};
     let (verdict, is_suspected, version, matches, reason) = match update {
         CheckUpdate::Suspected => (Suspected, true, 0, Vec::new(), String::new()),
+        CheckUpdate::FirstMatch { version, found } => (Suspected, true, version, vec![found], String::new()),
         CheckUpdate::Final(CheckResult::Listed { version, matches }) => {
             (Listed, false, version, matches, String::new())
         }

@@ -116,7 +116,10 @@ pub(crate) fn install_filter_files(cluster: &Cluster) {
         let Some(client) = cluster.get_client(host) else { continue };
         let now = client.read_clock(cluster.world.read_clock(host));
         let install = |name: &str| client.checker.install_filter_file(now, &disk.read_file(name).ok()?[..]).ok();
-        let install_delta = |parent_number| install(&FilterFile::get_delta_name(parent_number));
+        let install_delta = |parent_number| {
+            let file = disk.read_file(&FilterFile::get_delta_name(parent_number)).ok()?;
+            client.checker.install_filter_delta(now, parent_number, &file[..]).ok()
+        };
         let mut number = status.filter_version.and_then(install_delta).or_else(|| install(FilterFile::SNAPSHOT_NAME));
         while let Some(parent_number) = number {
             number = install_delta(parent_number);

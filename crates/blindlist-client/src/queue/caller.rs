@@ -11,6 +11,12 @@ pub(crate) type Hash = [u8; 32];
 /// A verified answer: the record, or `None` if the expression is not listed.
 pub(crate) type Answer = Option<Box<Record>>;
 
+/// What a slot needs to know about one expression. It is planned again for each version.
+#[derive(Clone, Copy)]
+pub(crate) struct LookupTarget {
+    pub hash: Hash,
+}
+
 /// A check that waits for a lookup.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Waiter {
@@ -22,7 +28,7 @@ pub(crate) struct Waiter {
 #[derive(Default)]
 pub(crate) struct Caller {
     /// The lookups of the current version that wait for a slot.
-    pub queue: VecDeque<Hash>,
+    pub queue: VecDeque<LookupTarget>,
     /// The waiters of each queued or sent lookup, by version number and hash.
     pub waiters: HashMap<(u64, Hash), Vec<Waiter>>,
     /// The total weight of the caller's unfinished checks.
@@ -51,10 +57,10 @@ impl Caller {
         self.cache = Default::default();
     }
 
-    /// Adds `waiter` to the lookup of `hash`, which is queued unless it is already queued or sent.
-    pub fn add_waiter(&mut self, version: u64, hash: Hash, waiter: Waiter) {
-        let waiters = self.waiters.entry((version, hash)).or_insert_with(|| {
-            self.queue.push_back(hash);
+    /// Adds `waiter` to the lookup of `target`, which is queued unless it is already queued or sent.
+    pub fn add_waiter(&mut self, version: u64, target: LookupTarget, waiter: Waiter) {
+        let waiters = self.waiters.entry((version, target.hash)).or_insert_with(|| {
+            self.queue.push_back(target);
             Vec::new()
         });
         waiters.push(waiter);
@@ -62,7 +68,7 @@ impl Caller {
 
     /// Forgets the waiters that `is_waiting` rejects, and the queued lookups that nobody else waits for.
     pub fn prune_queue(&mut self, version: u64, is_waiting: impl Fn(&Waiter) -> bool) {
-        self.queue.retain(|&hash| {
+        self.queue.retain(|&LookupTarget { hash, .. }| {
             let waiters = self.waiters.entry((version, hash)).or_default();
             waiters.retain(&is_waiting);
             !waiters.is_empty() || self.waiters.remove(&(version, hash)).is_none()
@@ -71,6 +77,6 @@ impl Caller {
 
     /// Empties the queue and returns the waiters of its lookups.
     pub fn drain_queue(&mut self, version: u64) -> Vec<Waiter> {
-        self.queue.drain(..).filter_map(|hash| self.waiters.remove(&(version, hash))).flatten().collect()
+        self.queue.drain(..).filter_map(|target| self.waiters.remove(&(version, target.hash))).flatten().collect()
     }
 }

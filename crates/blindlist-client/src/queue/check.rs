@@ -1,6 +1,7 @@
 //! One link check: its expressions, its progress and its result.
 
 use std::sync::mpsc::Sender;
+use std::time::Duration;
 
 use blindlist_runtime::Time;
 use blindlist_url::{CanonicalUrl, CheckTarget, UrlDefect, hash_expression};
@@ -11,6 +12,13 @@ use crate::{CallerId, CheckEvent, CheckResult, CheckUpdate, Match, Refusal};
 /// A check weighs one more for each this many bytes of its URL, so that the weight limit bounds memory.
 const BYTES_PER_WEIGHT: usize = 1024;
 
+/// The age that the prefilter had at `time`.
+#[derive(Clone, Copy)]
+struct FilterAge {
+    time: Time,
+    age: Duration,
+}
+
 /// A URL and its progress.
 pub(crate) struct Check {
     id: u64,
@@ -19,14 +27,20 @@ pub(crate) struct Check {
     defect: Option<UrlDefect>,
     /// `None` for text without a host, which has no expressions.
     url: Option<CanonicalUrl>,
-    pub(super) hashes: Vec<Hash>,
+    hashes: Vec<Hash>,
     pub(super) deadline: Time,
+    /// The position in the order of submission, from when the queue has accepted the check.
+    pub(super) serial: Option<u64>,
     pub(super) attempt: u32,
+    /// Whether an attempt has had lookups in the queue. Later attempts then need no room.
+    pub(super) is_admitted: bool,
     /// The lookups of this attempt that have no answer yet.
     pub(super) remaining_count: usize,
     /// The listed expressions found in this attempt, with their indices.
     pub(super) matches: Vec<(usize, Match)>,
-    pub(super) is_suspected: bool,
+    is_suspected: bool,
+    has_reported_match: bool,
+    filter_age: Option<FilterAge>,
     /// What to report if the deadline passes.
     pub(super) refusal: Refusal,
 }
@@ -49,15 +63,45 @@ impl Check {
             hashes: expressions.map(|expression| hash_expression(&expression)).collect(),
             url,
             deadline,
+            serial: None,
             attempt: 0,
+            is_admitted: false,
             remaining_count: 0,
             matches: Vec::new(),
             is_suspected: false,
+            has_reported_match: false,
+            filter_age: None,
             refusal: Refusal::Timeout,
         }
     }
 
-    pub fn send_refusal(self, now: Time, reason: Refusal) {
+    pub fn get_hashes(&self) -> &[Hash] {
+        &self.hashes
+    }
+
+    pub fn set_filter_age(&mut self, time: Time, age: Duration) {
+        self.filter_age = Some(FilterAge { time, age });
+    }
+
+    /// Sends [`CheckUpdate::Suspected`] unless the check has sent a provisional update.
+    pub fn report_suspected(&mut self, now: Time) {
+        if !std::mem::replace(&mut self.is_suspected, true) {
+            self.send_update(now, CheckUpdate::Suspected);
+        }
+    }
+
+    /// Sends [`CheckUpdate::FirstMatch`] once, if the check has a record of `version`.
+    pub(super) fn report_first_match(&mut self, now: Time, version: u64) {
+        if let Some((_, found)) = self.matches.first().filter(|_| !self.has_reported_match) {
+            self.send_update(now, CheckUpdate::FirstMatch { version, found: found.clone() });
+            (self.has_reported_match, self.is_suspected) = (true, true);
+        }
+    }
+
+    pub fn send_refusal(self, now: Time, mut reason: Refusal) {
+        if let Refusal::NoFreshVersion { filter_age } = &mut reason {
+            *filter_age = self.filter_age.map(|FilterAge { time, age }| age + (now - time));
+        }
         self.send_update(now, CheckUpdate::Final(CheckResult::Refused { reason, suspected: self.is_suspected }));
     }
 
@@ -76,19 +120,19 @@ impl Check {
         }
     }
 
-    pub(super) fn send_answer(mut self, now: Time, version: u64) {
+    pub fn send_answer(mut self, now: Time, version: u64) {
         self.matches.sort_by_key(|&(index, _)| index);
         let matches: Vec<_> = self.matches.drain(..).map(|(_, found)| found).collect();
         let result = match self.defect {
             _ if !matches.is_empty() => CheckResult::Listed { version, matches },
-            Some(defect) => CheckResult::Refused { reason: Refusal::InvalidUrl(defect), suspected: false },
+            Some(defect) => CheckResult::Refused { reason: Refusal::InvalidUrl(defect), suspected: self.is_suspected },
             None => CheckResult::NotListed { version },
         };
         self.send_update(now, CheckUpdate::Final(result));
     }
 
-    pub(super) fn send_update(&self, time: Time, update: CheckUpdate) {
-        // A caller that dropped its receiver has lost interest.
+    fn send_update(&self, time: Time, update: CheckUpdate) {
+        // Ignore `SendError`: the receiver was dropped.
         let _ = self.events.send(CheckEvent { check_id: self.id, time, update });
     }
 }

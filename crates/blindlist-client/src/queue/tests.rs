@@ -7,7 +7,7 @@ use blindlist_table::{Record, ThreatType};
 use blindlist_url::{CanonicalUrl, hash_expression};
 
 use super::*;
-use crate::{CheckEvent, CheckResult, SharedFilters};
+use crate::{CheckEvent, CheckResult, CheckUpdate};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -26,24 +26,27 @@ fn is_listed(version: u64, hash: &Hash) -> bool {
 impl Fixture {
     fn new(capacity: usize) -> Self {
         let (sender, receiver) = mpsc::channel();
-        let queue = CheckQueue::new(capacity, 16, FilterState::new(SharedFilters::default()));
+        let queue = CheckQueue::new(capacity, 16);
         let mut fixture = Self { queue, now: Time(1), sender, receiver };
         fixture.set_version(1);
         fixture
     }
 
     fn set_version(&mut self, number: u64) {
-        self.queue.set_version(
-            self.now,
-            FreshVersion { number, valid_until: self.now + 10 * TIMEOUT },
-            std::iter::empty(),
-        );
+        self.queue.set_version(FreshVersion { number, valid_until: self.now + 10 * TIMEOUT });
+        self.queue.take_unplanned_checks().into_iter().for_each(|check| self.plan_check(check));
     }
 
     fn submit(&mut self, id: u64, caller: u64, url: &str) {
         let url = blindlist_url::CheckTarget::parse(url.as_bytes()).unwrap();
-        self.queue
-            .submit_check(self.now, Check::new(id, CallerId(caller), url, self.now + TIMEOUT, self.sender.clone()));
+        self.plan_check(Check::new(id, CallerId(caller), url, self.now + TIMEOUT, self.sender.clone()));
+    }
+
+    /// Submits `check` as a client without a prefilter does.
+    fn plan_check(&mut self, check: Check) {
+        let list_targets = |_| check.get_hashes().iter().map(|&hash| LookupTarget { hash }).collect();
+        let targets = self.queue.get_fresh_version(self.now).map(list_targets);
+        self.queue.submit_check(self.now, check, targets);
     }
 
     fn take_lookups(&mut self, count: usize) -> Vec<Lookup> {
@@ -52,15 +55,19 @@ impl Fixture {
 
     fn answer(&mut self, lookups: &[Lookup]) {
         for &lookup in lookups {
-            let record = Box::new(Record::new(lookup.hash, ThreatType::Malware, "").unwrap());
-            self.queue.complete_lookup(self.now, lookup, Ok(is_listed(lookup.version, &lookup.hash).then_some(record)));
+            let record = Box::new(Record::new(lookup.target.hash, ThreatType::Malware, "").unwrap());
+            self.queue.complete_lookup(
+                self.now,
+                lookup,
+                Ok(is_listed(lookup.version, &lookup.target.hash).then_some(record)),
+            );
         }
     }
 
     fn take_results(&self) -> Vec<(u64, CheckResult)> {
         let results = self.receiver.try_iter().filter_map(|event| match event.update {
             CheckUpdate::Final(result) => Some((event.check_id, result)),
-            CheckUpdate::Suspected => None,
+            CheckUpdate::Suspected | CheckUpdate::FirstMatch { .. } => None,
         });
         results.collect()
     }
@@ -137,7 +144,7 @@ fn expired_version_answers_nothing_from_its_cache() {
     fixture.submit(2, 0, "a.test");
     assert!(fixture.take_lookups(1).is_empty());
     fixture.queue.expire_checks(fixture.now + TIMEOUT);
-    assert_eq!(fixture.take_outcomes(), [(1, Ok(1)), (2, Err(Refusal::NoFreshVersion))]);
+    assert_eq!(fixture.take_outcomes(), [(1, Ok(1)), (2, Err(Refusal::NoFreshVersion { filter_age: None }))]);
 }
 
 #[test]
@@ -150,6 +157,35 @@ fn expiry_reports_the_last_failure_and_frees_the_queue() {
     fixture.queue.expire_checks(fixture.now + TIMEOUT);
     assert_eq!(fixture.take_outcomes(), [(1, Err(Refusal::VerificationFailed))]);
     assert_eq!(fixture.queue.count_queued_lookups(), 0);
+}
+
+#[test]
+fn first_record_is_provisional_and_the_result_has_every_match() {
+    let url = "a.b.c.test/d/e/f";
+    for is_refused in [false, true] {
+        let mut fixture = Fixture::new(30);
+        fixture.submit(1, 0, url);
+        let (listed, unlisted): (Vec<_>, Vec<_>) =
+            fixture.take_lookups(30).into_iter().partition(|lookup| is_listed(1, &lookup.target.hash));
+        assert!(listed.len() > 1);
+        fixture.answer(&listed);
+        let updates: Vec<_> = fixture.receiver.try_iter().map(|event| event.update).collect();
+        let [CheckUpdate::FirstMatch { version: 1, found }] = &updates[..] else { panic!("{updates:?}") };
+        assert_eq!(hash_expression(&found.expression), listed[0].target.hash);
+        if is_refused {
+            fixture.queue.expire_checks(fixture.now + TIMEOUT);
+            assert_eq!(
+                fixture.take_results(),
+                [(1, CheckResult::Refused { reason: Refusal::Timeout, suspected: true })]
+            );
+        } else {
+            fixture.answer(&unlisted);
+            let results = fixture.take_results();
+            assert!(
+                matches!(&results[..], [(1, CheckResult::Listed { version: 1, matches })] if matches.len() == listed.len())
+            );
+        }
+    }
 }
 
 #[test]

@@ -78,9 +78,7 @@ impl Statistics {
             CheckResult::Listed { .. } => self.listed.record_wait(outcome.end - start),
             CheckResult::NotListed { .. } => self.not_listed.record_wait(outcome.end - start),
             CheckResult::Refused { reason, suspected } => {
-                let mut code = reason.to_string();
-                code.truncate(code.find(':').unwrap_or(code.len()));
-                *self.refusals.entry(code).or_default() += 1;
+                *self.refusals.entry(reason.code().to_owned()).or_default() += 1;
                 self.suspected_refusal_count += u64::from(*suspected);
             }
         }

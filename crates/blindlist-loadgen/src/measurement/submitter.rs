@@ -99,7 +99,7 @@ impl<'a, S: CheckStream> Submitter<'a, S> {
         // order of checks and the waits need the time at which a caller has the result.
         let time = self.clock.read_offset();
         match event.update {
-            CheckUpdate::Suspected => {
+            CheckUpdate::Suspected | CheckUpdate::FirstMatch { .. } => {
                 pending.suspected.get_or_insert(time);
                 self.pending.insert(event.check_id, pending);
             }

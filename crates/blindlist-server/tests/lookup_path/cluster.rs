@@ -38,6 +38,7 @@ pub struct Cluster {
 pub struct Results {
     pub answer_count: usize,
     pub suspected_count: usize,
+    pub suspected_refusal_count: usize,
     pub newest_version: u64,
     pub refusals: Vec<Refusal>,
 }
@@ -167,9 +168,13 @@ impl Cluster {
     }
 
     pub fn submit_check(&mut self, client_index: usize, host_number: u64) {
+        self.submit_check_as(CallerId(0), client_index, host_number);
+    }
+
+    pub fn submit_check_as(&mut self, caller: CallerId, client_index: usize, host_number: u64) {
         let (host, checker) = &self.clients[client_index];
         let (check_id, url) = (self.checked_hosts.len() as u64, format!("http://host{host_number}.test/"));
-        checker.submit_check(self.world.read_clock(*host), CallerId(0), check_id, url.as_bytes(), &self.events.0);
+        checker.submit_check(self.world.read_clock(*host), caller, check_id, url.as_bytes(), &self.events.0);
         self.checked_hosts.push(host_number);
     }
 
@@ -192,11 +197,12 @@ impl Cluster {
                     (version, matches.into_iter().map(|found| found.detail).collect())
                 }
                 CheckUpdate::Final(CheckResult::NotListed { version }) => (version, Vec::new()),
-                CheckUpdate::Final(CheckResult::Refused { reason, .. }) => {
+                CheckUpdate::Final(CheckResult::Refused { reason, suspected }) => {
                     results.refusals.push(reason);
+                    results.suspected_refusal_count += usize::from(suspected);
                     continue;
                 }
-                CheckUpdate::Suspected => {
+                CheckUpdate::Suspected | CheckUpdate::FirstMatch { .. } => {
                     results.suspected_count += 1;
                     continue;
                 }

@@ -2,6 +2,9 @@
 //!
 //! The updates are additions. Their prefilter deltas are the largest kind, and have the same size for any list length.
 
+use std::time::Duration;
+
+use blindlist_client::FilterError;
 use blindlist_protocol::{FilterFile, FilterFileKind};
 use blindlist_table::{Change, Geometry, Record, Table, ThreatType};
 use blindlist_url::hash_expression;
@@ -97,21 +100,40 @@ fn prefilter_stays_usable_when_versions_outpace_the_lane() {
 }
 
 #[test]
-fn snapshot_reload_frees_only_a_prefilter_that_checks_cannot_use() {
+fn failed_snapshot_reload_keeps_a_prefilter_of_any_age() {
     let mut cluster = start_fleet(1, 22);
     cluster.publish_version();
     let version = cluster.history.borrow().versions[1].certified.clone();
     let truncated_snapshot = FilterFile { kind: FilterFileKind::Snapshot, version, payload: &[] }.encode();
-    for (suspend_time, expected) in [(SECOND, Some(1)), (601 * SECOND, None)] {
+    for suspend_time in [SECOND, 601 * SECOND] {
         let (host, checker) = cluster.clients[0].clone();
         cluster.world.suspend_host(host);
         cluster.world.run_for(suspend_time);
         cluster.world.resume_host(host);
         assert!(checker.install_filter_file(cluster.world.read_clock(host), truncated_snapshot.as_slice()).is_err());
         cluster.world.run_for(11 * SECOND);
-        assert_eq!(cluster.get_client_status(0).filter_version, expected, "suspend_time={suspend_time:?}");
+        assert_eq!(cluster.get_client_status(0).filter_version, Some(1), "suspend_time={suspend_time:?}");
+        cluster.submit_check(0, 5);
+        assert_eq!(cluster.collect_results(Duration::ZERO).suspected_count, 1, "suspend_time={suspend_time:?}");
     }
+    // A client that does not ask for a file looks for one every 10 s.
+    assert!(!cluster.get_client_status(0).needs_filter_file);
     cluster.install_snapshot(0);
-    cluster.world.run_for(2 * SECOND);
+    cluster.world.run_for(10 * SECOND);
     assert_eq!(cluster.get_client_status(0).filter_version, Some(2));
+}
+
+#[test]
+fn file_served_as_a_delta_must_be_that_delta() {
+    let mut fleet = Fleet::start(10_000, 23);
+    fleet.publish_additions(1);
+    let version = fleet.cluster.history.borrow().versions[1].certified.clone();
+    let payload = fleet.cluster.history.borrow().versions[1].filter.filter().encode();
+    let snapshot = FilterFile { kind: FilterFileKind::Snapshot, version, payload: &payload }.encode();
+    let (host, checker) = &fleet.cluster.clients[0];
+    let now = fleet.cluster.world.read_clock(*host);
+    let install_delta = |parent_number, file: &[u8]| checker.install_filter_delta(now, parent_number, file);
+    assert!(matches!(install_delta(1, &snapshot), Err(FilterError::UnexpectedFile(1))));
+    assert!(matches!(install_delta(2, &fleet.files[0]), Err(FilterError::UnexpectedFile(2))));
+    assert_eq!(install_delta(1, &fleet.files[0]).unwrap(), 2);
 }

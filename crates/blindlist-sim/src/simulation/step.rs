@@ -132,8 +132,7 @@ impl Simulation {
             CheckResult::NotListed { version } => (*version, &[][..], "answers not listed"),
             CheckResult::Refused { reason, .. } => {
                 self.statistics.add_count("refusals", 1);
-                self.statistics
-                    .add_count(&format!("refusals {}", reason.to_string().split(':').next().unwrap_or_default()), 1);
+                self.statistics.add_count(&format!("refusals {}", reason.code()), 1);
                 return self.require_promise(
                     Promise::Liveness,
                     checkers::check_no_refusal(&self.cluster, self.strict_since, check, *reason),

@@ -81,8 +81,11 @@ fn write_events(
     pending: &PendingChecks,
 ) -> io::Result<()> {
     for CheckEvent { check_id, update, .. } in events {
+        let create_suspected_event =
+            |version, matches| pending.lock().get(&check_id).map(|&(id, _)| Event::Suspected { id, version, matches });
         let event = match update {
-            CheckUpdate::Suspected => pending.lock().get(&check_id).map(|&(id, _)| Event::Suspected { id }),
+            CheckUpdate::Suspected => create_suspected_event(None, Vec::new()),
+            CheckUpdate::FirstMatch { version, found } => create_suspected_event(Some(version), vec![found]),
             CheckUpdate::Final(result) => {
                 permits.recv().map_err(io::Error::other)?;
                 pending

@@ -98,6 +98,7 @@ impl PreparedClient {
 
     fn start(self, mut driver: Driver) -> Result<RunningClient> {
         let Self { settings, trust, filter_source, mut node, checker } = self;
+        node.spawn_filter_thread()?;
         let stop_flag = Arc::new(AtomicBool::new(false));
         driver.set_max_wait(STOP_POLL_INTERVAL);
         let link_stop_flag = Arc::clone(&stop_flag);
@@ -120,7 +121,7 @@ impl PreparedClient {
     }
 }
 
-/// A client with its link thread and its prefilter loader, which stop when it is dropped.
+/// A client with its link thread, its filter thread and its prefilter loader, which stop when it is dropped.
 struct RunningClient {
     settings: ClientSettings,
     generation: Generation,

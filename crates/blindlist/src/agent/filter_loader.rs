@@ -61,11 +61,16 @@ impl FilterSource {
 pub fn load_filter_files(source: &FilterSource, trust: &Trust, checker: &Checker, stop_flag: &AtomicBool) {
     let (geometry, Some(format)) = (trust.geometry(), trust.generation().get_prefilter_format()) else { return };
     let max_payload_size = get_max_prefilter_size(geometry, format).max(get_max_prefilter_delta_size(geometry, format));
-    let install_file = |name: &str| -> Result<u64> {
+    let install_file = |delta_parent: Option<u64>| -> Result<u64> {
+        let name = get_file_name(delta_parent);
         // A longer file is cut here and then fails verification.
-        let reader = source.open_file(name).with_context(|| format!("cannot read {name}"))?;
+        let reader = source.open_file(&name).with_context(|| format!("cannot read {name}"))?;
         let reader = reader.take((max_payload_size + 2 * CertifiedManifest::MAX_SIZE) as u64);
-        checker.install_filter_file(read_clock(), reader).with_context(|| format!("cannot install {name}"))
+        let result = match delta_parent {
+            Some(parent_number) => checker.install_filter_delta(read_clock(), parent_number, reader),
+            None => checker.install_filter_file(read_clock(), reader),
+        };
+        result.with_context(|| format!("cannot install {name}"))
     };
     // A client learns of a new version once per tick, so a long tick needs fewer wake-ups.
     let idle_interval = (trust.generation().request_interval() / 16).max(POLL_INTERVAL);
@@ -103,13 +108,18 @@ fn wait_for_filter_change(checker: &Checker, previous_version: Option<u64>) {
     }
 }
 
+/// Returns the name of the delta from the version `delta_parent`, or of the snapshot.
+fn get_file_name(delta_parent: Option<u64>) -> String {
+    delta_parent.map_or_else(|| FilterFile::SNAPSHOT_NAME.to_owned(), FilterFile::get_delta_name)
+}
+
 /// Follows the deltas from `version`, or installs the snapshot and the deltas after it.
 fn install_newest_filter(
     version: Option<u64>,
     allows_snapshot: bool,
-    install_file: impl Fn(&str) -> Result<u64>,
+    install_file: impl Fn(Option<u64>) -> Result<u64>,
 ) -> Result<()> {
-    let install_delta = |parent| install_file(&FilterFile::get_delta_name(parent));
+    let install_delta = |parent| install_file(Some(parent));
     let follow_deltas = |start| {
         let versions = std::iter::successors(Some(start), |&parent| install_delta(parent).ok());
         versions.take(MAX_DELTA_COUNT).count()
@@ -117,7 +127,7 @@ fn install_newest_filter(
     match version.map(install_delta) {
         Some(Ok(successor)) if follow_deltas(successor) < MAX_DELTA_COUNT => {}
         Some(Err(error)) if !allows_snapshot => return Err(error),
-        _ => _ = follow_deltas(install_file(FilterFile::SNAPSHOT_NAME)?),
+        _ => _ = follow_deltas(install_file(None)?),
     }
     Ok(())
 }
@@ -131,10 +141,12 @@ mod tests {
     /// Returns the files that are installed from a source with a snapshot of version 9 and `delta_parents`.
     fn list_installed_files(version: Option<u64>, allows_snapshot: bool, delta_parents: &[u64]) -> Option<Vec<String>> {
         let names = RefCell::new(Vec::new());
-        let install_file = |name: &str| {
-            let parent = delta_parents.iter().find(|&&parent| FilterFile::get_delta_name(parent) == name);
-            let number = if name == FilterFile::SNAPSHOT_NAME { 9 } else { parent.context("not found")? + 1 };
-            names.borrow_mut().push(name.to_owned());
+        let install_file = |delta_parent: Option<u64>| {
+            let number = match delta_parent {
+                Some(parent) => delta_parents.contains(&parent).then_some(parent + 1).context("not found")?,
+                None => 9,
+            };
+            names.borrow_mut().push(get_file_name(delta_parent));
             Ok(number)
         };
         install_newest_filter(version, allows_snapshot, install_file).ok().map(|()| names.take())

@@ -20,7 +20,7 @@ impl ApiError {
     /// Returns the error of a request whose entry at `index` was refused.
     pub fn from_refusal(index: usize, report: &CheckReport) -> Self {
         let reason = report.reason.as_deref().unwrap_or_default();
-        let code = match reason.split(':').next() {
+        let code = match report.get_refusal_code() {
             Some("queue_full") => StatusCode::TOO_MANY_REQUESTS,
             Some("url_too_long" | "invalid_url" | "too_many_lookups") => StatusCode::BAD_REQUEST,
             _ => StatusCode::SERVICE_UNAVAILABLE,

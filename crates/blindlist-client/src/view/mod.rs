@@ -1,0 +1,124 @@
+//! The version and the prefilter that checks are planned against. [`ListView::plan_check`] is the only reader of the
+//! prefilter's contents.
+
+use std::time::Duration;
+
+use blindlist_protocol::VersionId;
+use blindlist_runtime::{Now, Time};
+
+use crate::filter::VersionedFilter;
+use crate::queue::{Check, FreshVersion, LookupTarget};
+
+/// What a check needs under one revision of the [`ListView`].
+pub(crate) enum CheckPlan {
+    /// Nothing: no expression is listed in `version`.
+    NotListed { version: u64 },
+    /// These lookups in the view's version.
+    Lookups(Vec<LookupTarget>),
+    /// A fresh version, or the prefilter that is being computed for it.
+    Wait,
+}
+
+/// Its lock is held only to clone or assign it. A writer holds the queue's lock too, and takes that first.
+#[derive(Clone, Default)]
+pub(crate) struct ListView {
+    /// Incremented by every change. The queue accepts only plans of the current revision.
+    revision: u64,
+    /// The version that the links name.
+    version: FreshVersion,
+    version_id: Option<VersionId>,
+    /// The newest prefilter, of any age.
+    filter: Option<VersionedFilter>,
+    /// Until this time `filter` proves that an expression is not listed.
+    filter_valid_until: Time,
+    /// Whether the link thread has passed on files that `filter` does not yet include.
+    is_filter_updating: bool,
+}
+
+impl ListView {
+    pub fn get_revision(&self) -> u64 {
+        self.revision
+    }
+
+    pub fn get_filter(&self) -> Option<&VersionedFilter> {
+        self.filter.as_ref()
+    }
+
+    pub fn get_filter_number(&self) -> Option<u64> {
+        self.filter.as_ref().map(|filter| filter.id.number)
+    }
+
+    pub fn is_filter_updating(&self) -> bool {
+        self.is_filter_updating
+    }
+
+    /// Returns the version that a check at `now` is answered from, if there is a fresh one.
+    pub fn get_fresh_version(&self, now: Time) -> Option<u64> {
+        self.get_fresh_filter_number(now).or((now < self.version.valid_until).then_some(self.version.number))
+    }
+
+    /// Adopts the version that the links name. `has_new_files` starts an update of the prefilter.
+    pub fn set_version(&mut self, version: FreshVersion, version_id: Option<VersionId>, has_new_files: bool) {
+        (self.version, self.version_id) = (version, version_id);
+        self.is_filter_updating |= has_new_files;
+        self.finish_change();
+    }
+
+    /// Returns the previous prefilter, so that the caller frees it without holding a lock.
+    pub fn replace_filter(&mut self, filter: Option<VersionedFilter>, is_updating: bool) -> Option<VersionedFilter> {
+        let previous = std::mem::replace(&mut self.filter, filter);
+        (self.filter_valid_until, self.is_filter_updating) = (Time::default(), is_updating);
+        self.finish_change();
+        previous
+    }
+
+    /// Consults the prefilter for `check` in the view's version, and reports a match as suspected whatever its age.
+    ///
+    /// The link thread must not call this: a cache miss or a page fault would delay it according to the URL.
+    pub fn plan_check(&self, now: Now, check: &mut Check) -> CheckPlan {
+        let (mut targets, unmatched): (Vec<_>, Vec<_>) = (check.get_hashes().iter().map(|&hash| LookupTarget { hash }))
+            .partition(|target| self.filter.as_ref().is_some_and(|filter| filter.contents.contains(&target.hash)));
+        if let Some(filter) = &self.filter {
+            check.set_filter_age(now.time, Duration::from_secs(now.unix_seconds.saturating_sub(filter.issue_time)));
+        }
+        if !targets.is_empty() {
+            check.report_suspected(now.time);
+        } else if let Some(version) = self.get_fresh_filter_number(now.time) {
+            return CheckPlan::NotListed { version };
+        }
+        if now.time >= self.version.valid_until || self.is_filter_updating && !self.is_filter_current() {
+            return CheckPlan::Wait;
+        }
+        if !self.is_filter_current() {
+            // The matches of another version's prefilter stay first, since they are the likely records.
+            targets.extend(unmatched);
+        }
+        if targets.is_empty() {
+            CheckPlan::NotListed { version: self.version.number }
+        } else {
+            CheckPlan::Lookups(targets)
+        }
+    }
+
+    fn get_fresh_filter_number(&self, now: Time) -> Option<u64> {
+        self.get_filter_number().filter(|_| now < self.filter_valid_until)
+    }
+
+    /// Compares digests, so that the prefilter of another manifest with the version's number proves nothing.
+    fn is_filter_current(&self) -> bool {
+        self.filter.as_ref().is_some_and(|filter| Some(filter.id) == self.version_id)
+    }
+
+    /// While its successor is computed, a prefilter keeps the validity that it had as the current one.
+    fn finish_change(&mut self) {
+        self.revision += 1;
+        if self.is_filter_current() {
+            self.filter_valid_until = self.version.valid_until;
+        } else if !self.is_filter_updating || self.version_id.is_none() {
+            self.filter_valid_until = Time::default();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

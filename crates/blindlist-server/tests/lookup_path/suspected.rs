@@ -1,0 +1,111 @@
+//! A match in the prefilter is suspected at once, whatever the prefilter's age, the queue or the operators do.
+
+use std::time::Duration;
+
+use blindlist_client::{CallerId, Refusal};
+use blindlist_protocol::{Operator, Profile, Role};
+use blindlist_runtime::simulation::Crash;
+
+use crate::cluster::{Cluster, SECOND, create_spec};
+use crate::start_fleet;
+
+const LISTED_HOST: u64 = 5;
+const UNLISTED_HOST: u64 = 1000;
+
+/// Checks a listed and an unlisted host, and returns the prefilter's age in their refusals.
+fn expect_refusals_without_fresh_version(cluster: &mut Cluster) -> Duration {
+    cluster.submit_check(0, LISTED_HOST);
+    cluster.submit_check(0, UNLISTED_HOST);
+    let (immediate, later) = (cluster.collect_results(Duration::ZERO), cluster.collect_results(3 * SECOND));
+    assert_eq!((immediate.suspected_count, later.suspected_count), (1, 0));
+    assert_eq!(immediate.suspected_refusal_count + later.suspected_refusal_count, 1);
+    let refusals = [immediate.refusals, later.refusals].concat();
+    let [reason @ Refusal::NoFreshVersion { filter_age: Some(age) }, Refusal::NoFreshVersion { .. }] = refusals[..]
+    else {
+        panic!("{refusals:?}");
+    };
+    assert!(reason.to_string().starts_with("no_fresh_version: "), "{reason}");
+    assert!(reason.to_string().ends_with(&format!("the prefilter is {} s old", age.as_secs())), "{reason}");
+    age
+}
+
+fn stop_vouching(cluster: &mut Cluster) {
+    for index in 0..3 {
+        cluster.world.crash_host(cluster.get_host(Operator::B, Role::Store, index), Crash::Kill);
+    }
+}
+
+#[test]
+fn listed_url_stays_suspected_when_one_operator_stops_vouching() {
+    let mut cluster = start_fleet(1, 8);
+    stop_vouching(&mut cluster);
+    while cluster.get_client_status(0).version.is_some() {
+        cluster.world.run_for(SECOND / 10);
+    }
+    let first_age = expect_refusals_without_fresh_version(&mut cluster);
+    cluster.world.run_for(1000 * SECOND);
+    let second_age = expect_refusals_without_fresh_version(&mut cluster);
+    assert!((999..=1004).contains(&(second_age - first_age).as_secs()), "{first_age:?}, {second_age:?}");
+}
+
+#[test]
+fn queued_check_is_refused_within_three_seconds_of_the_expiry() {
+    let mut cluster = start_fleet(1, 30);
+    cluster.world.suspend_host(cluster.get_host(Operator::B, Role::Frontend, 0));
+    cluster.world.suspend_host(cluster.get_host(Operator::B, Role::Frontend, 1));
+    cluster.world.run_for(500 * SECOND);
+    cluster.submit_check(0, LISTED_HOST);
+    while cluster.get_client_status(0).version.is_some() {
+        assert_eq!(cluster.collect_results(Duration::ZERO).refusals, []);
+        cluster.world.run_for(SECOND / 10);
+    }
+    let results = cluster.collect_results(3 * SECOND - SECOND / 10);
+    assert!(matches!(results.refusals[..], [Refusal::NoFreshVersion { filter_age: Some(_) }]), "{results:?}");
+    assert_eq!(results.suspected_refusal_count, 1);
+}
+
+#[test]
+fn client_that_never_connects_suspects_from_its_snapshot() {
+    let mut cluster = Cluster::start(&create_spec(Profile::Fleet, 30_000, 1, 1), 31);
+    stop_vouching(&mut cluster);
+    cluster.world.run_for(601 * SECOND);
+    cluster.add_clients(1);
+    cluster.install_snapshot(0);
+    expect_refusals_without_fresh_version(&mut cluster);
+}
+
+#[test]
+fn retired_prefilter_suspects_but_proves_nothing() {
+    let mut cluster = Cluster::start(&create_spec(Profile::Fleet, 1000, 1, 1), 32);
+    cluster.add_clients(1);
+    cluster.install_snapshot(0);
+    cluster.wait_until_ready(1, 10 * SECOND);
+    cluster.world.suspend_host(cluster.clients[0].0);
+    for _ in 0..8 {
+        cluster.publish_version();
+        cluster.world.run_for(100 * SECOND);
+    }
+    cluster.world.resume_host(cluster.clients[0].0);
+    cluster.wait_until_ready(1, 10 * SECOND);
+    let status = cluster.get_client_status(0);
+    assert_eq!((status.version, status.filter_version), (Some(9), Some(1)));
+    cluster.submit_check(0, LISTED_HOST);
+    // Listed since version 2.
+    cluster.submit_check(0, 25);
+    let immediate = cluster.collect_results(Duration::ZERO);
+    assert_eq!((immediate.suspected_count, immediate.answer_count), (1, 0));
+    let results = cluster.collect_results(5 * SECOND);
+    assert_eq!((results.answer_count, results.newest_version), (2, 9));
+}
+
+#[test]
+fn prefilter_answers_while_every_caller_slot_is_taken() {
+    let mut cluster = start_fleet(1, 33);
+    (0..64).for_each(|caller| cluster.submit_check_as(CallerId(caller), 0, LISTED_HOST));
+    assert_eq!(cluster.collect_results(Duration::ZERO).refusals, []);
+    cluster.submit_check_as(CallerId(64), 0, UNLISTED_HOST);
+    cluster.submit_check_as(CallerId(65), 0, LISTED_HOST);
+    let results = cluster.collect_results(Duration::ZERO);
+    assert_eq!((results.answer_count, results.suspected_count, results.suspected_refusal_count), (1, 1, 1));
+    assert_eq!(results.refusals, [Refusal::QueueFull]);
+}
