@@ -18,7 +18,8 @@ use crate::{CallerId, CheckEvent, FilterError, Refusal, SharedFilters, SlotCount
 pub struct ClientOptions {
     /// A check is refused this long after its submission. The queue holds what the slots carry in half of it.
     ///
-    /// The default is 3 s, or longer if the client has too few slots for the largest URL or a tick above 300 ms.
+    /// The default is 3 s, or longer if the client has too few slots for the largest URL, a tick above 300 ms, or a
+    /// deadline that leaves no time to repeat a lost slot.
     /// Without a fresh version a check is refused within 3 s, whatever this value.
     pub check_timeout: Option<Duration>,
     /// The verified answers that are cached for each caller until the version changes.

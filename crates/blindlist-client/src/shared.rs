@@ -91,5 +91,7 @@ pub(crate) fn try_lock<T>(mutex: &Mutex<T>) -> Option<MutexGuard<'_, T>> {
 fn get_default_timeout(generation: &Generation) -> Duration {
     let interval = generation.request_interval();
     let largest_check = interval * (MAX_EXPRESSION_COUNT as u32).div_ceil(generation.slots_per_request.into());
-    2 * Duration::from_millis(1500).max(largest_check.min(Duration::from_secs(15))).max(5 * interval)
+    // Two waits for a tick, the time until a lost slot is given up, and the deadline of its repetition.
+    let retry_time = 2 * interval + generation.deadline() * 5 / 2;
+    retry_time.max(2 * Duration::from_millis(1500).max(largest_check.min(Duration::from_secs(15))).max(5 * interval))
 }
