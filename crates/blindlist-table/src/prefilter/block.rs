@@ -2,6 +2,7 @@
 
 use std::io::Read;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use super::bits::{WORD_BITS, Word, get_low_mask, load_word, pack_fields, read_field, select_bit, set_bits};
 use super::stream::ReadError;
@@ -44,7 +45,8 @@ pub(super) struct Entry {
 pub(super) struct Block {
     count: u32,
     /// The high vector, in which entry `i` sets bit `i + (suffix >> low_bits)`, and then the packed low bits.
-    words: Box<[Word]>,
+    /// Clones share it, so that a delta applied to a clone of a filter copies only the blocks that it changes.
+    words: Arc<[Word]>,
 }
 
 impl Block {
@@ -52,26 +54,14 @@ impl Block {
     pub(super) fn new(values: &[u64], suffix_bits: u32) -> Self {
         let count = u32::try_from(values.len()).expect("a filter has at most MAX_RECORDS members");
         let layout = Layout::new(count, suffix_bits);
-        let mut words = vec![Word::default(); layout.word_count].into_boxed_slice();
+        let mut words = vec![Word::default(); layout.word_count];
         let (high_words, low_words) = words.split_at_mut(layout.high_word_count);
         let (suffix_mask, low_mask) = (get_low_mask(suffix_bits), get_low_mask(layout.low_bits));
         let get_position =
             |(index, value): (usize, &u64)| index + (value & suffix_mask).unbounded_shr(layout.low_bits) as usize;
         set_bits(high_words, values.iter().enumerate().map(get_position));
         pack_fields(low_words, layout.low_bits, values.iter().map(|value| value & low_mask));
-        Self { count, words }
-    }
-
-    /// Copies `other` into this block's own allocation.
-    ///
-    /// An allocator with an arena per thread keeps a reallocation in its arena. New allocations by the thread that applies
-    /// deltas would not reuse the memory of the thread that loaded the filter, and the process would hold it twice.
-    pub(super) fn overwrite_with(&mut self, other: &Self) {
-        let mut words = std::mem::take(&mut self.words).into_vec();
-        words.clear();
-        words.reserve_exact(other.words.len());
-        words.extend_from_slice(&other.words);
-        (self.count, self.words) = (other.count, words.into_boxed_slice());
+        Self { count, words: words.into() }
     }
 
     /// Reads the words of `count` entries and checks that they are the canonical encoding of a set.

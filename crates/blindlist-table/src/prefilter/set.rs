@@ -152,7 +152,7 @@ impl MemberSet {
         let block = Block::new(values, self.suffix_bits());
         self.count = self.count + block.len() - self.blocks[block_index].len();
         self.block_digests[block_index] = block.compute_digest();
-        self.blocks[block_index].overwrite_with(&block);
+        self.blocks[block_index] = block;
     }
 
     /// Returns, for each block, the number of members in the blocks before it.
