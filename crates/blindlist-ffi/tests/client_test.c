@@ -108,6 +108,12 @@ static void test_asynchronous_check(const BlindlistClient *client, bool has_filt
     blindlist_free_event(provisional);
   }
   BlindlistEvent *event = receive_event(client);
+  // The record is provisional if it arrives before the answers of the URL's other expressions.
+  if (!has_filter && event->verdict == BLINDLIST_VERDICT_SUSPECTED) {
+    EXPECT(event->check_id == 77 && event->is_suspected && event->version > 0 && event->match_count == 1);
+    blindlist_free_event(event);
+    event = receive_event(client);
+  }
   EXPECT(event->check_id == 77);
   expect_phishing_match(event);
   blindlist_free_event(event);

@@ -39,14 +39,14 @@ check_planted_bug skipped-verification blindlist-table/src/proof.rs \
 check_planted_bug key-bit-follows-row blindlist-dpf/src/key.rs \
     'let offset = ' 'let first_root = first_root & !2 | u128::from(row & 1) << 1; let offset = ' \
     keys_and_their_evaluations 'promise: Privacy'
-check_planted_bug ignored-lease blindlist-client/src/queue/mod.rs \
-    '(now < self.version.valid_until)' '(self.version.number > 0)' \
+check_planted_bug ignored-lease blindlist-client/src/view/mod.rs \
+    'now < self.filter_valid_until' 'now.0 > 0 && self.is_filter_current()' \
     prefilter_of_an_isolated_client_expires 'promise: Freshness'
 check_planted_bug longer-lease-wins blindlist-client/src/versions.rs \
     '.min()' '.max()' \
     inflated_validity 'promise: Freshness'
 check_planted_bug unbounded-queue blindlist-client/src/queue/mod.rs \
-    'is_full.then_some' 'false.then_some' \
+    'if is_full {' 'if is_full && false {' \
     overload_fills_every_slot 'promise: Overload'
 check_planted_bug check-never-expires blindlist-client/src/node.rs \
     'queue.expire_checks(now);' '' \
