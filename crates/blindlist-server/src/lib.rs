@@ -12,7 +12,10 @@ mod store;
 mod worker;
 
 pub use frontend::{DirectorySummary, Frontend, FrontendCounters, FrontendReport, MarginHistogram};
-pub use publisher::{Outcome, Publication, PublicationId, PublishError, Publisher, PublisherStatus, create_seed_file};
+pub use publisher::{
+    Edit, Outcome, Planner, Publication, PublicationId, PublishError, Publisher, PublisherStatus, Request, RequestMode,
+    create_seed_file,
+};
 pub use replica::{
     HistoryError, PeerStatus, ReplicaStatus, SEED_FILE_NAME, export_seed_file, list_saved_versions, read_saved_version,
 };

@@ -7,6 +7,7 @@ mod delta;
 mod encoding;
 mod geometry;
 mod merkle;
+mod metadata;
 mod parallel;
 mod placement;
 mod prefilter;
@@ -23,6 +24,9 @@ pub use geometry::{
     Seed, get_candidate_rows,
 };
 pub use merkle::{Node, Roots};
+pub use metadata::{
+    METADATA_SHARD_COUNT, Metadata, MetadataKey, get_max_metadata_size, get_metadata_shard_index, write_metadata_entry,
+};
 pub use prefilter::{
     Location, MAX_POPULAR_SITES, PREFIX_BITS_RANGE, PopularSites, Prefilter, PrefilterApplied, PrefilterDelta,
     PrefilterError, PrefilterFormat, PrefilterState, ReadError, get_max_prefilter_delta_size, get_max_prefilter_size,

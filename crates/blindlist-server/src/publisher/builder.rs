@@ -5,13 +5,14 @@ use std::sync::Arc;
 use blindlist_protocol::messages::replication::Ballot;
 use blindlist_protocol::{ByteArray, Delegated, Digest, FilterDigests, Manifest, NodeSecret, Trust, VersionId};
 use blindlist_runtime::Random;
-use blindlist_table::{Change, Delta, PopularSites, Seed, Table, TableError};
+use blindlist_table::{Change, Delta, Metadata, PopularSites, Seed, Table, TableError, get_max_metadata_size};
 
-use super::publication::{Outcome, Publication, PublishError};
+use super::publication::{Outcome, Publication, PublishError, Request, RequestMode};
 use crate::replica::HistoryError;
 use crate::replica::agreement::SEED_EPOCH;
 use crate::replica::files::VersionFile;
 use crate::replica::list::{List, build_prefilter, describe_prefilter};
+use crate::replica::metadata::{MetadataDigests, VersionMetadata};
 use crate::replica::seed::{SeedProof, encode_seed_file};
 
 /// The seeds that are tried for one version. Within `max_records`, one failure is already rare.
@@ -46,7 +47,8 @@ pub fn create_seed_file(
 ) -> Result<Vec<u8>, PublishError> {
     let (trust, secret, random) = (Arc::new(trust.clone()), secret.clone(), random.fork());
     let mut builder = VersionBuilder { trust, secret, random, epoch: SEED_EPOCH, unix_seconds, popular_sites: None };
-    let (_, proposed) = builder.stage_publication(&mut None, Publication { changes, replace: true, dry_run: false })?;
+    let (_, proposed) =
+        builder.stage_publication(&mut None, Publication { changes, replace: true, dry_run: false }.into())?;
     let ProposedVersion { signed, bytes } = proposed.expect("only a dry run yields no version");
     let version = Some(signed.get_unverified().compute_id());
     let ballot = Ballot { generation: builder.trust.generation_digest(), epoch: SEED_EPOCH, version };
@@ -58,22 +60,31 @@ impl VersionBuilder {
     pub fn stage_publication(
         &mut self,
         list: &mut Option<List>,
-        publication: Publication,
+        request: Request,
     ) -> Result<(Outcome, Option<ProposedVersion>), PublishError> {
         let empty_table = Table::new(self.trust.geometry(), Seed::default());
         let table = list.as_ref().map_or(&empty_table, List::table);
-        let (delta, counts) = table.compute_delta(publication.changes, publication.replace)?;
+        let parent_metadata = list.as_ref().map(List::get_base_metadata).cloned().unwrap_or_default();
+        let edit = (request.planner)(table, &parent_metadata).map_err(PublishError::Rejected)?;
+        let (delta, counts) = table.compute_delta(edit.changes, edit.replace)?;
+        let metadata = parent_metadata.apply_changes(&edit.metadata_changes).map_err(HistoryError::from)?;
+        let size = metadata.get_encoded_size().max(edit.metadata_changes.len());
+        let max_size = get_max_metadata_size(self.trust.geometry());
+        if size > max_size {
+            return Err(PublishError::MetadataTooLarge { size, max_size });
+        }
+        let is_write = request.mode == RequestMode::Write;
         let outcome = Outcome {
-            version: list.as_ref().map_or(0, |list| list.get_base_id().number) + u64::from(!publication.dry_run),
+            version: list.as_ref().map_or(0, |list| list.get_base_id().number) + u64::from(is_write),
             added: counts.added,
             changed: counts.changed,
             removed: counts.removed,
             record_count: table.record_count() + counts.added - counts.removed,
         };
         let proposed = match list {
-            _ if publication.dry_run => None,
-            Some(list) => Some(self.stage_successor(list, &delta)?),
-            None => Some(self.stage_first_version(list, empty_table, delta)?),
+            _ if !is_write => None,
+            Some(list) => Some(self.stage_successor(list, &delta, metadata, &edit.metadata_changes)?),
+            None => Some(self.stage_first_version(list, empty_table, delta, metadata)?),
         };
         Ok((outcome, proposed))
     }
@@ -83,25 +94,46 @@ impl VersionBuilder {
         list: &mut Option<List>,
         mut table: Table,
         delta: Delta,
+        metadata: Metadata,
     ) -> Result<ProposedVersion, HistoryError> {
         self.try_seeds(None, |seed| Ok(table.apply_delta(&delta, seed).map(drop)?))?;
         drop(delta);
         let prefilter = build_prefilter(&self.trust, &table, &self.popular_sites.clone().unwrap_or_default())?;
         let filter = prefilter.as_ref().map(|state| describe_prefilter(state, None));
-        let signed = self.sign_manifest(VersionId::default(), &table, Digest::default(), filter);
-        let bytes = list.insert(List::new(table, prefilter, signed.clone())).encode_newest_file();
+        let digests = (!metadata.is_empty())
+            .then(|| MetadataDigests { changes: Digest::default(), contents: ByteArray(metadata.compute_digest()) });
+        let digest = digests.map(|digests| digests.compute_manifest_field()).unwrap_or_default();
+        let signed = self.sign_manifest(VersionId::default(), &table, digest, filter);
+        let metadata = VersionMetadata { contents: metadata, digests };
+        let bytes = list.insert(List::new(table, prefilter, metadata, signed.clone())).encode_newest_file();
         Ok(ProposedVersion { signed, bytes })
     }
 
-    fn stage_successor(&mut self, list: &mut List, delta: &Delta) -> Result<ProposedVersion, HistoryError> {
+    fn stage_successor(
+        &mut self,
+        list: &mut List,
+        delta: &Delta,
+        metadata: Metadata,
+        metadata_changes: &[u8],
+    ) -> Result<ProposedVersion, HistoryError> {
         let current_sites = list.get_base_prefilter().map(|state| state.popular_sites());
         let new_sites =
             self.popular_sites.clone().filter(|sites| current_sites.is_some_and(|current| current != sites));
         self.try_seeds(Some(list.table().seed()), |seed| list.stage_delta(delta, seed, new_sites.as_ref()))?;
         let (popular_sites, payload) = (&new_sites.map(|sites| sites.encode()).unwrap_or_default(), delta.as_bytes());
-        let digest = VersionFile::compute_delta_digest(popular_sites, payload);
+        let section = (!metadata.is_empty() || !metadata_changes.is_empty()).then_some(metadata_changes);
+        let changes = VersionFile::compute_delta_digest(popular_sites, payload, section);
+        let digests = section.map(|_| MetadataDigests { changes, contents: ByteArray(metadata.compute_digest()) });
+        let digest = digests.map_or(changes, |digests| digests.compute_manifest_field());
         let signed = self.sign_manifest(list.get_base_id(), list.table(), digest, list.describe_prefilter());
-        list.set_staged_file(&VersionFile { signed: signed.clone(), popular_sites, payload });
+        let file = VersionFile {
+            signed: signed.clone(),
+            popular_sites,
+            payload,
+            metadata_digests: digests,
+            metadata: metadata_changes,
+        };
+        list.set_staged_file(&file, VersionMetadata { contents: metadata, digests });
         Ok(ProposedVersion { signed, bytes: list.encode_newest_file() })
     }
 

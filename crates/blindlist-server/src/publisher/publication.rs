@@ -1,6 +1,6 @@
 //! The requests and results of the publisher's API.
 
-use blindlist_table::{Change, TableError};
+use blindlist_table::{Change, Metadata, Table, TableError};
 use serde::{Deserialize, Serialize};
 
 use crate::replica::HistoryError;
@@ -14,6 +14,48 @@ pub struct Publication {
     pub replace: bool,
     /// Whether the changes are only counted against the newest saved version.
     pub dry_run: bool,
+}
+
+/// The changes that a [`Request`] makes to the newest saved version.
+#[derive(Default)]
+pub struct Edit {
+    /// See [`Publication::changes`].
+    pub changes: Vec<Change>,
+    /// See [`Publication::replace`].
+    pub replace: bool,
+    /// The input of [`Metadata::apply_changes`].
+    pub metadata_changes: Vec<u8>,
+}
+
+/// Computes an [`Edit`] from the table and the metadata of the newest saved version, or returns why it is refused.
+pub type Planner = Box<dyn FnOnce(&Table, &Metadata) -> Result<Edit, String> + Send>;
+
+/// What becomes of the [`Edit`] of a [`Request`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestMode {
+    /// It is saved as a new version.
+    Write,
+    /// It is only counted, after all earlier requests.
+    DryRun,
+    /// It is only counted, ahead of the requests that wait.
+    Query,
+}
+
+/// A publication whose changes depend on the version that they apply to.
+pub struct Request {
+    /// Runs in a job, while no other version can be built.
+    pub planner: Planner,
+    /// What becomes of the planner's result.
+    pub mode: RequestMode,
+}
+
+impl From<Publication> for Request {
+    fn from(Publication { changes, replace, dry_run }: Publication) -> Self {
+        Self {
+            planner: Box::new(move |_, _| Ok(Edit { changes, replace, ..Edit::default() })),
+            mode: if dry_run { RequestMode::DryRun } else { RequestMode::Write },
+        }
+    }
 }
 
 /// Identifies a [`Publication`] within one publisher process.
@@ -41,6 +83,17 @@ pub enum PublishError {
     /// The resulting list does not fit the table.
     #[error("the list is refused: {0}")]
     Refused(#[from] TableError),
+    /// The request's planner returned this reason.
+    #[error("{0}")]
+    Rejected(String),
+    /// The metadata, or the change to it, exceeds what stores accept.
+    #[error("the feed state would take {size} bytes; the limit from max_records is {max_size}")]
+    MetadataTooLarge {
+        /// The encoded size.
+        size: usize,
+        /// See [`get_max_metadata_size`](blindlist_table::get_max_metadata_size).
+        max_size: usize,
+    },
     /// The version cannot be built for another reason.
     #[error("cannot build the version: {0}")]
     Build(#[from] HistoryError),

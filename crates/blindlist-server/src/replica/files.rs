@@ -7,7 +7,9 @@ use blindlist_protocol::{
     VersionKey, decode, decode_prefix, encode,
 };
 use blindlist_runtime::Disk;
-use blindlist_table::{PrefilterError, TableError};
+use blindlist_table::{Metadata, PrefilterError, TableError};
+
+use super::metadata::{MetadataDigests, VersionMetadata, has_metadata_section};
 
 const FORMAT_VERSION: u32 = 1;
 const CHECKSUM_SIZE: usize = 32;
@@ -158,32 +160,59 @@ pub(crate) struct VersionFile<'a> {
     pub popular_sites: &'a [u8],
     /// The encoded delta or table.
     pub payload: &'a [u8],
+    /// Present if the version has or changes metadata.
+    pub metadata_digests: Option<MetadataDigests>,
+    /// The encoded changes to the parent's metadata in a delta, and the whole metadata in a snapshot.
+    pub metadata: &'a [u8],
 }
 
 impl<'a> VersionFile<'a> {
-    /// Returns the value of [`Manifest::delta`] for a delta file with these parts.
-    pub fn compute_delta_digest(popular_sites: &[u8], payload: &[u8]) -> Digest {
-        Digest::compute(&[popular_sites, payload].map(|part| Digest::compute(part).0).concat())
+    /// Returns the digest of a delta file with these parts. Without metadata it is the value of [`Manifest::delta`].
+    pub fn compute_delta_digest(popular_sites: &[u8], payload: &[u8], metadata: Option<&[u8]>) -> Digest {
+        let parts = [popular_sites, payload].into_iter().chain(metadata);
+        Digest::compute(&parts.flat_map(|part| Digest::compute(part).0).collect::<Vec<_>>())
     }
 
     pub fn encode(&self, kind: FileKind) -> Vec<u8> {
-        seal_file(
-            kind.as_str(),
-            &[&encode(&(&self.signed, self.popular_sites.len())), self.popular_sites, self.payload],
-        )
+        let header = encode(&(&self.signed, self.popular_sites.len()));
+        let metadata_header = self.metadata_digests.map(|digests| encode(&(digests, self.metadata.len())));
+        let parts = [&header, &metadata_header.unwrap_or_default(), self.metadata, self.popular_sites, self.payload];
+        seal_file(kind.as_str(), &parts)
     }
 
     /// Checks the checksum, the signature and a delta's digest. Only the roots authenticate a snapshot's payload.
     pub fn decode(trust: &Trust, kind: FileKind, bytes: &'a [u8]) -> Result<Self, HistoryError> {
         let ((signed, popular_size), rest): ((Delegated<Manifest>, usize), _) =
             decode_prefix(open_file(kind.as_str(), bytes)?)?;
-        let Manifest { number, delta, .. } = *signed.verify_manifest(trust, BEFORE_ANY_EXPIRY)?;
-        let (popular_sites, payload) =
-            rest.split_at_checked(popular_size).ok_or(HistoryError::Mismatch { number, field: "size" })?;
+        let manifest = signed.verify_manifest(trust, BEFORE_ANY_EXPIRY)?;
+        let Manifest { number, delta, .. } = *manifest;
+        let split_part = |bytes: &'a [u8], size| {
+            bytes.split_at_checked(size).ok_or(HistoryError::Mismatch { number, field: "size" })
+        };
+        let (metadata_digests, (metadata, rest)) = if has_metadata_section(manifest) {
+            let ((digests, size), rest): ((MetadataDigests, usize), _) = decode_prefix(rest)?;
+            check_field(number, "metadata digest", digests.compute_manifest_field() == delta)?;
+            (Some(digests), split_part(rest, size)?)
+        } else {
+            (None, split_part(rest, 0)?)
+        };
+        let (popular_sites, payload) = split_part(rest, popular_size)?;
         if kind == FileKind::Delta {
-            check_field(number, "delta", Self::compute_delta_digest(popular_sites, payload) == delta)?;
+            let actual = Self::compute_delta_digest(popular_sites, payload, metadata_digests.map(|_| metadata));
+            check_field(number, "delta", actual == metadata_digests.map_or(delta, |digests| digests.changes))?;
         }
-        Ok(Self { signed, popular_sites, payload })
+        Ok(Self { signed, popular_sites, payload, metadata_digests, metadata })
+    }
+
+    /// Returns the version's metadata. `parent` is that of the parent for a delta file, and empty for a snapshot.
+    pub fn apply_metadata(&self, parent: &Metadata) -> Result<VersionMetadata, HistoryError> {
+        let contents = parent.apply_changes(self.metadata)?;
+        let is_expected = match self.metadata_digests {
+            Some(digests) => digests.contents.0 == contents.compute_digest(),
+            None => contents.is_empty(),
+        };
+        check_field(self.manifest().number, "metadata", is_expected)?;
+        Ok(VersionMetadata { contents, digests: self.metadata_digests })
     }
 
     /// Like [`decode`](Self::decode), for a file that must belong to `version`.

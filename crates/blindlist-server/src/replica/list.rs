@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 
 use blindlist_protocol::{ByteArray, Delegated, Digest, FilterDigests, Manifest, Trust, VersionId};
 use blindlist_table::{
-    Applied, Delta, PopularSites, PrefilterApplied, PrefilterState, SUBTABLE_COUNT, Seed, Table, TableDiff,
+    Applied, Delta, Metadata, PopularSites, PrefilterApplied, PrefilterState, SUBTABLE_COUNT, Seed, Table, TableDiff,
 };
 
 use super::files::{FileKind, HistoryError, VersionFile, check_field};
+use super::metadata::VersionMetadata;
 
 /// The saved versions whose table and prefilter differences are kept.
 pub(crate) const RECENT_VERSION_COUNT: u64 = 16;
@@ -28,6 +29,7 @@ struct StagedChange {
     signed: Option<Delegated<Manifest>>,
     /// The delta file, of which this node may have the only copy.
     file: Vec<u8>,
+    metadata: VersionMetadata,
 }
 
 /// What workers can obtain from a [`List`].
@@ -46,6 +48,7 @@ pub(crate) struct List {
     prefilter: Option<PrefilterState>,
     /// The version of the last step.
     base: Delegated<Manifest>,
+    base_metadata: VersionMetadata,
     /// Consecutive versions, never empty. An unsaved version 1 is a step too, since it has no parent to return to.
     steps: VecDeque<Step>,
     staged: Option<StagedChange>,
@@ -77,16 +80,21 @@ fn decode_popular_sites(file: &VersionFile<'_>) -> Result<Option<PopularSites>, 
 
 impl List {
     /// Returns the list whose contents `signed` describes.
-    pub fn new(table: Table, prefilter: Option<PrefilterState>, signed: Delegated<Manifest>) -> Self {
+    pub fn new(
+        table: Table,
+        prefilter: Option<PrefilterState>,
+        metadata: VersionMetadata,
+        signed: Delegated<Manifest>,
+    ) -> Self {
         let step = Step { id: signed.get_unverified().compute_id(), diff: None, filter_delta: None };
-        Self { table, prefilter, base: signed, steps: VecDeque::from([step]), staged: None }
+        Self { table, prefilter, base: signed, base_metadata: metadata, steps: VecDeque::from([step]), staged: None }
     }
 
     /// Rebuilds the table and the prefilter of a snapshot file, and checks them against its manifest.
     pub fn from_snapshot(trust: &Trust, file: &VersionFile<'_>) -> Result<Self, HistoryError> {
         let table = Table::decode_snapshot(trust.geometry(), file.payload)?;
         let prefilter = build_prefilter(trust, &table, &decode_popular_sites(file)?.unwrap_or_default())?;
-        let list = Self::new(table, prefilter, file.signed.clone());
+        let list = Self::new(table, prefilter, file.apply_metadata(&Metadata::default())?, file.signed.clone());
         list.check_contents(file.manifest())?;
         Ok(list)
     }
@@ -96,7 +104,15 @@ impl List {
         self.staged.is_none().then(|| {
             let popular_sites = self.prefilter.as_ref().map(|state| state.popular_sites().encode()).unwrap_or_default();
             let payload = &self.table.encode_snapshot();
-            VersionFile { signed: self.base.clone(), popular_sites: &popular_sites, payload }.encode(FileKind::Snapshot)
+            let (metadata_digests, metadata) = (self.base_metadata.digests, &self.base_metadata.contents.encode());
+            VersionFile {
+                signed: self.base.clone(),
+                popular_sites: &popular_sites,
+                payload,
+                metadata_digests,
+                metadata,
+            }
+            .encode(FileKind::Snapshot)
         })
     }
 
@@ -106,9 +122,10 @@ impl List {
         let manifest = file.manifest();
         let parent = self.get_base_id();
         check_field(manifest.number, "parent", manifest.parent == parent && manifest.number == parent.number + 1)?;
+        let metadata = file.apply_metadata(self.get_base_metadata())?;
         self.stage_delta(&Delta::decode(file.payload)?, &manifest.seed.0, decode_popular_sites(file)?.as_ref())?;
         self.check_contents(manifest).inspect_err(|_| self.discard_staged())?;
-        self.set_staged_file(file);
+        self.set_staged_file(file, metadata);
         Ok(())
     }
 
@@ -129,13 +146,15 @@ impl List {
             }
         };
         let filter_delta = prefilter.as_ref().map(|applied| applied.delta().encode());
-        self.staged = Some(StagedChange { table, prefilter, filter_delta, signed: None, file: Vec::new() });
+        let metadata = VersionMetadata::default();
+        self.staged = Some(StagedChange { table, prefilter, filter_delta, signed: None, file: Vec::new(), metadata });
         Ok(())
     }
 
-    pub fn set_staged_file(&mut self, file: &VersionFile<'_>) {
+    pub fn set_staged_file(&mut self, file: &VersionFile<'_>, metadata: VersionMetadata) {
         if let Some(staged) = &mut self.staged {
             (staged.signed, staged.file) = (Some(file.signed.clone()), file.encode(FileKind::Delta));
+            staged.metadata = metadata;
         }
     }
 
@@ -158,9 +177,11 @@ impl List {
 
     /// Makes the staged version, if any, the last step.
     pub fn commit_staged(&mut self) {
-        let Some(StagedChange { table, filter_delta, signed: Some(signed), .. }) = self.staged.take() else { return };
+        let Some(StagedChange { table, filter_delta, signed: Some(signed), metadata, .. }) = self.staged.take() else {
+            return;
+        };
         self.steps.push_back(Step { id: signed.get_unverified().compute_id(), diff: table.into_diff(), filter_delta });
-        self.base = signed;
+        (self.base, self.base_metadata) = (signed, metadata);
         if self.steps.len() as u64 > RECENT_VERSION_COUNT {
             self.steps.pop_front();
         }
@@ -203,6 +224,11 @@ impl List {
     /// Returns the prefilter of the last step, unless a version is staged.
     pub fn get_base_prefilter(&self) -> Option<&PrefilterState> {
         self.prefilter.as_ref().filter(|_| self.staged.is_none())
+    }
+
+    /// Returns the metadata of the last step.
+    pub fn get_base_metadata(&self) -> &Metadata {
+        &self.base_metadata.contents
     }
 
     pub fn get_base_id(&self) -> VersionId {

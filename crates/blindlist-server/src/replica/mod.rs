@@ -10,6 +10,7 @@ pub(crate) mod history;
 pub(crate) mod jobs;
 pub(crate) mod list;
 mod load;
+pub(crate) mod metadata;
 pub(crate) mod objects;
 pub(crate) mod peers;
 pub(crate) mod pipeline;

@@ -7,7 +7,7 @@ use blindlist_link::{Download, FrameWriter, Object};
 use blindlist_protocol::messages::replication::HistoryObject;
 use blindlist_protocol::{CertifiedManifest, Delegated, Manifest, Trust, VersionId, decode, decode_prefix, encode};
 use blindlist_runtime::{Disk, Task, Time};
-use blindlist_table::{PopularSites, get_max_delta_size, get_max_snapshot_size};
+use blindlist_table::{PopularSites, get_max_delta_size, get_max_metadata_size, get_max_snapshot_size};
 
 use super::files::{BEFORE_ANY_EXPIRY, FileKind, FileName, HistoryError, VersionFile, check_field};
 use super::history::History;
@@ -146,7 +146,8 @@ pub(crate) struct Transfer {
 impl Transfer {
     /// Returns `None` if `history` lacks a certificate that names one of the versions of `name`.
     pub fn new(trust: &Trust, history: &History, name: HistoryObject, now: Time) -> Option<Self> {
-        let file_overhead = PopularSites::MAX_ENCODED_SIZE + CertifiedManifest::MAX_SIZE;
+        let file_overhead =
+            PopularSites::MAX_ENCODED_SIZE + CertifiedManifest::MAX_SIZE + get_max_metadata_size(trust.geometry());
         let (max_size, versions) = match name {
             HistoryObject::Certificates { .. } => {
                 (HistoryObject::MAX_VERSION_COUNT as usize * CertifiedManifest::MAX_SIZE, Vec::new())

@@ -1,0 +1,40 @@
+//! The binding of the publisher's [`Metadata`] to a manifest.
+
+use blindlist_protocol::{Digest, Manifest};
+use blindlist_table::Metadata;
+use serde::{Deserialize, Serialize};
+
+/// Starts the `delta` field of a manifest whose files have a metadata section. The field is signed, so a peer cannot
+/// strip the section from a file.
+const MARKER: &[u8; 8] = b"metadata";
+
+/// The preimage of [`Manifest::delta`] in a version that has or changes metadata.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct MetadataDigests {
+    /// The digest of the parts of the delta file. It is zero in version 1.
+    pub changes: Digest,
+    /// The digest of the version's whole metadata.
+    pub contents: Digest,
+}
+
+impl MetadataDigests {
+    /// Returns the value of [`Manifest::delta`].
+    pub fn compute_manifest_field(&self) -> Digest {
+        let mut digest = Digest::compute(&[self.changes.0, self.contents.0].concat());
+        digest.0[..MARKER.len()].copy_from_slice(MARKER);
+        digest
+    }
+}
+
+/// The metadata of one version.
+#[derive(Default)]
+pub(crate) struct VersionMetadata {
+    pub contents: Metadata,
+    /// `None` if neither the version nor its parent has metadata.
+    pub digests: Option<MetadataDigests>,
+}
+
+/// Returns whether the files of `manifest` have a metadata section.
+pub(crate) fn has_metadata_section(manifest: &Manifest) -> bool {
+    manifest.delta.0.starts_with(MARKER)
+}

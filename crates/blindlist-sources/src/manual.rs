@@ -1,0 +1,105 @@
+//! Publications by a person or a program, as opposed to those of the feed directory.
+
+use blindlist_table::Change;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::rewrite::{Effect, Item, Resolver, Scope};
+use crate::{Hash, HeldEntry, HoldCause, Override, SourceError, Sources, Update};
+
+/// What the changes of a manual publication are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ManualMode {
+    /// Decisions on single entries.
+    Update,
+    /// The whole list.
+    Replace,
+    /// The whole list of an earlier version.
+    Rollback,
+}
+
+/// How to apply a manual publication.
+#[derive(Clone, Copy, Debug)]
+pub struct ManualOptions {
+    /// What the changes are.
+    pub mode: ManualMode,
+    /// Leaves out additions that cover a popular site.
+    pub hold_popular_sites: bool,
+    /// Records overrides even though no feed has been imported yet.
+    pub has_feed_directory: bool,
+}
+
+/// The additions that a manual publication leaves out.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct BlockedEntries {
+    /// The expressions that are on the allowlist.
+    pub allowlisted: Vec<String>,
+    /// The entries that cover a popular site or an allowlisted URL.
+    pub held: Vec<HeldEntry>,
+}
+
+impl Item for Change {
+    fn get_hash(&self) -> Hash {
+        self.hash()
+    }
+}
+
+impl Sources<'_> {
+    /// Applies `changes`, of which the last for each hash takes effect, so that no feed undoes them.
+    pub fn publish_manually(
+        &self,
+        mut changes: Vec<Change>,
+        options: ManualOptions,
+    ) -> Result<(Update, BlockedEntries), SourceError> {
+        let blocked = self.remove_blocked_additions(&mut changes, options.hold_popular_sites);
+        let replace = options.mode != ManualMode::Update;
+        if self.catalog.feeds.is_empty() && !options.has_feed_directory {
+            return Ok((Update { changes, replace, ..Update::default() }, blocked));
+        }
+        if replace {
+            // An entry that the new list shares with the saved one keeps its source.
+            changes = self.table.compute_delta(changes, true)?.0.iter_changes().collect();
+        } else {
+            changes.par_sort_by_key(Change::hash);
+        }
+        let update = self.rewrite_entries(&self.catalog, &changes, Scope::Items, |hash, changes, entry| {
+            let record = match changes.last() {
+                Some(Change::Upsert(record)) => Some(record.clone()),
+                _ if entry.listings.is_empty() && !self.is_listed(hash) => return Effect::Unchanged,
+                _ => None,
+            };
+            let is_permanent = match options.mode {
+                ManualMode::Update => true,
+                ManualMode::Replace => record.is_some() && record != entry.select_feed_record(hash),
+                ManualMode::Rollback => false,
+            };
+            entry.manual_override = Some(if is_permanent { Override::Manual } else { Override::Temporary });
+            Effect::Overwritten(record)
+        })?;
+        Ok((update, blocked))
+    }
+
+    fn remove_blocked_additions(&self, changes: &mut Vec<Change>, hold_popular_sites: bool) -> BlockedEntries {
+        let mut blocked = BlockedEntries::default();
+        if self.catalog.allowlist.is_empty() && !hold_popular_sites {
+            return blocked;
+        }
+        let resolver = Resolver::new(self, &self.catalog);
+        let applies = |held: &HeldEntry| hold_popular_sites || held.cause != HoldCause::PopularSite;
+        changes.retain(|change| {
+            let Change::Upsert(record) = change else { return true };
+            let hash = record.hash();
+            if let Some(expression) = self.catalog.allowlist.get(&hash) {
+                blocked.allowlisted.push(expression.clone());
+            } else if let Some(held) = resolver.find_hold(&hash).filter(|held| applies(held) && !self.is_listed(&hash))
+            {
+                blocked.held.push(held);
+            } else {
+                return true;
+            }
+            false
+        });
+        blocked
+    }
+}

@@ -1,0 +1,122 @@
+//! Reports on where entries come from.
+
+use blindlist_table::{METADATA_SHARD_COUNT, ThreatType};
+use blindlist_url::hash_expression;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::is_reserved_key;
+use crate::entry::Entry;
+use crate::{HoldCause, Override, SourceError, Sources, parse_url};
+
+/// One feed's record for an entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of a record")]
+pub struct FeedListing {
+    pub feed: String,
+    pub threat_type: ThreatType,
+    pub detail: String,
+}
+
+/// The sources of one entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EntrySources {
+    /// The entry's expression.
+    pub expression: String,
+    /// Whether the table has the entry.
+    pub is_listed: bool,
+    /// The feeds whose last good contents have it.
+    pub feeds: Vec<FeedListing>,
+    /// A person's publication or deletion that takes precedence over the feeds.
+    #[serde(rename = "override")]
+    pub manual_override: Option<Override>,
+    /// Whether it is on the allowlist.
+    pub is_allowlisted: bool,
+    /// Why it is held.
+    pub held: Option<HoldCause>,
+}
+
+/// The sources of the entries that match one URL.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UrlSources {
+    /// The URL as it was given.
+    pub url: String,
+    /// Its expressions that are listed or have a source.
+    pub entries: Vec<EntrySources>,
+}
+
+/// The entries on which the table does not simply follow the feeds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct EntryCounts {
+    /// Listed manually.
+    pub manual: u64,
+    /// Deleted manually.
+    pub deleted: u64,
+    /// Under an [`Override::Temporary`].
+    pub temporary: u64,
+    /// Listed without a known source.
+    pub unattributed: u64,
+    /// On the allowlist.
+    pub allowlisted: u64,
+}
+
+impl Sources<'_> {
+    /// Returns the sources of the entries that match `url`.
+    pub fn find_sources(&self, url: &str) -> Result<UrlSources, SourceError> {
+        let mut entries = Vec::new();
+        for expression in parse_url(url)?.get_expressions() {
+            let hash = hash_expression(&expression);
+            let value = self.metadata.get_value(&hash);
+            let (is_listed, is_allowlisted) = (self.is_listed(&hash), self.catalog.allowlist.contains_key(&hash));
+            if value.is_none() && !is_listed && !is_allowlisted {
+                continue;
+            }
+            let Entry { listings, manual_override } = Entry::decode(value.unwrap_or_default())?;
+            let feeds = self.catalog.feeds.iter().filter_map(|(name, feed)| {
+                let listing = listings.iter().find(|listing| listing.feed_id == feed.id)?;
+                Some(FeedListing {
+                    feed: name.clone(),
+                    threat_type: listing.threat_type,
+                    detail: listing.detail.into(),
+                })
+            });
+            let held = self.catalog.held.get(&hash).map(|held| held.cause.clone());
+            entries.push(EntrySources {
+                expression,
+                is_listed,
+                feeds: feeds.collect(),
+                manual_override,
+                is_allowlisted,
+                held,
+            });
+        }
+        Ok(UrlSources { url: url.to_owned(), entries })
+    }
+
+    /// Counts the entries by source. It reads the state of every entry.
+    pub fn count_entries(&self) -> Result<EntryCounts, SourceError> {
+        let count_shard = |index| {
+            let (mut counts, mut attributed_count) = (EntryCounts::default(), 0);
+            for (hash, value) in self.metadata.iter_shard(index).filter(|(key, _)| !is_reserved_key(key)) {
+                let is_listed = self.is_listed(hash);
+                attributed_count += u64::from(is_listed);
+                match Entry::decode(value)?.manual_override {
+                    Some(Override::Manual) if is_listed => counts.manual += 1,
+                    Some(Override::Manual) => counts.deleted += 1,
+                    Some(Override::Temporary) => counts.temporary += 1,
+                    None => {}
+                }
+            }
+            Ok((counts, attributed_count))
+        };
+        let shards =
+            (0..METADATA_SHARD_COUNT).into_par_iter().map(count_shard).collect::<Result<Vec<_>, SourceError>>()?;
+        Ok(EntryCounts {
+            manual: shards.iter().map(|(counts, _)| counts.manual).sum(),
+            deleted: shards.iter().map(|(counts, _)| counts.deleted).sum(),
+            temporary: shards.iter().map(|(counts, _)| counts.temporary).sum(),
+            unattributed: self.table.record_count() - shards.iter().map(|(_, count)| count).sum::<u64>(),
+            allowlisted: self.catalog.allowlist.len() as u64,
+        })
+    }
+}

@@ -1,0 +1,180 @@
+//! The pass over the entries that every operation uses, and the one rule that decides whether an entry is listed.
+
+use std::collections::HashMap;
+
+use blindlist_table::{
+    Change, METADATA_SHARD_COUNT, Record, ThreatType, get_metadata_shard_index, write_metadata_entry,
+};
+use blindlist_url::{CanonicalUrl, hash_expression};
+use rayon::prelude::*;
+
+use crate::catalog::{Catalog, is_reserved_key};
+use crate::entry::Entry;
+use crate::{Hash, HeldEntry, HoldCause, Override, SourceError, Sources, Update, parse_url};
+
+/// The input of an operation for one entry.
+pub(crate) trait Item: Sync {
+    fn get_hash(&self) -> Hash;
+}
+
+impl Item for Hash {
+    fn get_hash(&self) -> Hash {
+        *self
+    }
+}
+
+/// The entries that an operation visits.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Scope {
+    /// Those of its items.
+    Items,
+    /// Also all that have state.
+    AllEntries,
+}
+
+/// What an operation has done to one entry.
+#[expect(clippy::large_enum_variant, reason = "a value is never stored")]
+pub(crate) enum Effect {
+    Unchanged,
+    /// The entry's state has changed, and its record follows from it.
+    Changed,
+    /// As `Changed`, after a person has set or removed the record.
+    Overwritten(Option<Record>),
+}
+
+#[derive(Default)]
+struct ShardUpdate {
+    changes: Vec<Change>,
+    metadata_changes: Vec<u8>,
+    holds: Vec<(Hash, Option<HeldEntry>)>,
+}
+
+/// Decides the record of an entry under one catalog.
+pub(crate) struct Resolver<'a> {
+    sources: &'a Sources<'a>,
+    catalog: &'a Catalog,
+    /// The entries that would list an allowlisted URL.
+    allowlist_parents: HashMap<Hash, HeldEntry>,
+}
+
+impl<'a> Resolver<'a> {
+    pub fn new(sources: &'a Sources<'a>, catalog: &'a Catalog) -> Self {
+        let mut allowlist_parents = HashMap::new();
+        for allowed in catalog.allowlist.values() {
+            for expression in parse_url(&format!("http://{allowed}")).iter().flat_map(CanonicalUrl::get_expressions) {
+                let cause = HoldCause::CoversAllowlisted(allowed.clone());
+                allowlist_parents.insert(hash_expression(&expression), HeldEntry { expression, cause });
+            }
+        }
+        Self { sources, catalog, allowlist_parents }
+    }
+
+    /// Returns why `hash` must not become listed. A hold outlasts a change of the popular hosts.
+    pub fn find_hold(&self, hash: &Hash) -> Option<HeldEntry> {
+        let previous = self.catalog.held.get(hash).filter(|held| held.cause == HoldCause::PopularSite);
+        self.allowlist_parents.get(hash).or(previous).cloned().or_else(|| {
+            let expression = self.sources.popular_hosts.find_expression(hash)?.to_owned();
+            Some(HeldEntry { expression, cause: HoldCause::PopularSite })
+        })
+    }
+
+    /// Returns the new record of an entry whose record is `listed`, or why it is held. Ends obsolete overrides.
+    fn resolve_entry(
+        &self,
+        hash: &Hash,
+        entry: &mut Entry<'_>,
+        listed: Option<Record>,
+    ) -> Result<Option<Record>, HeldEntry> {
+        if self.catalog.allowlist.contains_key(hash) {
+            entry.manual_override = None;
+            return Ok(None);
+        }
+        let from_feeds = entry.select_feed_record(hash);
+        let is_typed = |record: &Record| record.threat_type() != ThreatType::Other;
+        match entry.manual_override {
+            Some(Override::Manual) => {
+                return Ok(listed
+                    .map(|manual| from_feeds.filter(|feed| is_typed(feed) && !is_typed(&manual)).unwrap_or(manual)));
+            }
+            Some(Override::Temporary) if from_feeds != listed => return Ok(listed),
+            Some(Override::Temporary) | None => entry.manual_override = None,
+        }
+        let is_addition = listed.is_none() && from_feeds.is_some();
+        is_addition.then(|| self.find_hold(hash)).flatten().map_or(Ok(from_feeds), Err)
+    }
+
+    fn rewrite_shard<T: Item>(
+        &self,
+        index: usize,
+        mut items: &'a [T],
+        scope: Scope,
+        edit: &impl Fn(&Hash, &'a [T], &mut Entry<'a>) -> Effect,
+    ) -> Result<ShardUpdate, SourceError> {
+        let mut update = ShardUpdate::default();
+        let mut stored = self.sources.metadata.iter_shard(index).filter(|(key, _)| !is_reserved_key(key)).peekable();
+        while scope == Scope::AllEntries || !items.is_empty() {
+            let next_hashes = items.first().map(T::get_hash).into_iter().chain(stored.peek().map(|(key, _)| **key));
+            let Some(hash) = next_hashes.min() else { break };
+            let old_value = stored.next_if(|(key, _)| **key == hash).map_or(&[][..], |(_, value)| value);
+            let entry_items;
+            (entry_items, items) = items.split_at(items.iter().take_while(|item| item.get_hash() == hash).count());
+            if scope == Scope::Items && entry_items.is_empty() {
+                continue;
+            }
+            let mut entry = Entry::decode(old_value)?;
+            let overwritten = match edit(&hash, entry_items, &mut entry) {
+                Effect::Unchanged => continue,
+                Effect::Changed => None,
+                Effect::Overwritten(record) => Some(record),
+            };
+            let old_record = self.sources.table.get_record(&hash);
+            let result = self.resolve_entry(&hash, &mut entry, overwritten.unwrap_or_else(|| old_record.clone()));
+            let (record, held) = result.map_or_else(|held| (None, Some(held)), |record| (record, None));
+            if record != old_record {
+                update.changes.push(record.map_or(Change::Delete(hash), Change::Upsert));
+            }
+            if held.as_ref() != self.catalog.held.get(&hash) {
+                update.holds.push((hash, held));
+            }
+            let value = entry.encode();
+            if value != old_value {
+                write_metadata_entry(&mut update.metadata_changes, &hash, &value);
+            }
+        }
+        Ok(update)
+    }
+}
+
+impl Sources<'_> {
+    /// Adopts `catalog`, and calls `edit` once for each entry in `scope` with its `items`, which are sorted by hash.
+    pub(crate) fn rewrite_entries<'a, T: Item>(
+        &'a self,
+        catalog: &'a Catalog,
+        items: &'a [T],
+        scope: Scope,
+        edit: impl Fn(&Hash, &'a [T], &mut Entry<'a>) -> Effect + Sync,
+    ) -> Result<Update, SourceError> {
+        if items.last().is_some_and(|item| is_reserved_key(&item.get_hash())) {
+            return Err(SourceError::ReservedHash);
+        }
+        let resolver = Resolver::new(self, catalog);
+        let find_start = |index| items.partition_point(|item| get_metadata_shard_index(&item.get_hash()) < index);
+        let shards = (0..METADATA_SHARD_COUNT)
+            .into_par_iter()
+            .map(|index| resolver.rewrite_shard(index, &items[find_start(index)..find_start(index + 1)], scope, &edit))
+            .collect::<Result<Vec<_>, _>>()?;
+
+        let (mut update, mut catalog) = (Update::default(), catalog.clone());
+        update.changes.reserve_exact(shards.iter().map(|shard| shard.changes.len()).sum());
+        for shard in shards {
+            update.changes.extend(shard.changes);
+            update.metadata_changes.extend(shard.metadata_changes);
+            for (hash, held) in shard.holds {
+                catalog.held.remove(&hash);
+                catalog.held.extend(held.map(|held| (hash, held)));
+            }
+        }
+        catalog.write_changes(&mut update.metadata_changes, &self.catalog);
+        Ok(update)
+    }
+}

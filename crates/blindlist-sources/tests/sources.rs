@@ -1,0 +1,262 @@
+//! Operations on a list and its metadata, without a cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindlist_sources::{
+    FeedAction, FeedBatch, FileVersion, ManualMode, ManualOptions, PopularHosts, SourceError, Sources, Update,
+};
+use blindlist_table::{Change, Geometry, Metadata, Record, Seed, Table, ThreatType};
+use blindlist_url::hash_expression;
+use proptest::collection::{btree_map, vec};
+use proptest::prelude::*;
+
+/// The threat type of each expression.
+type Contents = BTreeMap<String, ThreatType>;
+
+fn create_upserts(contents: &Contents) -> Vec<Change> {
+    let create_record = |(expression, threat_type): (&String, &ThreatType)| {
+        Record::new(hash_expression(expression), *threat_type, "").unwrap()
+    };
+    contents.iter().map(create_record).map(Change::Upsert).collect()
+}
+
+fn parse_contents(expressions: &str) -> Contents {
+    expressions.split_whitespace().map(|expression| (expression.to_owned(), ThreatType::Other)).collect()
+}
+
+struct List {
+    table: Table,
+    metadata: Metadata,
+    popular_hosts: PopularHosts,
+}
+
+impl List {
+    fn new(max_records: u64) -> Self {
+        let table = Table::new(Geometry::new(max_records).unwrap(), Seed::default());
+        Self { table, metadata: Metadata::default(), popular_hosts: PopularHosts::default() }
+    }
+
+    fn open_sources(&self) -> Sources<'_> {
+        Sources::open(&self.table, &self.metadata, &self.popular_hosts).unwrap()
+    }
+
+    fn apply_operation(
+        &mut self,
+        operation: impl FnOnce(Sources<'_>) -> Result<Update, SourceError>,
+    ) -> Result<(), SourceError> {
+        let update = operation(self.open_sources())?;
+        let (delta, _) = self.table.compute_delta(update.changes, update.replace).unwrap();
+        self.table.apply_delta(&delta, &Seed::default()).unwrap();
+        self.metadata = self.metadata.apply_changes(&update.metadata_changes).unwrap();
+        Ok(())
+    }
+
+    /// Returns the names of the refused feeds.
+    fn update_feeds(
+        &mut self,
+        create_action: fn(FileVersion) -> FeedAction,
+        feeds: &[(&str, Contents)],
+    ) -> Vec<String> {
+        let mut batch = FeedBatch::default();
+        for (name, contents) in feeds {
+            let file = FileVersion { entry_count: contents.len() as u64, ..FileVersion::default() };
+            batch.add_feed(name.to_string(), create_action(file), &create_upserts(contents));
+        }
+        let (update, refusals) = self.open_sources().update_feeds(&batch, 0).unwrap();
+        self.apply_operation(|_| Ok(update)).unwrap();
+        refusals.into_keys().collect()
+    }
+
+    fn set_feed(&mut self, name: &str, expressions: &str) {
+        assert_eq!(self.update_feeds(FeedAction::Accept, &[(name, parse_contents(expressions))]), [""; 0]);
+    }
+
+    fn publish_manually(&mut self, mode: ManualMode, changes: Vec<Change>) {
+        let options = ManualOptions { mode, hold_popular_sites: true, has_feed_directory: true };
+        self.apply_operation(|sources| Ok(sources.publish_manually(changes, options)?.0)).unwrap();
+    }
+
+    #[track_caller]
+    fn expect_contents(&self, expected: &Contents) {
+        let actual: BTreeSet<_> =
+            self.table.iter_records().map(|record| (record.hash(), record.threat_type())).collect();
+        let hashes = expected.iter().map(|(expression, threat_type)| (hash_expression(expression), *threat_type));
+        assert!(actual == hashes.collect(), "expected {expected:?}; the table has {} records", actual.len());
+    }
+
+    #[track_caller]
+    fn expect_entries(&self, expressions: &str) {
+        self.expect_contents(&parse_contents(expressions));
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Operation {
+    Import(u8, Contents),
+    Accept(u8, Contents),
+    Remove(u8),
+    Allow(String),
+    Disallow(String),
+    Upsert(String),
+    Delete(String),
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation> {
+    let expression = || (0..12u8).prop_map(|index| format!("host-{index}.example/"));
+    let contents = || btree_map(expression(), prop::sample::select(ThreatType::ALL.to_vec()), 1..12);
+    prop_oneof![
+        5 => (0..3u8, contents()).prop_map(|(feed, contents)| Operation::Import(feed, contents)),
+        1 => (0..3u8, contents()).prop_map(|(feed, contents)| Operation::Accept(feed, contents)),
+        1 => (0..3u8).prop_map(Operation::Remove),
+        1 => expression().prop_map(Operation::Allow),
+        1 => expression().prop_map(Operation::Disallow),
+        1 => expression().prop_map(Operation::Upsert),
+        1 => expression().prop_map(Operation::Delete),
+    ]
+}
+
+/// Computes the list from all of its sources, without increments.
+#[derive(Default)]
+struct Model {
+    /// The peak count and the contents of each feed.
+    feeds: BTreeMap<u8, (usize, Contents)>,
+    /// Whether each entry was published or deleted.
+    manual: BTreeMap<String, bool>,
+    allowlist: BTreeSet<String>,
+}
+
+impl Model {
+    fn compute_contents(&self) -> Contents {
+        let mut entries: Vec<_> = self.feeds.values().flat_map(|(_, contents)| contents.clone()).collect();
+        entries.sort_by_key(|entry| std::cmp::Reverse(entry.1));
+        entries.extend(self.manual.keys().map(|expression| (expression.clone(), ThreatType::Unwanted)));
+        entries.retain(|(expression, _)| {
+            !self.allowlist.contains(expression) && self.manual.get(expression) != Some(&false)
+        });
+        entries.into_iter().collect()
+    }
+
+    fn apply_operation(&mut self, list: &mut List, operation: Operation) {
+        match operation {
+            Operation::Import(feed, contents) => {
+                list.update_feeds(FeedAction::Import, &[(&feed.to_string(), contents.clone())]);
+                let (peak_count, kept) = self.feeds.entry(feed).or_default();
+                if 5 * contents.len() >= 4 * *peak_count || contents.len() + 1 >= *peak_count {
+                    kept.clear();
+                }
+                *peak_count = contents.len().max(*peak_count);
+                kept.extend(contents);
+            }
+            Operation::Accept(feed, contents) => {
+                list.update_feeds(FeedAction::Accept, &[(&feed.to_string(), contents.clone())]);
+                self.feeds.insert(feed, (contents.len(), contents));
+            }
+            Operation::Remove(feed) => {
+                list.update_feeds(|_| FeedAction::Remove, &[(&feed.to_string(), Contents::new())]);
+                self.feeds.remove(&feed);
+            }
+            Operation::Allow(url) => {
+                list.apply_operation(|sources| sources.allow_urls(std::slice::from_ref(&url))).unwrap();
+                self.manual.remove(&url);
+                self.allowlist.insert(url);
+            }
+            Operation::Disallow(url) => {
+                let result = list.apply_operation(|sources| sources.disallow_urls(std::slice::from_ref(&url)));
+                assert_eq!(result.is_ok(), self.allowlist.remove(&url) || self.manual.get(&url) == Some(&false));
+                self.manual.retain(|expression, is_listed| *is_listed || *expression != url);
+            }
+            Operation::Upsert(url) => {
+                list.publish_manually(
+                    ManualMode::Update,
+                    create_upserts(&[(url.clone(), ThreatType::Unwanted)].into()),
+                );
+                self.manual.extend((!self.allowlist.contains(&url)).then_some((url, true)));
+            }
+            Operation::Delete(url) => {
+                list.publish_manually(ManualMode::Update, vec![Change::Delete(hash_expression(&url))]);
+                self.manual.extend(self.compute_contents().contains_key(&url).then_some((url, false)));
+            }
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::with_cases(48) })]
+
+    #[test]
+    fn list_equals_a_model_after_every_operation(operations in vec(generate_operation(), 1..30)) {
+        let (mut list, mut model) = (List::new(100), Model::default());
+        for operation in operations {
+            model.apply_operation(&mut list, operation);
+            list.expect_contents(&model.compute_contents());
+        }
+    }
+}
+
+#[test]
+fn rollback_lasts_until_the_feeds_agree_or_are_reset() {
+    let mut list = List::new(100);
+    list.set_feed("feed", "kept.test/ bad-1.test/ bad-2.test/");
+    list.publish_manually(ManualMode::Rollback, create_upserts(&parse_contents("kept.test/ old-1.test/ old-2.test/")));
+    list.set_feed("feed", "kept.test/ bad-1.test/ bad-2.test/ new.test/");
+    list.expect_entries("kept.test/ old-1.test/ old-2.test/ new.test/");
+    list.set_feed("feed", "old-1.test/ bad-2.test/");
+    list.set_feed("feed", "bad-1.test/ bad-2.test/");
+    list.expect_entries("bad-1.test/ old-2.test/");
+
+    list.publish_manually(ManualMode::Update, create_upserts(&parse_contents("manual.test/")));
+    list.apply_operation(|sources| sources.reset_to_feeds()).unwrap();
+    list.expect_entries("bad-1.test/ bad-2.test/ manual.test/");
+}
+
+#[test]
+fn replacement_keeps_its_own_entries_and_leaves_the_others_to_their_feeds() {
+    let mut list = List::new(100);
+    list.set_feed("feed", "shared.test/ omitted.test/");
+    list.publish_manually(ManualMode::Replace, create_upserts(&parse_contents("shared.test/ own.test/")));
+    list.set_feed("feed", "omitted.test/ own.test/");
+    list.set_feed("feed", "omitted.test/");
+    list.expect_entries("own.test/");
+}
+
+#[test]
+fn unattributed_record_stays_until_a_feed_lists_and_drops_it() {
+    let mut list = List::new(100);
+    let changes = create_upserts(&parse_contents("seed-1.test/ seed-2.test/"));
+    list.apply_operation(|_| Ok(Update { changes, ..Update::default() })).unwrap();
+    list.set_feed("feed", "seed-1.test/");
+    assert_eq!(list.open_sources().count_entries().unwrap().unattributed, 1);
+    list.set_feed("feed", "new.test/");
+    list.expect_entries("seed-2.test/ new.test/");
+}
+
+#[test]
+fn feed_that_overfills_the_list_is_refused_alone() {
+    let mut list = List::new(4);
+    list.set_feed("large", "a.test/");
+    let feeds = [("large", parse_contents("b.test/ c.test/ d.test/ e.test/")), ("small", parse_contents("f.test/"))];
+    assert_eq!(list.update_feeds(FeedAction::Import, &feeds), ["large"]);
+    list.expect_entries("a.test/ f.test/");
+}
+
+#[test]
+fn parent_of_an_allowlisted_url_is_held_until_that_url_is_disallowed() {
+    let (mut list, urls) = (List::new(100), ["https://www.site.test/page?a=1".to_owned()]);
+    list.apply_operation(|sources| sources.allow_urls(&urls)).unwrap();
+    list.set_feed("feed", "site.test/ site.test/other");
+    list.publish_manually(ManualMode::Update, create_upserts(&parse_contents("www.site.test/page")));
+    list.expect_entries("site.test/other");
+    let error = list.apply_operation(|sources| sources.accept_entry("site.test")).unwrap_err();
+    assert!(matches!(error, SourceError::CoversAllowlisted { .. }), "{error}");
+    list.apply_operation(|sources| sources.disallow_urls(&urls)).unwrap();
+    list.expect_entries("site.test/ site.test/other");
+    assert_eq!(list.open_sources().list_held_entries(), []);
+}
+
+#[test]
+fn manual_entry_without_a_threat_type_takes_that_of_a_feed() {
+    let (mut list, contents) = (List::new(100), Contents::from([("a.test/".to_owned(), ThreatType::Malware)]));
+    list.update_feeds(FeedAction::Import, &[("feed", contents.clone())]);
+    list.publish_manually(ManualMode::Update, create_upserts(&parse_contents("a.test/")));
+    list.expect_contents(&contents);
+}

@@ -1,0 +1,198 @@
+//! A key-value map that is replicated with each version. Only publishers interpret its values.
+
+use std::sync::Arc;
+
+use crate::encoding::{DecodeError, Reader};
+use crate::geometry::Geometry;
+use crate::parallel;
+
+/// The number of shards of a [`Metadata`] map. A change copies and hashes only the shards that it affects.
+pub const METADATA_SHARD_COUNT: usize = 1 << 12;
+/// A value size of at least this is encoded as this byte and a `u32`.
+const LONG_SIZE_MARKER: u8 = u8::MAX;
+
+/// A key of the map. Keys are uniformly distributed hashes, apart from a few constants.
+pub type MetadataKey = [u8; 32];
+
+/// Returns the largest encoded size of the metadata of a list with `geometry`, and of one change to it.
+pub fn get_max_metadata_size(geometry: Geometry) -> usize {
+    (16 << 20) + 320 * geometry.max_records() as usize
+}
+
+/// Returns the index of the shard that holds `key`. It does not decrease as `key` increases.
+pub fn get_metadata_shard_index(key: &MetadataKey) -> usize {
+    usize::from(u16::from_be_bytes([key[0], key[1]])) * METADATA_SHARD_COUNT / (1 << 16)
+}
+
+/// Appends one entry to encoded changes, whose keys must increase. An empty `value` removes the key.
+pub fn write_metadata_entry(output: &mut Vec<u8>, key: &MetadataKey, value: &[u8]) {
+    output.extend_from_slice(key);
+    match u8::try_from(value.len()) {
+        Ok(size) if size < LONG_SIZE_MARKER => output.push(size),
+        _ => {
+            output.push(LONG_SIZE_MARKER);
+            output.extend(u32::try_from(value.len()).expect("a value is under 4 GiB").to_le_bytes());
+        }
+    }
+    output.extend_from_slice(value);
+}
+
+fn read_entry<'a>(reader: &mut Reader<'a>) -> Result<(&'a MetadataKey, &'a [u8]), DecodeError> {
+    let key = reader.read_array()?;
+    let size = match reader.read_u8()? {
+        LONG_SIZE_MARKER => reader.read_u32()? as usize,
+        size => size.into(),
+    };
+    Ok((key, reader.read_bytes(size)?))
+}
+
+/// Iterates over entries that have been validated.
+fn iter_entries(bytes: &[u8]) -> impl Iterator<Item = (&MetadataKey, &[u8])> {
+    let mut reader = Reader(bytes);
+    std::iter::from_fn(move || read_entry(&mut reader).ok())
+}
+
+struct Shard {
+    bytes: Box<[u8]>,
+    digest: [u8; 32],
+}
+
+impl Shard {
+    /// Returns `bytes` with `changes` applied, or `None` if no entry remains.
+    fn merge_changes(bytes: &[u8], changes: &[u8]) -> Option<Self> {
+        let mut merged = Vec::with_capacity(bytes.len() + changes.len());
+        let mut entries = iter_entries(bytes).peekable();
+        for (changed_key, new_value) in iter_entries(changes) {
+            while let Some((key, value)) = entries.next_if(|(key, _)| *key < changed_key) {
+                write_metadata_entry(&mut merged, key, value);
+            }
+            entries.next_if(|(key, _)| *key == changed_key);
+            if !new_value.is_empty() {
+                write_metadata_entry(&mut merged, changed_key, new_value);
+            }
+        }
+        entries.for_each(|(key, value)| write_metadata_entry(&mut merged, key, value));
+        (!merged.is_empty()).then(|| Self { digest: blake3::hash(&merged).into(), bytes: merged.into() })
+    }
+}
+
+/// An immutable sorted map from keys to non-empty values. Clones and successors share their unchanged shards.
+#[derive(Clone, Default)]
+pub struct Metadata {
+    /// Empty for the empty map.
+    shards: Vec<Option<Arc<Shard>>>,
+}
+
+impl Metadata {
+    /// Returns whether the map has no entry.
+    pub fn is_empty(&self) -> bool {
+        self.shards.is_empty()
+    }
+
+    /// Returns the value of `key`.
+    pub fn get_value(&self, key: &MetadataKey) -> Option<&[u8]> {
+        self.iter_shard(get_metadata_shard_index(key)).find(|entry| entry.0 == key).map(|entry| entry.1)
+    }
+
+    /// Returns the entries of the shard `index` in key order.
+    pub fn iter_shard(&self, index: usize) -> impl Iterator<Item = (&MetadataKey, &[u8])> {
+        iter_entries(self.get_shard_bytes(index))
+    }
+
+    fn get_shard_bytes(&self, index: usize) -> &[u8] {
+        self.shards.get(index).and_then(Option::as_ref).map_or(&[], |shard| &shard.bytes)
+    }
+
+    /// Returns the map that results from `changes`, a sequence of [`write_metadata_entry`] outputs.
+    pub fn apply_changes(&self, changes: &[u8]) -> Result<Self, DecodeError> {
+        if changes.is_empty() {
+            return Ok(self.clone());
+        }
+        let mut shard_sizes = vec![0; METADATA_SHARD_COUNT];
+        let (mut reader, mut previous_key, mut entry_count) = (Reader(changes), None, 0);
+        while !reader.0.is_empty() {
+            let remaining_size = reader.0.len();
+            let (key, _) = read_entry(&mut reader)?;
+            if previous_key.replace(key) >= Some(key) {
+                return Err(DecodeError::Invalid("metadata keys are not strictly increasing"));
+            }
+            shard_sizes[get_metadata_shard_index(key)] += remaining_size - reader.0.len();
+            entry_count += 1;
+        }
+        let mut reader = Reader(changes);
+        let shard_changes = shard_sizes.iter().map(|&size| reader.read_bytes(size)).collect::<Result<Vec<_>, _>>()?;
+        let shards = parallel::map_indices(METADATA_SHARD_COUNT, parallel::is_large(entry_count), |index| {
+            match shard_changes[index] {
+                [] => self.shards.get(index).cloned().flatten(),
+                changes => Shard::merge_changes(self.get_shard_bytes(index), changes).map(Arc::new),
+            }
+        });
+        Ok(if shards.iter().all(Option::is_none) { Self::default() } else { Self { shards } })
+    }
+
+    /// Returns the size of [`Metadata::encode`].
+    pub fn get_encoded_size(&self) -> usize {
+        self.shards.iter().flatten().map(|shard| shard.bytes.len()).sum()
+    }
+
+    /// Returns the changes that turn the empty map into this one.
+    pub fn encode(&self) -> Vec<u8> {
+        self.shards.iter().flatten().map(|shard| &shard.bytes[..]).collect::<Vec<_>>().concat()
+    }
+
+    /// Returns the BLAKE3 hash of the BLAKE3 hashes of the non-empty shards. It depends only on the entries.
+    pub fn compute_digest(&self) -> [u8; 32] {
+        let digests: Vec<_> = self.shards.iter().flatten().map(|shard| shard.digest).collect();
+        blake3::hash(digests.as_flattened()).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::collection::{btree_map, vec};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn encode_map(map: &BTreeMap<MetadataKey, Vec<u8>>) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        map.iter().for_each(|(key, value)| write_metadata_entry(&mut bytes, key, value));
+        bytes
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::with_cases(64) })]
+
+        #[test]
+        fn changes_match_a_model_and_the_digest_depends_only_on_the_entries(
+            steps in vec(btree_map(0..24u8, prop::sample::select(vec![0, 0, 1, 254, 255, 256]), 0..12), 1..8),
+        ) {
+            let (mut metadata, mut model) = (Metadata::default(), BTreeMap::new());
+            for step in steps {
+                let create_key = |id: u8| std::array::from_fn(|index| if index < 2 { id / 8 * 127 } else { id });
+                let changes: BTreeMap<_, _> = step.iter().map(|(&id, &size)| (create_key(id), vec![id; size])).collect();
+                let (previous_model, previous_digest) = (model.clone(), metadata.compute_digest());
+                metadata = metadata.apply_changes(&encode_map(&changes)).unwrap();
+                model.extend(changes.clone());
+                model.retain(|_, value| !value.is_empty());
+                for key in changes.keys() {
+                    prop_assert_eq!(metadata.get_value(key), model.get(key).map(Vec::as_slice));
+                }
+                prop_assert_eq!(metadata.encode(), encode_map(&model));
+                prop_assert_eq!(metadata.is_empty(), model.is_empty());
+                prop_assert_eq!(metadata.compute_digest() == previous_digest, model == previous_model);
+                let decoded = Metadata::default().apply_changes(&metadata.encode()).unwrap();
+                prop_assert_eq!(decoded.compute_digest(), metadata.compute_digest());
+            }
+        }
+    }
+
+    #[test]
+    fn truncated_and_unsorted_changes_are_errors() {
+        let bytes = encode_map(&BTreeMap::from([([1; 32], vec![7; 300])]));
+        assert!((1..bytes.len()).all(|size| Metadata::default().apply_changes(&bytes[..size]).is_err()));
+        assert!(Metadata::default().apply_changes(&bytes.repeat(2)).is_err());
+    }
+}
