@@ -16,8 +16,9 @@ fn main() -> io::Result<ExitCode> {
     let mode = if has_flag("--update") { ImportMode::Update } else { ImportMode::Replace };
     let paths: Vec<PathBuf> = paths.into_iter().map(PathBuf::from).collect();
 
+    let options = ImportOptions { max_skipped_samples: 1_000_000, ..ImportOptions::new(mode, 1 << 24) };
     let start_time = Instant::now();
-    let import = match import_files(&paths, &ImportOptions::new(mode, 1 << 24), &|_| {}) {
+    let import = match import_files(&paths, &options, &|_| {}) {
         Ok(import) => import,
         Err(error) => {
             eprintln!("refused: {error}");

@@ -4,26 +4,30 @@ use std::path::Path;
 
 use rayon::prelude::*;
 
-use crate::entry::{Entry, EntryBuffer};
-use crate::{FeedFormat, FileSummary, Import, ImportError, ImportMode, ImportOptions, RefusalReason, SkippedEntry};
+use crate::entry::{Counts, EntryBuffer, Exceptions, Position};
+use crate::entry_set::EntrySet;
+use crate::{
+    FeedFormat, FileSummary, Import, ImportError, ImportMode, ImportOptions, RefusalReason, SkipReason, SkippedEntry,
+};
 
 /// Bytes that are read between two parallel parses. Bounds the memory for unparsed input.
 const BATCH_BYTES: usize = 8 << 20;
 
+/// Error text is a host and a sentence, or a sentence and one or two links. A plain list with an unreadable line needs
+/// this many other entries, and one more below a title.
+const MIN_PLAIN_TEXT_ENTRIES: u64 = 2;
+
 /// The state of an import across its files.
 pub(crate) struct Collector<'a> {
     options: &'a ImportOptions,
-    /// Entries with equal hashes are in input order.
-    entries: Vec<Entry>,
-    /// Length of `entries` after the last call of `remove_duplicates`.
-    distinct_count: usize,
+    entries: EntrySet,
     skipped: Vec<SkippedEntry>,
     files: Vec<FileSummary>,
 }
 
 impl<'a> Collector<'a> {
     pub fn new(options: &'a ImportOptions) -> Self {
-        Self { options, entries: Vec::new(), distinct_count: 0, skipped: Vec::new(), files: Vec::new() }
+        Self { options, entries: EntrySet::default(), skipped: Vec::new(), files: Vec::new() }
     }
 
     /// Starts a file whose items (blocks of lines, records or elements) are parsed by `parse_item`.
@@ -34,48 +38,33 @@ impl<'a> Collector<'a> {
         parse_item: &'b ParseItem<'b, Item>,
     ) -> FileCollector<'a, 'b, Item> {
         let summary = FileSummary { file: file.to_owned(), format, entry_count: 0, skipped_count: 0 };
-        FileCollector { collector: self, parse_item, batch: Vec::new(), batch_bytes: 0, summary, first_skipped: None }
+        FileCollector {
+            collector: self,
+            parse_item,
+            batch: Vec::new(),
+            batch_bytes: 0,
+            summary,
+            entries: EntrySet::default(),
+            exceptions: Exceptions::default(),
+            counts: Counts::default(),
+            first_skipped: None,
+            first_unreadable: None,
+            has_title: false,
+        }
     }
 
-    pub fn finish_import(mut self) -> Result<Import, ImportError> {
-        let result = if self.files.is_empty() { Err(RefusalReason::NoFiles) } else { self.remove_duplicates() };
-        result.map_err(|reason| ImportError { file: None, reason })?;
+    pub fn finish_import(self) -> Result<Import, ImportError> {
+        let max_records = self.options.max_records;
+        let changes =
+            if self.files.is_empty() { Err(RefusalReason::NoFiles) } else { self.entries.into_changes(max_records) };
+        let changes = changes.map_err(|reason| ImportError { file: None, reason })?;
         Ok(Import {
-            duplicate_count: self.files.iter().map(|file| file.entry_count).sum::<u64>() - self.entries.len() as u64,
-            changes: self.entries.into_par_iter().map(Entry::into_change).collect(),
+            duplicate_count: self.files.iter().map(|file| file.entry_count).sum::<u64>() - changes.len() as u64,
+            changes,
             skipped: self.skipped,
             skipped_count: self.files.iter().map(|file| file.skipped_count).sum(),
             files: self.files,
         })
-    }
-
-    /// Keeps memory proportional to `max_records` and refuses an oversized list before its end. Requiring growth by
-    /// half between two sorts keeps the total work linear for a list with many duplicates.
-    fn enforce_max_records(&mut self) -> Result<(), RefusalReason> {
-        let length = self.entries.len();
-        if length as u64 > self.options.max_records && length > self.distinct_count + self.distinct_count / 2 {
-            self.remove_duplicates()?;
-        }
-        Ok(())
-    }
-
-    /// Sorts by hash, keeps one entry of each hash, and checks the counts against `max_records`.
-    fn remove_duplicates(&mut self) -> Result<(), RefusalReason> {
-        let get_prefix = |entry: &Entry| entry.hash.first_chunk().map(|&prefix| u64::from_be_bytes(prefix));
-        self.entries.par_sort_by(|a, b| get_prefix(a).cmp(&get_prefix(b)).then_with(|| a.hash.cmp(&b.hash)));
-        self.entries.dedup_by(|later, kept| {
-            let is_duplicate = later.hash == kept.hash;
-            if is_duplicate && later.supersedes(kept) {
-                std::mem::swap(later, kept);
-            }
-            is_duplicate
-        });
-        self.distinct_count = self.entries.len();
-
-        let upsert_count = self.entries.par_iter().filter(|entry| entry.threat_type.is_some()).count();
-        let entry_count = upsert_count.max(self.distinct_count - upsert_count) as u64;
-        let max_records = self.options.max_records;
-        if entry_count > max_records { Err(RefusalReason::TooManyRecords { entry_count, max_records }) } else { Ok(()) }
     }
 }
 
@@ -88,7 +77,14 @@ pub(crate) struct FileCollector<'a, 'b, Item> {
     batch: Vec<Item>,
     batch_bytes: usize,
     summary: FileSummary,
-    first_skipped: Option<SkippedEntry>,
+    /// Apart from the other files' entries, which this file's exceptions do not cancel.
+    entries: EntrySet,
+    exceptions: Exceptions,
+    counts: Counts,
+    first_skipped: Option<(Position, SkipReason)>,
+    first_unreadable: Option<(Position, SkipReason)>,
+    /// Whether a plain list starts with an unreadable line.
+    pub has_title: bool,
 }
 
 impl<Item: Sync> FileCollector<'_, '_, Item> {
@@ -101,18 +97,41 @@ impl<Item: Sync> FileCollector<'_, '_, Item> {
 
     pub fn finish_file(mut self) -> Result<(), RefusalReason> {
         self.parse_batch()?;
-        if self.summary.entry_count == 0 {
-            if let Some(SkippedEntry { line, reason, .. }) = self.first_skipped {
-                return Err(RefusalReason::NoValidEntry { skipped_count: self.summary.skipped_count, line, reason });
+        let cancelled_hashes = std::mem::take(&mut self.exceptions).into_cancelled_hashes();
+        let cancelled_count = self.entries.remove_hashes(&cancelled_hashes);
+        self.summary.entry_count -= cancelled_count;
+        self.summary.skipped_count = self.counts.skipped + cancelled_count;
+        self.check_counts()?;
+        self.collector.files.push(self.summary);
+        self.collector.entries.append_set(self.entries);
+        self.collector.entries.enforce_max_records(self.collector.options.max_records)
+    }
+
+    /// Refuses a file that is ambiguous, empty or mostly unreadable.
+    fn check_counts(&self) -> Result<(), RefusalReason> {
+        let FileSummary { format, entry_count, skipped_count, .. } = self.summary;
+        let total_count = entry_count + skipped_count;
+        let title_count = u64::from(self.has_title);
+        if 2 * self.counts.multi_column > total_count.saturating_sub(title_count) {
+            return Err(RefusalReason::NoUrlColumn);
+        }
+        if entry_count == 0 {
+            if let Some((Position { line, .. }, reason)) = self.first_unreadable.or(self.first_skipped) {
+                return Err(RefusalReason::NoValidEntry { skipped_count, line, reason });
             }
             // Only a complete `[]` shows that the author meant "no changes".
             let options = self.collector.options;
-            let may_be_empty = options.allow_empty_update || self.summary.format == FeedFormat::JsonArray;
+            let may_be_empty = options.allow_empty_update || format == FeedFormat::JsonArray;
             if options.mode == ImportMode::Replace || !may_be_empty {
                 return Err(RefusalReason::Empty);
             }
         }
-        self.collector.files.push(self.summary);
+        let Some((Position { line, .. }, reason)) = self.first_unreadable else { return Ok(()) };
+        let unreadable_count = self.counts.unreadable;
+        let min_count = if format == FeedFormat::PlainText { MIN_PLAIN_TEXT_ENTRIES + title_count } else { 0 };
+        if total_count - unreadable_count < unreadable_count.max(min_count) {
+            return Err(RefusalReason::MostlyUnreadable { unreadable_count, total_count, line, reason });
+        }
         Ok(())
     }
 
@@ -126,7 +145,7 @@ impl<Item: Sync> FileCollector<'_, '_, Item> {
         self.batch.clear();
         self.batch_bytes = 0;
         buffers.into_iter().try_for_each(|buffer| self.merge_buffer(buffer))?;
-        self.collector.enforce_max_records()
+        self.entries.enforce_max_records(options.max_records)
     }
 
     fn merge_buffer(&mut self, mut buffer: EntryBuffer<'_>) -> Result<(), RefusalReason> {
@@ -134,8 +153,13 @@ impl<Item: Sync> FileCollector<'_, '_, Item> {
             return Err(reason);
         }
         self.summary.entry_count += buffer.entries.len() as u64;
-        self.summary.skipped_count += buffer.skipped_count;
-        self.collector.entries.append(&mut buffer.entries);
+        self.entries.append_entries(buffer.entries);
+        self.exceptions.append(&mut buffer.exceptions);
+        self.counts.skipped += buffer.counts.skipped;
+        self.counts.unreadable += buffer.counts.unreadable;
+        self.counts.multi_column += buffer.counts.multi_column;
+        self.first_skipped = self.first_skipped.or(buffer.skipped.first().copied());
+        self.first_unreadable = self.first_unreadable.or(buffer.first_unreadable);
 
         let skipped = buffer.skipped.iter().map(|&(position, reason)| SkippedEntry {
             file: self.summary.file.clone(),
@@ -143,7 +167,6 @@ impl<Item: Sync> FileCollector<'_, '_, Item> {
             element_index: position.element_index,
             reason,
         });
-        self.first_skipped = self.first_skipped.take().or_else(|| skipped.clone().next());
         let remaining_count = buffer.options.max_skipped_samples - self.collector.skipped.len();
         self.collector.skipped.extend(skipped.take(remaining_count));
         Ok(())

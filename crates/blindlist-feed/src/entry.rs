@@ -1,11 +1,13 @@
 //! Validates the fields that a format parser extracted and turns them into hashed entries.
 
+use std::collections::HashSet;
+
 use blindlist_table::{Change, MAX_DETAIL_SIZE, Record, ThreatType};
 use blindlist_url::{CanonicalUrl, hash_expression};
 use serde::de::DeserializeOwned;
 use serde::de::value::{Error as ValueError, StrDeserializer};
 
-use crate::location::{covers_public_suffix, parse_location, trim_padding};
+use crate::location::{covers_public_suffix, is_local_host, parse_location, trim_padding};
 use crate::{ImportMode, ImportOptions, Operation, RefusalReason, SkipReason};
 
 /// Ranks records that have the same hash: the highest value wins, and the last of equal values.
@@ -33,10 +35,14 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
-    /// Returns whether `self` wins over `earlier`, which has the same hash and precedes it in the input.
-    pub fn supersedes(&self, earlier: &Self) -> bool {
+    /// Keeps the winner of `self` and `later`, which has the same hash and follows it in the input.
+    pub fn merge_duplicate(&mut self, later: &mut Self) {
         let get_rank = |entry: &Self| entry.threat_type.map(|threat_type| get_specificity(threat_type, &entry.detail));
-        self.has_operation || get_rank(self) >= get_rank(earlier)
+        if later.has_operation || get_rank(later) >= get_rank(self) {
+            std::mem::swap(self, later);
+            // An operation also overrides the entries of earlier files, which are merged afterwards.
+            self.has_operation |= later.has_operation;
+        }
     }
 
     pub fn into_change(self) -> Change {
@@ -73,6 +79,38 @@ impl Position {
     }
 }
 
+/// Numbers of entries in a file or a part of it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Counts {
+    pub skipped: u64,
+    /// The skipped entries that were not understood.
+    pub unreadable: u64,
+    /// The lines of a plain list, valid or not, that may be rows of a table.
+    pub multi_column: u64,
+}
+
+/// The hashes with which Adblock rules cancel other rules of their file.
+#[derive(Default)]
+pub(crate) struct Exceptions {
+    ordinary: Vec<[u8; 32]>,
+    important: Vec<[u8; 32]>,
+    /// Blocking rules with `$important`, which only an important exception cancels.
+    important_rules: Vec<[u8; 32]>,
+}
+
+impl Exceptions {
+    pub fn append(&mut self, other: &mut Self) {
+        self.ordinary.append(&mut other.ordinary);
+        self.important.append(&mut other.important);
+        self.important_rules.append(&mut other.important_rules);
+    }
+
+    pub fn into_cancelled_hashes(self) -> HashSet<[u8; 32]> {
+        let important_rules: HashSet<_> = self.important_rules.into_iter().collect();
+        self.ordinary.into_iter().filter(|hash| !important_rules.contains(hash)).chain(self.important).collect()
+    }
+}
+
 /// The output of parsing one contiguous part of a file on one thread.
 pub(crate) struct EntryBuffer<'a> {
     pub options: &'a ImportOptions,
@@ -81,20 +119,34 @@ pub(crate) struct EntryBuffer<'a> {
     pub entries: Vec<Entry>,
     /// The first skipped entries: `max_skipped_samples`, and at least one for [`RefusalReason::NoValidEntry`].
     pub skipped: Vec<(Position, SkipReason)>,
-    pub skipped_count: u64,
+    pub first_unreadable: Option<(Position, SkipReason)>,
+    pub counts: Counts,
+    pub exceptions: Exceptions,
     pub refusal: Option<RefusalReason>,
 }
 
 impl<'a> EntryBuffer<'a> {
     pub fn new(options: &'a ImportOptions) -> Self {
-        let position = Position::default();
-        Self { options, position, entries: Vec::new(), skipped: Vec::new(), skipped_count: 0, refusal: None }
+        Self {
+            options,
+            position: Position::default(),
+            entries: Vec::new(),
+            skipped: Vec::new(),
+            first_unreadable: None,
+            counts: Counts::default(),
+            exceptions: Exceptions::default(),
+            refusal: None,
+        }
     }
 
     /// Records the current entry as skipped if `result` is an error.
     pub fn record_result(&mut self, result: Result<(), SkipReason>) {
         let Err(reason) = result else { return };
-        self.skipped_count += 1;
+        self.counts.skipped += 1;
+        if reason.is_unreadable() {
+            self.counts.unreadable += 1;
+            self.first_unreadable.get_or_insert((self.position, reason));
+        }
         if self.skipped.len() < self.options.max_skipped_samples.max(1) {
             self.skipped.push((self.position, reason));
         }
@@ -106,7 +158,22 @@ impl<'a> EntryBuffer<'a> {
 
     /// Adds an upsert with the default threat type and no detail.
     pub fn add_url(&mut self, url: &CanonicalUrl) -> Result<(), SkipReason> {
+        reject_local_host(url)?;
         self.add_entry(url, Some(self.options.default_threat_type), "", false)
+    }
+
+    /// Adds the upsert of a blocking Adblock rule.
+    pub fn add_rule(&mut self, url: &CanonicalUrl, is_important: bool) -> Result<(), SkipReason> {
+        if is_important {
+            self.exceptions.important_rules.push(hash_expression(url.as_entry_expression()));
+        }
+        self.add_url(url)
+    }
+
+    /// Cancels the file's entries for `url`, before or after this line.
+    pub fn add_exception(&mut self, url: &CanonicalUrl, is_important: bool) {
+        let hashes = if is_important { &mut self.exceptions.important } else { &mut self.exceptions.ordinary };
+        hashes.push(hash_expression(url.as_entry_expression()));
     }
 
     pub fn add_fields(&mut self, fields: &Fields<'_>) -> Result<(), SkipReason> {
@@ -116,13 +183,17 @@ impl<'a> EntryBuffer<'a> {
         }
         let url_text = trim_padding(fields.url);
         if url_text.is_empty() {
-            return Err(SkipReason::MissingUrl);
+            return Err(SkipReason::EmptyUrl);
         }
         let url = parse_location(url_text)?;
         let (threat_type, detail) = if operation == Some(Operation::Delete) {
             (None, "")
         } else {
             let threat_type = parse_keyword(fields.threat_type, SkipReason::InvalidThreatType)?;
+            // The publisher's own list, which states its threat types, may name a local test server.
+            if threat_type.is_none() {
+                reject_local_host(&url)?;
+            }
             let threat_type = threat_type.or(fields.implied_threat_type).unwrap_or(self.options.default_threat_type);
             (Some(threat_type), select_detail(fields)?)
         };
@@ -157,6 +228,10 @@ impl<'a> EntryBuffer<'a> {
         });
         Ok(())
     }
+}
+
+fn reject_local_host(url: &CanonicalUrl) -> Result<(), SkipReason> {
+    if url.path_and_query() == "/" && is_local_host(url.host()) { Err(SkipReason::LocalName) } else { Ok(()) }
 }
 
 fn select_detail<'a>(fields: &Fields<'a>) -> Result<&'a str, SkipReason> {

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::{MAX_LINE_BYTES, SkipReason};
+use crate::{MAX_COMPRESSION_RATIO, MAX_LINE_BYTES, SkipReason};
 
 /// A refused import. Nothing of it may be published.
 #[derive(Debug, thiserror::Error)]
@@ -37,9 +37,36 @@ pub enum RefusalReason {
     /// The content is a web page, typically an error page.
     #[error("content is an HTML or XML page, not a feed")]
     Html,
-    /// The content is a table whose header names no column to list.
-    #[error("the CSV header has no URL column; name one url, uri, link, domain, hostname or host")]
+    /// The content is the configuration of a DNS resolver.
+    #[error("content is in {format} format, which is not supported; use the feed's domain, hosts or Adblock form")]
+    ResolverFormat {
+        /// `dnsmasq`, `Unbound`, `BIND` or `RPZ`.
+        format: &'static str,
+    },
+    /// Most lines have several columns or words, and no header names the one to list.
+    #[error(
+        "most lines have several columns or words, but no CSV header names a URL column; add a header with url, \
+         domain, host or indicator, or put each line in double quotes if it is one URL"
+    )]
     NoUrlColumn,
+    /// The content is a JSON object without entries, typically an error response.
+    #[error("content is a JSON object without an array of entries, such as an error response")]
+    NoEntryArray,
+    /// Too few lines are understood for the file to be a feed in a supported format.
+    #[error(
+        "file is mostly unreadable, so it may be error text or an unsupported format: {unreadable_count} of \
+         {total_count} entries are not understood, the first at line {line}: {reason}; start titles and remarks with `#`"
+    )]
+    MostlyUnreadable {
+        /// Number of entries that were not understood.
+        unreadable_count: u64,
+        /// Number of valid and skipped entries.
+        total_count: u64,
+        /// Line of the first entry that was not understood.
+        line: u64,
+        /// Reason of that entry.
+        reason: SkipReason,
+    },
     /// The file has only blank lines, comments or a header.
     #[error("file has no entries")]
     Empty,
@@ -62,8 +89,11 @@ pub enum RefusalReason {
     /// The file ends inside a gzip stream.
     #[error("file is truncated: it ends inside a gzip stream")]
     TruncatedGzip,
-    /// A JSON array has a syntax error, after which its elements cannot be delimited.
-    #[error("invalid JSON array: {0}")]
+    /// Part of a gzip stream exceeds [`MAX_COMPRESSION_RATIO`].
+    #[error("gzip stream expands more than {MAX_COMPRESSION_RATIO} times; decompress the file if it is a real list")]
+    CompressionRatio,
+    /// A JSON document has a syntax error, after which its elements cannot be delimited.
+    #[error("invalid JSON: {0}")]
     InvalidJson(serde_json::Error),
     /// An update file was given as a replacement, which would have deleted every other record.
     #[error("line {line} has an `op` field, so this is an update file; publish it with --update")]

@@ -2,14 +2,18 @@
 
 use std::cell::Cell;
 use std::io::{self, BufReader, Cursor, Read};
+use std::rc::Rc;
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::bufread::MultiGzDecoder;
 
-use crate::{MAX_LINE_BYTES, RefusalReason};
+use crate::{MAX_COMPRESSION_RATIO, MAX_LINE_BYTES, RefusalReason};
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const READ_BUFFER_BYTES: usize = 256 << 10;
+
+/// Decompressed bytes by which a part of a gzip stream may exceed [`MAX_COMPRESSION_RATIO`].
+const MAX_EXPANSION_BURST_BYTES: u64 = 8 << 20;
 
 /// Decompresses and decodes `reader`. Calls `report_bytes` with the size of each read from it.
 pub(crate) fn open_text<'a>(
@@ -26,7 +30,7 @@ pub(crate) fn open_text<'a>(
     let is_gzip = magic == GZIP_MAGIC;
     let reader = Cursor::new(magic).chain(reader);
     let reader: Box<dyn Read> =
-        if is_gzip { Box::new(limit_size(MultiGzDecoder::new(reader), max_file_bytes)) } else { Box::new(reader) };
+        if is_gzip { Box::new(limit_size(decompress_gzip(reader), max_file_bytes)) } else { Box::new(reader) };
     let reader = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(reader);
     Ok(NewlineNormalizer { reader, follows_carriage_return: false })
 }
@@ -41,6 +45,20 @@ pub(crate) fn read_up_to(reader: impl Read, byte_count: usize) -> io::Result<Vec
 pub(crate) fn count_newlines(bytes: &[u8]) -> u64 {
     // An 8-bit sum cannot overflow in 128 bytes, and vectorises to one lane per byte.
     bytes.chunks(128).map(|chunk| u64::from(chunk.iter().map(|&byte| u8::from(byte == b'\n')).sum::<u8>())).sum()
+}
+
+/// Limits the compression ratio with a token bucket, so that no ordinary prefix makes room for a long repetition.
+fn decompress_gzip(reader: impl Read) -> impl Read {
+    let token_count = Rc::new(Cell::new(MAX_EXPANSION_BURST_BYTES));
+    let shared_count = Rc::clone(&token_count);
+    let compressed = InspectingReader::new(reader, move |bytes: &[u8]| {
+        shared_count.update(|count| MAX_EXPANSION_BURST_BYTES.min(count + MAX_COMPRESSION_RATIO * bytes.len() as u64));
+        Ok(())
+    });
+    InspectingReader::new(MultiGzDecoder::new(BufReader::new(compressed)), move |bytes: &[u8]| {
+        token_count.set(token_count.get().checked_sub(bytes.len() as u64).ok_or(RefusalReason::CompressionRatio)?);
+        Ok(())
+    })
 }
 
 fn limit_size(reader: impl Read, max_file_bytes: u64) -> impl Read {

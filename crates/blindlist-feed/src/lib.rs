@@ -14,6 +14,7 @@
 
 mod collector;
 mod entry;
+mod entry_set;
 mod error;
 mod format;
 mod input;
@@ -38,6 +39,9 @@ pub use url_lines::read_url_lines;
 
 /// Maximum size in bytes of one line, CSV record or JSON array element. A larger one refuses the import.
 pub const MAX_LINE_BYTES: usize = 16 << 20;
+
+/// Maximum ratio of decompressed to compressed size over several MiB of a gzip stream. Lists stay far below it.
+pub const MAX_COMPRESSION_RATIO: u64 = 150;
 
 /// Default of [`ImportOptions::max_file_bytes`]: 1 KiB for each of 16 million records.
 pub const DEFAULT_MAX_FILE_BYTES: u64 = 16 << 30;

@@ -3,11 +3,15 @@
 //! Canonicalisation accepts nearly any text: `404` is an IPv4 address and `N/A` a URL. Feeds contain titles and error
 //! messages, so import is stricter.
 
-use std::net::Ipv6Addr;
+use std::net::{IpAddr, Ipv6Addr};
 
 use blindlist_url::{CanonicalUrl, UrlError};
 
 use crate::SkipReason;
+
+/// Spellings that keep a URL in a report from becoming a link, and their meanings.
+const DEFANGED_SPELLINGS: [(&str, &str); 7] =
+    [("[.]", "."), ("(.)", "."), ("{.}", "."), ("[dot]", "."), ("[:]", ":"), ("[://]", "://"), ("[/]", "/")];
 
 /// Removes whitespace, zero-width spaces, and the byte order marks that concatenated files contain.
 pub(crate) fn trim_padding(text: &str) -> &str {
@@ -21,39 +25,96 @@ pub(crate) fn remove_quotes(line: &str) -> Option<String> {
     is_one_field.then(|| trim_padding(&value.replace("\"\"", "\"")).to_owned())
 }
 
-/// Returns whether `text` starts with `scheme:/`.
-pub(crate) fn has_scheme(text: &str) -> bool {
-    text.split_once(':').is_some_and(|(scheme, remainder)| {
-        remainder.starts_with(['/', '\\']) && scheme.bytes().all(|byte| byte.is_ascii_alphabetic())
-    })
+/// Compares without regard to ASCII case.
+pub(crate) fn has_prefix(text: &str, prefix: &str) -> bool {
+    text.get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix))
 }
 
-/// Parses a URL with or without a scheme, a name, `*.name` or an IP address.
+/// Returns whether `text` starts with `scheme:/`.
+pub(crate) fn has_scheme(text: &str) -> bool {
+    let scheme_length = text.bytes().take_while(u8::is_ascii_alphabetic).count();
+    scheme_length > 1 && matches!(text.as_bytes()[scheme_length..], [b':', b'/' | b'\\', ..])
+}
+
+/// Accepts an IPv6 zone, as in `fe80::1%lo0`.
+pub(crate) fn is_ip_address(text: &str) -> bool {
+    text.split('%').next().is_some_and(|address| address.parse::<IpAddr>().is_ok())
+}
+
+/// Returns whether `host` is the local machine or the broadcast address.
+pub(crate) fn is_local_host(host: &str) -> bool {
+    match host.as_bytes() {
+        [b'0' | b'1' | b'2' | b'[', ..] => host.trim_matches(['[', ']']).parse().is_ok_and(|address: IpAddr| {
+            address.is_loopback() || address.is_unspecified() || address == IpAddr::from([255; 4])
+        }),
+        _ => ["localhost", "localhost.localdomain", "localhost4.localdomain4", "localhost6.localdomain6"]
+            .iter()
+            .any(|name| name.eq_ignore_ascii_case(host)),
+    }
+}
+
+/// Parses a URL with or without a scheme, a name or an IP address. Each may be defanged, and may have `*.` before the
+/// host or `*` after a directory, which an entry implies.
 pub(crate) fn parse_location(text: &str) -> Result<CanonicalUrl, SkipReason> {
+    let (has_defanged_scheme, result) = (has_prefix(text, "hxxp"), parse_literal_location(text));
+    if !has_defanged_scheme && (result.is_ok() || !text.contains(['[', '(', '{'])) {
+        return result;
+    }
+    let mut text = DEFANGED_SPELLINGS.iter().fold(text.to_owned(), |text, (from, to)| text.replace(from, to));
+    if has_defanged_scheme && has_scheme(&text) {
+        text.replace_range(.."http".len(), "http");
+    }
+    parse_literal_location(&text)
+}
+
+fn parse_literal_location(text: &str) -> Result<CanonicalUrl, SkipReason> {
     // Canonicalisation deletes these bytes, which would join two columns or lines into one URL.
-    if text.bytes().any(|byte| matches!(byte, b'\t' | b'\n' | b'\r')) {
+    if text.bytes().fold(false, |is_found, byte| is_found | matches!(byte, b'\t' | b'\n' | b'\r')) {
         return Err(SkipReason::InvalidUrl);
     }
-    if has_scheme(text) {
-        return canonicalize_url(text);
+    let text = text.strip_prefix("*://").unwrap_or(text);
+    let text = text.strip_suffix('*').filter(|text| text.ends_with('/') && !text.contains('?')).unwrap_or(text);
+    let has_scheme = has_scheme(text);
+    let remainder = match text.split_once(':').filter(|_| has_scheme) {
+        Some((_, remainder)) => remainder.trim_start_matches(['/', '\\']),
+        None => text.strip_prefix("//").unwrap_or(text),
+    };
+    if let Some(name) = remainder.strip_prefix("*.").filter(|name| !name.contains('*')) {
+        return parse_literal_location(name);
     }
-    if text.parse::<Ipv6Addr>().is_ok() {
+    let authority_length = remainder.bytes().position(|byte| matches!(byte, b'/' | b'\\' | b'?' | b'#'));
+    let (authority, path) = remainder.split_at(authority_length.unwrap_or(remainder.len()));
+    if !has_scheme
+        && path.strip_prefix('/').is_some_and(|length| length.parse::<u8>().is_ok() && is_ip_address(authority))
+    {
+        return Err(SkipReason::AddressRange);
+    }
+    if !has_scheme && text.parse::<Ipv6Addr>().is_ok() {
         return canonicalize_url(&format!("[{text}]"));
     }
-    let text = text.strip_prefix("*.").filter(|name| !name.contains('/')).unwrap_or(text);
-    let authority = text.split(['/', '?']).next().unwrap_or(text);
-    if authority.contains('*') {
+    if (if has_scheme { authority } else { text }).contains('*') && !path.contains('?') {
         return Err(SkipReason::UnsupportedWildcard);
     }
-    let url = canonicalize_url(text)?;
-    let is_short_address = url.has_ip_host() && !authority.starts_with('[') && authority.matches('.').count() < 3;
-    if is_short_address || authority.contains('@') {
+    if !is_valid_authority(authority, has_scheme) {
         return Err(SkipReason::InvalidUrl);
     }
-    if !url.has_ip_host() && !url.host().contains('.') {
+    let url = canonicalize_url(text)?;
+    if !has_scheme && url.has_ip_host() && !authority.starts_with('[') && authority.matches('.').count() < 3 {
+        return Err(SkipReason::InvalidUrl);
+    }
+    if !has_scheme && !url.has_ip_host() && !url.host().contains('.') {
         return Err(SkipReason::NameWithoutDot);
     }
     Ok(url)
+}
+
+/// Canonicalisation drops user information and the port unread, so `https://a.test: timeout` would list `a.test`.
+fn is_valid_authority(authority: &str, has_scheme: bool) -> bool {
+    let (user, host) = authority.rsplit_once('@').map_or((None, authority), |(user, host)| (Some(user), host));
+    let port = host.rsplit_once(']').map_or(host, |(_, port)| port).split_once(':').map_or("", |(_, port)| port);
+    !host.is_empty()
+        && user.is_none_or(|user| has_scheme && !user.contains([' ', ',']))
+        && port.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 fn canonicalize_url(text: &str) -> Result<CanonicalUrl, SkipReason> {

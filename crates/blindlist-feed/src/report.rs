@@ -49,6 +49,8 @@ pub enum FeedFormat {
     Jsonl,
     /// A JSON array, such as PhishTank's.
     JsonArray,
+    /// A JSON object that contains arrays of entries, such as MISP's and ThreatFox's.
+    JsonObject,
     /// Delimited columns with a header, such as URLhaus's and PhishTank's.
     Csv,
     /// Adblock Plus filter rules.
@@ -98,27 +100,51 @@ pub enum SkipReason {
     /// A name without a scheme has no dot.
     #[error("host name has no dot")]
     NameWithoutDot,
-    /// Hosts-file boilerplate, such as `0.0.0.0` or `localhost.localdomain`.
+    /// The whole of the local machine, such as `127.0.0.1` or `localhost.localdomain`.
     #[error("name refers to the local machine, or is an IP address in a hosts-file line")]
     LocalName,
     /// A CIDR range, which no expression can represent.
     #[error("IP address ranges are not supported")]
     AddressRange,
-    /// A `*` other than a leading `*.`.
-    #[error("`*` is supported only as a leading `*.`")]
+    /// A `*` other than a leading `*.` or a trailing `/*`.
+    #[error("`*` is supported only as a leading `*.` or a trailing `/*`")]
     UnsupportedWildcard,
-    /// An Adblock exception, pattern, narrowed rule or element-hiding rule.
-    #[error("Adblock rule does not block a whole host")]
+    /// An Adblock pattern, narrowed rule or element-hiding rule.
+    #[error("Adblock rule does not block every navigation to one host or URL")]
     UnsupportedRule,
+    /// An Adblock `@@` or `$badfilter` rule.
+    #[error("Adblock exception; it cancels this file's rules for the same host or URL")]
+    Exception,
+    /// A file hash, an e-mail address or another indicator that a browser does not open.
+    #[error("indicator type is not a URL, host name or IP address")]
+    UnsupportedIndicator,
+    /// The record is marked benign or deleted, or has MISP's `to_ids` off.
+    #[error("record is marked as benign, deleted or not for detection")]
+    NotAThreat,
+    /// Two fields name different sites, so one may be a reference or the imitated site.
+    #[error("the URL and another URL or domain field name different sites; rename the one that is not to be listed")]
+    ConflictingFields,
+    /// Listing the host would ignore a path in a field with an unknown name.
+    #[error("a field with an unknown name has a path or URL on the host; name it `path` or `url`")]
+    UnnamedPath,
+    /// A line of a plain list has several columns.
+    #[error("line has several columns, but no CSV header names a URL column")]
+    UnnamedColumns,
+    /// The JSON object has an `error` key.
+    #[error("JSON object is an error response")]
+    ErrorResponse,
     /// The entry would list every site under a public suffix.
     #[error("entry covers a whole public suffix and public suffixes are not allowed")]
     PublicSuffix,
     /// The JSON is malformed, or a field has the wrong type.
     #[error("not a JSON object with string fields")]
     InvalidJson,
-    /// The object or record has no URL.
-    #[error("`url` is missing or empty")]
+    /// The object or record has no field for a URL.
+    #[error("`url` is missing")]
     MissingUrl,
+    /// The object or record leaves its URL blank.
+    #[error("`url` is empty")]
+    EmptyUrl,
     /// The record has more fields than the header, so its URL may be split or in another column.
     #[error("CSV record has more fields than the header; quote fields that contain the delimiter")]
     TooManyFields,
@@ -134,4 +160,17 @@ pub enum SkipReason {
     /// `detail` does not fit in a record.
     #[error("`detail` exceeds the limit of {} bytes", blindlist_table::MAX_DETAIL_SIZE)]
     DetailTooLong,
+}
+
+impl SkipReason {
+    /// Returns whether the entry was not understood, as opposed to recognised as something that is not listed.
+    pub(crate) fn is_unreadable(self) -> bool {
+        use SkipReason::*;
+        match self {
+            InvalidUrl | InvalidUtf8 | NameWithoutDot | ConflictingFields | UnnamedPath | UnnamedColumns
+            | ErrorResponse | InvalidJson | MissingUrl | TooManyFields | InvalidOperation | InvalidThreatType => true,
+            UrlTooLong | LocalName | AddressRange | UnsupportedWildcard | UnsupportedRule | Exception
+            | UnsupportedIndicator | NotAThreat | PublicSuffix | EmptyUrl | AboveHeader | DetailTooLong => false,
+        }
+    }
 }

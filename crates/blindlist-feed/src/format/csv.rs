@@ -1,104 +1,62 @@
-//! Delimited columns with a header: URLhaus, PhishTank and spreadsheet exports.
+//! Delimited columns with a header: URLhaus, PhishTank, ThreatFox, MISP and spreadsheet exports.
+
+mod padding;
 
 use std::borrow::Cow;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 
-use blindlist_table::ThreatType;
 use csv::{ByteRecord, ReaderBuilder, StringRecord};
 
+use self::padding::PaddingRemover;
+use super::record::{Field, Record};
 use crate::collector::Collector;
-use crate::entry::{EntryBuffer, Fields, Position};
+use crate::entry::{EntryBuffer, Position};
 use crate::input::{RecordLimiter, count_newlines};
 use crate::location::trim_padding;
 use crate::{FeedFormat, ImportMode, RefusalReason, SkipReason};
 
-const DELIMITERS: [u8; 4] = *b",;\t|";
-
-/// Names of the column to list, in order of preference.
-const URL_COLUMNS: [&str; 6] = ["url", "uri", "link", "domain", "hostname", "host"];
-
-const MAX_HEADER_LINE: usize = 100;
-
-/// Number of lines below a commented header that are compared with it.
-const SAMPLE_LINE_COUNT: usize = 20;
+pub(super) const DELIMITERS: [u8; 4] = *b",;\t|";
 
 /// Appended to the input. The CSV parser accepts an unclosed quote; this line is then not a record of its own.
 const SENTINEL_LINE: &[u8] = b"\n\xffend\n";
 
 /// The position and the columns of a header.
+#[derive(Clone)]
 pub(super) struct Header {
     line: u64,
     delimiter: u8,
-    /// Lowercase, with `_` between words.
-    names: Vec<String>,
-    url_index: usize,
+    columns: Vec<Option<Field>>,
 }
 
 impl Header {
-    fn find_column(&self, name: &str) -> Option<usize> {
-        self.names.iter().position(|candidate| candidate == name)
+    /// Parses `text`, which may be a comment, if it names a location column among other columns.
+    pub fn parse(text: &str, line: u64) -> Option<Self> {
+        let text = Some(text.trim_start_matches(['#', ' '])).filter(|text| !text.contains("://"))?;
+        DELIMITERS.into_iter().find_map(|delimiter| {
+            let columns: Vec<_> = split_record(text, delimiter)?.iter().map(Field::from_name).collect();
+            let has_type = columns.contains(&Some(Field::Type));
+            let has_location =
+                columns.iter().flatten().any(|&field| field.is_location() && (field != Field::Value || has_type));
+            (has_location && columns.len() > 1).then_some(Self { line, delimiter, columns })
+        })
+    }
+
+    /// Returns a commented header with the delimiter of the record `text`, or `None` if the comment is prose. A
+    /// spreadsheet that changes the delimiter leaves a commented header as it was.
+    pub fn fit_to_record(&self, text: &str) -> Option<Self> {
+        let is_fitting =
+            |&delimiter: &u8| split_record(text, delimiter).is_some_and(|record| record.len() == self.columns.len());
+        let delimiter = std::iter::once(self.delimiter).chain(DELIMITERS).find(is_fitting)?;
+        Some(Self { delimiter, ..self.clone() })
     }
 }
 
-/// Finds the first line of `prefix` that names a URL column among other columns. It may be a comment.
-pub(super) fn detect_header(prefix: &str) -> Option<Header> {
-    let mut lines = prefix.lines();
-    (1..=MAX_HEADER_LINE as u64).find_map(|line| {
-        let text = lines.next().filter(|text| !text.contains("://"))?;
-        let (delimiter, names, url_index) = DELIMITERS.iter().find_map(|&delimiter| parse_header(text, delimiter))?;
-        // A comment that does not fit the records is prose. A spreadsheet that changes the delimiter leaves a
-        // commented header as it was.
-        let delimiter = if is_blank_or_comment(text) {
-            let sample: Vec<_> =
-                lines.clone().filter(|text| !is_blank_or_comment(text)).take(SAMPLE_LINE_COUNT).collect();
-            let sample = sample.join("\n");
-            let mut delimiters = std::iter::once(delimiter).chain(DELIMITERS);
-            delimiters.find(|&delimiter| is_typical_field_count(&sample, delimiter, names.len()))?
-        } else {
-            delimiter
-        };
-        Some(Header { line, delimiter, names, url_index })
-    })
-}
-
-/// Returns whether `content_lines` are a table with a header, for a file in which [`detect_header`] found no URL column.
-///
-/// Read as plain text, the other columns would become part of each URL's path.
-pub(super) fn has_unknown_header(content_lines: &[&str]) -> bool {
-    let Some((header, records)) = content_lines.split_first().filter(|(line, _)| !line.contains(['.', ':', '!']))
-    else {
-        return false;
-    };
-    let sample = records[..records.len().min(SAMPLE_LINE_COUNT)].join("\n");
-    // A tab also separates the fields of a hosts file.
-    b",;|".iter().any(|&delimiter| {
-        let field_count = split_records(header, delimiter).first().map_or(0, StringRecord::len);
-        field_count > 1 && is_typical_field_count(&sample, delimiter, field_count)
-    })
-}
-
-fn parse_header(line: &str, delimiter: u8) -> Option<(u8, Vec<String>, usize)> {
-    if !line.as_bytes().contains(&delimiter) {
+fn split_record(text: &str, delimiter: u8) -> Option<StringRecord> {
+    if !text.as_bytes().contains(&delimiter) {
         return None;
     }
-    let normalize_name = |name: &str| {
-        let words = name.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty());
-        words.collect::<Vec<_>>().join("_").to_lowercase()
-    };
-    let names: Vec<String> = split_records(line, delimiter).first()?.iter().map(normalize_name).collect();
-    let url_index = URL_COLUMNS.iter().find_map(|column| names.iter().position(|name| name == column))?;
-    (names.len() > 1).then_some((delimiter, names, url_index))
-}
-
-/// Returns whether most records of `sample` have `field_count` fields.
-fn is_typical_field_count(sample: &str, delimiter: u8, field_count: usize) -> bool {
-    let records = split_records(sample, delimiter);
-    2 * records.iter().filter(|record| record.len() == field_count).count() > records.len()
-}
-
-fn split_records(text: &str, delimiter: u8) -> Vec<StringRecord> {
-    configure_reader(delimiter).from_reader(text.as_bytes()).into_records().flatten().collect()
+    configure_reader(delimiter).from_reader(PaddingRemover::new(text.as_bytes(), delimiter)).into_records().next()?.ok()
 }
 
 fn configure_reader(delimiter: u8) -> ReaderBuilder {
@@ -108,7 +66,7 @@ fn configure_reader(delimiter: u8) -> ReaderBuilder {
 }
 
 /// A spreadsheet writes a blank row as delimiters only, and may quote a comment.
-fn is_blank_or_comment(line: &str) -> bool {
+pub(super) fn is_blank_or_comment(line: &str) -> bool {
     let mut bytes = trim_padding(line).bytes();
     bytes.find(|byte| !DELIMITERS.contains(byte) && !b"\" ".contains(byte)).is_none_or(|byte| byte == b'#')
 }
@@ -141,7 +99,10 @@ pub(super) fn parse_records(
     }
 
     limiter.start_record(header.line + 1);
-    let mut reader = configure_reader(header.delimiter).comment(Some(b'#')).from_reader(text.chain(SENTINEL_LINE));
+    let mut reader = configure_reader(header.delimiter)
+        .comment(Some(b'#'))
+        .from_reader(PaddingRemover::new(text, header.delimiter).chain(SENTINEL_LINE));
+    let location_index = header.columns.iter().position(|field| field.is_some_and(Field::is_location)).unwrap_or(0);
     let mut record = ByteRecord::new();
     let mut line = header.line;
     let mut is_previous_record_short = false;
@@ -156,12 +117,12 @@ pub(super) fn parse_records(
             return Err(RefusalReason::Truncated { line: line + 1 });
         }
         // A file that stops inside an unquoted field ends in a short record without a newline.
-        let is_short = record.len() < header.names.len();
+        let is_short = record.len() < header.columns.len();
         let is_unterminated = next_line > limiter.newline_count.get() + 1;
         if is_short && is_unterminated && !is_previous_record_short && !is_ignored(&record) {
             return Err(RefusalReason::Truncated { line });
         }
-        is_previous_record_short = is_short && record.len() > header.url_index + 1;
+        is_previous_record_short = is_short && record.len() > location_index + 1;
         limiter.start_record(next_line);
         collector
             .push_item((line, Some(record.clone())), record.as_slice().len() + size_of::<usize>() * record.len())?;
@@ -185,33 +146,28 @@ fn parse_record(record: &ByteRecord, header: &Header, buffer: &mut EntryBuffer<'
     if is_ignored(record) {
         return Ok(());
     }
-    if record.iter().skip(header.names.len()).any(|field| !field.trim_ascii().is_empty()) {
+    if record.iter().skip(header.columns.len()).any(|field| !field.trim_ascii().is_empty()) {
         return Err(SkipReason::TooManyFields);
     }
-    let url = str::from_utf8(record.get(header.url_index).unwrap_or_default()).map_err(|_| SkipReason::InvalidUtf8)?;
-    let get_field = |name: &str| -> Cow<'_, str> {
-        String::from_utf8_lossy(header.find_column(name).and_then(|index| record.get(index)).unwrap_or_default())
-    };
+    let mut values = Vec::with_capacity(record.len());
+    for (&field, bytes) in header.columns.iter().zip(record) {
+        let value = match String::from_utf8_lossy(bytes) {
+            Cow::Borrowed(value) => trim_padding(value).into(),
+            _ if field.is_some_and(|field| field.is_location() || field == Field::Path) => {
+                return Err(SkipReason::InvalidUtf8);
+            }
+            value => value,
+        };
+        values.push((field, value));
+    }
+    // A record that ends before its path would list the whole host.
+    if header.columns[values.len()..].contains(&Some(Field::Path)) {
+        return Err(SkipReason::MissingUrl);
+    }
     // A delete under a misnamed `op` column must not list the URL that it was meant to remove.
-    let is_delete = |field: &[u8]| field.trim_ascii().eq_ignore_ascii_case(b"delete");
-    if buffer.options.mode == ImportMode::Update && header.find_column("op").is_none() && record.iter().any(is_delete) {
+    let may_be_delete = buffer.options.mode == ImportMode::Update && !header.columns.contains(&Some(Field::Operation));
+    if may_be_delete && values.iter().any(|(_, value)| value.eq_ignore_ascii_case("delete")) {
         return Err(SkipReason::InvalidOperation);
     }
-    let is_phishtank = header.find_column("phish_id").is_some();
-    let (implied_threat_type, description) = if is_phishtank {
-        (Some(ThreatType::Phishing), get_field("target"))
-    } else if header.find_column("urlhaus_link").is_some() {
-        (Some(ThreatType::Malware), get_field("threat"))
-    } else {
-        (None, Cow::default())
-    };
-    buffer.add_fields(&Fields {
-        url,
-        operation: &get_field("op"),
-        threat_type: &get_field("threat_type"),
-        detail: trim_padding(&get_field("detail")),
-        implied_threat_type,
-        description: &description,
-        is_html_escaped: is_phishtank,
-    })
+    Record(values).add_entries(buffer)
 }

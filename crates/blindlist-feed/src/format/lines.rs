@@ -3,14 +3,26 @@
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
-use super::{json, plain_text};
+use super::{adblock, is_comment, json, plain_text};
 use crate::collector::Collector;
 use crate::entry::{EntryBuffer, Position};
 use crate::input::{count_newlines, read_up_to};
-use crate::location::trim_padding;
+use crate::location::{has_prefix, trim_padding};
 use crate::{FeedFormat, MAX_LINE_BYTES, RefusalReason, SkipReason};
 
 const BLOCK_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy)]
+pub(super) enum LineSyntax {
+    Jsonl,
+    /// Below an `[Adblock]` header a bare `banner.zip` is a substring pattern. Otherwise it is a name, as in uBlock Origin.
+    Adblock {
+        has_header: bool,
+    },
+    PlainText {
+        has_title: bool,
+    },
+}
 
 /// Whole lines. Only the last block of a file may lack the final newline.
 struct Block {
@@ -21,11 +33,17 @@ struct Block {
 pub(super) fn parse_lines(
     text: impl Read,
     file: &Path,
-    format: FeedFormat,
+    syntax: LineSyntax,
     collector: &mut Collector<'_>,
 ) -> Result<(), RefusalReason> {
-    let parse_item = |block: &Block, buffer: &mut EntryBuffer<'_>| parse_block(block, format, buffer);
+    let parse_item = |block: &Block, buffer: &mut EntryBuffer<'_>| parse_block(block, syntax, buffer);
+    let format = match syntax {
+        LineSyntax::Jsonl => FeedFormat::Jsonl,
+        LineSyntax::Adblock { .. } => FeedFormat::Adblock,
+        LineSyntax::PlainText { .. } => FeedFormat::PlainText,
+    };
     let mut collector = collector.start_file(file, format, &parse_item);
+    collector.has_title = matches!(syntax, LineSyntax::PlainText { has_title: true });
     let mut text = BufReader::new(text);
     let mut first_line = 1;
     loop {
@@ -45,10 +63,10 @@ pub(super) fn parse_lines(
     }
 }
 
-fn parse_block(block: &Block, format: FeedFormat, buffer: &mut EntryBuffer<'_>) {
+fn parse_block(block: &Block, syntax: LineSyntax, buffer: &mut EntryBuffer<'_>) {
     for (line, bytes) in (block.first_line..).zip(block.bytes.split_inclusive(|&byte| byte == b'\n')) {
         buffer.position = Position::at_line(line);
-        let result = parse_line(bytes, format, buffer);
+        let result = parse_line(bytes, syntax, buffer);
         if result.is_err() && !bytes.ends_with(b"\n") && json::is_truncated_object(bytes) {
             buffer.refuse_import(RefusalReason::Truncated { line });
         }
@@ -56,23 +74,34 @@ fn parse_block(block: &Block, format: FeedFormat, buffer: &mut EntryBuffer<'_>) 
     }
 }
 
-fn parse_line(bytes: &[u8], format: FeedFormat, buffer: &mut EntryBuffer<'_>) -> Result<(), SkipReason> {
+fn parse_line(bytes: &[u8], syntax: LineSyntax, buffer: &mut EntryBuffer<'_>) -> Result<(), SkipReason> {
     let line = match str::from_utf8(bytes) {
         Ok(line) => trim_padding(line),
         // Invalid bytes are harmless in a comment.
         Err(error) => {
             let valid_text = str::from_utf8(&bytes[..error.valid_up_to()]).map_or("", trim_padding);
-            if !valid_text.contains('#') && !valid_text.starts_with('!') {
+            if !valid_text.contains('#') && !valid_text.starts_with(['!', ';']) {
                 return Err(SkipReason::InvalidUtf8);
             }
             valid_text
         }
     };
-    if line.is_empty() || line.starts_with(['#', '!']) {
-        Ok(())
-    } else if format == FeedFormat::Jsonl || line.starts_with('{') {
-        json::parse_object(line, buffer)
-    } else {
-        plain_text::parse_line(line, format, buffer)
+    if line.starts_with('<') && (has_prefix(line, "<!doctype") || has_prefix(line, "<html")) {
+        buffer.refuse_import(RefusalReason::Html);
+    }
+    match syntax {
+        _ if is_comment(line) => Ok(()),
+        LineSyntax::Jsonl => json::parse_object(line, buffer),
+        LineSyntax::PlainText { .. } if line.starts_with('{') => json::parse_object(line, buffer),
+        LineSyntax::PlainText { .. } => plain_text::parse_line(line, buffer),
+        LineSyntax::Adblock { .. } if adblock::is_header(line) => Ok(()),
+        LineSyntax::Adblock { has_header: false }
+            if !line.contains(['|', '^', '$'])
+                && !line.starts_with(['.', '-', '_', '/'])
+                && plain_text::is_entry(line) =>
+        {
+            plain_text::parse_line(line, buffer)
+        }
+        LineSyntax::Adblock { .. } => adblock::parse_rule(line, buffer),
     }
 }

@@ -1,100 +1,107 @@
-//! Lines of URL, domain, wildcard, hosts and Adblock lists.
+//! Lines of URL, domain, wildcard and hosts lists.
 
 use std::net::IpAddr;
 
 use blindlist_url::CanonicalUrl;
 
+use super::csv::DELIMITERS;
+use super::{adblock, is_comment, record};
+use crate::SkipReason;
 use crate::entry::EntryBuffer;
-use crate::location::{has_scheme, parse_location, remove_quotes, trim_padding};
-use crate::{FeedFormat, SkipReason};
+use crate::location::{has_scheme, is_ip_address, is_local_host, parse_location, remove_quotes, trim_padding};
 
-/// Names with a dot that hosts files define for the local machine.
-const LOCAL_NAMES: [&str; 8] = [
-    "localhost.localdomain",
-    "localhost4.localdomain4",
-    "localhost6.localdomain6",
-    "0.0.0.0",
-    "127.0.0.1",
-    "255.255.255.255",
-    "[::]",
-    "[::1]",
-];
+/// Returns whether `line` is a URL, a name or a hosts-file line.
+pub(super) fn is_entry(line: &str) -> bool {
+    is_hosts_line(line) || parse_entry(remove_comment(remove_quotes(line).as_deref().unwrap_or(line))).is_ok()
+}
 
-/// Adblock options with which a rule still blocks every navigation to its host.
-const WHOLE_HOST_OPTIONS: [&str; 4] = ["all", "doc", "document", "important"];
+pub(super) fn is_hosts_line(line: &str) -> bool {
+    get_hosts_names(remove_comment(line)).is_some_and(|names| parse_hosts_names(names).is_ok())
+}
 
 /// Parses `line`, which is trimmed and neither blank nor a comment.
-pub(super) fn parse_line(line: &str, format: FeedFormat, buffer: &mut EntryBuffer<'_>) -> Result<(), SkipReason> {
-    parse_value(remove_quotes(line).as_deref().unwrap_or(line), format, buffer)
-}
-
-fn parse_value(value: &str, format: FeedFormat, buffer: &mut EntryBuffer<'_>) -> Result<(), SkipReason> {
-    let is_section_header = value.starts_with('[') && value.ends_with(']') && parse_location(value).is_err();
-    if value.is_empty() || value.starts_with(['#', '!']) || is_section_header {
+pub(super) fn parse_line(line: &str, buffer: &mut EntryBuffer<'_>) -> Result<(), SkipReason> {
+    let quoted_value = remove_quotes(line);
+    let value = quoted_value.as_deref().unwrap_or(line);
+    if is_comment(value) {
         return Ok(());
     }
-    if let Some(rule) = value.strip_prefix("||") {
-        return buffer.add_url(&parse_adblock_rule(rule)?);
+    // Most lines of a large list are one word without punctuation, which rules out the other syntaxes.
+    let is_word = value
+        .bytes()
+        .fold(true, |is_word, byte| is_word & matches!(byte, b'$'..=b'+' | b'-'..=b':' | b'=' | b'?' | b'A'..=b'z'));
+    if !is_word && adblock::is_rule(value) {
+        return adblock::parse_rule(value, buffer);
     }
-    if format == FeedFormat::Adblock || value.starts_with(['|', '@']) || is_element_hiding_rule(value) {
-        return Err(SkipReason::UnsupportedRule);
-    }
-    // In a URL the text from `#` is a fragment, which is dropped like a comment.
-    let value = trim_padding(value.split('#').next().unwrap_or(value));
-    if has_scheme(value) {
-        return buffer.add_url(&parse_location(value)?);
-    }
-    match value.split_once(char::is_whitespace) {
-        None => buffer.add_url(&parse_name(value)?),
-        Some((address, names)) if is_ip_address(address) => {
-            for name in names.split_whitespace() {
-                let result = parse_hosts_name(name).and_then(|url| buffer.add_url(&url));
-                buffer.record_result(result);
-            }
-            Ok(())
+    let value = if is_word { value } else { remove_comment(value) };
+    if !is_word && let Some(names) = get_hosts_names(value) {
+        let urls = parse_hosts_names(names)?;
+        if urls.is_empty() {
+            return Err(SkipReason::LocalName);
         }
-        Some(_) => Err(SkipReason::InvalidUrl),
-    }
-}
-
-/// Accepts an IPv6 zone, as in `fe80::1%lo0`.
-fn is_ip_address(text: &str) -> bool {
-    text.split('%').next().is_some_and(|address| address.parse::<IpAddr>().is_ok())
-}
-
-/// Parses a name, an IP address or a URL without a scheme.
-fn parse_name(text: &str) -> Result<CanonicalUrl, SkipReason> {
-    if text.split_once('/').is_some_and(|(address, length)| is_ip_address(address) && length.parse::<u8>().is_ok()) {
-        return Err(SkipReason::AddressRange);
-    }
-    if text.strip_prefix("*.").unwrap_or(text).contains('*') {
-        return Err(SkipReason::UnsupportedWildcard);
-    }
-    let url = parse_location(text)?;
-    if url.path_and_query() == "/" && LOCAL_NAMES.contains(&url.host()) { Err(SkipReason::LocalName) } else { Ok(url) }
-}
-
-fn parse_hosts_name(name: &str) -> Result<CanonicalUrl, SkipReason> {
-    let url = parse_name(name)?;
-    if url.has_ip_host() { Err(SkipReason::LocalName) } else { Ok(url) }
-}
-
-/// Parses `name^` or `name^$options`, the text after `||`.
-fn parse_adblock_rule(rule: &str) -> Result<CanonicalUrl, SkipReason> {
-    let (pattern, options) = rule.split_once('$').unwrap_or((rule, "all"));
-    let is_whole_host_option = |option: &str| WHOLE_HOST_OPTIONS.iter().any(|name| name.eq_ignore_ascii_case(option));
-    match pattern.strip_suffix('^').or_else(|| pattern.strip_suffix("^|")) {
-        Some(name) if !name.contains(['/', '*', '?', '#', ':']) && options.split(',').all(is_whole_host_option) => {
-            parse_name(name)
+        for url in urls {
+            let result = buffer.add_url(&url);
+            buffer.record_result(result);
         }
-        _ => Err(SkipReason::UnsupportedRule),
+        return Ok(());
+    }
+    match parse_entry(value) {
+        Ok(url) => {
+            buffer.counts.multi_column += u64::from(!is_word && quoted_value.is_none() && may_have_columns(value));
+            buffer.add_url(&url)
+        }
+        // A section header, or the header of a single column.
+        Err(_) if (value.starts_with('[') && value.ends_with(']')) || record::is_location_name(value) => Ok(()),
+        Err(_) if has_location_column(value) => {
+            buffer.counts.multi_column += 1;
+            Err(SkipReason::UnnamedColumns)
+        }
+        Err(reason) => Err(reason),
     }
 }
 
-/// Matches names followed directly by `##`, `#@#`, `#?#`, `#$#` or a combination of these markers.
-fn is_element_hiding_rule(line: &str) -> bool {
-    line.split_once('#').is_some_and(|(names, remainder)| {
-        !names.contains(|character: char| character == '/' || character.is_whitespace())
-            && remainder.trim_start_matches(['@', '?', '$', '%']).starts_with('#')
-    })
+/// Removes a comment that starts after whitespace: `#`, or `;`, `!` or `//` as a word.
+fn remove_comment(line: &str) -> &str {
+    let starts_comment =
+        |text: &str| text.starts_with(['#', ';']) || matches!(text.split(char::is_whitespace).next(), Some("!" | "//"));
+    let mut separators = line.match_indices(char::is_whitespace);
+    let comment = separators.find(|(index, separator)| starts_comment(&line[index + separator.len()..]));
+    comment.map_or(line, |(index, _)| trim_padding(&line[..index]))
+}
+
+/// Only a URL with a scheme may contain spaces.
+fn parse_entry(text: &str) -> Result<CanonicalUrl, SkipReason> {
+    if text.contains(' ') && !has_scheme(text) { Err(SkipReason::InvalidUrl) } else { parse_location(text) }
+}
+
+/// Returns whether `url` may also be a shorter URL and further columns or words. A part with `=` is a parameter.
+fn may_have_columns(url: &str) -> bool {
+    url.split([',', ';', '|', ' ']).skip(1).any(|part| !part.contains('='))
+}
+
+fn has_location_column(line: &str) -> bool {
+    let mut fields = line.split(DELIMITERS.map(char::from));
+    fields.clone().nth(1).is_some() && fields.any(|field| parse_entry(field.trim_matches([' ', '"'])).is_ok())
+}
+
+/// Returns the text after the address of a hosts-file line. `0` is short for `0.0.0.0`.
+fn get_hosts_names(line: &str) -> Option<&str> {
+    let (address, names) = line.split_once(char::is_whitespace)?;
+    (address == "0" || is_ip_address(address)).then(|| names.split('#').next().unwrap_or(names))
+}
+
+/// Returns the names other than those of the local machine. One word that is not a name fails the line, because the
+/// words after it may be a remark about other sites.
+fn parse_hosts_names(names: &str) -> Result<Vec<CanonicalUrl>, SkipReason> {
+    let mut urls = Vec::new();
+    let mut has_other_word = false;
+    for name in names.split_whitespace().filter(|name| name.parse::<IpAddr>().is_err() && !is_local_host(name)) {
+        match parse_location(name) {
+            Ok(url) if !url.has_ip_host() => urls.push(url),
+            Err(SkipReason::NameWithoutDot) => has_other_word = true,
+            Ok(_) => return Err(SkipReason::InvalidUrl),
+            Err(reason) => return Err(reason),
+        }
+    }
+    if has_other_word && !urls.is_empty() { Err(SkipReason::NameWithoutDot) } else { Ok(urls) }
 }

@@ -14,6 +14,7 @@ pub struct Expectation {
     before: String,
     after: String,
     refused: bool,
+    may_refuse: bool,
     listed: Vec<String>,
     not_listed: Vec<String>,
 }
@@ -47,13 +48,36 @@ fn feeds_list_the_expected_urls() {
 }
 
 #[test]
-fn replacements_are_accepted_or_refused_as_expected() {
-    let expectations = read_expectations("updates");
-    assert_eq!(expectations.len(), 4);
+fn irregular_feeds_list_the_expected_urls_or_are_refused_with_the_cause() {
+    let causes = BTreeMap::from([
+        ("csv-no-header.csv", "no CSV header"),
+        ("csv-reference-link.csv", "name different sites"),
+        ("dnsmasq.conf", "dnsmasq format"),
+        ("rpz.txt", "RPZ format"),
+    ]);
+    let expectations = read_expectations("misreads");
+    assert_eq!(expectations.len(), 23);
     for (name, expectation) in expectations {
-        let previous = import_case("updates", &expectation.before).unwrap();
-        let result = import_case("updates", &expectation.after);
-        assert_eq!(result.is_err(), expectation.refused, "case={name}");
-        assert_expectation(&name, &result.unwrap_or(previous), &expectation);
+        let result = import_case("misreads", &name);
+        if let Some(cause) = causes.get(name.as_str()) {
+            let message = result.unwrap_err().to_string();
+            assert!(expectation.may_refuse && message.contains(cause), "{message}");
+        } else {
+            assert_expectation(&name, &result.unwrap(), &expectation);
+        }
+    }
+}
+
+#[test]
+fn replacements_are_accepted_or_refused_as_expected() {
+    for (directory, case_count) in [("updates", 4), ("misreads/updates", 2)] {
+        let expectations = read_expectations(directory);
+        assert_eq!(expectations.len(), case_count);
+        for (name, expectation) in expectations {
+            let previous = import_case(directory, &expectation.before).unwrap();
+            let result = import_case(directory, &expectation.after);
+            assert_eq!(result.is_err(), expectation.refused, "case={name}");
+            assert_expectation(&name, &result.unwrap_or(previous), &expectation);
+        }
     }
 }

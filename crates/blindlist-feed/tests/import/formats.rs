@@ -12,8 +12,18 @@ fn plain_text_reports_line_and_reason() {
         ("N/A", NameWithoutDot),
         ("abuse@mail.test", InvalidUrl),
         ("see status.test", InvalidUrl),
-        ("a.test,malware", InvalidUrl),
-        ("http://a.test/x\tphishing", InvalidUrl),
+        ("a.test,malware", UnnamedColumns),
+        ("http://a.test/x\tphishing", UnnamedColumns),
+        ("a.test/#/login\tIntel::URL", UnnamedColumns),
+        ("https://a.test: timeout", InvalidUrl),
+        ("a.test:Forbidden", InvalidUrl),
+        ("https://a.test or abuse@b.test", InvalidUrl),
+        ("/var.log/error", InvalidUrl),
+        ("0.0.0.0 a.test imitates bank.test", NameWithoutDot),
+        ("0.0.0.0 a.test (bank.test)", InvalidUrl),
+        ("::1 ip6-localhost ip6-loopback", LocalName),
+        ("http://127.0.0.2:8080/", LocalName),
+        ("http://[::1]/", LocalName),
         ("1.2.3.256", InvalidUrl),
         ("192.0.2.0/24", AddressRange),
         ("ads.*.test", UnsupportedWildcard),
@@ -24,9 +34,9 @@ fn plain_text_reports_line_and_reason() {
         ("github.io", PublicSuffix),
     ];
     for (line, reason) in cases {
-        let import = import_list(format!("# comment\n\n{line}\ngood.test\n"));
+        let import = import_list(format!("# comment\n\n{line}\ngood.test\nc.test\nd.test\n"));
         assert_eq!(get_skipped_lines(&import), [(3, reason)], "line={line}");
-        assert_expressions(&import, &["good.test/"]);
+        assert_expressions(&import, &["good.test/", "c.test/", "d.test/"]);
     }
 }
 
@@ -42,16 +52,9 @@ fn plain_text_accepts_mixed_syntax() {
 
 #[test]
 fn invalid_utf8_skips_an_entry_but_not_a_comment() {
-    let import = import_list(b"# caf\xe9\na.test # caf\xe9\nhttp://b.test/caf\xe9\n");
-    assert_expressions(&import, &["a.test/"]);
+    let import = import_list(b"# caf\xe9\na.test # caf\xe9\nhttp://b.test/caf\xe9\nc.test\n");
+    assert_expressions(&import, &["a.test/", "c.test/"]);
     assert_eq!(get_skipped_lines(&import), [(3, InvalidUtf8)]);
-}
-
-#[test]
-fn bare_text_in_an_adblock_list_is_a_pattern() {
-    let import = import_list("[Adblock Plus 2.0]\nbanner.zip\n||a.test^\n||b.test\n");
-    assert_expressions(&import, &["a.test/"]);
-    assert_eq!(get_skipped_lines(&import), [(2, UnsupportedRule), (4, UnsupportedRule)]);
 }
 
 #[test]
@@ -74,7 +77,7 @@ fn jsonl_keeps_fields_and_skips_invalid_lines() {
         r#"{"url":"b.test"} trailing"#,
         "b.test",
     ];
-    let import = import_list(lines.join("\n"));
+    let import = import_list(lines.join("\n") + &format!("\n{}", lines[0]).repeat(2));
     assert_eq!(import.changes, [create_upsert("a.test/", ThreatType::Unwanted, &detail)]);
     let expected = [(2, DetailTooLong), (3, InvalidThreatType), (4, MissingUrl), (5, InvalidJson), (6, InvalidJson)];
     assert_eq!(get_skipped_lines(&import), expected);
@@ -106,7 +109,7 @@ fn csv_reports_the_first_line_of_a_record() {
     let import =
         import_list("Title\nid,url,note\n\n# \"comment\n1,bad url,\"x\ny\"\n2,a.test/b,c,d\n,,\n3,ok.test,\n4,,");
     assert_expressions(&import, &["ok.test/"]);
-    assert_eq!(get_skipped_lines(&import), [(1, AboveHeader), (5, InvalidUrl), (7, TooManyFields), (10, MissingUrl)]);
+    assert_eq!(get_skipped_lines(&import), [(1, AboveHeader), (5, InvalidUrl), (7, TooManyFields), (10, EmptyUrl)]);
 }
 
 #[test]
@@ -125,7 +128,7 @@ fn prose_comment_is_not_a_csv_header() {
 
 #[test]
 fn json_array_reports_line_and_index() {
-    let import = import_list("# banner\n[ \"a.test\",\n {\n  \"url\": 5\n }, [\"b.test\"]\n]");
+    let import = import_list("# banner\n[ \"a.test\",\n {\n  \"url\": 5\n }, [\"b.test\"], \"a.test\"\n]");
     assert_expressions(&import, &["a.test/"]);
     let reports: Vec<String> = import.skipped.iter().map(ToString::to_string).collect();
     assert_eq!(reports, [3, 5].map(|line| format!("feed:{line}: array index {}: {InvalidJson}", line / 2)));
@@ -140,4 +143,26 @@ fn large_input_keeps_line_numbers_and_bounds_the_sample() {
     assert_eq!((import.changes.len(), import.skipped_count), (25_000, 25_000));
     assert!(import.changes.is_sorted_by_key(Change::hash));
     assert!(import.skipped.iter().map(|entry| entry.line).eq((1..=24_000).map(|index| 3 * index)));
+}
+
+#[test]
+fn other_spellings_list_the_same_entry() {
+    for (line, expression) in [
+        ("hXXps[:]//a[.]test/x[.]exe", "a.test/x.exe"),
+        ("a(.)test", "a.test/"),
+        ("http://a.test/x[.]y", "a.test/x[.]y"),
+        ("*://*.a.test/*", "a.test/"),
+        ("https://*.a.test/kit/*", "a.test/kit/"),
+        ("https://a.test/web/*/x?y=/*", "a.test/web/*/x?y=/*"),
+        ("http://a.test/x ; case 7", "a.test/x"),
+        ("a.test // like bank.test", "a.test/"),
+        ("127.0.0.1 localhost a.test#bank.test", "a.test/"),
+        ("http://127.0.0.1/x", "127.0.0.1/x"),
+        ("URL\nhttp://a.test/x", "a.test/x"),
+        ("# ip\thostname\n0.0.0.0\ta.test # note", "a.test/"),
+    ] {
+        let import = import_list(line);
+        assert_expressions(&import, &[expression]);
+        assert_eq!(import.skipped, [], "line={line}");
+    }
 }

@@ -1,7 +1,9 @@
 //! Tests of the public import API.
 
+mod adblock;
 mod cases;
 mod formats;
+mod records;
 mod refusals;
 mod saved_forms;
 mod updates;

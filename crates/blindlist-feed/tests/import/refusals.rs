@@ -15,9 +15,7 @@ fn failed_downloads_are_refused() {
     for content in ["", "\u{feff}\r\n", "# banner\n", "phish_id,url\n", "# id,url\n", "[]", "[Adblock Plus 2.0]\n"] {
         assert!(matches!(get_refusal(content), Empty), "content={content:?}");
     }
-    for content in
-        ["404", "404: Not Found", "HTTP/1.1 503", "Retry at https://a.test/", "{\n\"a\": [\n\"a.test\"\n]}\n"]
-    {
+    for content in ["404", "404: Not Found", "HTTP/1.1 503", "Retry at https://a.test/"] {
         assert!(matches!(get_refusal(content), NoValidEntry { line: 1, .. }), "content={content:?}");
     }
     for content in ["\n<HTML>\na.test\n", "<?xml?>\na.test\n", "Warning\n<!DOCTYPE html>\na.test\n"] {
@@ -121,9 +119,83 @@ proptest! {
 
 #[test]
 fn table_without_a_url_column_is_not_read_as_urls() {
-    for content in ["ioc,type\nhttps://a.test/x,phishing\n", "# export\nsite;seen;note\nhttps://a.test/;1;\"x; y\"\n"] {
-        assert!(matches!(get_refusal(content), RefusalReason::NoUrlColumn), "{content}");
+    for content in [
+        "# export\nsite;seen;note\nhttps://a.test/;1;\"x; y\"\n",
+        "https://a.test/x,phishing\n",
+        "\"https://a.test/x\",\"phishing\"\n",
+        "1,a.test\n2,b.test\n",
+        "https://a.test/x|phishing\nhttps://b.test/y|malware\n",
+        "https://a.test/x phishing\nhttps://b.test/y malware\n",
+    ] {
+        assert!(matches!(get_refusal(content), NoUrlColumn), "{content}");
     }
-    let titled_list = "Blocked sites, January\nhttps://a.test/x,y\nhttps://b.test/\n";
-    assert_eq!(import_with_options(titled_list, &create_options(ImportMode::Replace)).unwrap().changes.len(), 2);
+    assert!(matches!(get_refusal("ioc,type\nhttps://a.test/x,phishing\n"), NoValidEntry { line: 2, .. }));
+    let titled_list = "Blocked sites, January\nhttps://a.test/x,y\nhttps://b.test/\nhttps://c.test/\n";
+    assert_expressions(&import_list(titled_list), &["a.test/x,y", "b.test/", "c.test/"]);
+    assert_expressions(&import_list("\"https://a.test/x,y\"\n"), &["a.test/x,y"]);
+    assert_expressions(&import_list("https://a.test/x;session=1\n"), &["a.test/x;session=1"]);
+}
+
+#[test]
+fn error_text_that_names_a_host_is_refused() {
+    for content in [
+        "Too many requests.\nhttps://feed.test/plans\n",
+        "Your key has expired. See\nhttps://feed.test/plans\nhttps://feed.test/contact\n",
+        "feed.test\nChecking your browser\n",
+        "feed.test\nstatus.feed.test\nService unavailable\nRetry later\nRequest ID 17\n",
+    ] {
+        assert!(matches!(get_refusal(content), MostlyUnreadable { .. }), "content={content:?}");
+    }
+    for content in [
+        r#"{"error":"rate limit","url":"https://feed.test/plans"}"#,
+        r#"{"message":"Forbidden","status":403,"host":"feed.test"}"#,
+        r#"{"query_status":"no_result","data":"See feed.test"}"#,
+        "{\n\"errors\": [\n{\"url\":\"feed.test\"}\n]}\n",
+    ] {
+        assert!(matches!(get_refusal(content), NoEntryArray), "content={content:?}");
+    }
+    let reason = get_refusal(r#"[{"error":{"code":429},"url":"https://feed.test/plans"}]"#);
+    assert!(matches!(reason, NoValidEntry { reason: SkipReason::ErrorResponse, .. }));
+    assert!(matches!(get_refusal("a.test\nb.test\n<!DOCTYPE html>\n"), Html));
+}
+
+#[test]
+fn recognised_rules_do_not_count_as_unreadable() {
+    let import = import_list("||a.test^\n||b.test^$script\n/banner/*\n&ad_box=\nnews.test##.advert\n");
+    assert_eq!((import.changes.len(), import.skipped_count), (1, 4));
+}
+
+#[test]
+fn resolver_formats_are_refused_by_name() {
+    for (content, expected) in [
+        ("# list\nserver=/a.test/\n", "dnsmasq"),
+        ("server:\n  local-zone: \"a.test\" always_nxdomain\n", "Unbound"),
+        ("zone \"a.test\" { type master; };\n", "BIND"),
+        ("; list\n$TTL 30\n", "RPZ"),
+        ("a.test 300 IN CNAME .\n", "RPZ"),
+    ] {
+        assert!(matches!(get_refusal(content), ResolverFormat { format } if format == expected), "{content}");
+    }
+}
+
+#[test]
+fn extreme_compression_is_refused_after_a_few_megabytes() {
+    let compress_best = |text: String| {
+        let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::best());
+        encoder.write_all(text.as_bytes()).unwrap();
+        encoder.finish().unwrap()
+    };
+    let detail = "x".repeat(200);
+    let format_line =
+        |index| format!("{{\"url\":\"host{index}.test/\",\"threat_type\":\"malware\",\"detail\":\"{detail}\"}}\n");
+    let list = compress_best((0..120_000).map(format_line).collect());
+    assert_eq!(import_list(&list).changes.len(), 120_000);
+
+    // 2 GiB of duplicate lines. The list before them, of 31 MiB, must not raise the limit.
+    let repetition = compress_best(format_line(0).repeat(1 << 12)).repeat(2000);
+    for (prefix, max_file_bytes) in [(&[][..], 32 << 20), (&list[..], 64 << 20)] {
+        let options = ImportOptions { max_file_bytes, ..create_options(ImportMode::Replace) };
+        let reason = import_with_options([prefix, &repetition].concat(), &options).unwrap_err().reason;
+        assert!(matches!(reason, CompressionRatio), "{reason}");
+    }
 }

@@ -46,6 +46,7 @@ fn update_file_is_refused_as_a_replacement() {
 fn misspelled_delete_lists_nothing() {
     let update = r#"{"action":"delete","url":"a.test"}
         {"op":"remove","url":"b.test"}
+        {"op":"delete","url":"co.uk"}
         {"op":"DELETE","url":"co.uk"}"#;
     let import = import_update(update).unwrap();
     assert_eq!(import.changes, [Change::Delete(hash_expression("co.uk/"))]);

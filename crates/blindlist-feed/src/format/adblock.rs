@@ -1,0 +1,112 @@
+//! Filter rules of Adblock Plus, uBlock Origin and AdGuard.
+
+use blindlist_url::CanonicalUrl;
+
+use crate::SkipReason;
+use crate::entry::EntryBuffer;
+use crate::location::{has_prefix, parse_location};
+
+/// Options that apply a rule to navigations.
+const DOCUMENT_OPTIONS: [&str; 3] = ["all", "doc", "document"];
+
+/// Options that apply a rule to other requests. Without a document option they exclude navigations.
+const REQUEST_TYPE_OPTIONS: [&str; 17] = [
+    "popup",
+    "popunder",
+    "frame",
+    "subdocument",
+    "script",
+    "image",
+    "css",
+    "stylesheet",
+    "font",
+    "media",
+    "object",
+    "xhr",
+    "xmlhttprequest",
+    "websocket",
+    "ping",
+    "other",
+    "network",
+];
+
+/// The options of a rule that applies to every navigation.
+#[derive(Default)]
+struct RuleOptions {
+    is_important: bool,
+    is_badfilter: bool,
+}
+
+pub(super) fn is_header(line: &str) -> bool {
+    ["[adblock", "[ublock", "[adguard"].iter().any(|prefix| has_prefix(line, prefix))
+}
+
+/// Returns whether `line` has a syntax that no other format has.
+pub(super) fn is_rule(line: &str) -> bool {
+    line.starts_with("||") || line.starts_with("|http") || line.starts_with("@@") || is_element_hiding_rule(line)
+}
+
+/// Matches names followed directly by `##`, `#@#`, `#?#`, `#$#` or a combination of these markers.
+fn is_element_hiding_rule(line: &str) -> bool {
+    line.split_once('#').is_some_and(|(names, remainder)| {
+        !names.contains(|character: char| character == '/' || character.is_whitespace())
+            && remainder.trim_start_matches(['@', '?', '$', '%']).starts_with('#')
+    })
+}
+
+pub(super) fn parse_rule(line: &str, buffer: &mut EntryBuffer<'_>) -> Result<(), SkipReason> {
+    let (is_exception, rule) = line.strip_prefix("@@").map_or((false, line), |rule| (true, rule));
+    let (pattern, options) = rule.rsplit_once('$').unwrap_or((rule, "all"));
+    let options = parse_options(options)?;
+    let url = parse_pattern(pattern)?;
+    match (is_exception, options.is_badfilter) {
+        (true, true) => Err(SkipReason::UnsupportedRule),
+        (false, false) => buffer.add_rule(&url, options.is_important),
+        _ => {
+            buffer.add_exception(&url, options.is_important);
+            Err(SkipReason::Exception)
+        }
+    }
+}
+
+fn parse_options(text: &str) -> Result<RuleOptions, SkipReason> {
+    let mut options = RuleOptions::default();
+    let (mut has_document_type, mut has_other_type) = (false, false);
+    for option in text.to_ascii_lowercase().split(',') {
+        match option {
+            "important" => options.is_important = true,
+            "badfilter" => options.is_badfilter = true,
+            _ if DOCUMENT_OPTIONS.contains(&option) => has_document_type = true,
+            _ if REQUEST_TYPE_OPTIONS.contains(&option) => has_other_type = true,
+            _ if option == "match-case" || option.starts_with("reason=") => {}
+            _ => return Err(SkipReason::UnsupportedRule),
+        }
+    }
+    if has_other_type && !has_document_type { Err(SkipReason::UnsupportedRule) } else { Ok(options) }
+}
+
+/// Returns the host or URL that an anchored `pattern` names.
+fn parse_pattern(pattern: &str) -> Result<CanonicalUrl, SkipReason> {
+    let anchored = ["||", "|http://", "|https://"].iter().find_map(|anchor| pattern.strip_prefix(anchor));
+    let anchored = anchored.ok_or(SkipReason::UnsupportedRule)?;
+    let location = anchored.trim_end_matches(['^', '|', '*']);
+    let terminator = &anchored[location.len()..];
+    let location = location.strip_prefix("*.").unwrap_or(location);
+    let (host, path) = location.split_at(location.find('/').unwrap_or(location.len()));
+    // `||bank.example.` matches `bank.example.lure.test` and not the bank.
+    if location.contains(['*', '^', '#']) || host.ends_with('.') {
+        return Err(SkipReason::UnsupportedRule);
+    }
+    let url = parse_location(location).map_err(|reason| match reason {
+        SkipReason::InvalidUrl | SkipReason::NameWithoutDot => SkipReason::UnsupportedRule,
+        reason => reason,
+    })?;
+    // An entry that ends in a slash covers everything below it, and `host/` every port and subdomain.
+    let is_entry_wider = if url.path_and_query() == "/" {
+        let has_port = host.contains(':') && !host.ends_with(']');
+        has_port || !pattern.starts_with("||") || (!path.is_empty() && terminator.starts_with(['^', '|']))
+    } else {
+        path.ends_with('/') && terminator.starts_with('|')
+    };
+    if is_entry_wider { Err(SkipReason::UnsupportedRule) } else { Ok(url) }
+}

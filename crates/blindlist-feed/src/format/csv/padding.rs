@@ -1,0 +1,59 @@
+//! Removes the spaces that ThreatFox writes before a quoted field. The CSV parser would take its quotes as text.
+
+use std::io::{self, Read};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    RecordStart,
+    FieldStart,
+    Unquoted,
+    Quoted,
+    /// After a quote that closes the field or is the first of a pair.
+    AfterQuote,
+    Comment,
+}
+
+/// Removes the spaces at the start of each field.
+pub(super) struct PaddingRemover<Reader> {
+    reader: Reader,
+    delimiter: u8,
+    state: State,
+}
+
+impl<Reader> PaddingRemover<Reader> {
+    pub fn new(reader: Reader, delimiter: u8) -> Self {
+        Self { reader, delimiter, state: State::RecordStart }
+    }
+
+    /// Advances the state and returns whether `byte` is kept.
+    fn accept_byte(&mut self, byte: u8) -> bool {
+        self.state = match (self.state, byte) {
+            (State::Quoted, b'"') => State::AfterQuote,
+            (State::Quoted, _) => State::Quoted,
+            (_, b'\n') => State::RecordStart,
+            (State::Comment, _) | (State::RecordStart, b'#') => State::Comment,
+            (State::RecordStart | State::FieldStart, b' ') => return false,
+            (State::RecordStart | State::FieldStart | State::AfterQuote, b'"') => State::Quoted,
+            _ if byte == self.delimiter => State::FieldStart,
+            _ => State::Unquoted,
+        };
+        true
+    }
+}
+
+impl<Reader: Read> Read for PaddingRemover<Reader> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            let length = self.reader.read(buffer)?;
+            let mut output_length = 0;
+            for index in 0..length {
+                buffer[output_length] = buffer[index];
+                output_length += usize::from(self.accept_byte(buffer[index]));
+            }
+            // Returning 0 would signal the end of the input.
+            if output_length > 0 || length == 0 {
+                return Ok(output_length);
+            }
+        }
+    }
+}
