@@ -58,7 +58,7 @@ fn select_parser(prefix: &str) -> Result<Parser, RefusalReason> {
         let text_to_end = remainder;
         remainder = &remainder[raw_text.len()..];
         if is_comment(text) || csv::is_blank_or_comment(text) {
-            if text.starts_with('#') {
+            if text.trim_start_matches('"').starts_with('#') {
                 commented_header = csv::Header::parse(text, line).or(commented_header);
             }
         } else if matches!(text.as_bytes(), [b'<', b'!' | b'?' | b'a'..=b'z' | b'A'..=b'Z', ..]) {

@@ -10,7 +10,7 @@ use etherparse::PacketBuilder;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 
-const FEED_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../crates/blindlist-feed/tests/cases/feeds");
+const CASE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../crates/blindlist-feed/tests/cases");
 const MAX_FEED_RECORDS: u64 = 100;
 
 pub fn create_url_seeds() -> Vec<Vec<u8>> {
@@ -41,14 +41,18 @@ pub fn run_url(input: &[u8]) -> bool {
 }
 
 pub fn create_feed_seeds() -> Vec<Vec<u8>> {
-    let mut paths: Vec<_> = fs::read_dir(FEED_DIRECTORY).unwrap().map(|entry| entry.unwrap().path()).collect();
+    let entries =
+        ["feeds", "misreads"].into_iter().flat_map(|name| fs::read_dir(format!("{CASE_DIRECTORY}/{name}")).unwrap());
+    let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()).collect();
     paths.sort();
     let mut seeds: Vec<_> = paths.iter().map(|path| fs::read(path).unwrap()).filter(|feed| run_feed(feed)).collect();
     let update = r#"{"op":"upsert","url":"a.example/","threat_type":"malware","detail":"x"}"#;
     let mut encoder = GzEncoder::new(Vec::new(), Compression::none());
     encoder.write_all(update.as_bytes()).unwrap();
     let utf16 = "\u{feff}a.example\r\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
-    seeds.extend([update.into(), encoder.finish().unwrap(), utf16]);
+    let event =
+        r#"{"Event":{"Object":[{"Attribute":[{"type":"domain|ip","value":"a.example|192.0.2.1","to_ids":true}]}]}}"#;
+    seeds.extend([update.into(), event.into(), encoder.finish().unwrap(), utf16]);
     seeds
 }
 
@@ -58,6 +62,8 @@ pub fn run_feed(input: &[u8]) -> bool {
         let import = import_readers([("feed", input)], &options, &|_| {}).map_err(|error| error.to_string())?;
         assert!(import.changes.is_sorted_by(|left, right| left.hash() < right.hash()));
         assert!(import.changes.len() as u64 <= 2 * MAX_FEED_RECORDS);
+        assert_eq!(import.changes.len() as u64 + import.duplicate_count, import.files[0].entry_count);
+        assert!(import.skipped.len() as u64 <= import.skipped_count);
         Ok::<_, String>(())
     });
     results.iter().any(Result::is_ok)

@@ -2,9 +2,10 @@
 
 use blindlist_url::CanonicalUrl;
 
+use super::plain_text;
 use crate::SkipReason;
 use crate::entry::EntryBuffer;
-use crate::location::{has_prefix, parse_location};
+use crate::location::{has_prefix, is_ip_address, parse_location};
 
 /// Options that apply a rule to navigations.
 const DOCUMENT_OPTIONS: [&str; 3] = ["all", "doc", "document"];
@@ -37,6 +38,35 @@ struct RuleOptions {
     is_badfilter: bool,
 }
 
+/// Tracks the blocks from `!#if false` to `!#else` or `!#endif`. Rules for any real platform count as enabled.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Preprocessor {
+    disabled_depth: u64,
+}
+
+impl Preprocessor {
+    pub fn is_disabled(self) -> bool {
+        self.disabled_depth > 0
+    }
+
+    pub fn process_line(&mut self, line: &[u8]) {
+        let Some(directive) = line.strip_prefix(b"!#").map(<[u8]>::trim_ascii) else { return };
+        if directive == b"if false" || (self.is_disabled() && directive.starts_with(b"if")) {
+            self.disabled_depth += 1;
+        } else if directive == b"endif" || (directive == b"else" && self.disabled_depth == 1) {
+            self.disabled_depth = self.disabled_depth.saturating_sub(1);
+        }
+    }
+}
+
+/// Returns whether `line`, in an Adblock list, is a name or a hosts-file line and not a substring pattern.
+///
+/// That is uBlock Origin's reading. Below an `[Adblock]` header, `banner.zip` is a pattern.
+pub(super) fn is_plain_entry(line: &str, has_header: bool) -> bool {
+    let may_be_name = !has_header && !line.starts_with(['.', '-', '_', '/']) && !line.contains(['|', '^', '$']);
+    (may_be_name && plain_text::is_entry(line)) || is_ip_address(line)
+}
+
 pub(super) fn is_header(line: &str) -> bool {
     ["[adblock", "[ublock", "[adguard"].iter().any(|prefix| has_prefix(line, prefix))
 }
@@ -55,6 +85,10 @@ fn is_element_hiding_rule(line: &str) -> bool {
 }
 
 pub(super) fn parse_rule(line: &str, buffer: &mut EntryBuffer<'_>) -> Result<(), SkipReason> {
+    // Only element-hiding rules, options and regular expressions contain spaces.
+    if line.contains([' ', '\t']) && !line.contains(['#', '$']) && !line.starts_with(['/', '|']) {
+        return Err(SkipReason::InvalidUrl);
+    }
     let (is_exception, rule) = line.strip_prefix("@@").map_or((false, line), |rule| (true, rule));
     let (pattern, options) = rule.rsplit_once('$').unwrap_or((rule, "all"));
     let options = parse_options(options)?;
@@ -94,7 +128,7 @@ fn parse_pattern(pattern: &str) -> Result<CanonicalUrl, SkipReason> {
     let location = location.strip_prefix("*.").unwrap_or(location);
     let (host, path) = location.split_at(location.find('/').unwrap_or(location.len()));
     // `||bank.example.` matches `bank.example.lure.test` and not the bank.
-    if location.contains(['*', '^', '#']) || host.ends_with('.') {
+    if location.contains(['*', '^', '#']) || (host.ends_with('.') && path.is_empty() && !terminator.starts_with('^')) {
         return Err(SkipReason::UnsupportedRule);
     }
     let url = parse_location(location).map_err(|reason| match reason {

@@ -13,7 +13,7 @@ use super::record::{Field, Record};
 use crate::collector::Collector;
 use crate::entry::{EntryBuffer, Position};
 use crate::input::{RecordLimiter, count_newlines};
-use crate::location::trim_padding;
+use crate::location::{remove_quotes, trim_padding};
 use crate::{FeedFormat, ImportMode, RefusalReason, SkipReason};
 
 pub(super) const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -152,6 +152,10 @@ fn parse_record(record: &ByteRecord, header: &Header, buffer: &mut EntryBuffer<'
     let mut values = Vec::with_capacity(record.len());
     for (&field, bytes) in header.columns.iter().zip(record) {
         let value = match String::from_utf8_lossy(bytes) {
+            // A spreadsheet that saves a ThreatFox file keeps the quotes after the padding as text.
+            Cow::Borrowed(value) if value.starts_with(" \"") => {
+                remove_quotes(trim_padding(value)).map_or(value.into(), Cow::Owned)
+            }
             Cow::Borrowed(value) => trim_padding(value).into(),
             _ if field.is_some_and(|field| field.is_location() || field == Field::Path) => {
                 return Err(SkipReason::InvalidUtf8);

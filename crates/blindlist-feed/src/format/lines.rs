@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
+use super::adblock::Preprocessor;
 use super::{adblock, is_comment, json, plain_text};
 use crate::collector::Collector;
 use crate::entry::{EntryBuffer, Position};
@@ -15,18 +16,15 @@ const BLOCK_BYTES: usize = 64 << 10;
 #[derive(Clone, Copy)]
 pub(super) enum LineSyntax {
     Jsonl,
-    /// Below an `[Adblock]` header a bare `banner.zip` is a substring pattern. Otherwise it is a name, as in uBlock Origin.
-    Adblock {
-        has_header: bool,
-    },
-    PlainText {
-        has_title: bool,
-    },
+    Adblock { has_header: bool },
+    PlainText { has_title: bool },
 }
 
 /// Whole lines. Only the last block of a file may lack the final newline.
 struct Block {
     first_line: u64,
+    /// The state before the first line.
+    preprocessor: Preprocessor,
     bytes: Vec<u8>,
 }
 
@@ -46,6 +44,7 @@ pub(super) fn parse_lines(
     collector.has_title = matches!(syntax, LineSyntax::PlainText { has_title: true });
     let mut text = BufReader::new(text);
     let mut first_line = 1;
+    let mut preprocessor = Preprocessor::default();
     loop {
         let mut bytes = read_up_to(&mut text, BLOCK_BYTES)?;
         if bytes.is_empty() {
@@ -58,14 +57,24 @@ pub(super) fn parse_lines(
         if byte_count - last_line_start > MAX_LINE_BYTES || byte_count == BLOCK_BYTES + MAX_LINE_BYTES {
             return Err(RefusalReason::LineTooLong { line: last_line });
         }
-        collector.push_item(Block { first_line, bytes }, byte_count)?;
+        let block = Block { first_line, preprocessor, bytes };
+        if block.bytes.contains(&b'!') && block.bytes.contains(&b'#') {
+            block.bytes.split(|&byte| byte == b'\n').for_each(|line| preprocessor.process_line(line));
+        }
+        collector.push_item(block, byte_count)?;
         first_line = last_line + 1;
     }
 }
 
 fn parse_block(block: &Block, syntax: LineSyntax, buffer: &mut EntryBuffer<'_>) {
+    let mut preprocessor = block.preprocessor;
     for (line, bytes) in (block.first_line..).zip(block.bytes.split_inclusive(|&byte| byte == b'\n')) {
         buffer.position = Position::at_line(line);
+        preprocessor.process_line(bytes);
+        if preprocessor.is_disabled() && !is_comment(trim_padding(&String::from_utf8_lossy(bytes))) {
+            buffer.record_result(Err(SkipReason::UnsupportedRule));
+            continue;
+        }
         let result = parse_line(bytes, syntax, buffer);
         if result.is_err() && !bytes.ends_with(b"\n") && json::is_truncated_object(bytes) {
             buffer.refuse_import(RefusalReason::Truncated { line });
@@ -95,11 +104,7 @@ fn parse_line(bytes: &[u8], syntax: LineSyntax, buffer: &mut EntryBuffer<'_>) ->
         LineSyntax::PlainText { .. } if line.starts_with('{') => json::parse_object(line, buffer),
         LineSyntax::PlainText { .. } => plain_text::parse_line(line, buffer),
         LineSyntax::Adblock { .. } if adblock::is_header(line) => Ok(()),
-        LineSyntax::Adblock { has_header: false }
-            if !line.contains(['|', '^', '$'])
-                && !line.starts_with(['.', '-', '_', '/'])
-                && plain_text::is_entry(line) =>
-        {
+        LineSyntax::Adblock { has_header } if adblock::is_plain_entry(line, has_header) => {
             plain_text::parse_line(line, buffer)
         }
         LineSyntax::Adblock { .. } => adblock::parse_rule(line, buffer),

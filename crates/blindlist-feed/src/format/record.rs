@@ -202,11 +202,13 @@ impl Record<'_> {
             return Ok(url.into());
         }
         let narrowest_host = hosts().reduce(|kept, host| if host.ends_with(kept) { host } else { kept });
-        let Some(location) = self.select_indicator()?.or(narrowest_host) else {
+        let indicator = self.select_indicator()?;
+        let Some(location) = indicator.or(narrowest_host) else {
             let has_location = self.0.iter().any(|(field, _)| field.is_some_and(Field::is_location));
             return Err(if has_location { SkipReason::EmptyUrl } else { SkipReason::MissingUrl });
         };
-        if location.trim_end_matches('/').rsplit("://").next().is_some_and(|text| text.contains('/')) {
+        let has_path = location.trim_end_matches('/').rsplit("://").next().is_some_and(|text| text.contains('/'));
+        if has_path || (indicator.is_some() && self.has_field(Field::Type) && !self.has_field(Field::Path)) {
             return Ok(location.into());
         }
         self.append_path(location, url.or(self.get_value(Field::Path)))

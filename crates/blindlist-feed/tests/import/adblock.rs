@@ -8,6 +8,8 @@ use super::*;
 fn rule_that_blocks_navigations_lists_its_host_or_url() {
     for (rule, expression) in [
         ("||a.test", "a.test/"),
+        ("||a.test.^", "a.test/"),
+        ("[Adblock Plus]\n192.0.2.1", "192.0.2.1/"),
         ("||a.test/", "a.test/"),
         ("||*.a.test^|", "a.test/"),
         ("||a.test^$IMPORTANT", "a.test/"),
@@ -87,4 +89,20 @@ fn exception_spans_its_file_and_no_other() {
         let import = import_readers(readers, &create_options(ImportMode::Replace), &|_| {}).unwrap();
         assert_expressions(&import, &["a.test/", "c.test/"]);
     }
+}
+
+#[test]
+fn disabled_rules_are_skipped() {
+    let comments = "! comment\n".repeat(20_000);
+    let import = import_list(format!(
+        "!#if !mobile\n||a.test^\n!#if false\n{comments}!#if x\n!#else\n!#endif\n||b.test^\n!#else\n||c.test^\n!#endif\n!#endif\n||d.test^\n"
+    ));
+    assert_expressions(&import, &["a.test/", "c.test/", "d.test/"]);
+    assert_eq!(get_skipped_lines(&import), [(20_007, UnsupportedRule)]);
+}
+
+#[test]
+fn one_rule_does_not_make_other_text_a_filter_list() {
+    let reason = get_refusal("||a.test^\n-d b.test\n-d c.test\n");
+    assert!(matches!(reason, RefusalReason::MostlyUnreadable { unreadable_count: 2, total_count: 3, line: 2, .. }));
 }

@@ -33,6 +33,7 @@ fn record_lists_its_narrowest_location() {
         ("url,link", "https://a.test/x,https://report.test/1", Ok("a.test/x")),
         ("domain,report", "a.test,https://report.test/a.test/1", Ok("a.test/")),
         ("type,value", "domain|ip,a.test|192.0.2.1", Ok("a.test/")),
+        ("type,value,comment", "domain,a.test,https://a.test/x", Ok("a.test/")),
         ("ioc_type,ioc_value", "ip:port,192.0.2.1:443", Ok("192.0.2.1/")),
         ("domain,url", "a.test,https://report.test/1", Err(ConflictingFields)),
         ("url,URL", "a.test/x,b.test/y", Err(ConflictingFields)),

@@ -36,6 +36,8 @@ fn spreadsheet_layouts_do_not_change_the_list() {
         "phish_id;url;target\n1;\"http://a.test/x,y;z\";Bank\n",
         "PHISH_ID\tURL\tTARGET\n1\tHTTP://A.TEST/x,y;z\tBank\n",
         "Target | Phish ID | Url\n Bank | 1 | http://a.test/x,y;z \n",
+        "\"# phish_id\",\"url\",\"target\"\n\"1\",\"http://a.test/x,y;z\",\"Bank\"\n",
+        "phish_id,url,target\n1,\" \"\"http://a.test/x,y;z\"\"\",\" \"\"Bank\"\"\"\n",
         "sep=;\nWeekly report;;\n;;\nphish_id;url;target;\n;;\n\n1;\"http://a.test/x,y;z\";Bank;\n;;",
         "\"# banner\";;\n# phish_id,url,target\n1;\"http://a.test/x,y;z\";Bank\n",
     ] {
