@@ -4,8 +4,6 @@ use std::collections::HashSet;
 
 use blindlist_table::{Change, MAX_DETAIL_SIZE, Record, ThreatType};
 use blindlist_url::{CanonicalUrl, hash_expression};
-use serde::de::DeserializeOwned;
-use serde::de::value::{Error as ValueError, StrDeserializer};
 
 use crate::location::{covers_public_suffix, is_local_host, parse_location, trim_padding};
 use crate::{ImportMode, ImportOptions, Operation, RefusalReason, SkipReason};
@@ -177,7 +175,8 @@ impl<'a> EntryBuffer<'a> {
     }
 
     pub fn add_fields(&mut self, fields: &Fields<'_>) -> Result<(), SkipReason> {
-        let operation = parse_keyword(fields.operation, SkipReason::InvalidOperation)?;
+        let operations = [("upsert", Operation::Upsert), ("delete", Operation::Delete)];
+        let operation = parse_keyword(fields.operation, operations, SkipReason::InvalidOperation)?;
         if operation.is_some() && self.options.mode == ImportMode::Replace {
             self.refuse_import(RefusalReason::UpdateAsReplacement { line: self.position.line });
         }
@@ -189,7 +188,8 @@ impl<'a> EntryBuffer<'a> {
         let (threat_type, detail) = if operation == Some(Operation::Delete) {
             (None, "")
         } else {
-            let threat_type = parse_keyword(fields.threat_type, SkipReason::InvalidThreatType)?;
+            let threat_types = ThreatType::ALL.map(|threat_type| (threat_type.as_str(), threat_type));
+            let threat_type = parse_keyword(fields.threat_type, threat_types, SkipReason::InvalidThreatType)?;
             // The publisher's own list, which states its threat types, may name a local test server.
             if threat_type.is_none() {
                 reject_local_host(&url)?;
@@ -243,11 +243,18 @@ fn select_detail<'a>(fields: &Fields<'a>) -> Result<&'a str, SkipReason> {
     }
 }
 
-/// Parses the serde name of an enum variant, in any case. Returns `None` for blank `text`.
-fn parse_keyword<Keyword: DeserializeOwned>(text: &str, reason: SkipReason) -> Result<Option<Keyword>, SkipReason> {
-    let keyword = trim_padding(text).to_ascii_lowercase();
-    if keyword.is_empty() {
+/// Finds the keyword that `text` names, in any case. Returns `None` for empty `text`.
+fn parse_keyword<Keyword>(
+    text: &str,
+    keywords: impl IntoIterator<Item = (&'static str, Keyword)>,
+    reason: SkipReason,
+) -> Result<Option<Keyword>, SkipReason> {
+    if text.is_empty() {
         return Ok(None);
     }
-    Keyword::deserialize(StrDeserializer::<ValueError>::new(&keyword)).map(Some).map_err(|_| reason)
+    keywords
+        .into_iter()
+        .find(|(name, _)| name.eq_ignore_ascii_case(text))
+        .map(|(_, keyword)| Some(keyword))
+        .ok_or(reason)
 }

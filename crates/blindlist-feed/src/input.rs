@@ -43,6 +43,10 @@ pub(crate) fn read_up_to(reader: impl Read, byte_count: usize) -> io::Result<Vec
 }
 
 pub(crate) fn count_newlines(bytes: &[u8]) -> u64 {
+    // serde_json reads a document byte by byte.
+    if let [byte] = bytes {
+        return u64::from(*byte == b'\n');
+    }
     // An 8-bit sum cannot overflow in 128 bytes, and vectorises to one lane per byte.
     bytes.chunks(128).map(|chunk| u64::from(chunk.iter().map(|&byte| u8::from(byte == b'\n')).sum::<u8>())).sum()
 }

@@ -25,6 +25,12 @@ pub(crate) fn remove_quotes(line: &str) -> Option<String> {
     is_one_field.then(|| trim_padding(&value.replace("\"\"", "\"")).to_owned())
 }
 
+/// Returns whether `text` contains one of the ASCII `bytes`. Without an early exit the loop vectorises.
+pub(crate) fn contains_any<const COUNT: usize>(text: &str, bytes: &[u8; COUNT]) -> bool {
+    text.bytes()
+        .fold(false, |is_found, byte| bytes.iter().fold(is_found, |is_found, &other| is_found | (byte == other)))
+}
+
 /// Compares without regard to ASCII case.
 pub(crate) fn has_prefix(text: &str, prefix: &str) -> bool {
     text.get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix))
@@ -69,7 +75,7 @@ pub(crate) fn parse_location(text: &str) -> Result<CanonicalUrl, SkipReason> {
 
 fn parse_literal_location(text: &str) -> Result<CanonicalUrl, SkipReason> {
     // Canonicalisation deletes these bytes, which would join two columns or lines into one URL.
-    if text.bytes().fold(false, |is_found, byte| is_found | matches!(byte, b'\t' | b'\n' | b'\r')) {
+    if contains_any(text, b"\t\n\r") {
         return Err(SkipReason::InvalidUrl);
     }
     let text = text.strip_prefix("*://").unwrap_or(text);
@@ -89,10 +95,10 @@ fn parse_literal_location(text: &str) -> Result<CanonicalUrl, SkipReason> {
     {
         return Err(SkipReason::AddressRange);
     }
-    if !has_scheme && text.parse::<Ipv6Addr>().is_ok() {
+    if !has_scheme && contains_any(text, b":") && text.parse::<Ipv6Addr>().is_ok() {
         return canonicalize_url(&format!("[{text}]"));
     }
-    if (if has_scheme { authority } else { text }).contains('*') && !path.contains('?') {
+    if contains_any(if has_scheme { authority } else { text }, b"*") && !path.contains('?') {
         return Err(SkipReason::UnsupportedWildcard);
     }
     if !is_valid_authority(authority, has_scheme) {
@@ -110,6 +116,9 @@ fn parse_literal_location(text: &str) -> Result<CanonicalUrl, SkipReason> {
 
 /// Canonicalisation drops user information and the port unread, so `https://a.test: timeout` would list `a.test`.
 fn is_valid_authority(authority: &str, has_scheme: bool) -> bool {
+    if !contains_any(authority, b"@:") {
+        return !authority.is_empty();
+    }
     let (user, host) = authority.rsplit_once('@').map_or((None, authority), |(user, host)| (Some(user), host));
     let port = host.rsplit_once(']').map_or(host, |(_, port)| port).split_once(':').map_or("", |(_, port)| port);
     !host.is_empty()

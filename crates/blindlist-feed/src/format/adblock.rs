@@ -5,7 +5,7 @@ use blindlist_url::CanonicalUrl;
 use super::plain_text;
 use crate::SkipReason;
 use crate::entry::EntryBuffer;
-use crate::location::{has_prefix, is_ip_address, parse_location};
+use crate::location::{contains_any, has_prefix, is_ip_address, parse_location};
 
 /// Options that apply a rule to navigations.
 const DOCUMENT_OPTIONS: [&str; 3] = ["all", "doc", "document"];
@@ -63,8 +63,8 @@ impl Preprocessor {
 ///
 /// That is uBlock Origin's reading. Below an `[Adblock]` header, `banner.zip` is a pattern.
 pub(super) fn is_plain_entry(line: &str, has_header: bool) -> bool {
-    let may_be_name = !has_header && !line.starts_with(['.', '-', '_', '/']) && !line.contains(['|', '^', '$']);
-    (may_be_name && plain_text::is_entry(line)) || is_ip_address(line)
+    let may_be_name = !has_header && !line.starts_with(['.', '-', '_', '/']);
+    !contains_any(line, b"|^$") && ((may_be_name && plain_text::is_entry(line)) || is_ip_address(line))
 }
 
 pub(super) fn is_header(line: &str) -> bool {
@@ -86,12 +86,14 @@ fn is_element_hiding_rule(line: &str) -> bool {
 
 pub(super) fn parse_rule(line: &str, buffer: &mut EntryBuffer<'_>) -> Result<(), SkipReason> {
     // Only element-hiding rules, options and regular expressions contain spaces.
-    if line.contains([' ', '\t']) && !line.contains(['#', '$']) && !line.starts_with(['/', '|']) {
+    if !line.starts_with(['/', '|']) && contains_any(line, b" \t") && !contains_any(line, b"#$") {
         return Err(SkipReason::InvalidUrl);
     }
     let (is_exception, rule) = line.strip_prefix("@@").map_or((false, line), |rule| (true, rule));
-    let (pattern, options) = rule.rsplit_once('$').unwrap_or((rule, "all"));
-    let options = parse_options(options)?;
+    let (pattern, options) = match rule.rsplit_once('$') {
+        Some((pattern, options)) => (pattern, parse_options(options)?),
+        None => (rule, RuleOptions::default()),
+    };
     let url = parse_pattern(pattern)?;
     match (is_exception, options.is_badfilter) {
         (true, true) => Err(SkipReason::UnsupportedRule),
@@ -128,7 +130,7 @@ fn parse_pattern(pattern: &str) -> Result<CanonicalUrl, SkipReason> {
     let location = location.strip_prefix("*.").unwrap_or(location);
     let (host, path) = location.split_at(location.find('/').unwrap_or(location.len()));
     // `||bank.example.` matches `bank.example.lure.test` and not the bank.
-    if location.contains(['*', '^', '#']) || (host.ends_with('.') && path.is_empty() && !terminator.starts_with('^')) {
+    if contains_any(location, b"*^#") || (host.ends_with('.') && path.is_empty() && !terminator.starts_with('^')) {
         return Err(SkipReason::UnsupportedRule);
     }
     let url = parse_location(location).map_err(|reason| match reason {

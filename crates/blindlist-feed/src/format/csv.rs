@@ -173,5 +173,5 @@ fn parse_record(record: &ByteRecord, header: &Header, buffer: &mut EntryBuffer<'
     if may_be_delete && values.iter().any(|(_, value)| value.eq_ignore_ascii_case("delete")) {
         return Err(SkipReason::InvalidOperation);
     }
-    Record(values).add_entries(buffer)
+    Record::new(values).add_entries(buffer)
 }

@@ -49,7 +49,7 @@ impl<'de> Visitor<'de> for RecordVisitor {
             };
             values.extend(value.map(|value| (field, value)));
         }
-        Ok(Record(values))
+        Ok(Record::new(values))
     }
 }
 

@@ -1,14 +1,14 @@
 //! Lines of URL, domain, wildcard and hosts lists.
 
-use std::net::IpAddr;
-
 use blindlist_url::CanonicalUrl;
 
 use super::csv::DELIMITERS;
 use super::{adblock, is_comment, record};
 use crate::SkipReason;
 use crate::entry::EntryBuffer;
-use crate::location::{has_scheme, is_ip_address, is_local_host, parse_location, remove_quotes, trim_padding};
+use crate::location::{
+    contains_any, has_scheme, is_ip_address, is_local_host, parse_location, remove_quotes, trim_padding,
+};
 
 /// Returns whether `line` is a URL, a name or a hosts-file line.
 pub(super) fn is_entry(line: &str) -> bool {
@@ -62,6 +62,9 @@ pub(super) fn parse_line(line: &str, buffer: &mut EntryBuffer<'_>) -> Result<(),
 
 /// Removes a comment that starts after whitespace: `#`, or `;`, `!` or `//` as a word.
 fn remove_comment(line: &str) -> &str {
+    if !contains_any(line, b"#;!/") {
+        return line;
+    }
     let starts_comment =
         |text: &str| text.starts_with(['#', ';']) || matches!(text.split(char::is_whitespace).next(), Some("!" | "//"));
     let mut separators = line.match_indices(char::is_whitespace);
@@ -87,19 +90,20 @@ fn has_location_column(line: &str) -> bool {
 /// Returns the text after the address of a hosts-file line. `0` is short for `0.0.0.0`.
 fn get_hosts_names(line: &str) -> Option<&str> {
     let (address, names) = line.split_once(char::is_whitespace)?;
-    (address == "0" || is_ip_address(address)).then(|| names.split('#').next().unwrap_or(names))
+    (matches!(address, "0" | "0.0.0.0" | "127.0.0.1") || is_ip_address(address))
+        .then(|| names.split('#').next().unwrap_or(names))
 }
 
-/// Returns the names other than those of the local machine. One word that is not a name fails the line, because the
+/// Returns the names, without addresses and the local machine. One word that is not a name fails the line, because the
 /// words after it may be a remark about other sites.
 fn parse_hosts_names(names: &str) -> Result<Vec<CanonicalUrl>, SkipReason> {
-    let mut urls = Vec::new();
+    let mut urls = Vec::with_capacity(1);
     let mut has_other_word = false;
-    for name in names.split_whitespace().filter(|name| name.parse::<IpAddr>().is_err() && !is_local_host(name)) {
+    for name in names.split_whitespace().filter(|name| !is_local_host(name)) {
         match parse_location(name) {
             Ok(url) if !url.has_ip_host() => urls.push(url),
             Err(SkipReason::NameWithoutDot) => has_other_word = true,
-            Ok(_) => return Err(SkipReason::InvalidUrl),
+            Ok(_) => {}
             Err(reason) => return Err(reason),
         }
     }

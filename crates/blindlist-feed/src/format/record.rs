@@ -116,16 +116,26 @@ pub(super) fn is_location_name(text: &str) -> bool {
 }
 
 /// The values of one CSV record or JSON object. The field is `None` for an unknown name.
-pub(super) struct Record<'a>(pub Vec<(Option<Field>, Cow<'a, str>)>);
+pub(super) struct Record<'a> {
+    values: Vec<(Option<Field>, Cow<'a, str>)>,
+    /// One bit for each field in `values`.
+    field_mask: u32,
+}
 
-impl Record<'_> {
+impl<'a> Record<'a> {
+    pub fn new(values: Vec<(Option<Field>, Cow<'a, str>)>) -> Self {
+        let field_mask = values.iter().filter_map(|(field, _)| *field).fold(0, |mask, field| mask | 1 << field as u32);
+        Self { values, field_mask }
+    }
+
     pub fn has_field(&self, field: Field) -> bool {
-        self.0.iter().any(|(candidate, _)| *candidate == Some(field))
+        self.field_mask & 1 << field as u32 != 0
     }
 
     /// Returns the non-empty values of `field`, trimmed.
     fn get_values(&self, field: Field) -> impl Iterator<Item = &str> {
-        let values = self.0.iter().filter(move |(candidate, _)| *candidate == Some(field));
+        let values = if self.has_field(field) { self.values.as_slice() } else { &[] };
+        let values = values.iter().filter(move |(candidate, _)| *candidate == Some(field));
         values.map(|(_, value)| trim_padding(value)).filter(|value| !value.is_empty())
     }
 
@@ -148,7 +158,7 @@ impl Record<'_> {
         let is_entry_field =
             |field: Field| field.is_location() || matches!(field, Field::Path | Field::Type | Field::Detail);
         self.has_feed_field()
-            || (!self.0.is_empty() && self.0.iter().all(|(field, _)| field.is_some_and(is_entry_field)))
+            || (!self.values.is_empty() && self.values.iter().all(|(field, _)| field.is_some_and(is_entry_field)))
     }
 
     pub fn add_entries(&self, buffer: &mut EntryBuffer<'_>) -> Result<(), SkipReason> {
@@ -170,7 +180,7 @@ impl Record<'_> {
         } else {
             (None, None)
         };
-        let detail = self.0.iter().find(|(field, _)| *field == Some(Field::Detail));
+        let detail = self.values.iter().find(|(field, _)| *field == Some(Field::Detail));
         buffer.add_fields(&Fields {
             url: &self.select_location()?,
             operation: self.get_value(Field::Operation).unwrap_or_default(),
@@ -204,7 +214,7 @@ impl Record<'_> {
         let narrowest_host = hosts().reduce(|kept, host| if host.ends_with(kept) { host } else { kept });
         let indicator = self.select_indicator()?;
         let Some(location) = indicator.or(narrowest_host) else {
-            let has_location = self.0.iter().any(|(field, _)| field.is_some_and(Field::is_location));
+            let has_location = self.values.iter().any(|(field, _)| field.is_some_and(Field::is_location));
             return Err(if has_location { SkipReason::EmptyUrl } else { SkipReason::MissingUrl });
         };
         let has_path = location.trim_end_matches('/').rsplit("://").next().is_some_and(|text| text.contains('/'));
@@ -227,14 +237,14 @@ impl Record<'_> {
     }
 
     /// Refuses a bare `host` if an unknown field has a path on it, because the entry would be too wide.
-    fn append_path<'a>(&self, host: &'a str, path: Option<&str>) -> Result<Cow<'a, str>, SkipReason> {
+    fn append_path<'b>(&self, host: &'b str, path: Option<&str>) -> Result<Cow<'b, str>, SkipReason> {
         let query = self.get_value(Field::Query).filter(|_| self.has_field(Field::Path));
         if path.is_some() || query.is_some() {
             let (host, path) = (host.trim_end_matches('/'), path.unwrap_or_default().trim_start_matches('/'));
             let query = query.map(|query| format!("?{}", query.trim_start_matches('?'))).unwrap_or_default();
             return Ok(format!("{host}/{path}{query}").into());
         }
-        let values = self.0.iter().filter(|(field, _)| field.is_none()).map(|(_, value)| trim_padding(value));
+        let values = self.values.iter().filter(|(field, _)| field.is_none()).map(|(_, value)| trim_padding(value));
         for value in values.filter(|value| value.len() > 1 && value.contains('/')) {
             let host = parse_location(host)?;
             let is_url_on_host = |url: CanonicalUrl| url.path_and_query() != "/" && is_on_host(&url, &host);
