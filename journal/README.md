@@ -44,6 +44,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A fleet client's bytes](client-bytes.md)
 - [The client's CPU time and memory](client-cpu.md)
 - [Keeping demand away from the sending thread](client-queue.md)
+- [Consulting the prefilter before the queue](prefilter-of-any-age.md)
 
 ## Versions
 

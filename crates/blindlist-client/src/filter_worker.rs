@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, Thread};
 
-use blindlist_runtime::{Now, read_clock};
+use blindlist_runtime::{Now, read_clock, release_free_memory};
 
 use crate::SharedFilters;
 use crate::shared::{Shared, lock};
@@ -41,7 +41,10 @@ impl FilterWorker {
             let (task, thread_stop_flag) = (self.task.clone(), Arc::clone(&stop_flag));
             let handle = thread::Builder::new().name("blindlist-filter".into()).spawn(move || {
                 while !thread_stop_flag.load(Ordering::Relaxed) {
-                    task.run(read_clock);
+                    if task.run(read_clock) {
+                        // The replaced blocks belong to the thread that read the snapshot, which allocates no more.
+                        release_free_memory();
+                    }
                     thread::park();
                 }
             })?;
@@ -67,9 +70,11 @@ impl FilterWorker {
 }
 
 impl FilterTask {
-    fn run(&self, read_clock: impl Fn() -> Now) {
+    /// Returns whether it has applied files.
+    fn run(&self, read_clock: impl Fn() -> Now) -> bool {
         let files = std::mem::take(&mut lock(&self.shared.state).filter_updates);
-        if !files.is_empty() {
+        let has_files = !files.is_empty();
+        if has_files {
             // Checks use the previous prefilter meanwhile, and keep it if a delta fails.
             let mut filter = lock(&self.shared.view).get_filter().cloned();
             for file in files {
@@ -82,6 +87,7 @@ impl FilterTask {
             drop(previous);
         }
         self.shared.restart_checks(read_clock);
+        has_files
     }
 }
 

@@ -8,6 +8,7 @@ mod disk;
 mod driver;
 mod executor;
 mod file_disk;
+mod memory;
 mod node;
 mod random;
 #[cfg(feature = "simulation")]
@@ -20,6 +21,7 @@ pub use disk::{Bytes, Disk};
 pub use driver::{Driver, DriverCounters, MAX_DATAGRAM_SIZE, PartitionSwitch};
 pub use executor::{Executor, InlineExecutor, Job, Task};
 pub use file_disk::FileDisk;
+pub use memory::release_free_memory;
 pub use node::{Node, SocketIndex, Transmit};
 pub use random::{OsRandom, Random, SeededRandom};
 pub use thread_executor::{Priority, ThreadExecutor, count_cpus, lower_thread_priority, raise_thread_priority};

@@ -7,7 +7,7 @@ use blindlist_cluster::ProcessName;
 use blindlist_cluster::local_socket::connect_socket;
 use serde_json::Value;
 
-use crate::harness::{Fixture, TIMEOUT};
+use crate::harness::{Fixture, TIMEOUT, wait_until};
 
 #[test]
 fn api_reports_suspected_first_and_the_filter_follows_updates() {
@@ -27,6 +27,26 @@ fn api_reports_suspected_first_and_the_filter_follows_updates() {
     fixture.write_file("update.txt", "added.example\n");
     fixture.run_json("publish --update update.txt");
     assert_eq!(fixture.check_urls("added.example listed-3.example example.org"), ["listed", "listed", "not_listed"]);
+}
+
+#[test]
+fn agent_without_a_fresh_version_refuses_with_the_match_and_the_age_of_its_filter() {
+    let fixture = Fixture::start_cluster("--synthetic 100 --prefilter");
+    let cluster = fixture.open_cluster();
+    for name in ["agent", "a-frontend-0", "a-frontend-1"] {
+        cluster.kill_process(name.parse::<ProcessName>().unwrap()).unwrap();
+    }
+    fixture.run("cluster start agent").expect_exit_code(0);
+    wait_until("the agent has loaded its prefilter", || {
+        let report = cluster.get_process_status(ProcessName::Agent).unwrap().report;
+        report.is_some_and(|report| report.details["filter_version"].is_u64())
+    });
+    let reports = fixture.run("check --json listed-3.example example.org").expect_exit_code(3).parse_lines();
+    assert_eq!(reports.iter().map(|report| report["suspected"] == true).collect::<Vec<_>>(), [true, false]);
+    for report in reports {
+        let reason = report["reason"].as_str().unwrap();
+        assert!(reason.starts_with("no_fresh_version: ") && reason.ends_with(" s old"), "{report}");
+    }
 }
 
 #[test]
