@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `ed08816887a861cdf749dd8e73d3b0584a404039`, the first on which the main job ran from start
+The baseline is commit `ed08816887a861cdf749dd8e73d3b0584a404039`, the first on which the main job ran from start
 to finish with the load generator. Speed work is measured against it.
 
 ## Profile `reference`, 1M records, 5 minutes

@@ -74,5 +74,6 @@ bytes with advantage at most about `(n + 8)(2q + 4(n + 8)) / 2^127`.
 **Many keys.** All `N` keys of one version share the permutations, and one AES call tests all of them, so the advantage grows
 by a factor of `N`. At 333,000 slots/s and 16M records (`n = 11`), breaking some one key of a version takes about 2^94 calls
 if the version lasts five minutes, 2^86 if it lasts a day, and 2^77 if an operator holds back new versions for a year. The
-broken key is a random one, and most are dummies. A chosen key still takes 2^122. A random tweak in each key would remove the
-factor `N`, for 16 more bytes and a new suite.
+broken key is a random one, and most are dummies. A chosen key still takes 2^122. A random tweak in each key removes the
+factor `N` only if it is that key's AES key, which costs 16 more bytes, a key schedule per DPF key and a new suite. A public tweak that
+is XORed into the input of the shared permutation does not: one AES call still tests a guess against all `N` keys.

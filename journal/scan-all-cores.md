@@ -1,7 +1,7 @@
 # The scan on all cores
 
 **Problem.** One thread reached 81 to 93% of the `gf2p8affineqb` issue limit, but 32 threads only 47 to 54% of theirs.
-Three short 32-thread runs at 16M records were slower than the tag `baseline`.
+Three short 32-thread runs at 16M records were slower than the baseline, commit `ed08816`.
 
 **Result.** Waking the threads was the one large cost that the code could remove: scans of 1 to 4 ms are now 1.2 to 2
 times as fast on 32 threads. Long scans run at 0.98 to 1.11 times and stay near 60% of the limit on whole rows and 50% on slices. The

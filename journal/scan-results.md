@@ -1,6 +1,6 @@
 # Scan kernel results
 
-Commit `781c258` against the tag `baseline`. A slot is both keys of a lookup, with proofs, against all `k` data slices.
+Commit `781c258` against the baseline, commit `ed08816`. A slot is both keys of a lookup, with proofs, against all `k` data slices.
 
 ```sh
 cargo run --release -p blindlist-scan --example bench_scan -- RECORDS BATCH THREADS BACKEND DATA_SHARDS SECONDS
@@ -132,7 +132,7 @@ cross toolchain available) and `--ignore-rust-version`. Speed was not measured.
 
 ## The series of release 0.1.0
 
-Slots/s as the median and range of three to five runs that alternated with `baseline`. The docs have the later series.
+Slots/s as the median and range of three to five runs that alternated with the baseline. The docs have the later series.
 
 | Records | Threads | Shape | This system | Baseline | Issue limit | Of the limit |
 |---|---|---|---|---|---|---|

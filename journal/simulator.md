@@ -77,6 +77,17 @@ a few minutes earlier.
 | 1,100,000 to 1,102,999 | 0 | With the [recovery rules](versions-recovery.md), and a third of the deployments without a standby publisher |
 | 1,300,000 to 1,303,499 | 0 | With the publisher's full disk and the returning client's link fixed |
 
+That campaign was a release build, so it ran without debug assertions and overflow checks:
+
+| Seeds 1,000,000 to 1,099,999, at commit `cae6e35` | |
+|---|---|
+| Wrong answers; leaks | 0; 0 |
+| Failed seeds | 3, each with all three stores of an operator restored to old disks. Two were [errors of the simulator](#a-certificate-that-outlives-three-disks), and pass with its corrections. **Seed 1083404 is a stale answer**: the other operator was malicious too, which is a [limit](../docs/versions.md) |
+| Simulated time; faults; saved versions | 1,875 hours; 3,020,395; 622,764 |
+| Answers checked; refusals | 7,544,876; 6,387,865, none in the 28,599 tolerated schedules |
+| Link ticks sent, exempt ones included | 4.5 billion |
+| Seeds compared with idle clients; slots with tested keys | 12,710; 13.6 million |
+
 ## A certificate that outlives three disks
 
 Seed 1050125 failed in a run of 100,000 on `cae6e35`: "version 4 is saved, but durable at 0 stores of operator a".

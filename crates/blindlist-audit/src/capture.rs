@@ -33,7 +33,7 @@ struct Interface {
 impl Capture {
     /// Adds the packets of a pcap or pcapng stream.
     pub fn read_packets(&mut self, input: impl Read + Send) -> Result<(), AuditError> {
-        let mut reader = create_reader(READ_BUFFER_SIZE, input).map_err(|error| self.report_damage(error))?;
+        let mut reader = create_reader(READ_BUFFER_SIZE, input).map_err(|error| self.create_format_error(error))?;
         let mut interfaces = Vec::new();
         loop {
             match reader.next() {
@@ -45,12 +45,12 @@ impl Capture {
                 Err(PcapError::UnexpectedEof) => break,
                 Err(PcapError::Incomplete(_)) => {
                     let old_size = reader.data().len();
-                    reader.refill().map_err(|error| self.report_damage(error))?;
+                    reader.refill().map_err(|error| self.create_format_error(error))?;
                     if reader.data().len() == old_size && old_size > 0 {
                         break;
                     }
                 }
-                Err(error) => return Err(self.report_damage(error)),
+                Err(error) => return Err(self.create_format_error(error)),
             }
         }
         self.is_truncated = true;
@@ -93,7 +93,8 @@ impl Capture {
             }
             PcapBlockOwned::NG(_) => return Ok(()),
         };
-        let interface = interfaces.get(interface_index).ok_or_else(|| self.report_damage("undeclared interface"))?;
+        let interface =
+            interfaces.get(interface_index).ok_or_else(|| self.create_format_error("undeclared interface"))?;
         let time = interface.offset_seconds + f64::from(seconds) + units as f64 / interface.units_per_second;
         match parse_frame(interface.link_type, frame)? {
             Some(packet) => self.add_packet(time, packet),
@@ -102,7 +103,7 @@ impl Capture {
         Ok(())
     }
 
-    fn report_damage(&self, reason: impl ToString) -> AuditError {
+    fn create_format_error(&self, reason: impl ToString) -> AuditError {
         let reason = reason.to_string().chars().take(100).collect();
         AuditError::Format { packet_count: self.packet_count + self.ignored_packet_count, reason }
     }

@@ -9,7 +9,7 @@ use crate::{AuditError, AuditOptions, Capture, Report, render_plot};
 
 /// Check from packet captures that every link carries the same count and bytes in every tick.
 ///
-/// Exit status: 0 constant; 1 violated; 3 too few ticks.
+/// Exit status: 0 constant; 1 violated; 3 more missing ticks or inconclusive links than accepted.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct AuditArgs {
     /// pcap or pcapng files, which together hold each packet once.
@@ -21,6 +21,12 @@ pub struct AuditArgs {
     /// Treat a missing tick as a violation, for a run in which no process was paused or killed.
     #[arg(long)]
     pub strict: bool,
+    /// Accept this many missing ticks over all links. A capture cannot tell them from a paused or dead sender.
+    #[arg(long, default_value_t = 0, value_name = "COUNT", conflicts_with = "strict")]
+    pub max_missing_ticks: u64,
+    /// Accept this many links with too few ticks to be measured.
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    pub max_inconclusive_links: u64,
     /// Print JSON in place of the table.
     #[arg(long)]
     pub json: bool,
@@ -36,6 +42,7 @@ pub struct AuditArgs {
 pub fn run_audit(args: &AuditArgs, mut options: AuditOptions, output: &mut dyn Write) -> Result<Report, AuditError> {
     options.public_addresses.extend(&args.public_address);
     options.is_strict |= args.strict;
+    (options.max_missing_ticks, options.max_inconclusive_links) = (args.max_missing_ticks, args.max_inconclusive_links);
     if let Some(path) = &args.plot {
         add_path(path, check_plot_path(path))?;
     }

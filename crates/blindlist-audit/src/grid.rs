@@ -25,7 +25,7 @@ pub(crate) struct Placement {
 }
 
 /// Places `times`, which are in ascending order, on a schedule with `interval`.
-pub(crate) fn place_ticks(times: &[f64], interval: f64) -> Placement {
+pub(crate) fn assign_tick_indices(times: &[f64], interval: f64) -> Placement {
     let mut placement = Placement::default();
     let positions = assign_positions(times, interval, &mut placement.phase_change_count);
     // The last positions of recent gaps, and recent ticks that share their position with the previous tick.

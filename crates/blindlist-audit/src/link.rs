@@ -1,6 +1,6 @@
 //! The rules for one link.
 
-use crate::grid::place_ticks;
+use crate::grid::assign_tick_indices;
 use crate::ticks::{Burst, MIN_TICK_COUNT, Ticks};
 use crate::{Interval, LinkReport, Verdict, Violation, ViolationKind};
 
@@ -22,7 +22,7 @@ impl LinkReport {
             }
             return None;
         };
-        let placement = place_ticks(&ticks.times, ticks.interval);
+        let placement = assign_tick_indices(&ticks.times, ticks.interval);
         self.verdict = if placement.missing_count > 0 { Verdict::ConstantWithGaps } else { Verdict::Constant };
         self.tick_ms = ticks.interval * 1000.0;
         self.per_tick = ticks.expected;

@@ -17,6 +17,10 @@ pub struct AuditOptions {
     pub names: BTreeMap<SocketAddr, String>,
     /// No process was paused or dead, so a missing tick is a violation.
     pub is_strict: bool,
+    /// The missing ticks, over all links, that known pauses and crashes explain.
+    pub max_missing_ticks: u64,
+    /// The links that may have too few ticks to be measured.
+    pub max_inconclusive_links: u64,
 }
 
 /// The result for a link or for the whole capture, from best to worst.
@@ -27,7 +31,7 @@ pub enum Verdict {
     Constant,
     /// Every tick has the same volume, and whole ticks are missing, as they are when the sender is paused or dead.
     ConstantWithGaps,
-    /// There are too few ticks to measure a schedule.
+    /// There are too few ticks to measure a schedule, or for the whole capture more gaps than were accepted.
     #[default]
     Inconclusive,
     /// The traffic changed in a way that no pause or death of the sender explains.
@@ -108,8 +112,12 @@ pub struct LinkReport {
 /// The result of an audit. `Display` prints it as a table.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
-    /// The worst verdict of any link. Client links that are too short to measure do not count.
+    /// The worst verdict of any measured link, or inconclusive if a count below exceeds its limit.
     pub verdict: Verdict,
+    /// The missing ticks of all links. [`AuditOptions::max_missing_ticks`] is their limit.
+    pub missing_tick_count: u64,
+    /// The links with too few ticks. [`AuditOptions::max_inconclusive_links`] is their limit.
+    pub inconclusive_link_count: u64,
     /// The time of the first packet.
     pub start_unix_seconds: f64,
     /// The time from the first packet to the last.
@@ -141,9 +149,19 @@ impl Report {
         let mut links = check_links(&capture.links, options);
         check_senders(&mut links);
         let links: Vec<_> = links.into_values().collect();
-        let counted_links = links.iter().filter(|link| !(link.is_client_link && link.verdict == Verdict::Inconclusive));
+        let measured_verdicts =
+            || links.iter().map(|link| link.verdict).filter(|&verdict| verdict != Verdict::Inconclusive);
+        let inconclusive_link_count = (links.len() - measured_verdicts().count()) as u64;
+        let missing_tick_count = links.iter().map(|link| link.missing_tick_count).sum();
+        let exceeds_limits =
+            missing_tick_count > options.max_missing_ticks || inconclusive_link_count > options.max_inconclusive_links;
         Self {
-            verdict: counted_links.map(|link| link.verdict).max().unwrap_or_default(),
+            verdict: measured_verdicts()
+                .chain(exceeds_limits.then_some(Verdict::Inconclusive))
+                .max()
+                .unwrap_or_default(),
+            missing_tick_count,
+            inconclusive_link_count,
             start_unix_seconds: start,
             duration_seconds: end - start,
             packet_count: capture.packet_count,
@@ -153,7 +171,7 @@ impl Report {
         }
     }
 
-    /// Returns 0 if the traffic is constant, 1 if it is not, and 3 if the capture is too short to tell.
+    /// Returns 0 if the traffic is constant, 1 if it is not, and 3 if the capture cannot tell.
     pub fn get_exit_code(&self) -> u8 {
         match self.verdict {
             Verdict::Constant | Verdict::ConstantWithGaps => 0,

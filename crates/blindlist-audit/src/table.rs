@@ -11,7 +11,7 @@ impl Display for Verdict {
         formatter.pad(match self {
             Self::Constant => "constant",
             Self::ConstantWithGaps => "constant, with whole ticks missing",
-            Self::Inconclusive => "inconclusive: too few ticks",
+            Self::Inconclusive => "inconclusive",
             Self::Violated => "VIOLATED",
         })
     }
@@ -51,7 +51,7 @@ impl Display for Report {
             writeln!(formatter, "warning: a capture file ends inside a packet record")?;
         }
         let tick_count: u64 = self.links.iter().map(|link| link.tick_count).sum();
-        let missing_count: u64 = self.links.iter().map(|link| link.missing_tick_count).sum();
+        let (missing_count, inconclusive_count) = (self.missing_tick_count, self.inconclusive_link_count);
         let violation_count: u64 = self.links.iter().map(|link| link.violation_count).sum();
         write!(
             formatter,
@@ -61,6 +61,14 @@ impl Display for Report {
             self.packet_count
         )?;
         writeln!(formatter, "{tick_count} ticks, {missing_count} missing, {violation_count} violations")?;
+        if self.verdict == Verdict::Inconclusive {
+            writeln!(
+                formatter,
+                "{missing_count} ticks are missing (--max-missing-ticks), and {inconclusive_count} of {} links have too \
+                 few ticks (--max-inconclusive-links)",
+                self.links.len()
+            )?;
+        }
         writeln!(formatter, "verdict: {}", self.verdict)
     }
 }

@@ -33,8 +33,13 @@ fn audit_links(links: &[(u8, u8, Vec<Burst>)], options: &AuditOptions) -> Report
     Report::new(capture, options)
 }
 
+/// The rules of single links are tested without a limit on missing ticks.
+fn accept_gaps() -> AuditOptions {
+    AuditOptions { max_missing_ticks: u64::MAX, ..AuditOptions::default() }
+}
+
 fn audit_link(bursts: Vec<Burst>) -> Report {
-    audit_links(&[(1, 2, bursts)], &AuditOptions::default())
+    audit_links(&[(1, 2, bursts)], &accept_gaps())
 }
 
 fn get_first_violation(report: &Report) -> ViolationKind {
@@ -144,7 +149,7 @@ fn silence_on_one_link_of_a_running_sender_is_a_violation() {
         let report = audit_links(&[(1, 2, create_ticks(0..200, 0.0)), (1, 3, silent)], &AuditOptions::default());
         assert!(matches!(get_first_violation(&report), ViolationKind::SilentWhileRunning { .. }));
     }
-    let report = audit_links(&[(1, 2, interrupted.clone()), (1, 3, interrupted)], &AuditOptions::default());
+    let report = audit_links(&[(1, 2, interrupted.clone()), (1, 3, interrupted)], &accept_gaps());
     assert_eq!(report.verdict, Verdict::ConstantWithGaps);
 }
 
@@ -162,7 +167,7 @@ fn client_link_starts_at_admission() {
 
 #[test]
 fn new_session_needs_a_handshake_and_a_missing_tick() {
-    let options = AuditOptions { public_addresses: [get_address(2)].into(), ..AuditOptions::default() };
+    let options = AuditOptions { public_addresses: [get_address(2)].into(), ..accept_gaps() };
     for (first_size, resume_tick, expected) in [
         (HANDSHAKE_SIZE, 51, Verdict::ConstantWithGaps),
         (HANDSHAKE_SIZE + 1, 51, Verdict::Violated),
@@ -187,7 +192,20 @@ fn stall_between_the_ticks_of_a_slower_link_is_not_a_violation() {
     let slow_link: Vec<_> = (0..50).map(|tick| (f64::from(4 * tick) + 3.9, 1, 500)).collect();
     for (resume_tick, expected) in [(103, Verdict::ConstantWithGaps), (114, Verdict::Violated)] {
         let interrupted = [create_ticks(0..100, 0.95), create_ticks(resume_tick..200, 0.95)].concat();
-        let report = audit_links(&[(1, 2, slow_link.clone()), (1, 3, interrupted)], &AuditOptions::default());
+        let report = audit_links(&[(1, 2, slow_link.clone()), (1, 3, interrupted)], &accept_gaps());
         assert_eq!(report.verdict, expected, "resume_tick={resume_tick}");
+    }
+}
+
+#[test]
+fn missing_ticks_and_short_client_links_pass_only_within_their_limits() {
+    let interrupted = [create_ticks(0..100, 0.0), create_ticks(120..200, 0.0)].concat();
+    let links = [(1, 2, interrupted), (3, 4, create_ticks(0..5, 0.0))];
+    for (max_missing_ticks, max_inconclusive_links, expected) in [(0, 0, 3), (19, 1, 3), (20, 0, 3), (20, 1, 0)] {
+        let public_addresses = [get_address(4)].into();
+        let options =
+            AuditOptions { public_addresses, max_missing_ticks, max_inconclusive_links, ..AuditOptions::default() };
+        let report = audit_links(&links, &options);
+        assert_eq!(report.get_exit_code(), expected, "{report}");
     }
 }

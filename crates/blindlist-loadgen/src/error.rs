@@ -37,9 +37,11 @@ pub(crate) fn wrap_file_error(action: &'static str, path: &Path) -> impl FnOnce(
     move |error| LoadError::File { action, path: path.to_owned(), error }
 }
 
-/// Returns the error for `line` of `path`, counted from 1.
-pub(crate) fn report_line(path: &Path, line: u64, message: impl Display) -> LoadError {
-    LoadError::InvalidLine { path: path.to_owned(), line, message: message.to_string() }
+impl LoadError {
+    /// Returns the error for `line` of `path`, counted from 1.
+    pub(crate) fn invalid_line(path: &Path, line: u64, message: impl Display) -> Self {
+        Self::InvalidLine { path: path.to_owned(), line, message: message.to_string() }
+    }
 }
 
 /// Fails with `message` unless `condition` holds.

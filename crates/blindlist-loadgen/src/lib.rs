@@ -4,6 +4,7 @@ mod arguments;
 mod clock;
 mod error;
 mod history;
+mod limits;
 mod load;
 mod measurement;
 mod outputs;
@@ -16,7 +17,8 @@ pub mod workload;
 
 pub use error::LoadError;
 pub use history::Milliseconds;
-pub use load::{LoadOptions, LoadSummary, run_load};
+pub use limits::{Limits, Verdict};
+pub use load::{LoadOptions, LoadSummary, MergeOptions, merge_load_records, run_load};
 pub use measurement::{Measurement, RunOptions};
 pub use replay::{CheckSpec, ReplayOptions, ReplaySummary, run_replay};
 pub use sessions::OpenFilterFile;

@@ -10,7 +10,7 @@ use blindlist_url::hash_expression;
 use serde_json::{Value, json};
 
 const FILES: [(&str, &str); 4] = [
-    ("workload.json", r#"{"client_count":2,"duration_ms":9000,"freshness_ms":3000}"#),
+    ("workload.json", r#"{"client_count":2,"duration_ms":9000,"freshness_ms":3000,"max_refused_share":0.3}"#),
     (
         "list.jsonl",
         r#"{"url":"bad.example/","threat_type":"malware","detail":"old"}

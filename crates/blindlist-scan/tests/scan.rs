@@ -301,7 +301,16 @@ fn invalid_parameters_are_rejected() {
         assert!(Coding::new(geometry, data, parity, range_count).is_err(), "{data}+{parity} range_count={range_count}");
     }
     assert!("sse".parse::<Backend>().is_err());
+}
+
+#[test]
+fn every_backend_has_a_name_and_each_untested_one_is_reported() {
     for &backend in Backend::ALL {
         assert_eq!(backend.to_string().parse(), Ok(backend));
+        if !backend.is_supported() {
+            // The test harness captures `eprintln!`, but not a direct write.
+            let line = format!("SKIPPED: the scan tests of backend {backend}: this CPU lacks its instructions\n");
+            std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes()).unwrap();
+        }
     }
 }

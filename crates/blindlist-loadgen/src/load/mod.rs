@@ -1,17 +1,19 @@
 //! `load`: many sessions with generated checks against a deployment that serves the synthetic list.
 
-mod evidence;
+mod answers;
+mod report;
 mod stream;
 
-use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
 use blindlist_cluster::config::read_toml;
-use serde::Serialize;
 
-use self::evidence::Evidence;
+use self::answers::{AnswerCounts, StepRange};
+use self::report::{LoadRecord, Publications, RunParameters, SavedVersion};
+pub use self::report::{LoadSummary, MergeOptions, merge_load_records};
 use self::stream::GeneratedStream;
 use crate::clock::RunClock;
 use crate::error::check_input;
@@ -21,7 +23,7 @@ use crate::sessions::{OpenFilterFile, SessionPool};
 use crate::synthetic::{SyntheticList, Traffic, TrafficOptions};
 use crate::updater::{Updater, join_updater};
 use crate::workload::{count_periodic_offsets, iter_periodic_offsets};
-use crate::{LoadError, Measurement, RunOptions};
+use crate::{Limits, LoadError, RunOptions};
 
 /// The parameters of a load run.
 #[derive(Clone, Debug, clap::Args)]
@@ -38,33 +40,18 @@ pub struct LoadOptions {
     /// Updates that earlier runs have applied to the list: the `last_step` of the previous summary
     #[arg(long, default_value_t = 0)]
     pub initial_step: u64,
+    /// Write this process's counts to this file, for `merge-load`
+    #[arg(long, value_name = "FILE")]
+    pub record: Option<PathBuf>,
+    /// When the run fails.
+    #[command(flatten)]
+    pub limits: Limits,
     /// The link checks.
     #[command(flatten)]
     pub traffic: TrafficOptions,
     /// The deployment and the sessions.
     #[command(flatten)]
     pub run: RunOptions,
-}
-
-/// The output of a load run.
-#[derive(Debug, Serialize)]
-pub struct LoadSummary {
-    wrong_answers: u64,
-    #[serde(flatten)]
-    measurement: Option<Measurement>,
-    /// The answers that are exact only if `steps_by_version` agrees with that of the process that published.
-    inferred_answers: u64,
-    steps_by_version: BTreeMap<u64, u64>,
-    last_step: u64,
-    unsaved_updates: u64,
-}
-
-impl LoadSummary {
-    /// Returns whether every check had a result, no answer was wrong, and every update was saved.
-    pub fn is_success(&self) -> bool {
-        let missing_count = self.measurement.as_ref().map_or(0, |measurement| measurement.missing_results);
-        self.wrong_answers == 0 && missing_count == 0 && self.unsaved_updates == 0
-    }
 }
 
 /// Runs the sessions and the updates of `options`.
@@ -78,7 +65,7 @@ pub fn run_load(
         run.client_config.as_ref().ok_or(LoadError::InvalidInput("--client-config is required".into()))?;
     let config = read_toml(config_path)?;
     run.check_start_time()?;
-    check_output_paths(&run.series, [config_path.clone()])?;
+    check_output_paths(run.series.iter().chain(&options.record), [config_path.clone()])?;
     let update_count = count_periodic_offsets(options.update_interval_ms, options.traffic.duration_ms);
     let final_step = initial_step.saturating_add(update_count);
     list.check_step(final_step)?;
@@ -96,7 +83,7 @@ pub fn run_load(
         .map(|(step, offset)| (clock.get_time(Duration::from_millis(offset)), list.get_update_changes(step)));
 
     let (is_run_finished, stop_updater) = (&AtomicBool::new(false), &AtomicBool::new(false));
-    let measurement = thread::scope(|scope| {
+    let counts = thread::scope(|scope| {
         let thread = updater
             .as_mut()
             .map(|updater| scope.spawn(|| updater.publish_updates(updates, is_run_finished, stop_updater)));
@@ -107,21 +94,25 @@ pub fn run_load(
         measurement
     })?;
 
-    let mut evidence = Evidence::default();
-    streams.into_iter().for_each(|stream| evidence.merge(stream.evidence));
-    let records = updater.map(|updater| updater.versions).unwrap_or_default();
-    let verdict = evidence.count_wrong_answers(&records, initial_step);
-    let recorded_steps = records.iter().map(|(&version, record)| (version, *record.steps.end()));
-    let steps_by_version: BTreeMap<_, _> = recorded_steps.chain(verdict.steps_by_version).collect();
-    let last_step = steps_by_version.values().copied().fold(initial_step, u64::max);
-    Ok(LoadSummary {
-        wrong_answers: verdict.wrong_count,
-        measurement: (options.clients > 0).then_some(measurement),
-        inferred_answers: verdict.inferred_count,
-        steps_by_version,
-        last_step,
-        unsaved_updates: final_step.saturating_sub(last_step),
-    })
+    let mut answers = AnswerCounts::default();
+    streams.into_iter().for_each(|stream| answers.merge(stream.answers));
+    let generation = pool.generation().clone();
+    let record = LoadRecord {
+        parameters: RunParameters { generation, list, initial_step, start_unix_ms: run.start_unix_ms, duration },
+        counts,
+        answers,
+        publications: updater.map(|updater| list_publications(&updater, clock, final_step)),
+    };
+    options.record.as_deref().map(|path| record.write(path)).transpose()?;
+    Ok(record.create_summary(options.limits, false))
+}
+
+fn list_publications(updater: &Updater, clock: RunClock, final_step: u64) -> Publications {
+    let versions = updater.versions.iter().map(|(&version, record)| {
+        let steps = StepRange { first: *record.steps.start(), last: *record.steps.end() };
+        (version, SavedVersion { steps, offset: clock.get_offset(record.time) })
+    });
+    Publications { versions: versions.collect(), final_step }
 }
 
 fn create_streams<'a>(options: &LoadOptions, step: &'a AtomicU64) -> Result<Vec<GeneratedStream<'a>>, LoadError> {
@@ -136,8 +127,8 @@ fn create_streams<'a>(options: &LoadOptions, step: &'a AtomicU64) -> Result<Vec<
             stream_index,
             client_count,
         )?;
-        let (list, probe_offset, evidence) = (options.list, Duration::ZERO, Evidence::default());
-        Ok(GeneratedStream { list, traffic, stream_index, stream_count, step, probe_offset, evidence })
+        let (list, probe_offset, answers) = (options.list, Duration::ZERO, AnswerCounts::default());
+        Ok(GeneratedStream { list, traffic, stream_index, stream_count, step, probe_offset, answers })
     };
     (0..stream_count).map(create_stream).collect()
 }

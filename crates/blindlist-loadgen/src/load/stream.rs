@@ -3,9 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use blindlist_client::CheckResult;
-
-use super::evidence::Evidence;
+use super::answers::AnswerCounts;
 use crate::measurement::{Check, CheckStream, Outcome};
 use crate::synthetic::{SyntheticList, Target, Traffic};
 
@@ -21,7 +19,7 @@ pub(super) struct GeneratedStream<'a> {
     /// The newest update that an answer of any stream has shown.
     pub step: &'a AtomicU64,
     pub probe_offset: Duration,
-    pub evidence: Evidence,
+    pub answers: AnswerCounts,
 }
 
 impl CheckStream for GeneratedStream<'_> {
@@ -39,12 +37,7 @@ impl CheckStream for GeneratedStream<'_> {
     }
 
     fn handle_outcome(&mut self, check: Check<Target>, outcome: Outcome) {
-        let (version, matches) = match outcome.result {
-            CheckResult::Listed { version, matches } => (version, matches),
-            CheckResult::NotListed { version } => (version, Vec::new()),
-            CheckResult::Refused { .. } => return,
-        };
-        if let Some(step @ 1..) = self.evidence.record_answer(&self.list, check.tag, version, &matches) {
+        if let Some(step) = self.answers.record_outcome(&self.list, check.tag, &outcome) {
             self.step.fetch_max(step, Ordering::Relaxed);
         }
     }

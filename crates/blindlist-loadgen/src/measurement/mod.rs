@@ -1,5 +1,6 @@
 //! The measured part of a run, shared by `replay` and `load`.
 
+mod counts;
 mod monitor;
 mod statistics;
 mod submitter;
@@ -12,9 +13,10 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::Duration;
 
 use blindlist_runtime::count_cpus;
-use serde::Serialize;
 
-use self::monitor::{IntervalSummary, Monitor};
+pub use self::counts::Measurement;
+pub(crate) use self::counts::{RunCounts, Sample};
+use self::monitor::Monitor;
 use self::submitter::Submitter;
 pub(crate) use self::submitter::{Check, CheckStream, Outcome};
 use crate::LoadError;
@@ -78,17 +80,6 @@ impl RunOptions {
     }
 }
 
-/// The figures of a run. Results cover every check; slots and sockets cover the window from 0 to the duration.
-#[derive(Clone, Debug, Serialize)]
-pub struct Measurement {
-    clients: usize,
-    duration_ms: u64,
-    /// The checks for which a client never delivered a result.
-    pub missing_results: usize,
-    #[serde(flatten)]
-    totals: IntervalSummary,
-}
-
 /// Runs each of `streams` on its own thread until all checks have ended and `duration` has passed.
 pub(crate) fn measure_streams(
     pool: &mut SessionPool,
@@ -96,7 +87,7 @@ pub(crate) fn measure_streams(
     (clock, duration): (RunClock, Duration),
     options: &RunOptions,
     interrupt: &AtomicBool,
-) -> Result<Measurement, LoadError> {
+) -> Result<RunCounts, LoadError> {
     let statistics: Vec<_> = streams.iter().map(|_| Mutex::default()).collect();
     let mut monitor = Monitor::new(pool, &statistics, options.series.as_deref())?;
     let stop = AtomicBool::new(false);
@@ -111,9 +102,9 @@ pub(crate) fn measure_streams(
         (result, threads.into_iter().map(|thread| thread.join().expect("a submitter does not panic")).sum())
     });
     result?;
-    let totals = monitor.create_totals();
+    let counts = monitor.into_counts(missing_results);
     pool.check_threads()?;
-    Ok(Measurement { clients: pool.len(), duration_ms: duration.as_millis() as u64, missing_results, totals })
+    Ok(counts)
 }
 
 fn sample_until_finished(

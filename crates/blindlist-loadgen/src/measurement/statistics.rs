@@ -5,18 +5,34 @@ use std::time::Duration;
 
 use blindlist_client::{CheckResult, SlotCounters};
 use hdrhistogram::Histogram;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::submitter::Outcome;
 use crate::Milliseconds;
 
 /// Waits in microseconds, to three significant digits.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(into = "BTreeMap<u64, u64>", try_from = "BTreeMap<u64, u64>")]
 struct Waits(Histogram<u64>);
 
 impl Default for Waits {
     fn default() -> Self {
         Self(Histogram::new(3).expect("3 is a valid precision"))
+    }
+}
+
+impl From<Waits> for BTreeMap<u64, u64> {
+    fn from(waits: Waits) -> Self {
+        waits.0.iter_recorded().map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect()
+    }
+}
+
+impl TryFrom<BTreeMap<u64, u64>> for Waits {
+    type Error = hdrhistogram::RecordError;
+
+    fn try_from(counts: BTreeMap<u64, u64>) -> Result<Self, Self::Error> {
+        let mut waits = Self::default();
+        counts.into_iter().try_for_each(|(value, count)| waits.0.record_n(value, count)).map(|()| waits)
     }
 }
 
@@ -41,12 +57,14 @@ struct Percentiles {
 }
 
 /// The results of an interval.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Statistics {
     listed: Waits,
     not_listed: Waits,
     /// The waits for provisional results.
     suspected: Waits,
+    /// The waits for the answers that follow a provisional result.
+    records: Waits,
     /// The part of each wait that precedes the submission.
     submit_delays: Waits,
     refusals: BTreeMap<String, u64>,
@@ -67,6 +85,7 @@ pub(super) struct ResultSummary {
     listed_wait_ms: Option<Percentiles>,
     not_listed_wait_ms: Option<Percentiles>,
     suspected_wait_ms: Option<Percentiles>,
+    record_wait_ms: Option<Percentiles>,
     submit_delay_ms: Option<Percentiles>,
 }
 
@@ -74,6 +93,9 @@ impl Statistics {
     pub fn record_outcome(&mut self, start: Duration, outcome: &Outcome) {
         self.submit_delays.record_wait(outcome.submitted - start);
         outcome.suspected.inspect(|&time| self.suspected.record_wait(time - start));
+        if outcome.suspected.is_some() && !matches!(outcome.result, CheckResult::Refused { .. }) {
+            self.records.record_wait(outcome.end - start);
+        }
         match &outcome.result {
             CheckResult::Listed { .. } => self.listed.record_wait(outcome.end - start),
             CheckResult::NotListed { .. } => self.not_listed.record_wait(outcome.end - start),
@@ -88,6 +110,7 @@ impl Statistics {
         self.listed.0 += &other.listed.0;
         self.not_listed.0 += &other.not_listed.0;
         self.suspected.0 += &other.suspected.0;
+        self.records.0 += &other.records.0;
         self.submit_delays.0 += &other.submit_delays.0;
         self.suspected_refusal_count += other.suspected_refusal_count;
         other.refusals.iter().for_each(|(code, count)| *self.refusals.entry(code.clone()).or_default() += count);
@@ -108,6 +131,7 @@ impl Statistics {
             listed_wait_ms: self.listed.get_percentiles(),
             not_listed_wait_ms: self.not_listed.get_percentiles(),
             suspected_wait_ms: self.suspected.get_percentiles(),
+            record_wait_ms: self.records.get_percentiles(),
             submit_delay_ms: self.submit_delays.get_percentiles(),
         }
     }
@@ -131,14 +155,17 @@ pub(super) struct SlotSummary {
 
 impl SlotSummary {
     pub fn new(counters: SlotCounters, duration: Duration) -> Self {
-        let SlotCounters { on_time, late, refused, lost, invalid, .. } = counters;
-        let ended_count = on_time + late + refused + lost + invalid;
+        let (SlotCounters { on_time, late, .. }, ended_count) = (counters, count_ended_slots(counters));
         Self {
             counters,
             on_time_share: (ended_count > 0).then(|| on_time as f64 / ended_count as f64),
             verified_per_second: ((on_time + late) as f64 / duration.as_secs_f64().max(1e-3)).round(),
         }
     }
+}
+
+pub(super) fn count_ended_slots(counters: SlotCounters) -> u64 {
+    counters.on_time + counters.late + counters.refused + counters.lost + counters.invalid
 }
 
 /// Applies `operation` to each pair of corresponding counters.

@@ -64,7 +64,7 @@ impl<'a, S: CheckStream> Submitter<'a, S> {
     }
 
     /// Submits each check at its offset, whatever became of earlier ones. Returns the number of checks without result.
-    pub fn run(mut self, pool: &SessionPool, stop: &AtomicBool) -> usize {
+    pub fn run(mut self, pool: &SessionPool, stop: &AtomicBool) -> u64 {
         let (sender, receiver) = mpsc::channel();
         let result_timeout =
             pool.get_checker(0).get_check_timeout() + pool.generation().request_interval() + RESULT_GRACE_PERIOD;
@@ -90,7 +90,7 @@ impl<'a, S: CheckStream> Submitter<'a, S> {
             }
         }
         receiver.try_iter().for_each(|event| self.handle_event(event));
-        self.pending.len()
+        self.pending.len() as u64
     }
 
     fn handle_event(&mut self, event: CheckEvent) {

@@ -20,16 +20,20 @@ use serde::Serialize;
 
 use self::faults::{FaultInjector, FaultLog};
 use self::stream::RowStream;
+use crate::arguments::parse_share;
 use crate::clock::{RunClock, sleep_for};
 use crate::error::{check_input, wrap_file_error};
 use crate::history::{Event, HistoryFile};
+use crate::limits::DEFAULT_MAX_SHARE;
 use crate::measurement::measure_streams;
 use crate::outputs::check_output_paths;
 use crate::sessions::{OpenFilterFile, SessionPool};
 use crate::updater::{Updater, join_updater};
 use crate::verify::{export_version, is_list_after_source};
 use crate::workload::Workload;
-use crate::{ExportFunction, LoadError, Measurement, Milliseconds, RunOptions, Verification, VerifyOptions, Violation};
+use crate::{
+    ExportFunction, LoadError, Measurement, Milliseconds, RunOptions, Verdict, Verification, VerifyOptions, Violation,
+};
 
 /// Returns why this machine cannot run a local cluster with the given spec, if it cannot.
 pub type CheckSpec = fn(&DeploymentSpec) -> Result<(), String>;
@@ -51,6 +55,9 @@ pub struct ReplayOptions {
     /// First port of the local cluster [default: a free range]
     #[arg(long, conflicts_with = "client_config")]
     pub base_port: Option<u16>,
+    /// Fail above this share of slots that are not on time [default: the value in workload.json, or 0.001]
+    #[arg(long, value_parser = parse_share)]
+    pub max_missed_slot_share: Option<f64>,
     /// The sessions, and the deployment if it is not local.
     #[command(flatten)]
     pub run: RunOptions,
@@ -68,13 +75,9 @@ pub struct ReplaySummary {
     faults_applied: usize,
     unexpected_exits: Vec<String>,
     verification: Verification,
-}
-
-impl ReplaySummary {
-    /// Returns whether the history keeps every promise and no server process stopped by itself.
-    pub fn is_success(&self) -> bool {
-        self.verification.violations.is_empty() && self.unexpected_exits.is_empty()
-    }
+    /// Whether the run succeeded.
+    #[serde(flatten)]
+    pub verdict: Verdict,
 }
 
 /// Runs the workload of `options`. A local cluster has the topology of `profile` and is stopped in every case.
@@ -185,7 +188,12 @@ impl Replay<'_> {
         if interrupt.load(Ordering::Relaxed) {
             return Err(LoadError::Interrupted);
         }
+        let mut verdict = verification.create_verdict();
+        verdict.require_zero("the count of unexpected_exits", faults.unexpected_exits.len() as u64);
+        let max_missed_share = options.max_missed_slot_share.or(workload.settings.max_missed_slot_share);
+        measurement.check_slots(max_missed_share.unwrap_or(DEFAULT_MAX_SHARE), &mut verdict);
         Ok(ReplaySummary {
+            verdict,
             wrong_answers: verification.get_count(Violation::WrongAnswer),
             measurement,
             faults_applied: faults.applied_count,
@@ -213,6 +221,9 @@ impl Replay<'_> {
                 injector.map(|injector| scope.spawn(move || injector.run(&workload.faults, clock, is_run_finished)));
             let measurement = measure_streams(&mut pool, streams, (clock, workload.get_duration()), run, interrupt);
             is_run_finished.store(true, Ordering::Relaxed);
+            let measurement = measurement.map(|counts| {
+                counts.create_measurement(pool.generation(), workload.get_duration()).expect("a replay has clients")
+            });
             drop(pool);
             let faults = injector.map(|thread| thread.join().expect("the injector does not panic")).transpose();
             let timeout = if measurement.is_ok() && faults.is_ok() { run.get_timeout() } else { Duration::ZERO };

@@ -23,7 +23,7 @@ const RECORDS_PER_GROUP: u64 = 3;
 const ADDED_PATH: &str = "download.exe";
 
 /// The synthetic list and the size of its updates.
-#[derive(Clone, Copy, Debug, clap::Args)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args, serde::Serialize, serde::Deserialize)]
 pub struct SyntheticList {
     /// Records in the synthetic list, as in `cluster up --synthetic`
     #[arg(long = "records", default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(1..=1 << 32))]

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use serde::Deserialize;
 
 use crate::LoadError;
-use crate::error::{report_line, wrap_file_error};
+use crate::error::wrap_file_error;
 
 const BATCH_LINE_COUNT: usize = 1 << 15;
 
@@ -75,8 +75,8 @@ pub(super) fn process_events<T: Send>(
                 break;
             }
             let results = batch.par_iter().map(|(number, line)| {
-                let line = line.as_ref().map_err(|error| report_line(path, *number, error))?;
-                serde_json::from_str(line).map(&map).map_err(|error| report_line(path, *number, error))
+                let line = line.as_ref().map_err(|error| LoadError::invalid_line(path, *number, error))?;
+                serde_json::from_str(line).map(&map).map_err(|error| LoadError::invalid_line(path, *number, error))
             });
             results.collect::<Vec<_>>().into_iter().try_for_each(|result| result.map(&mut consume))?;
         }

@@ -23,6 +23,7 @@ pub use self::report::{Occurrences, Verification, Violation};
 use self::versions::{SavedVersion, index_versions};
 use crate::LoadError;
 use crate::arguments::{parse_range, parse_share};
+use crate::limits::DEFAULT_MAX_SHARE;
 use crate::workload::Workload;
 
 const DEFAULT_FRESHNESS_MS: u32 = 600_000;
@@ -36,7 +37,7 @@ pub struct VerifyOptions {
     /// Only the clients START to END-1, written START..END [default: all]
     #[arg(long, value_parser = parse_range, value_name = "RANGE")]
     pub client_range: Option<Range<u32>>,
-    /// Fail above this share of refused lookups [default: the value in workload.json, or no limit]
+    /// Fail above this share of refused lookups [default: the value in workload.json, or 0.001]
     #[arg(long, value_parser = parse_share)]
     pub max_refused_share: Option<f64>,
     /// Export evenly spaced versions, always including the newest, if all would exceed this many records; 0 for none
@@ -59,8 +60,8 @@ struct Completion {
 
 /// Checks the union of the histories at `paths` against `workload`.
 ///
-/// With `is_partial`, another history holds the `saved` events, and an answer without one only has to agree with some
-/// version of the list. With `export`, both operators must still hold the saved versions.
+/// With `is_partial`, another history holds the `saved` events, and an answer without one is unattributed: it is
+/// wrong if it agrees with no version of the list, and otherwise not verified. With `export`, both operators must still hold the saved versions.
 pub fn verify_history(
     workload: &Workload,
     paths: &[PathBuf],
@@ -91,7 +92,8 @@ pub fn verify_history(
         },
     )?;
     check_clients(workload, &completions, options, &mut verification);
-    check_refusals(options.max_refused_share.or(workload.settings.max_refused_share), &mut verification);
+    let max_refused_share = options.max_refused_share.or(workload.settings.max_refused_share);
+    check_refusals(max_refused_share.unwrap_or(DEFAULT_MAX_SHARE), &mut verification);
     if let Some(export) = export {
         let record_count = workload.sources[0].changes.len().max(1) as u64;
         let max_version_count = options.max_exported_records.div_ceil(2 * record_count);
@@ -165,11 +167,11 @@ fn check_clients(
     }
 }
 
-fn check_refusals(max_share: Option<f64>, verification: &mut Verification) {
+fn check_refusals(max_share: f64, verification: &mut Verification) {
     let refused = verification.refused;
     let total = refused + verification.exact_answers + verification.unattributed_answers;
-    if let Some(max_share) = max_share.filter(|max_share| refused as f64 > max_share * total as f64) {
-        let description = format!("{refused} of {total} lookups were refused; the limit is a share of {max_share}");
+    if refused as f64 > max_share * total as f64 {
+        let description = format!("{refused} of {total} lookups were refused; --max-refused-share is {max_share}");
         verification.add_violation(Violation::TooManyRefusals, description);
     }
 }

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use crate::Verdict;
+
 const MAX_EXAMPLE_COUNT: usize = 5;
 
 /// A way in which a history breaks a promise. `docs/workloads.md` maps each to its promise.
@@ -66,6 +68,21 @@ impl Verification {
     /// Returns the number of occurrences of `violation`.
     pub fn get_count(&self, violation: Violation) -> u64 {
         self.violations.get(&violation).map_or(0, |occurrences| occurrences.count)
+    }
+
+    /// Returns a failure for each kind of violation. Answers without a `saved` event make the rest inconclusive.
+    pub fn create_verdict(&self) -> Verdict {
+        let describe = |(violation, occurrences): (_, &Occurrences)| {
+            format!("{} x {violation:?}, such as: {}", occurrences.count, occurrences.examples[0])
+        };
+        let inconclusive = (self.unattributed_answers > 0).then(|| {
+            format!(
+                "{} answers are from versions without a saved event; run `verify-history` on the histories of all \
+                 processes",
+                self.unattributed_answers
+            )
+        });
+        Verdict { failures: self.violations.iter().map(describe).collect(), inconclusive }
     }
 
     pub(crate) fn add_violation(&mut self, violation: Violation, description: String) {

@@ -50,6 +50,9 @@ pub struct WorkloadOptions {
     /// Make verification fail above this share of refused lookups
     #[arg(long, value_parser = parse_share)]
     pub max_refused_share: Option<f64>,
+    /// Make a replay fail above this share of slots that are not on time
+    #[arg(long, value_parser = parse_share)]
+    pub max_missed_slot_share: Option<f64>,
     /// Time between the starts of two random faults; 0 for none
     #[arg(long, default_value_t = 0)]
     pub fault_interval_ms: u64,
@@ -110,6 +113,7 @@ pub fn write_workload(directory: &Path, options: &WorkloadOptions) -> Result<(),
         freshness_ms: options.freshness_ms,
         publish_interval_ms: None,
         max_refused_share: options.max_refused_share,
+        max_missed_slot_share: options.max_missed_slot_share,
     };
     write_lines(&directory.join(SETTINGS_FILE), [settings])
 }

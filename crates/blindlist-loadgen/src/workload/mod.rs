@@ -16,7 +16,7 @@ pub(crate) use self::generate::{count_periodic_offsets, iter_periodic_offsets};
 pub(crate) use self::rows::MAX_OFFSET_MS;
 pub use self::rows::{Fault, FaultAction, Lookup};
 use crate::LoadError;
-use crate::error::{check_input, report_line, wrap_file_error};
+use crate::error::{check_input, wrap_file_error};
 
 const SETTINGS_FILE: &str = "workload.json";
 const LIST_FILE: &str = "list.jsonl";
@@ -51,6 +51,9 @@ pub struct Settings {
     /// Verification fails if a larger share of the lookups is refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_refused_share: Option<f64>,
+    /// A replay fails if a larger share of the slots is not on time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_missed_slot_share: Option<f64>,
 }
 
 /// `list.jsonl` or one update file.
@@ -106,7 +109,7 @@ impl Workload {
 fn read_settings(path: &Path) -> Result<Settings, LoadError> {
     let text = fs::read_to_string(path).map_err(wrap_file_error("read", path))?;
     let settings: Settings = serde_json::from_str(text.trim_start_matches('\u{feff}'))
-        .map_err(|error| report_line(path, error.line() as u64, error))?;
+        .map_err(|error| LoadError::invalid_line(path, error.line() as u64, error))?;
     let Settings { client_count, duration_ms, .. } = settings;
     let name = path.display();
     check_input(
@@ -151,7 +154,7 @@ fn read_changes(path: PathBuf, max_records: Option<u64>) -> Result<Vec<Change>, 
     let options = ImportOptions { allow_empty_update: true, allow_public_suffixes: true, ..defaults };
     let import = import_files(&[path], &options, &|_| {})?;
     match import.skipped.first() {
-        Some(skipped) => Err(report_line(&skipped.file, skipped.line, skipped.reason)),
+        Some(skipped) => Err(LoadError::invalid_line(&skipped.file, skipped.line, skipped.reason)),
         None => Ok(import.changes),
     }
 }

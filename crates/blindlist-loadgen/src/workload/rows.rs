@@ -10,7 +10,7 @@ use csv::StringRecord;
 use serde::Serialize;
 
 use crate::LoadError;
-use crate::error::{report_line, wrap_file_error};
+use crate::error::wrap_file_error;
 
 pub(super) const LOOKUP_COLUMNS: [&str; 3] = ["offset_ms", "client_index", "url"];
 pub(super) const FAULT_COLUMNS: [&str; 6] = ["offset_ms", "action", "operator", "role", "index", "duration_ms"];
@@ -117,7 +117,10 @@ fn read_rows<T>(
     let mut reader = csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(file);
     let (mut row, mut values) = (StringRecord::new(), Vec::new());
     let get_line = |position: Option<&csv::Position>| position.map_or(0, csv::Position::line);
-    while reader.read_record(&mut row).map_err(|error| report_line(path, get_line(error.position()), error))? {
+    while reader
+        .read_record(&mut row)
+        .map_err(|error| LoadError::invalid_line(path, get_line(error.position()), error))?
+    {
         let is_header = values.is_empty() && row.iter().map(str::trim).eq(columns.iter().copied());
         if is_header || row.as_slice().trim().is_empty() {
             continue;
@@ -126,7 +129,7 @@ fn read_rows<T>(
             count if count < columns.len() => Err(format!("found {count} columns; expected {}", columns.join(","))),
             _ => parse_row(&row),
         };
-        values.push(value.map_err(|message| report_line(path, get_line(row.position()), message))?);
+        values.push(value.map_err(|message| LoadError::invalid_line(path, get_line(row.position()), message))?);
     }
     Ok(values)
 }

@@ -56,6 +56,8 @@ pub enum Command {
     VerifyHistory(workloads::VerifyArguments),
     /// Run many client sessions with generated checks against a deployment, and verify their answers
     Load(blindlist_loadgen::LoadOptions),
+    /// Verify and summarize the records of all processes of one load run
+    MergeLoad(blindlist_loadgen::MergeOptions),
     /// Check packet captures for constant traffic
     Audit(audit::Arguments),
     /// Create the keys and the configuration of one party of a real deployment
@@ -94,6 +96,7 @@ impl Command {
             Self::Replay(arguments) => workloads::run_replay(arguments),
             Self::VerifyHistory(arguments) => workloads::run_verify_history(arguments),
             Self::Load(options) => workloads::run_load(options),
+            Self::MergeLoad(options) => workloads::run_merge_load(options),
             Self::Audit(arguments) => audit::run(arguments),
             Self::Init(arguments) => init::run(arguments),
             Self::Status(arguments) => status::run(arguments),

@@ -1,4 +1,4 @@
-//! `workload`, `replay`, `verify-history` and `load`. `docs/workloads.md` describes them.
+//! `workload`, `replay`, `verify-history`, `load` and `merge-load`. `docs/workloads.md` describes them.
 
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -7,7 +7,9 @@ use std::process::ExitCode;
 use anyhow::Result;
 use blindlist_cluster::LocalCluster;
 use blindlist_loadgen::workload::{Workload, WorkloadOptions, write_workload};
-use blindlist_loadgen::{ExportFunction, LoadOptions, ReplayOptions, VerifyOptions, export_version, verify_history};
+use blindlist_loadgen::{
+    ExportFunction, LoadOptions, MergeOptions, ReplayOptions, Verdict, VerifyOptions, export_version, verify_history,
+};
 use blindlist_protocol::DeploymentSpec;
 use blindlist_runtime::count_cpus;
 use blindlist_scan::Backend;
@@ -60,7 +62,7 @@ pub fn run_replay(arguments: ReplayArguments) -> Result<ExitCode> {
     let (profile, interrupt) = (arguments.profile.into(), watch_interrupts()?);
     let check_spec = |spec: &_| check_machine(spec).map_err(|error| format!("{error:#}"));
     let summary = blindlist_loadgen::run_replay(&arguments.options, profile, check_spec, open_filter_file, &interrupt)?;
-    print_summary(&summary, summary.is_success())
+    print_summary(&summary, &summary.verdict)
 }
 
 pub fn run_verify_history(arguments: VerifyArguments) -> Result<ExitCode> {
@@ -69,12 +71,17 @@ pub fn run_verify_history(arguments: VerifyArguments) -> Result<ExitCode> {
     let export = cluster.map(|cluster| move |operator, version| export_version(&cluster, operator, version));
     let export = export.as_ref().map(|export| export as &ExportFunction);
     let verification = verify_history(&workload, &arguments.history, &arguments.options, false, export)?;
-    print_summary(&verification, verification.violations.is_empty())
+    print_summary(&verification, &verification.create_verdict())
 }
 
 pub fn run_load(options: LoadOptions) -> Result<ExitCode> {
     let summary = blindlist_loadgen::run_load(&options, open_filter_file, &*watch_interrupts()?)?;
-    print_summary(&summary, summary.is_success())
+    print_summary(&summary, &summary.verdict)
+}
+
+pub fn run_merge_load(options: MergeOptions) -> Result<ExitCode> {
+    let summary = blindlist_loadgen::merge_load_records(&options)?;
+    print_summary(&summary, &summary.verdict)
 }
 
 /// Refuses a local cluster that cannot start here. A scan that is too slow only refuses lookups, so it is a warning.
@@ -93,7 +100,9 @@ fn open_filter_file(source: &str, name: &str) -> Option<Box<dyn Read>> {
     FilterSource::new(source, Path::new("")).open_file(name).ok()
 }
 
-fn print_summary(summary: &impl Serialize, is_success: bool) -> Result<ExitCode> {
+fn print_summary(summary: &impl Serialize, verdict: &Verdict) -> Result<ExitCode> {
     print_json(summary)?;
-    Ok(if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    verdict.failures.iter().for_each(|failure| print_progress(format_args!("failed: {failure}")));
+    verdict.inconclusive.iter().for_each(|reason| print_progress(format_args!("inconclusive: {reason}")));
+    Ok(verdict.get_exit_code().into())
 }

@@ -8,7 +8,10 @@ use serde_json::Value;
 
 use crate::harness::{Fixture, Outcome, create_command, find_processes, run_command, wait_until};
 
-const SMALL_WORKLOAD: &str = "workload w --records 2000 --clients 2 --slots-per-tick 64 --updated-share 0.3";
+/// The limits allow for the faults of these tests, and for other tests on the same CPUs.
+const SMALL_WORKLOAD: &str = "workload w --records 2000 --clients 2 --slots-per-tick 64 --updated-share 0.3 \
+                              --max-refused-share 0.5 --max-missed-slot-share 0.5";
+const LIMITS: &str = "--max-refused-share 0.5 --max-missed-slot-share 0.5";
 
 /// Returns a command that runs in the fixture's directory and keeps its temporary files there.
 fn create_local_command(fixture: &Fixture, arguments: &str) -> Command {
@@ -89,8 +92,21 @@ fn replay_records_versions_without_changes() {
         .expect_exit_code(0);
     let settings = r#"{"client_count":2,"duration_ms":8000,"slots_per_tick":64,"publish_interval_ms":1000}"#;
     fixture.write_file("w/workload.json", settings);
-    let summary = run_for_summary(&fixture, "replay w --history h.jsonl");
+    let summary = run_for_summary(&fixture, &format!("replay w --history h.jsonl {LIMITS}"));
     assert!(summary["verification"]["saved_versions"].as_u64() > Some(2), "{summary}");
+}
+
+#[test]
+fn replay_without_stated_limits_fails_on_refusals_and_missed_slots() {
+    let fixture = Fixture::new();
+    run_local(&fixture, "workload w --records 2000 --clients 2 --slots-per-tick 64 --duration-ms 4000 --rate 20")
+        .expect_exit_code(0);
+    fixture.write_file("w/faults.csv", "0,kill,a,frontend,0,600000\n0,kill,a,frontend,1,600000\n");
+    let summary = run_local(&fixture, "replay w --history h.jsonl").expect_exit_code(1).parse_lines().remove(0);
+    let failures = summary["failures"].to_string();
+    assert!(failures.contains("--max-refused-share") && failures.contains("--max-missed-slot-share"), "{summary}");
+    run_local(&fixture, "verify-history w h.jsonl").expect_exit_code(1);
+    run_local(&fixture, "verify-history w h.jsonl --max-refused-share 1").expect_exit_code(0);
 }
 
 #[test]
@@ -164,11 +180,13 @@ fn two_processes_share_one_workload_against_a_running_cluster() {
     run_local(&fixture, &format!("{SMALL_WORKLOAD} --duration-ms 6000 --rate 20 --update-interval-ms 2000"))
         .expect_exit_code(0);
     // A common start time would need a bound on the start-up time, so the process that publishes runs second.
-    let replay =
-        |options| run_for_summary(&fixture, &format!("replay w --client-config c/public/client.toml {options}"));
-    let first = replay("--client-range 1..2 --history h1.jsonl");
+    let replay = |options, exit_code| {
+        let outcome = run_local(&fixture, &format!("replay w --client-config c/public/client.toml {options}"));
+        outcome.expect_exit_code(exit_code).parse_lines().remove(0)
+    };
+    let first = replay("--client-range 1..2 --history h1.jsonl", 3);
     assert!(first["verification"]["unattributed_answers"].as_u64() > Some(0), "{first}");
-    let second = replay("--client-range 0..1 --history h0.jsonl --publisher-socket c/run/publisher-0.sock");
+    let second = replay("--client-range 0..1 --history h0.jsonl --publisher-socket c/run/publisher-0.sock", 0);
     run_local(&fixture, "verify-history w h0.jsonl").expect_exit_code(1);
     let verification = run_for_summary(&fixture, "verify-history w h0.jsonl h1.jsonl --dir c");
     let count_answers = |summary: &Value| summary["lookups"].as_u64().unwrap() - summary["refused"].as_u64().unwrap();
@@ -181,10 +199,14 @@ fn load_verifies_many_sessions_through_updates_and_detects_another_list() {
     let fixture = start_linked_cluster(400, "--tick-ms 2000 --slots-per-tick 401 --prefilter");
     let load = "load --client-config c/public/client.toml --filter-source c/filters --records 2000 --rate 200";
     let updates = "--publisher-socket c/run/publisher-0.sock --update-interval-ms 5000 --duration-ms 14000";
-    let summary = run_for_summary(&fixture, &format!("{load} --clients 300 {updates} --series s.jsonl"));
+    let summary =
+        run_for_summary(&fixture, &format!("{load} --clients 300 {updates} {LIMITS} --series s.jsonl --record r"));
     assert_eq!((&summary["wrong_answers"], &summary["last_step"]), (&0.into(), &2.into()), "{summary}");
     assert!(summary["listed"].as_u64() > Some(0) && summary["slots"]["sent"].as_u64() > Some(300), "{summary}");
     assert!(read_events(&fixture, "s.jsonl").len() >= 14);
+    let has_adoption_time = summary["adoption_ms"].as_object().unwrap().values().any(Value::is_number);
+    assert!(summary["record_wait_ms"]["p99"].is_number() && has_adoption_time, "{summary}");
+    assert_eq!(run_for_summary(&fixture, &format!("merge-load r {LIMITS}")), summary);
 
     // The list has no record from index 2000 on, and these checks expect them.
     let load = load.replace("2000", "2000000");

@@ -42,6 +42,8 @@ struct ResponseLink {
     may_have_ended: bool,
     /// The lease that the client's newest ticket names.
     lease_index: Option<u32>,
+    /// Whether the client is known to hold that lease, and not another one that it was offered.
+    is_lease_confirmed: bool,
 }
 
 struct Session {
@@ -128,12 +130,20 @@ impl FrontendLinks {
         (link.request_time, link.has_request_since_response, link.has_unanswered_request) = (now, true, true);
         let Some(header) = &request.request_header else { return };
         link.may_have_ended |= header.intent != Intent::Query;
-        let lease_index = header.ticket.map(|ticket| ticket.lease_index);
-        link.lease_index = lease_index;
-        // A ticket takes its lease from a session that holds a ticket for it, or that was only offered it.
+        self.record_ticket(now, endpoint, header.ticket.map(|ticket| ticket.lease_index), timing);
+    }
+
+    /// A ticket takes its lease from a session that holds a ticket for it, or that was only offered it.
+    fn record_ticket(&mut self, now: Time, endpoint: Endpoint, lease_index: Option<u32>, timing: Timing) {
+        let mut is_contested = false;
         for (_, other) in self.links.iter_mut().filter(|(other, _)| lease_index.is_some() && **other != endpoint) {
-            other.may_have_ended |= other.lease_index.is_none() || other.lease_index == lease_index;
+            is_contested |= other.lease_index == lease_index && now - other.request_time <= 2 * timing.lease_timeout;
+            other.may_have_ended |= other.lease_index == lease_index || !other.is_lease_confirmed;
         }
+        let link = self.links.entry(endpoint).or_default();
+        // A client whose ticket is not accepted gets an offer of another lease, and presents that in its next request.
+        let is_repeated = std::mem::replace(&mut link.lease_index, lease_index) == lease_index;
+        link.is_lease_confirmed = lease_index.is_some() && is_repeated && !is_contested;
     }
 
     fn check_silence(&self, now: Time, timing: Timing) -> Result<(), String> {

@@ -1,0 +1,166 @@
+use blindlist_client::{CheckResult, Refusal, SlotCounters};
+use blindlist_protocol::{DeploymentSpec, Profile};
+use serde_json::{Value, json};
+
+use super::*;
+use crate::load::answers::tests::{LIST, create_matches};
+use crate::measurement::{Outcome, Sample};
+use crate::synthetic::Target;
+
+const LIMITS: Limits = Limits { max_refused_share: 0.001, max_missed_slot_share: 0.001 };
+const SECONDS: u64 = 70;
+
+/// Returns the record of `clients` sessions with one slot per second, all on time and from version 1.
+fn create_record(clients: u64) -> LoadRecord {
+    let generation = Generation {
+        request_interval_ms: 1000,
+        deadline_ms: 1000,
+        slots_per_request: 1,
+        freshness_ms: 20_000,
+        ..DeploymentSpec::new(Profile::Small, 1000).unwrap().generation
+    };
+    let duration = Duration::from_secs(SECONDS);
+    let create_sample = |second| Sample {
+        offset: Duration::from_secs(second),
+        slots: SlotCounters { sent: second * clients, on_time: second * clients, ..SlotCounters::default() },
+        clients_by_version: [(1, clients)].into(),
+        sent_bytes: 100 * second * clients,
+        ..Sample::default()
+    };
+    let mut counts = RunCounts::default();
+    (counts.clients, counts.samples) = (clients as usize, (0..=SECONDS).map(create_sample).collect());
+    let parameters = RunParameters { generation, list: LIST, initial_step: 0, start_unix_ms: Some(1), duration };
+    LoadRecord { parameters, counts, answers: AnswerCounts::default(), publications: None }
+}
+
+/// Version 1 has no update, and version 2 has the first from second 10.
+fn create_publisher_record() -> LoadRecord {
+    let create_version =
+        |step| SavedVersion { steps: StepRange::new_single(step), offset: Duration::from_secs(10 * step) };
+    let versions = [(1, create_version(0)), (2, create_version(1))].into();
+    LoadRecord { publications: Some(Publications { versions, final_step: 1 }), ..create_record(0) }
+}
+
+/// Adds a check that was suspected at once and ended after `wait_ms`.
+fn add_result(record: &mut LoadRecord, second: u64, wait_ms: u64, target: Target, result: CheckResult) {
+    let start = Duration::from_secs(second);
+    let end = start + Duration::from_millis(wait_ms);
+    let outcome = Outcome { result, submitted: start, end, suspected: Some(start) };
+    record.counts.record_outcome(start, &outcome);
+    record.answers.record_outcome(&LIST, target, &outcome);
+}
+
+fn add_answer(record: &mut LoadRecord, second: u64, version: u64, shows_update: bool) {
+    let result = match create_matches(Target::Added(0), shows_update) {
+        matches if matches.is_empty() => CheckResult::NotListed { version },
+        matches => CheckResult::Listed { version, matches },
+    };
+    add_result(record, second, 0, Target::Added(0), result);
+}
+
+fn merge_records(records: &[LoadRecord]) -> Result<LoadSummary, LoadError> {
+    let directory = tempfile::tempdir().unwrap();
+    let paths: Vec<_> = (0..records.len()).map(|index| directory.path().join(index.to_string())).collect();
+    records.iter().zip(&paths).for_each(|(record, path)| record.write(path).unwrap());
+    merge_load_records(&MergeOptions { records: paths, limits: LIMITS })
+}
+
+fn get_exit_code(record: &LoadRecord, limits: Limits) -> u8 {
+    record.create_summary(limits, false).verdict.get_exit_code()
+}
+
+#[test]
+fn answer_that_only_the_publisher_can_refute_is_inconclusive_alone_and_wrong_when_merged() {
+    for (shows_update, expected_count) in [(true, 0), (false, 1)] {
+        let mut record = create_record(1);
+        add_answer(&mut record, 12, 2, shows_update);
+        assert_eq!(get_exit_code(&record, LIMITS), 3);
+        let summary = merge_records(&[record, create_publisher_record()]).unwrap();
+        assert_eq!((summary.wrong_answers, summary.verdict.get_exit_code()), (expected_count, expected_count as u8));
+    }
+}
+
+#[test]
+fn lone_process_succeeds_only_on_an_unchanged_list() {
+    for (shows_update, expected) in [(false, 0), (true, 3)] {
+        let mut record = create_record(1);
+        record.parameters.start_unix_ms = None;
+        add_answer(&mut record, 12, 2, shows_update);
+        assert_eq!(get_exit_code(&record, LIMITS), expected);
+    }
+}
+
+#[test]
+fn answer_beyond_the_freshness_bound_fails() {
+    for (second, expected_count) in [(30, 0), (31, 1)] {
+        let mut record = create_record(1);
+        add_answer(&mut record, second, 1, false);
+        let summary = merge_records(&[create_publisher_record(), record.clone()]).unwrap();
+        assert_eq!((summary.stale_versions, summary.verdict.get_exit_code()), (expected_count, expected_count as u8));
+        // Another session's answer proves as well that version 2 was saved.
+        add_answer(&mut record, 10, 2, true);
+        assert_eq!(record.create_summary(LIMITS, false).stale_versions, expected_count);
+    }
+}
+
+#[test]
+fn refusals_late_slots_and_unsent_slots_fail_beyond_their_limits() {
+    type Damage = fn(&mut LoadRecord);
+    let refuse: Damage = |record| {
+        add_result(record, 1, 0, Target::Unlisted, CheckResult::Refused { reason: Refusal::Timeout, suspected: true });
+    };
+    let delay: Damage = |record| {
+        let slots = &mut record.counts.samples.last_mut().unwrap().slots;
+        (slots.on_time, slots.late) = (slots.on_time - 2, 2);
+    };
+    let stop: Damage = |record| {
+        let slots = record.counts.samples[60].slots;
+        record.counts.samples[60..].iter_mut().for_each(|sample| sample.slots = slots);
+    };
+    let slot_limits = Limits { max_missed_slot_share: 0.2, ..LIMITS };
+    for (damage, limits) in
+        [(refuse, Limits { max_refused_share: 1.0, ..LIMITS }), (delay, slot_limits), (stop, slot_limits)]
+    {
+        let mut record = create_record(10);
+        assert_eq!(get_exit_code(&record, LIMITS), 0);
+        damage(&mut record);
+        assert_eq!((get_exit_code(&record, LIMITS), get_exit_code(&record, limits)), (1, 0));
+    }
+}
+
+#[test]
+fn merged_figures_cover_all_processes() {
+    let mut records = [create_record(90), create_record(9), create_record(1), create_publisher_record()];
+    for (record, (adoption_second, wait_ms)) in records.iter_mut().zip([(12, 1), (15, 2), (40, 2)]) {
+        let clients = record.counts.clients as u64;
+        record.counts.samples[adoption_second..]
+            .iter_mut()
+            .for_each(|sample| sample.clients_by_version = [(2, clients)].into());
+        for _ in 0..clients {
+            add_result(record, 1, wait_ms, Target::Unlisted, CheckResult::NotListed { version: 1 });
+        }
+    }
+    for sample in &mut records[0].counts.samples[45..] {
+        (sample.slots.on_time, sample.slots.lost) = (sample.slots.on_time - 30, 30);
+    }
+    let summary = serde_json::to_value(merge_records(&records).unwrap()).unwrap();
+    let shares: Vec<_> = summary["windows"].as_array().unwrap().iter().map(|window| &window["on_time_share"]).collect();
+    assert_eq!(json!(shares), json!([1.0, 0.99, 1.0]));
+    let expected: [(&str, Value); 5] = [
+        ("/adoption_ms", json!({"2": 5000})),
+        ("/record_wait_ms/p50", json!(1)),
+        ("/record_wait_ms/p99", json!(2)),
+        ("/harmless_suspected", json!(100)),
+        ("/bytes_per_client_per_second", json!(100.0)),
+    ];
+    expected.iter().for_each(|(pointer, value)| assert_eq!(summary.pointer(pointer), Some(value), "{summary}"));
+}
+
+#[test]
+fn records_of_different_runs_or_of_two_publishers_are_rejected() {
+    let mut other = create_record(1);
+    other.parameters.start_unix_ms = Some(2);
+    let get_error = |records: &[LoadRecord]| merge_records(records).unwrap_err().to_string();
+    assert!(get_error(&[create_record(1), other]).contains("another run"));
+    assert!(get_error(&[create_publisher_record(), create_publisher_record()]).contains("second record"));
+}
