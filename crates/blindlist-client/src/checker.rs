@@ -41,6 +41,10 @@ impl Default for ClientOptions {
 pub struct ClientStatus {
     /// The version that checks are answered from, if there is a fresh one.
     pub version: Option<u64>,
+    /// The Unix time at which the publisher issued the version that slots name, fresh or not.
+    pub issue_time: Option<u64>,
+    /// The time since `issue_time`, by the wall clocks. It grows while an operator holds back new versions.
+    pub list_age_seconds: Option<u64>,
     /// Whether every frontend of the client's groups has admitted it and is responding.
     pub is_connected: bool,
     /// The lookups that wait for a slot.
@@ -89,6 +93,7 @@ impl Checker {
         let is_updating = view.is_filter_updating();
         ClientStatus {
             version: view.get_fresh_version(now.time),
+            list_age_seconds: state.link_status.issue_time.map(|time| now.unix_seconds.saturating_sub(time)),
             queued_lookups: state.queue.count_queued_lookups(),
             queue_capacity: state.queue.get_capacity(),
             filter_version: if is_updating { view.get_filter_number() } else { state.link_status.filter_version },

@@ -25,6 +25,7 @@ mod checker;
 mod client;
 mod filter;
 mod filter_worker;
+mod listings;
 mod node;
 mod operator_link;
 mod queue;

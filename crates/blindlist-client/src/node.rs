@@ -230,6 +230,12 @@ impl ClientNode {
             self.versions.discard_filter();
         }
         let no_fresh_version = Refusal::NoFreshVersion { filter_age: None };
+        if self.versions.take_history_change() {
+            // The queue knows versions by number, so nothing of the previous history may remain in it or in flight.
+            self.slots.expire_requests(Time::MAX, [0; 2]);
+            self.slots.outcomes.iter_mut().for_each(|(_, outcome)| *outcome = Err(no_fresh_version));
+            queue.set_version(FreshVersion::default());
+        }
         for (lookup, outcome) in self.slots.outcomes.drain(..) {
             let is_fresh = now < self.versions.get_expiry(lookup.version);
             queue.complete_lookup(now, lookup, if is_fresh { outcome } else { Err(no_fresh_version) });
@@ -244,6 +250,7 @@ impl ClientNode {
             is_connected: self.links.iter().all(OperatorLink::is_connected),
             filter_version: self.versions.get_filter_number(),
             needs_filter_file: self.versions.needs_filter_file(),
+            issue_time: self.versions.get_current().map(|current| current.manifest().issue_time),
             slots: self.slots.counters,
             ..ClientStatus::default()
         };
@@ -310,7 +317,7 @@ impl ClientNode {
         let age = self.sequence.wrapping_sub(status.acknowledged_sequence) as usize;
         if let Some(&request_time) = self.send_times.len().checked_sub(age).and_then(|index| self.send_times.get(index))
         {
-            self.versions.handle_listing(operator, request_time, &status.versions);
+            self.versions.handle_listing(operator, request_time, &status);
         }
         self.links[operator.index()].handle_status(member_index, status, self.sequence);
     }

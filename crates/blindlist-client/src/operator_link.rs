@@ -34,7 +34,7 @@ struct Member {
 
 impl Member {
     fn is_serving(&self) -> bool {
-        self.status.as_ref().is_some_and(|status| status.admission != Admission::Full)
+        self.status.as_ref().is_some_and(|status| matches!(status.admission, Admission::Admitted(_)))
     }
 
     fn is_full(&self) -> bool {

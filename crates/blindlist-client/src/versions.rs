@@ -7,45 +7,59 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_protocol::messages::ObjectName;
-use blindlist_protocol::messages::client::ListedVersion;
+use blindlist_protocol::messages::client::{ListedVersion, ResponseStatus};
 use blindlist_protocol::{CertifiedManifest, MAX_LIVE_VERSIONS, Operator, SavedVersion, Trust, VersionId, decode};
 use blindlist_runtime::{Now, Time};
 
 use crate::VerifiedFilterFile;
+use crate::listings::Listings;
 use crate::operator_link::OperatorLink;
 use crate::queue::FreshVersion;
 
-/// The versions whose expiry is remembered for each operator.
-const MAX_TRACKED_VERSIONS: usize = 4 * MAX_LIVE_VERSIONS;
 /// How long a version that only some responding frontends list waits for the others, whose redundancy it would lose.
 const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct VersionTracker {
     trust: Arc<Trust>,
-    /// For each operator, the time until which it vouches for each version.
-    expiries: [BTreeMap<u64, Time>; 2],
-    /// The versions that both operators serve, each with the time from which it may be chosen.
+    /// Indexed by operator.
+    listings: [Listings; 2],
+    /// The numbers that both operators serve, each with the time from which it may be chosen.
     common: BTreeMap<u64, Time>,
-    /// An entry is never replaced, and the current one is never dropped. The queue knows versions by number alone, and
-    /// must not mix two of them even if the stores' agreement has failed.
+    /// Under a number in `common` there is only the manifest that both operators serve.
     manifests: BTreeMap<u64, Arc<SavedVersion>>,
     current: Option<Arc<SavedVersion>>,
+    /// The current version and the ones before it, which slots in flight may name.
+    chosen: BTreeMap<u64, VersionId>,
+    /// Whether the current version has moved to a number that is not higher, after a restore from a backup.
+    has_history_change: bool,
     /// The version of the prefilter once `filter_updates` are applied.
-    filter_version: Option<VersionId>,
+    filter_version: Option<Arc<SavedVersion>>,
     /// Prefilter files that are ahead of the versions that the operators serve.
     early_files: Vec<VerifiedFilterFile>,
     /// The files that the queue must apply, in order.
     pub filter_updates: Vec<VerifiedFilterFile>,
 }
 
+fn is_served(listings: &[Listings; 2], version: VersionId, now: Time) -> bool {
+    listings.iter().all(|listings| listings.is_served(version, now))
+}
+
+/// Returns whether `version` cannot belong to the history of `served`, although its number is not lower.
+fn is_rival(version: &SavedVersion, served: &SavedVersion) -> bool {
+    served.manifest().replaces(version.manifest())
+        || version.id().number == served.id().number && version.id() != served.id()
+}
+
 impl VersionTracker {
     pub fn new(trust: Arc<Trust>) -> Self {
         Self {
             trust,
-            expiries: Default::default(),
+            listings: Default::default(),
             common: BTreeMap::new(),
             manifests: BTreeMap::new(),
             current: None,
+            chosen: BTreeMap::new(),
+            has_history_change: false,
             filter_version: None,
             early_files: Vec::new(),
             filter_updates: Vec::new(),
@@ -61,31 +75,28 @@ impl VersionTracker {
         FreshVersion { number, valid_until: self.get_expiry(number) }
     }
 
-    /// Returns the earlier of the two operators' expiries, so that one of them cannot extend a version's life.
+    /// Returns the expiry of the version that slots have named with `number`.
     pub fn get_expiry(&self, number: u64) -> Time {
-        self.expiries
-            .iter()
-            .map(|expiries| expiries.get(&number).copied().unwrap_or_default())
-            .min()
-            .unwrap_or_default()
+        self.chosen.get(&number).map_or(Time(0), |&version| self.get_version_expiry(version))
+    }
+
+    /// Returns the earlier of the two operators' expiries, so that one of them cannot extend a version's life.
+    fn get_version_expiry(&self, version: VersionId) -> Time {
+        self.listings.iter().map(|listings| listings.get_expiry(version)).min().unwrap_or_default()
     }
 
     pub fn get_filter_number(&self) -> Option<u64> {
-        self.filter_version.map(|version| version.number)
+        self.get_filter_id().map(|version| version.number)
+    }
+
+    /// Returns, once, whether version numbers have changed their meaning.
+    pub fn take_history_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_history_change)
     }
 
     /// Records the versions of a status that answers the request sent at `request_time`.
-    pub fn handle_listing(&mut self, operator: Operator, request_time: Time, versions: &[ListedVersion]) {
-        let expiries = &mut self.expiries[operator.index()];
-        for version in versions.iter().take(MAX_LIVE_VERSIONS).filter(|version| version.number > 0) {
-            let expiry = expiries.entry(version.number).or_default();
-            *expiry = (*expiry).max(request_time + self.trust.generation().discount_validity(version.validity_ms));
-        }
-        // Dropping by expiry and not by number means that invented, high numbers do not stay for ever.
-        while expiries.len() > MAX_TRACKED_VERSIONS {
-            let earliest = expiries.iter().min_by_key(|&(_, &expiry)| expiry).map(|(&number, _)| number);
-            expiries.remove(&earliest.unwrap_or_default());
-        }
+    pub fn handle_listing(&mut self, operator: Operator, request_time: Time, status: &ResponseStatus) {
+        self.listings[operator.index()].record_validities(self.trust.generation(), request_time, status);
     }
 
     pub fn add_filter_files(&mut self, files: impl Iterator<Item = VerifiedFilterFile>) {
@@ -104,25 +115,53 @@ impl VersionTracker {
     pub fn choose_version(&mut self, now: Time, links: &[OperatorLink; 2]) {
         self.update_common(now, links);
         self.advance_filter(now);
-        let current_number = self.get_current_number();
-        let is_current_served = self.common.contains_key(&current_number);
-        let is_usable = |number: &u64| *number >= current_number && self.manifests.contains_key(number);
-        let filter_number =
-            self.get_filter_number().filter(|number| self.common.contains_key(number)).filter(is_usable);
-        let ready = self.common.iter().filter(|&(_, &ready_time)| now >= ready_time || !is_current_served);
-        if let Some(number) = filter_number.or_else(|| ready.map(|(&number, _)| number).rfind(is_usable)) {
-            self.current = self.manifests.get(&number).cloned();
-        }
         let kept_numbers = [self.get_filter_number(), Some(self.get_current_number())];
-        self.manifests.retain(|number, _| self.common.contains_key(number) || kept_numbers.contains(&Some(*number)));
+        self.manifests.retain(|&number, version| match self.common.contains_key(&number) {
+            true => is_served(&self.listings, version.id(), now),
+            false => kept_numbers.contains(&Some(number)),
+        });
+        let is_current_served = self.is_current_served();
+        let served = self.common.iter().filter_map(|(number, &time)| Some((self.manifests.get(number)?, time)));
+        let mut usable = served.filter(|(version, _)| self.may_move_to(version, now));
+        let on_filter = usable.clone().find(|(version, _)| Some(version.id()) == self.get_filter_id());
+        let choice = on_filter.or_else(|| usable.rfind(|&(_, ready_time)| now >= ready_time || !is_current_served));
+        if let Some(version) = choice.map(|(version, _)| Arc::clone(version)) {
+            self.set_current(version);
+        }
+    }
+
+    /// Version numbers do not decrease, unless a restore from a backup has lost the current version.
+    fn may_move_to(&self, version: &SavedVersion, now: Time) -> bool {
+        self.current.as_ref().is_none_or(|current| {
+            version.id() == current.id()
+                || version.id().number > current.id().number
+                || version.manifest().replaces(current.manifest())
+                || now >= self.get_version_expiry(current.id())
+        })
+    }
+
+    fn set_current(&mut self, version: Arc<SavedVersion>) {
+        let id = version.id();
+        let has_history_change =
+            self.current.as_ref().is_some_and(|current| current.id() != id && current.id().number >= id.number);
+        if has_history_change {
+            self.has_history_change = true;
+            self.chosen.clear();
+        }
+        self.filter_version.take_if(|filter| is_rival(filter, &version) || has_history_change && filter.id() != id);
+        self.chosen.insert(id.number, id);
+        if self.chosen.len() > MAX_LIVE_VERSIONS {
+            self.chosen.pop_first();
+        }
+        self.current = Some(version);
     }
 
     /// Returns the most urgent object to pull from both operators, and its largest size.
     pub fn select_object(&self) -> Option<(ObjectName, usize)> {
-        let newest = self.common.keys().next_back().copied().filter(|&number| number > self.get_current_number());
+        let newest = self.common.keys().next_back().copied();
+        let newest = newest.filter(|&number| number > self.get_current_number() || !self.is_current_served());
         let successor = self.find_filter_successor();
-        let is_on_filter = self.get_filter_number().is_some_and(|number| self.common.contains_key(&number))
-            && self.get_filter_number() == Some(self.get_current_number());
+        let is_on_filter = self.is_current_served() && self.is_filter_current();
         let select_manifest = |number: Option<u64>| {
             let missing = number.filter(|number| !self.manifests.contains_key(number))?;
             Some((ObjectName::CertifiedManifest(missing), CertifiedManifest::MAX_SIZE))
@@ -139,7 +178,8 @@ impl VersionTracker {
         match name {
             ObjectName::CertifiedManifest(number) => {
                 let saved = decode::<CertifiedManifest>(bytes).ok()?.verify(&self.trust, now.unix_seconds).ok()?;
-                (saved.id().number == number).then(|| self.manifests.entry(number).or_insert(Arc::new(saved)))?;
+                let is_named = saved.id().number == number && is_served(&self.listings, saved.id(), now.time);
+                is_named.then(|| self.manifests.insert(number, Arc::new(saved)))?;
             }
             ObjectName::FilterDelta(number) => {
                 let file = VerifiedFilterFile::from_delta(Arc::clone(self.manifests.get(&number)?), bytes).ok()?;
@@ -161,6 +201,19 @@ impl VersionTracker {
             && (self.get_filter_number().is_none_or(is_lagging) || is_stuck)
     }
 
+    fn get_filter_id(&self) -> Option<VersionId> {
+        self.filter_version.as_ref().map(|version| version.id())
+    }
+
+    fn is_filter_current(&self) -> bool {
+        self.current.as_ref().is_some_and(|current| Some(current.id()) == self.get_filter_id())
+    }
+
+    fn is_current_served(&self) -> bool {
+        let number = self.get_current_number();
+        self.common.contains_key(&number) && self.manifests.get(&number) == self.current.as_ref()
+    }
+
     fn get_current_number(&self) -> u64 {
         self.current.as_ref().map_or(0, |version| version.id().number)
     }
@@ -174,16 +227,18 @@ impl VersionTracker {
     fn get_lane_delta_size(&self) -> Option<usize> {
         let manifest = self.manifests.get(&self.find_filter_successor()?)?.manifest();
         let size = manifest.filter?.delta_size;
-        (Some(manifest.parent) == self.filter_version && size <= self.trust.generation().get_max_lane_delta_size())
+        (Some(manifest.parent) == self.get_filter_id() && size <= self.trust.generation().get_max_lane_delta_size())
             .then_some(size as usize)
     }
 
     fn update_common(&mut self, now: Time, links: &[OperatorLink; 2]) {
         let is_listed = |versions: &[ListedVersion], number| versions.iter().any(|version| version.number == number);
-        let candidates: BTreeSet<_> = (links[0].iter_statuses().flat_map(|status| &status.versions))
-            .map(|version| version.number)
-            .filter(|&number| links[1].iter_statuses().any(|status| is_listed(&status.versions, number)))
-            .filter(|&number| now < self.get_expiry(number))
+        for (listings, link) in self.listings.iter_mut().zip(links) {
+            listings.set_latest(link.iter_statuses());
+        }
+        let [first, second] = &self.listings;
+        let candidates: BTreeSet<_> = (first.iter_served_numbers(now))
+            .filter(|&number| second.iter_served_numbers(now).any(|other| other == number))
             .collect();
         self.common.retain(|number, _| candidates.contains(number));
         for number in candidates {
@@ -197,17 +252,18 @@ impl VersionTracker {
     /// Passes on the prefilter files that lead to a served version. A client without a usable prefilter takes any.
     fn advance_filter(&mut self, now: Time) {
         let ready = self.common.iter().rfind(|&(_, &ready_time)| now >= ready_time).map_or(0, |(&number, _)| number);
-        let is_usable = self
-            .get_filter_number()
-            .is_some_and(|number| number == self.get_current_number() && now < self.get_expiry(number));
+        let is_usable = self.is_filter_current() && now < self.get_fresh_version().valid_until;
+        if let Some(current) = self.current.as_ref().filter(|current| is_served(&self.listings, current.id(), now)) {
+            self.early_files.retain(|file| !is_rival(&file.version, current));
+        }
         self.early_files.sort_by_key(VerifiedFilterFile::get_version_number);
         for file in std::mem::take(&mut self.early_files) {
             if is_usable && file.get_version_number() > ready {
                 self.early_files.push(file);
-            } else if file.can_follow(self.filter_version)
+            } else if file.can_follow(self.get_filter_id())
                 && *self.manifests.entry(file.get_version_number()).or_insert(Arc::clone(&file.version)) == file.version
             {
-                self.filter_version = Some(file.version.id());
+                self.filter_version = Some(Arc::clone(&file.version));
                 self.filter_updates.push(file);
             }
         }

@@ -82,6 +82,13 @@ impl Manifest {
     pub fn compute_id(&self) -> VersionId {
         VersionId { number: self.number, digest: self.compute_digest() }
     }
+
+    /// Returns whether this saved version shows that the saved version `other` was lost in a restore from a backup.
+    ///
+    /// Within one history a later epoch implies a higher number.
+    pub fn replaces(&self, other: &Self) -> bool {
+        self.epoch > other.epoch && self.number <= other.number
+    }
 }
 
 /// A store's statement that it and the other operator hold a version durably.

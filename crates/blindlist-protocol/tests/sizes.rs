@@ -26,12 +26,12 @@ fn largest_messages_fill_their_reserved_size() {
         acknowledged_sequence: u32::MAX,
         admission: Admission::Admitted(ticket),
         directory_serial: u32::MAX,
-        versions: vec![ListedVersion { number: u64::MAX, validity_ms: u32::MAX }; MAX_LIVE_VERSIONS],
+        versions: vec![ListedVersion { number: u64::MAX, tag: [0; 6], validity_ms: u32::MAX }; MAX_LIVE_VERSIONS],
     });
     assert_fills_reserved_size(SliceAssignment {
         live: vec![version; MAX_LIVE_VERSIONS],
         staged: Some(version),
-        patch_floor: u64::MAX,
+        patch_bases: vec![[0; 8]; SliceAssignment::MAX_PATCH_BASE_COUNT],
         slice_floor: u64::MAX,
     });
     assert_fills_reserved_size(WorkerStatus { held: vec![[0; 8]; MAX_LIVE_VERSIONS + 1] });
@@ -43,9 +43,20 @@ fn largest_messages_fill_their_reserved_size() {
 }
 
 #[test]
+fn version_tag_depends_on_the_key_and_on_every_byte_of_the_digest() {
+    let version = VersionId { number: 1, digest: Digest::default() };
+    let mut tags = std::collections::BTreeSet::from([[0; 8], [1; 8]].map(|key| compute_version_tag(&key, version)));
+    for index in 0..32 {
+        let digest = ByteArray(std::array::from_fn(|other| u8::from(other == index)));
+        tags.insert(compute_version_tag(&[0; 8], VersionId { digest, ..version }));
+    }
+    assert_eq!(tags.len(), 34);
+}
+
+#[test]
 fn lane_requests_keep_the_sizes_that_link_shapes_depend_on() {
     let sizes = [ObjectName::get_short_request_size(), ObjectName::get_long_request_size()];
-    assert_eq!(sizes, [11, 53].map(blindlist_link::get_lane_request_size));
+    assert_eq!(sizes, [11, 85].map(blindlist_link::get_lane_request_size));
 }
 
 #[test]

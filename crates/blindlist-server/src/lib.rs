@@ -11,7 +11,7 @@ mod resources;
 mod store;
 mod worker;
 
-pub use frontend::{DirectorySummary, Frontend, FrontendCounters, FrontendReport, MarginHistogram};
+pub use frontend::{DirectorySummary, Frontend, FrontendCounters, FrontendReport, MarginHistogram, ServedVersion};
 pub use publisher::{
     Edit, Outcome, Planner, Publication, PublicationId, PublishError, Publisher, PublisherStatus, Request, RequestMode,
     create_seed_file,

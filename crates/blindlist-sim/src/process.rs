@@ -168,7 +168,10 @@ impl Node for ClientProcess {
         let client_now = self.read_clock(now);
         let frames =
             observe_frames(datagram, |datagram| self.node.handle_datagram(client_now, socket, source, datagram));
-        if frames.and_then(find_message).is_some_and(|status: ResponseStatus| status.admission == Admission::Full) {
+        if frames
+            .and_then(find_message)
+            .is_some_and(|status: ResponseStatus| matches!(status.admission, Admission::Full(_)))
+        {
             self.refusal_time = Some(now.time);
         }
     }

@@ -33,7 +33,7 @@ const MAX_LANE_TICKS: usize = 10_000;
 pub fn create_message_seeds() -> Vec<Vec<u8>> {
     let version = VersionId::default();
     let values = [
-        (OBJECT_NAME, encode(&ObjectName::SlicePatches { base: 1, target: version })),
+        (OBJECT_NAME, encode(&ObjectName::SlicePatches { base: version, target: version })),
         (HISTORY_OBJECT, encode(&HistoryObject::Deltas { first: 1, last: version })),
         (ANCHORS, encode(&DEPLOYMENT.trust)),
         (DELEGATION, encode(&DEPLOYMENT.secrets.values().next().unwrap().delegation)),

@@ -120,8 +120,9 @@ impl MockFrontend {
         let find_version = |number| versions.iter().find(|version| get_number(&version.0) == number);
         let ticket =
             Ticket { id: [0; 8], lease_index: 0, not_after: u64::MAX, is_provisional: false, mac: ByteArray([0; 16]) };
-        let listed =
-            versions.iter().map(|version| ListedVersion { number: get_number(&version.0), validity_ms: 600_000 });
+        let listed = versions.iter().map(|version| {
+            ListedVersion::new(version.0.manifest.get_unverified().compute_id(), 600_000, &Admission::Admitted(ticket))
+        });
         let status = ResponseStatus {
             acknowledged_sequence: request.header.sequence,
             admission: Admission::Admitted(ticket),

@@ -8,7 +8,7 @@ use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::{Message, ObjectName};
-use crate::{ByteArray, CLIENT_DATAGRAM_SIZE, ConfigError, Generation};
+use crate::{ByteArray, CLIENT_DATAGRAM_SIZE, ConfigError, Generation, VersionId};
 
 /// A frontend group's statement that a client holds a slot lease. Only frontends can check it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,8 +74,29 @@ impl SlotHeader {
 pub enum Admission {
     /// The client holds the lease of this ticket.
     Admitted(Ticket),
-    /// Every lease of the group is taken.
-    Full,
+    /// Every lease of the group is taken. The key is random.
+    Full(TagKey),
+}
+
+impl Admission {
+    /// Returns the key of the version tags in the same status.
+    pub fn get_tag_key(&self) -> TagKey {
+        match *self {
+            Self::Admitted(ticket) => ticket.id,
+            Self::Full(key) => key,
+        }
+    }
+}
+
+/// A random value that only one client and the operator that sends the tags know.
+pub type TagKey = [u8; 8];
+/// Names a manifest in a status. A third party lacks the key, so it cannot search for a second manifest that matches.
+pub type VersionTag = [u8; 6];
+
+/// Returns the tag of `version` under `key`.
+pub fn compute_version_tag(key: &TagKey, version: VersionId) -> VersionTag {
+    let hash = blake3::keyed_hash(&std::array::from_fn(|index| key[index % key.len()]), &version.digest.0);
+    std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
 /// A version that a frontend serves.
@@ -83,8 +104,17 @@ pub enum Admission {
 pub struct ListedVersion {
     /// The version number.
     pub number: u64,
+    /// Binds the validity to the manifest's digest.
+    pub tag: VersionTag,
     /// How long the version stays fresh, counted from when the client sent the acknowledged request.
     pub validity_ms: u32,
+}
+
+impl ListedVersion {
+    /// Lists `version` in a status with `admission`.
+    pub fn new(version: VersionId, validity_ms: u32, admission: &Admission) -> Self {
+        Self { number: version.number, tag: compute_version_tag(&admission.get_tag_key(), version), validity_ms }
+    }
 }
 
 /// The first frame of every response. It shares a datagram with the room that a handshake message needs.
@@ -102,7 +132,7 @@ pub struct ResponseStatus {
 
 impl Message for ResponseStatus {
     const KIND: u8 = 18;
-    const MAX_SIZE: usize = 97;
+    const MAX_SIZE: usize = 115;
 }
 
 /// The start of an answer frame. One fragment of the operator's share follows, or nothing if the slot is refused.

@@ -13,15 +13,21 @@ pub struct SliceAssignment {
     pub live: Vec<VersionId>,
     /// A version that is not saved yet.
     pub staged: Option<VersionId>,
-    /// The store serves [`ObjectName::SlicePatches`] between any versions whose numbers are at least this.
-    pub patch_floor: u64,
+    /// The store serves [`ObjectName::SlicePatches`] from any of these saved versions to any other, and to `staged`.
+    /// After a restore from a backup, a worker may hold other versions with the same numbers.
+    pub patch_bases: Vec<VersionKey>,
     /// The store serves [`ObjectName::Slice`] for every listed version whose number is at least this.
     pub slice_floor: u64,
 }
 
+impl SliceAssignment {
+    /// The largest length of `patch_bases`.
+    pub const MAX_PATCH_BASE_COUNT: usize = 16;
+}
+
 impl Message for SliceAssignment {
     const KIND: u8 = 48;
-    const MAX_SIZE: usize = 190;
+    const MAX_SIZE: usize = 309;
 }
 
 /// The versions that a worker holds completely. It goes to the stores and to the frontends of the worker's cell.

@@ -68,8 +68,8 @@ pub enum ObjectName {
     Slice(VersionId),
     /// An encoded `Vec<Vec<u8>>` of XOR patches that turn the requesting worker's slice of `base` into that of `target`.
     SlicePatches {
-        /// The number of a saved version, which may be newer than `target`.
-        base: u64,
+        /// A saved version, which may be newer than `target`.
+        base: VersionId,
         /// A saved or staged version.
         target: VersionId,
     },
@@ -84,6 +84,6 @@ impl ObjectName {
     /// Returns the size of a lane request for the longest name on a worker link.
     pub fn get_long_request_size() -> usize {
         let target = VersionId { number: u64::MAX, ..VersionId::default() };
-        get_lane_request_size(encode(&Self::SlicePatches { base: u64::MAX, target }).len())
+        get_lane_request_size(encode(&Self::SlicePatches { base: target, target }).len())
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use blindlist_link::AddressGroup;
-use blindlist_protocol::messages::client::Ticket;
+use blindlist_protocol::messages::client::{TagKey, Ticket};
 use blindlist_protocol::{ByteArray, SecretKey, encode};
 use blindlist_runtime::{Now, Random, Time};
 use subtle::ConstantTimeEq;
@@ -151,6 +151,11 @@ impl LeaseTable {
         Some(Ticket { mac: self.compute_mac(&ticket), ..ticket })
     }
 
+    /// Returns a random ticket ID, or the key of the version tags for a client without a ticket.
+    pub fn draw_tag_key(&mut self) -> TagKey {
+        self.random.next_u64().to_le_bytes()
+    }
+
     fn is_valid(&self, now: Now, ticket: &Ticket) -> bool {
         now.unix_seconds <= ticket.not_after && bool::from(self.compute_mac(ticket).0.ct_eq(&ticket.mac.0))
     }
@@ -177,7 +182,7 @@ impl LeaseTable {
 
     fn allocate_lease(&mut self, claimant: Claimant) -> Option<u32> {
         let lease_index = *if self.grants_descending { self.free_indices.last() } else { self.free_indices.first() }?;
-        let ticket_id = self.random.next_u64().to_le_bytes();
+        let ticket_id = self.draw_tag_key();
         self.replace_holder(lease_index, Some(Holder { ticket_id, claimant, rank: Rank::Offered }));
         Some(lease_index)
     }

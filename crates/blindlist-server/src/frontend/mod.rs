@@ -29,7 +29,7 @@ use self::address_limit::is_public_address;
 use self::clients::ClientSet;
 use self::leases::LeaseTable;
 pub use self::margin::MarginHistogram;
-pub use self::report::{DirectorySummary, FrontendCounters, FrontendReport};
+pub use self::report::{DirectorySummary, FrontendCounters, FrontendReport, ServedVersion};
 use self::versions::VersionSet;
 use self::workers::WorkerPool;
 use crate::operator_links::OperatorLinks;

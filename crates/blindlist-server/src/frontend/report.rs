@@ -1,7 +1,7 @@
 //! What a frontend reports to its operator.
 
 use blindlist_link::LinkCounters;
-use blindlist_protocol::messages::client::ListedVersion;
+use blindlist_protocol::messages::control::VersionValidity;
 use blindlist_runtime::Now;
 use serde::{Deserialize, Serialize};
 
@@ -29,11 +29,26 @@ pub struct DirectorySummary {
     pub has_own_group: bool,
 }
 
+/// A version that a frontend lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServedVersion {
+    /// The version number.
+    pub number: u64,
+    /// The remaining freshness lease.
+    pub validity_ms: u32,
+}
+
+impl From<VersionValidity> for ServedVersion {
+    fn from(validity: VersionValidity) -> Self {
+        Self { number: validity.version.number, validity_ms: validity.validity_ms }
+    }
+}
+
 /// A frontend's state for its operator. Real and dummy slots count alike, so nothing here depends on demand.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FrontendReport {
     /// The versions that responses list, with the remaining freshness lease of each.
-    pub versions: Vec<ListedVersion>,
+    pub versions: Vec<ServedVersion>,
     /// The Unix time at which the publisher issued the newest of `versions`.
     pub issue_time: Option<u64>,
     /// The directory that clients receive.
@@ -70,7 +85,7 @@ impl Frontend {
     /// Returns the frontend's state.
     pub fn get_status(&self, now: Now) -> FrontendReport {
         FrontendReport {
-            versions: self.versions.list_versions(now.time),
+            versions: self.versions.list_versions(now.time).into_iter().map(ServedVersion::from).collect(),
             issue_time: self.versions.get_issue_time(now.time),
             directory: self.directory.0,
             lease_count: self.clients.leases.count_leases(),

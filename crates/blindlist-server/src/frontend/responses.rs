@@ -5,6 +5,7 @@ use std::time::Duration;
 use blindlist_link::FrameWriter;
 use blindlist_protocol::decode;
 use blindlist_protocol::messages::client::{Admission, FragmentHeader, ListedVersion, ResponseStatus};
+use blindlist_protocol::messages::control::VersionValidity;
 use blindlist_protocol::messages::{Message, ObjectName, push_frame};
 use blindlist_runtime::{Now, Transmit};
 
@@ -48,18 +49,22 @@ impl Frontend {
         &mut self,
         now: Now,
         session_index: u32,
-        versions: &[ListedVersion],
+        versions: &[VersionValidity],
         slots: &[DueSlot],
         output: &mut dyn Transmit,
     ) {
         let lease_index = self.clients.get_session(session_index).and_then(|session| session.lease_index);
         let ticket = lease_index.and_then(|lease_index| self.clients.leases.issue_ticket(now, lease_index));
+        let admission = ticket.map_or_else(|| Admission::Full(self.clients.leases.draw_tag_key()), Admission::Admitted);
         let Some(session) = self.clients.get_session(session_index) else { return };
         let status = ResponseStatus {
             acknowledged_sequence: session.acknowledged_sequence.unwrap_or_default(),
-            admission: ticket.map_or(Admission::Full, Admission::Admitted),
+            admission,
             directory_serial: self.directory.0.serial,
-            versions: versions.to_vec(),
+            versions: versions
+                .iter()
+                .map(|listed| ListedVersion::new(listed.version, listed.validity_ms, &admission))
+                .collect(),
         };
         let shape = if session.phase.is_some() { self.layout.response_shape } else { self.layout.status_shape };
         self.listener.send_tick(now, session.id, shape, output, |writer| {

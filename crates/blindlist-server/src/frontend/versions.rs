@@ -5,11 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{FrameWriter, Object};
-use blindlist_protocol::messages::client::ListedVersion;
-use blindlist_protocol::messages::control::FreshnessGrant;
+use blindlist_protocol::messages::control::{FreshnessGrant, VersionValidity};
 use blindlist_protocol::messages::{Fetcher, ObjectName};
 use blindlist_protocol::{
-    CertifiedManifest, Digest, FilterDigests, MAX_LIVE_VERSIONS, OperatorSettings, STORE_COUNT, STORE_QUORUM, Trust,
+    CertifiedManifest, Digest, MAX_LIVE_VERSIONS, Manifest, OperatorSettings, STORE_COUNT, STORE_QUORUM, Trust,
     VersionId, VersionKey, decode,
 };
 use blindlist_runtime::{Now, Time};
@@ -22,11 +21,12 @@ const MAX_KNOWN_VERSIONS: usize = 8;
 /// A saved version that some store has vouched for.
 struct KnownVersion {
     id: VersionId,
-    /// When the vouch of each store ends.
+    /// When the grant of each store ends.
     expiries: [Time; STORE_COUNT],
+    /// When the most recent grant of any store was requested.
+    grant_time: Time,
     certified_manifest: Option<Object>,
-    issue_time: Option<u64>,
-    filter: Option<FilterDigests>,
+    manifest: Option<Manifest>,
     filter_delta: Option<Object>,
     decodable_since: Option<Time>,
     is_rolled_out: bool,
@@ -39,11 +39,15 @@ impl KnownVersion {
         expiries.sort_unstable();
         expiries[STORE_COUNT - STORE_QUORUM]
     }
+
+    fn has_grant(&self, now: Time) -> bool {
+        self.expiries.iter().any(|&expiry| now < expiry)
+    }
 }
 
 pub(super) struct VersionSet {
     trust: Arc<Trust>,
-    known: BTreeMap<u64, KnownVersion>,
+    known: BTreeMap<VersionId, KnownVersion>,
     fetcher: Fetcher,
     lane_bytes: usize,
     rollout_timeout: Duration,
@@ -65,26 +69,29 @@ impl VersionSet {
         // Counting from the request means that a grant which waited in a queue is not worth more than it was.
         let request_time = Time(grant.request.send_time).min(now);
         for validity in grant.validities.iter().take(MAX_LIVE_VERSIONS) {
-            let version = self.known.entry(validity.version.number).or_insert_with(|| KnownVersion {
+            let version = self.known.entry(validity.version).or_insert_with(|| KnownVersion {
                 id: validity.version,
                 expiries: Default::default(),
+                grant_time: request_time,
                 certified_manifest: None,
-                issue_time: None,
-                filter: None,
+                manifest: None,
                 filter_delta: None,
                 decodable_since: None,
                 is_rolled_out: false,
             });
-            if version.id == validity.version {
-                let expiry = request_time + self.trust.generation().discount_validity(validity.validity_ms);
-                version.expiries[store_index] = version.expiries[store_index].max(expiry);
-            }
+            let expiry = request_time + self.trust.generation().discount_validity(validity.validity_ms);
+            version.expiries[store_index] = version.expiries[store_index].max(expiry);
+            version.grant_time = version.grant_time.max(request_time);
         }
-        // The newest version that is served stays, however far the stores run ahead of the workers.
-        let served = self.iter_served(now).next().map(|version| version.id.number);
+        // The newest version that is served stays, however far the stores run ahead of the workers. So do the granted
+        // ones, which have the lowest numbers after a restore from a backup.
+        let served = self.iter_served(now).next().map(|version| version.id);
+        let granted = grant.validities.iter().take(MAX_LIVE_VERSIONS).map(|validity| validity.version);
+        let kept: Vec<_> = granted.chain(served).collect();
         while self.known.len() > MAX_KNOWN_VERSIONS {
-            let oldest = self.known.keys().copied().find(|&number| Some(number) != served);
-            self.known.remove(&oldest.expect("more than one version is known"));
+            let removable = self.known.values().filter(|version| !kept.contains(&version.id));
+            let oldest = removable.min_by_key(|version| (version.has_grant(now), version.id)).map(|version| version.id);
+            self.known.remove(&oldest.expect("MAX_KNOWN_VERSIONS exceeds the kept versions"));
         }
     }
 
@@ -105,7 +112,8 @@ impl VersionSet {
             self.fetcher.restart();
         }
         self.fetcher.set_target(self.select_object(now.time));
-        let newest_number = self.known.keys().next_back().copied();
+        self.remove_replaced_versions(now.time);
+        let newest_number = self.known.keys().next_back().map(|version| version.number);
         for version in self.known.values_mut().filter(|version| !version.is_rolled_out) {
             let coverage = workers.get_coverage(version.id.get_key());
             if coverage != Coverage::Insufficient && version.certified_manifest.is_some() {
@@ -118,11 +126,26 @@ impl VersionSet {
         }
     }
 
+    /// Forgets the versions that a restore from a backup has lost, without waiting for their leases to end.
+    fn remove_replaced_versions(&mut self, now: Time) {
+        let leased = self.known.values().filter(|version| now < version.get_expiry());
+        let manifests = leased.filter_map(|version| version.manifest.as_ref());
+        if let Some(newest) = manifests.max_by_key(|manifest| manifest.epoch).cloned() {
+            self.known.retain(|_, version| version.manifest.as_ref().is_none_or(|manifest| !newest.replaces(manifest)));
+        }
+    }
+
+    /// Returns the version with `number` that the stores vouch for the longest.
+    fn find_version(&self, number: u64) -> Option<&KnownVersion> {
+        let candidates = self.known.values().filter(|version| version.id.number == number);
+        candidates.max_by_key(|version| (version.get_expiry(), version.expiries.into_iter().max()))
+    }
+
     /// Returns the versions to list in responses, in ascending order.
-    pub fn list_versions(&self, now: Time) -> Vec<ListedVersion> {
+    pub fn list_versions(&self, now: Time) -> Vec<VersionValidity> {
         let mut versions: Vec<_> = (self.iter_served(now).take(MAX_LIVE_VERSIONS))
-            .map(|version| ListedVersion {
-                number: version.id.number,
+            .map(|version| VersionValidity {
+                version: version.id,
                 validity_ms: (version.get_expiry() - now).as_millis() as u32,
             })
             .collect();
@@ -132,12 +155,12 @@ impl VersionSet {
 
     /// Returns the key of the version with `number` if the frontend may answer from it at `now`.
     pub fn find_served_key(&self, now: Time, number: u64) -> Option<VersionKey> {
-        self.known.get(&number).filter(|version| now < version.get_expiry()).map(|version| version.id.get_key())
+        self.find_version(number).filter(|version| now < version.get_expiry()).map(|version| version.id.get_key())
     }
 
     /// Returns the issue time of the newest version that responses list.
     pub fn get_issue_time(&self, now: Time) -> Option<u64> {
-        self.iter_served(now).next()?.issue_time
+        self.iter_served(now).next()?.manifest.as_ref().map(|manifest| manifest.issue_time)
     }
 
     pub fn get_missing_size(&self) -> u64 {
@@ -146,8 +169,8 @@ impl VersionSet {
 
     pub fn find_object(&self, name: ObjectName) -> Option<Object> {
         match name {
-            ObjectName::CertifiedManifest(number) => self.known.get(&number)?.certified_manifest.clone(),
-            ObjectName::FilterDelta(number) => self.known.get(&number)?.filter_delta.clone(),
+            ObjectName::CertifiedManifest(number) => self.find_version(number)?.certified_manifest.clone(),
+            ObjectName::FilterDelta(number) => self.find_version(number)?.filter_delta.clone(),
             _ => None,
         }
     }
@@ -158,15 +181,15 @@ impl VersionSet {
     }
 
     fn select_object(&self, now: Time) -> Option<(ObjectName, usize)> {
-        let iter_vouched = || self.known.values().rev().filter(|version| version.expiries.iter().any(|&end| now < end));
-        if let Some(version) =
-            iter_vouched().take(MAX_LIVE_VERSIONS).find(|version| version.certified_manifest.is_none())
-        {
+        let iter_vouched = || self.known.values().rev().filter(|version| version.has_grant(now));
+        // Stores keep no manifest of a version that a restore has lost, so the latest grant decides the order.
+        let incomplete = iter_vouched().filter(|version| version.certified_manifest.is_none());
+        if let Some(version) = incomplete.max_by_key(|version| (version.grant_time, version.id)) {
             return Some((ObjectName::CertifiedManifest(version.id.number), CertifiedManifest::MAX_SIZE));
         }
         let max_size = self.trust.generation().get_max_lane_delta_size();
         iter_vouched().filter(|version| version.filter_delta.is_none()).find_map(|version| {
-            let size = version.filter?.delta_size;
+            let size = version.manifest.as_ref()?.filter?.delta_size;
             (size <= max_size).then_some((ObjectName::FilterDelta(version.id.number), size as usize))
         })
     }
@@ -176,14 +199,14 @@ impl VersionSet {
         match name {
             ObjectName::CertifiedManifest(number) => {
                 let saved = decode::<CertifiedManifest>(&bytes).ok()?.verify(&self.trust, now.unix_seconds).ok()?;
-                let version = self.known.get_mut(&number).filter(|version| version.id == saved.id())?;
-                version.issue_time = Some(saved.manifest().issue_time);
-                version.filter = saved.manifest().filter;
+                let version = self.known.get_mut(&saved.id()).filter(|version| version.id.number == number)?;
+                version.manifest = Some(saved.manifest().clone());
                 version.certified_manifest = Some(Object::new(Arc::new(bytes)));
             }
             ObjectName::FilterDelta(number) => {
-                let version = self.known.get_mut(&number)?;
-                version.filter.filter(|filter| filter.delta == Digest::compute(&bytes))?;
+                let id = self.find_version(number)?.id;
+                let version = self.known.get_mut(&id)?;
+                version.manifest.as_ref()?.filter.filter(|filter| filter.delta == Digest::compute(&bytes))?;
                 version.filter_delta = Some(Object::new(Arc::new(bytes)));
             }
             _ => return None,

@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-use blindlist_protocol::{ByteArray, Delegated, Digest, FilterDigests, Manifest, Trust, VersionId};
+use blindlist_protocol::messages::control::SliceAssignment;
+use blindlist_protocol::{ByteArray, Delegated, Digest, FilterDigests, MAX_LIVE_VERSIONS, Manifest, Trust, VersionId};
 use blindlist_table::{
     Applied, Delta, Metadata, PopularSites, PrefilterApplied, PrefilterState, SUBTABLE_COUNT, Seed, Table, TableDiff,
 };
@@ -11,12 +12,14 @@ use super::files::{FileKind, HistoryError, VersionFile, check_field};
 use super::metadata::VersionMetadata;
 
 /// The saved versions whose table and prefilter differences are kept.
-pub(crate) const RECENT_VERSION_COUNT: u64 = 16;
+pub(crate) const RECENT_VERSION_COUNT: u64 = SliceAssignment::MAX_PATCH_BASE_COUNT as u64;
 
 /// A saved version and its differences from its parent.
 struct Step {
     id: VersionId,
     diff: Option<TableDiff>,
+    /// Holds the parent's table if the version replaced it, for as long as the parent is live.
+    replacement: Option<Applied>,
     filter_delta: Option<Vec<u8>>,
 }
 
@@ -86,7 +89,7 @@ impl List {
         metadata: VersionMetadata,
         signed: Delegated<Manifest>,
     ) -> Self {
-        let step = Step { id: signed.get_unverified().compute_id(), diff: None, filter_delta: None };
+        let step = Step { id: signed.get_unverified().compute_id(), diff: None, replacement: None, filter_delta: None };
         Self { table, prefilter, base: signed, base_metadata: metadata, steps: VecDeque::from([step]), staged: None }
     }
 
@@ -180,16 +183,20 @@ impl List {
         let Some(StagedChange { table, filter_delta, signed: Some(signed), metadata, .. }) = self.staged.take() else {
             return;
         };
-        self.steps.push_back(Step { id: signed.get_unverified().compute_id(), diff: table.into_diff(), filter_delta });
+        let (diff, replacement) = if table.diff().is_some() { (table.into_diff(), None) } else { (None, Some(table)) };
+        self.steps.push_back(Step { id: signed.get_unverified().compute_id(), diff, replacement, filter_delta });
         (self.base, self.base_metadata) = (signed, metadata);
         if self.steps.len() as u64 > RECENT_VERSION_COUNT {
             self.steps.pop_front();
         }
         // Diffs are kept up to half the size of the table, beyond which a whole slice is about as cheap.
         let mut row_budget = Some(self.table.geometry().row_count() as usize * SUBTABLE_COUNT / 2);
-        for step in self.steps.iter_mut().rev() {
+        for (age, step) in self.steps.iter_mut().rev().enumerate() {
             row_budget = row_budget.zip(step.diff.as_ref()).and_then(|(rows, diff)| rows.checked_sub(diff.rows.len()));
-            step.diff.take_if(|_| row_budget.is_none());
+            // Clients use every live version, so a worker that restarts must be able to obtain each.
+            let is_parent_live = age + 1 < MAX_LIVE_VERSIONS;
+            step.diff.take_if(|_| row_budget.is_none() && !is_parent_live);
+            step.replacement.take_if(|_| !is_parent_live);
         }
     }
 
@@ -256,12 +263,16 @@ impl List {
     }
 
     /// Returns the diffs whose XOR is the difference between the saved version `base` and `target`.
-    pub fn get_diffs(&self, base: u64, target: VersionId) -> Option<Vec<&TableDiff>> {
-        let is_known = self.get_step(target.number).map(|step| step.id).or(self.get_staged_id()) == Some(target);
-        if !is_known || base > self.get_base_id().number {
+    pub fn get_diffs(&self, base: VersionId, target: VersionId) -> Option<Vec<&TableDiff>> {
+        if !self.is_step(base) || !(self.is_step(target) || self.get_staged_id() == Some(target)) {
             return None;
         }
-        (base.min(target.number) + 1..=base.max(target.number)).map(|number| self.get_diff(number)).collect()
+        let numbers = base.number.min(target.number) + 1..=base.number.max(target.number);
+        numbers.map(|number| self.get_diff(number)).collect()
+    }
+
+    fn is_step(&self, version: VersionId) -> bool {
+        self.get_step(version.number).is_some_and(|step| step.id == version)
     }
 
     /// Returns a table, and the diffs whose XOR turns it into the table of `target`.
@@ -269,18 +280,28 @@ impl List {
         if self.get_staged_id() == Some(target) {
             return Some((&self.table, Vec::new()));
         }
-        let mut diffs = self.get_diffs(self.get_base_id().number, target)?;
-        let Some(staged) = &self.staged else { return Some((&self.table, diffs)) };
-        diffs.extend(staged.table.diff());
-        Some((staged.table.previous_table().unwrap_or(&self.table), diffs))
+        let target_index = self.steps.iter().position(|step| step.id == target)?;
+        let later_steps =
+            self.steps.range(target_index + 1..).map(|step| (step.diff.as_ref(), step.replacement.as_ref()));
+        let staged = self.staged.iter().map(|staged| (staged.table.diff(), Some(&staged.table)));
+        let mut diffs = Vec::new();
+        for (diff, applied) in later_steps.chain(staged) {
+            match diff {
+                Some(diff) => diffs.push(diff),
+                None => return Some((applied?.previous_table()?, diffs)),
+            }
+        }
+        Some((&self.table, diffs))
     }
 
     pub fn summarize(&self) -> ListSummary {
-        let last_without_diff = self.steps.iter().rfind(|step| step.diff.is_none());
-        let slice_floor = last_without_diff.unwrap_or(&self.steps[0]).id.number;
+        let find_floor =
+            |is_floor: fn(&&Step) -> bool| self.steps.iter().rfind(is_floor).unwrap_or(&self.steps[0]).id.number;
+        let slice_floor = find_floor(|step| step.diff.is_none() && step.replacement.is_none());
         let staged_row_count = self.staged.as_ref().and_then(|staged| Some(staged.table.diff()?.rows.len()));
         let is_table_replaced = self.staged.is_some() && staged_row_count.is_none();
-        let patch_floor = if is_table_replaced { self.get_base_id().number + 1 } else { slice_floor };
+        let patch_floor =
+            if is_table_replaced { self.get_base_id().number + 1 } else { find_floor(|step| step.diff.is_none()) };
         ListSummary { patch_floor, slice_floor, staged_row_count }
     }
 }

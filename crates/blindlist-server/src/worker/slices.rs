@@ -37,12 +37,6 @@ impl VersionSlice {
     }
 }
 
-struct HeldVersion {
-    data: Arc<VersionSlice>,
-    /// Only a saved version is named by its number alone, so only it may be the base of a patch.
-    is_saved: bool,
-}
-
 pub(super) struct SliceSet {
     file: SliceFile,
     executor: Arc<dyn Executor>,
@@ -51,14 +45,13 @@ pub(super) struct SliceSet {
     lane_bytes: usize,
     timeout: Duration,
     rollout_timeout: Duration,
-    /// The last control tick in which the newest saved version was held.
+    /// The last control tick in which the newest saved version was held. It is `None` until the process has also held
+    /// every older live version that a store can supply, which clients may still use.
     up_to_date_time: Option<Time>,
     /// In ascending order of ID.
-    held: Vec<HeldVersion>,
+    held: Vec<Arc<VersionSlice>>,
     assignments: [Option<(Time, SliceAssignment)>; STORE_COUNT],
     fetcher: Fetcher,
-    /// Whether a store has listed the version of the current download as saved.
-    is_target_saved: bool,
     last_progress: Time,
     load_task: Option<Task<io::Result<Option<VersionSlice>>>>,
     build_task: Option<Task<Option<VersionSlice>>>,
@@ -94,7 +87,6 @@ impl SliceSet {
             held: Vec::new(),
             assignments: Default::default(),
             fetcher: Fetcher::default(),
-            is_target_saved: false,
             last_progress: Time::default(),
             load_task: Some(load_task),
             build_task: None,
@@ -106,15 +98,15 @@ impl SliceSet {
     }
 
     pub fn find_version(&self, key: VersionKey) -> Option<&Arc<VersionSlice>> {
-        self.held.iter().map(|held| &held.data).find(|data| data.id.get_key() == key)
+        self.held.iter().find(|held| held.id.get_key() == key)
     }
 
     pub fn get_status(&self) -> WorkerStatus {
-        WorkerStatus { held: self.held.iter().map(|held| held.data.id.get_key()).collect() }
+        WorkerStatus { held: self.held.iter().map(|held| held.id.get_key()).collect() }
     }
 
     pub fn get_held_numbers(&self) -> Vec<u64> {
-        self.held.iter().map(|held| held.data.id.number).collect()
+        self.held.iter().map(|held| held.id.number).collect()
     }
 
     pub fn get_missing_size(&self) -> u64 {
@@ -123,8 +115,9 @@ impl SliceSet {
 
     /// Returns whether the newest saved version is held, or is so new that the frontends still wait for this worker.
     pub fn is_caught_up(&self, now: Time) -> bool {
-        let is_in_rollout = self.up_to_date_time.is_some_and(|time| now - time <= self.rollout_timeout);
-        self.is_newest_held() || is_in_rollout && self.get_live_versions().iter().any(|&id| self.is_held(id))
+        let has_live_version = || self.get_live_versions().iter().any(|&id| self.is_held(id));
+        self.up_to_date_time
+            .is_some_and(|time| self.is_newest_held() || now - time <= self.rollout_timeout && has_live_version())
     }
 
     pub fn handle_assignment(&mut self, now: Time, store_index: usize, assignment: SliceAssignment) {
@@ -151,12 +144,13 @@ impl SliceSet {
         if self.load_task.is_some() {
             return;
         }
-        if self.is_newest_held() {
+        if self.is_newest_held()
+            && (self.up_to_date_time.is_some() || self.select_object(&self.get_live_versions()).is_none())
+        {
             self.up_to_date_time = Some(now);
         }
         let assigned = self.get_assigned_versions();
         self.retire_versions(&assigned);
-        let previous_target = self.get_target();
         if self.build_task.is_none() {
             if let Some((name, object)) = self.fetcher.take_complete() {
                 self.start_build(name, object);
@@ -167,22 +161,15 @@ impl SliceSet {
                 self.last_progress = now;
             }
         }
-        let target = self.get_target();
-        self.is_target_saved &= target == previous_target;
-        self.is_target_saved |= target.is_some_and(|target| self.get_live_versions().contains(&target));
         self.start_save(now);
     }
 
-    /// Returns the version that the current download yields.
-    fn get_target(&self) -> Option<VersionId> {
-        match self.fetcher.get_name()? {
-            ObjectName::Slice(target) | ObjectName::SlicePatches { target, .. } => Some(target),
-            _ => None,
-        }
+    fn find_held(&self, id: VersionId) -> Option<&Arc<VersionSlice>> {
+        self.held.iter().find(|held| held.id == id)
     }
 
     fn is_held(&self, id: VersionId) -> bool {
-        self.held.iter().any(|held| held.data.id == id)
+        self.find_held(id).is_some()
     }
 
     fn is_newest_held(&self) -> bool {
@@ -212,13 +199,11 @@ impl SliceSet {
 
     /// Drops unassigned versions once the newest saved one is held, or when the set is over its limit.
     fn retire_versions(&mut self, assigned: &[VersionId]) {
-        let live = self.get_live_versions();
-        self.held.iter_mut().for_each(|held| held.is_saved |= live.contains(&held.data.id));
         // A version newer than every assignment stays: the stores that are heard may lag behind the others.
-        let retire_below = if self.is_newest_held() { live[0].number } else { 0 };
+        let retire_below = if self.is_newest_held() { self.get_live_versions()[0].number } else { 0 };
         let mut index = 0;
         while index < self.held.len() {
-            let id = self.held[index].data.id;
+            let id = self.held[index].id;
             if !assigned.contains(&id) && (id.number <= retire_below || self.held.len() > MAX_HELD_VERSIONS) {
                 // Unmapping a slice takes milliseconds, which the sending thread cannot spare.
                 let retired = self.held.remove(index);
@@ -229,16 +214,20 @@ impl SliceSet {
         }
     }
 
-    /// Returns the cheapest object that yields the most urgent missing version that a store can supply.
-    fn select_object(&self, assigned: &[VersionId]) -> Option<ObjectName> {
-        assigned.iter().filter(|&&target| !self.is_held(target)).find_map(|&target| {
+    /// Returns the cheapest object that yields the first missing version of `targets` that a store can supply.
+    fn select_object(&self, targets: &[VersionId]) -> Option<ObjectName> {
+        targets.iter().filter(|&&target| !self.is_held(target)).find_map(|&target| {
             let sources = || {
                 self.iter_assignments()
                     .filter(move |source| source.live.contains(&target) || source.staged == Some(target))
             };
-            let base = (self.held.iter().filter(|held| held.is_saved).map(|held| held.data.id.number))
-                .filter(|&base| sources().any(|source| source.patch_floor <= base.min(target.number)))
-                .min_by_key(|base| base.abs_diff(target.number));
+            let has_patches = |source: &SliceAssignment, base: VersionId| {
+                source.patch_bases.contains(&base.get_key())
+                    && (source.staged == Some(target) || source.patch_bases.contains(&target.get_key()))
+            };
+            let base = (self.held.iter().map(|held| held.id))
+                .filter(|&base| sources().any(|source| has_patches(source, base)))
+                .min_by_key(|base| base.number.abs_diff(target.number));
             match base {
                 Some(base) => Some(ObjectName::SlicePatches { base, target }),
                 None => {
@@ -251,14 +240,11 @@ impl SliceSet {
     fn start_build(&mut self, name: ObjectName, object: UnverifiedObject) {
         let (backend, spec) = (self.backend, self.spec);
         self.build_task = match name {
-            ObjectName::SlicePatches { base, target } => {
-                let base = self.held.iter().find(|held| held.is_saved && held.data.id.number == base);
-                base.map(|held| Arc::clone(&held.data)).map(|base| {
-                    Task::spawn(&*self.executor, move || {
-                        Some(VersionSlice::new(target, apply_patches(&base.slice, &object.verify().ok()?)?))
-                    })
+            ObjectName::SlicePatches { base, target } => self.find_held(base).cloned().map(|base| {
+                Task::spawn(&*self.executor, move || {
+                    Some(VersionSlice::new(target, apply_patches(&base.slice, &object.verify().ok()?)?))
                 })
-            }
+            }),
             ObjectName::Slice(target) => Some(Task::spawn(&*self.executor, move || {
                 Some(VersionSlice::new(target, Slice::load(backend, spec, &object.verify().ok()?).ok()?))
             })),
@@ -270,8 +256,10 @@ impl SliceSet {
     }
 
     fn start_save(&mut self, now: Time) {
-        let Some(newest) = self.held.iter().rfind(|held| held.is_saved) else { return };
-        if self.stored_version == Some(newest.data.id) || self.save_task.is_some() {
+        let Some(newest) = self.get_live_versions().into_iter().find_map(|id| self.find_held(id)).cloned() else {
+            return;
+        };
+        if self.stored_version == Some(newest.id) || self.save_task.is_some() {
             return;
         }
         let is_first_attempt = self.stored_version.is_none() && self.disk_error_count == 0;
@@ -280,8 +268,8 @@ impl SliceSet {
             return;
         }
         self.save_time = None;
-        let (file, data) = (self.file.clone(), Arc::clone(&newest.data));
-        let job = move || file.save(data.id, &data.slice.encode()).map(|()| data.id);
+        let file = self.file.clone();
+        let job = move || file.save(newest.id, &newest.slice.encode()).map(|()| newest.id);
         self.save_task = Some(Task::spawn(&*self.executor, job));
     }
 
@@ -289,7 +277,7 @@ impl SliceSet {
         match Task::take_finished(&mut self.load_task) {
             Some(Ok(Some(data))) => {
                 self.stored_version = Some(data.id);
-                self.insert_version(data, true);
+                self.insert_version(data);
             }
             Some(Err(error)) => self.report_disk_error("read", &error),
             Some(Ok(None)) | None => {}
@@ -297,7 +285,7 @@ impl SliceSet {
         match Task::take_finished(&mut self.build_task) {
             Some(Some(data)) => {
                 self.fetcher.set_target(None);
-                self.insert_version(data, self.is_target_saved);
+                self.insert_version(data);
             }
             Some(None) => {
                 tracing::warn!("a downloaded slice or patch is invalid; fetching it again");
@@ -312,10 +300,10 @@ impl SliceSet {
         }
     }
 
-    fn insert_version(&mut self, data: VersionSlice, is_saved: bool) {
+    fn insert_version(&mut self, data: VersionSlice) {
         tracing::info!(version = data.id.number, "holding the slice");
-        let index = self.held.partition_point(|held| held.data.id < data.id);
-        self.held.insert(index, HeldVersion { data: Arc::new(data), is_saved });
+        let index = self.held.partition_point(|held| held.id < data.id);
+        self.held.insert(index, Arc::new(data));
     }
 
     fn report_disk_error(&mut self, operation: &str, error: &io::Error) {

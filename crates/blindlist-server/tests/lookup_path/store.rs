@@ -28,6 +28,8 @@ pub struct Version {
 #[derive(Default)]
 pub struct History {
     pub versions: Vec<Version>,
+    /// The epoch of the next version.
+    pub epoch: u64,
     /// The workers, by index, whose slices are served with wrong contents.
     pub corrupted_workers: BTreeSet<usize>,
     /// If set, the prefilter follows this table instead, so that its deltas can be large while the scans stay small.
@@ -48,7 +50,7 @@ impl History {
         let manifest = Manifest {
             generation: trust.generation_digest(),
             number: self.versions.len() as u64 + 1,
-            epoch: 1,
+            epoch: self.epoch,
             parent: parent.map(|parent| parent.id).unwrap_or_default(),
             issue_time: 0,
             seed: ByteArray(table.seed()),
@@ -88,6 +90,8 @@ impl History {
             }
             ObjectName::Slice(version) => encode_slice(&get_version(version.number)?.table, &spec()),
             ObjectName::SlicePatches { base, target } => {
+                assert_eq!(get_version(base.number)?.id, base, "the worker holds another version with that number");
+                let base = base.number;
                 let versions = &self.versions[base.min(target.number) as usize..base.max(target.number) as usize];
                 let patches =
                     versions.iter().map(|version| encode_slice_patch(version.diff.as_ref().unwrap(), &spec()));
@@ -187,11 +191,15 @@ impl Node for ScriptedStore {
         let live = &history.versions[history.versions.len().saturating_sub(MAX_LIVE_VERSIONS)..];
         let patch_floor =
             history.versions.iter().rfind(|version| version.diff.is_none()).map_or(0, |version| version.id.number);
+        let bases = history.versions.iter().rev().take_while(|version| version.id.number >= patch_floor);
+        let patch_bases: Vec<_> =
+            bases.take(SliceAssignment::MAX_PATCH_BASE_COUNT).map(|version| version.id.get_key()).collect();
         for (index, peer) in self.peers.iter_mut().enumerate() {
             self.links.send_tick(now, index, output, |writer| {
                 if index < self.worker_count {
                     let live = live.iter().map(|version| version.id).collect();
-                    SliceAssignment { live, staged: None, patch_floor, slice_floor: 0 }.write_frame(writer);
+                    SliceAssignment { live, staged: None, patch_bases: patch_bases.clone(), slice_floor: 0 }
+                        .write_frame(writer);
                 } else if let Some(request) = peer.freshness_request {
                     let validities = live
                         .iter()

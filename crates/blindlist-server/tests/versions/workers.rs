@@ -45,12 +45,18 @@ fn restarted_store_serves_slices_and_patches_of_recent_versions() {
     cluster.run_for(SECOND);
     let assignment: SliceAssignment = cluster.get_message(worker, 0).unwrap();
     assert!(assignment.live.iter().map(|version| version.number).eq(17..=19));
-    assert_eq!((assignment.staged, assignment.patch_floor, assignment.slice_floor), (None, 4, 4));
+    assert_eq!((assignment.staged, assignment.slice_floor), (None, 4));
+    assert!(
+        assignment
+            .patch_bases
+            .into_iter()
+            .eq((4..=19).map(|number| cluster.get_manifest(A[0], number).compute_id().get_key()))
+    );
     let (id, expected) = read_slice(&cluster, 5, 17);
     assert!(cluster.download_object(worker, 0, ObjectName::Slice(id)) == expected);
     for base in [4, 19] {
-        let patches = cluster.download_object(worker, 0, ObjectName::SlicePatches { base, target: id });
-        let (_, mut slice) = read_slice(&cluster, 5, base);
+        let (base_id, mut slice) = read_slice(&cluster, 5, base);
+        let patches = cluster.download_object(worker, 0, ObjectName::SlicePatches { base: base_id, target: id });
         for patch in decode::<Vec<Vec<u8>>>(&patches).unwrap() {
             patch_encoded_slice(&get_slice_spec(&cluster, 5), &mut slice, &patch).unwrap();
         }
@@ -59,6 +65,29 @@ fn restarted_store_serves_slices_and_patches_of_recent_versions() {
     assert!(cluster.get_status(A[0]).unwrap().control_object_bytes > 0);
     cluster.run_for(4 * SECOND);
     assert_eq!(cluster.get_status(A[0]).unwrap().control_object_bytes, 0);
+}
+
+#[test]
+fn store_serves_the_slice_of_every_live_version_across_updates_that_replace_the_table() {
+    let mut cluster = start_with_worker_lane(5);
+    let worker = add_worker(&mut cluster, 2);
+    for (number, record_count) in (2..).zip([1000, 1, 1000, 1000, 1, 1]) {
+        cluster.publish(create_upserts(0..record_count, &format!("version {number}")));
+        if number == 5 {
+            cluster.restart_hosts(&[A[0]]);
+        }
+        cluster.wait_for_stores(&A, number);
+        cluster.run_for(SECOND);
+        let assignment: SliceAssignment = cluster.get_message(worker, 0).unwrap();
+        assert!(assignment.slice_floor <= assignment.live[0].number, "{assignment:?}");
+        for version in assignment.live {
+            let (_, expected) = read_slice(&cluster, 2, version.number);
+            assert!(
+                cluster.download_object(worker, 0, ObjectName::Slice(version)) == expected,
+                "{version:?} at {number}"
+            );
+        }
+    }
 }
 
 #[test]
@@ -72,7 +101,7 @@ fn large_update_is_staged_on_enough_workers_before_any_receipt() {
     cluster.submit_changes(PUBLISHER, create_upserts(0..1000, "large"));
     cluster.run_for(2 * SECOND);
     let assignment: SliceAssignment = cluster.get_message(workers[0], 0).unwrap();
-    assert_eq!((assignment.live, assignment.patch_floor, assignment.slice_floor), (vec![first], 2, 1));
+    assert_eq!((assignment.live, assignment.patch_bases, assignment.slice_floor), (vec![first], vec![], 1));
     let staged = assignment.staged.unwrap();
     let staged_slice = cluster.download_object(workers[0], 0, ObjectName::Slice(staged));
     assert!(cluster.download_object(workers[0], 1, ObjectName::Slice(first)) == first_slice);

@@ -1,6 +1,6 @@
 //! What a malicious operator does to the frames of its client links.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use blindlist_link::{FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, FrameWriter, LaneSender, Object, SessionId};
@@ -56,7 +56,7 @@ pub(super) struct Attacker {
     secret: NodeSecret,
     random: Box<dyn Random>,
     /// The versions that were listed before the attack.
-    frozen_versions: BTreeSet<u64>,
+    frozen_versions: Vec<ListedVersion>,
     /// Responses from before the attack, oldest first.
     recorded_frames: VecDeque<Frame>,
     lanes: BTreeMap<SessionId, LaneSender>,
@@ -64,13 +64,7 @@ pub(super) struct Attacker {
 
 impl Attacker {
     pub fn new(secret: NodeSecret, random: Box<dyn Random>) -> Self {
-        Self {
-            secret,
-            random,
-            frozen_versions: BTreeSet::new(),
-            recorded_frames: VecDeque::new(),
-            lanes: BTreeMap::new(),
-        }
+        Self { secret, random, frozen_versions: Vec::new(), recorded_frames: VecDeque::new(), lanes: BTreeMap::new() }
     }
 
     /// Returns the number of frames that it changed.
@@ -128,7 +122,7 @@ impl Attacker {
         self.recorded_frames.drain(..self.recorded_frames.len().saturating_sub(MAX_RECORDED_FRAME_COUNT));
         let mut statuses = frames.iter().filter(|(kind, _)| *kind == ResponseStatus::KIND);
         if let Some(Ok(status)) = statuses.next().map(|(_, body)| ResponseStatus::decode_frame(body)) {
-            self.frozen_versions = status.versions.iter().map(|version| version.number).collect();
+            self.frozen_versions = status.versions;
         }
     }
 
@@ -141,15 +135,15 @@ impl Attacker {
             }
             (Attack::InflateValidity | Attack::ForgeManifest, ResponseStatus::KIND) => {
                 let Ok(mut status) = ResponseStatus::decode_frame(body) else { return };
-                let numbers: Vec<u64> = if attack == Attack::InflateValidity {
-                    self.frozen_versions.iter().copied().collect()
+                let versions = if attack == Attack::InflateValidity {
+                    self.frozen_versions.clone()
                 } else {
-                    let invented = status.versions.last().map_or(1, |version| version.number + 1);
-                    status.versions.iter().map(|version| version.number).chain([invented]).collect()
+                    let number = status.versions.last().map_or(1, |version| version.number + 1);
+                    [status.versions, vec![ListedVersion { number, tag: [0; 6], validity_ms: 0 }]].concat()
                 };
-                let listed = &numbers[numbers.len().saturating_sub(MAX_LIVE_VERSIONS)..];
+                let listed = &versions[versions.len().saturating_sub(MAX_LIVE_VERSIONS)..];
                 status.versions =
-                    listed.iter().map(|&number| ListedVersion { number, validity_ms: u32::MAX }).collect();
+                    listed.iter().map(|&version| ListedVersion { validity_ms: u32::MAX, ..version }).collect();
                 *body = encode(&status);
             }
             (Attack::AcknowledgeFutureRequest, ResponseStatus::KIND) => {

@@ -205,6 +205,33 @@ fn large_update_reaches_the_workers_before_its_predecessor_expires() -> TestResu
     simulation.finish()
 }
 
+/// The update replaces the table, so no patch leads from the newest version to its parent.
+#[test]
+fn restarted_workers_regain_every_version_that_frontends_list() -> TestResult {
+    for disk in [DiskFault::Current, DiskFault::Empty] {
+        let mut parameters = Parameters::default();
+        let generation = &mut parameters.spec.generation;
+        (generation.freshness_ms, generation.publish_interval_ms) = (600_000, 300_000);
+        let mut simulation = Simulation::start(12, parameters)?;
+        let version = simulation.get_saved_version();
+        simulation.request_update(3000);
+        simulation.wait_until("version", 200 * SECOND, |simulation| simulation.get_saved_version() > version)?;
+        simulation.wait_for_recovery()?;
+        let workers = simulation.cluster().list_role(Role::Worker);
+        simulation.run_with_fault(crash_hosts(&workers, disk), SECOND)?;
+        simulation.wait_for_recovery()?;
+        let cluster = simulation.cluster();
+        let frontend = cluster.get_frontend_status(cluster.list_role(Role::Frontend)[0]).unwrap();
+        let listed: Vec<_> = frontend.versions.iter().map(|version| version.number).collect();
+        assert_eq!(listed, [version, version + 1]);
+        for worker in workers {
+            assert_eq!(cluster.get_worker_status(worker).unwrap().held_versions, listed, "{disk:?}");
+        }
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn write_that_fails_after_a_long_time_is_soon_repeated() -> TestResult {
     let mut simulation = Simulation::start(11, Parameters::default())?;

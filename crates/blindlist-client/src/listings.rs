@@ -1,0 +1,77 @@
+//! What one operator has said about versions. Its validities count only for the manifests that their tags name.
+
+use std::collections::BTreeMap;
+
+use blindlist_protocol::messages::client::{ResponseStatus, TagKey, VersionTag, compute_version_tag};
+use blindlist_protocol::{Generation, MAX_LIVE_VERSIONS, VersionId};
+use blindlist_runtime::Time;
+
+/// The listings whose expiry is remembered.
+const MAX_LISTING_COUNT: usize = 4 * MAX_LIVE_VERSIONS;
+
+/// A version as a status names it. The client may not have its manifest yet.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Listing {
+    number: u64,
+    key: TagKey,
+    tag: VersionTag,
+}
+
+impl Listing {
+    fn is_for(&self, version: VersionId) -> bool {
+        self.number == version.number && self.tag == compute_version_tag(&self.key, version)
+    }
+}
+
+fn iter_listings(status: &ResponseStatus) -> impl Iterator<Item = (Listing, u32)> {
+    let key = status.admission.get_tag_key();
+    let versions = status.versions.iter().take(MAX_LIVE_VERSIONS).filter(|version| version.number > 0);
+    versions.map(move |version| (Listing { number: version.number, key, tag: version.tag }, version.validity_ms))
+}
+
+#[derive(Default)]
+pub(crate) struct Listings {
+    /// The time until which the operator vouches for each version.
+    expiries: BTreeMap<Listing, Time>,
+    /// What the newest statuses of its responding frontends list.
+    latest: Vec<Listing>,
+}
+
+impl Listings {
+    /// Records the validities of a status that answers the request sent at `request_time`.
+    pub fn record_validities(&mut self, generation: &Generation, request_time: Time, status: &ResponseStatus) {
+        for (listing, validity_ms) in iter_listings(status) {
+            let expiry = self.expiries.entry(listing).or_default();
+            *expiry = (*expiry).max(request_time + generation.discount_validity(validity_ms));
+        }
+        // Dropping by expiry and not by number means that invented, high numbers do not stay for ever.
+        while self.expiries.len() > MAX_LISTING_COUNT
+            && let Some((&earliest, _)) = self.expiries.iter().min_by_key(|&(_, &expiry)| expiry)
+        {
+            self.expiries.remove(&earliest);
+        }
+    }
+
+    pub fn set_latest<'a>(&mut self, statuses: impl Iterator<Item = &'a ResponseStatus>) {
+        self.latest.clear();
+        self.latest.extend(statuses.flat_map(iter_listings).map(|(listing, _)| listing));
+    }
+
+    pub fn get_expiry(&self, version: VersionId) -> Time {
+        let matching = self.expiries.iter().filter(|(listing, _)| listing.is_for(version));
+        matching.map(|(_, &expiry)| expiry).max().unwrap_or_default()
+    }
+
+    /// Returns whether the operator lists `version` and vouches for it at `now`.
+    pub fn is_served(&self, version: VersionId, now: Time) -> bool {
+        self.latest.iter().any(|listing| listing.is_for(version)) && now < self.get_expiry(version)
+    }
+
+    /// Returns the numbers for which some manifest may be served at `now`.
+    pub fn iter_served_numbers(&self, now: Time) -> impl Iterator<Item = u64> {
+        let is_valid = move |&number: &u64| {
+            self.expiries.iter().any(|(listing, &expiry)| listing.number == number && now < expiry)
+        };
+        self.latest.iter().map(|listing| listing.number).filter(is_valid)
+    }
+}
