@@ -1,16 +1,18 @@
 //! Runs the format parsers in parallel and merges their output in input order.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use rayon::prelude::*;
 
+use crate::background_task::BackgroundTask;
 use crate::entry::{Counts, EntryBuffer, Exceptions, Position};
 use crate::entry_set::EntrySet;
 use crate::{
     FeedFormat, FileSummary, Import, ImportError, ImportMode, ImportOptions, RefusalReason, SkipReason, SkippedEntry,
 };
 
-/// Bytes that are read between two parallel parses. Bounds the memory for unparsed input.
+/// Bytes of one parallel parse. At most two batches are in memory.
 const BATCH_BYTES: usize = 8 << 20;
 
 /// Error text is a host and a sentence, or a sentence and one or two links. A plain list with an unreadable line needs
@@ -31,16 +33,17 @@ impl<'a> Collector<'a> {
     }
 
     /// Starts a file whose items (blocks of lines, records or elements) are parsed by `parse_item`.
-    pub fn start_file<'b, Item: Sync>(
+    pub fn start_file<'b, Item>(
         &'b mut self,
         file: &Path,
         format: FeedFormat,
-        parse_item: &'b ParseItem<'b, Item>,
+        parse_item: impl Fn(&Item, &mut EntryBuffer) + Send + Sync + 'static,
     ) -> FileCollector<'a, 'b, Item> {
         let summary = FileSummary { file: file.to_owned(), format, entry_count: 0, skipped_count: 0 };
         FileCollector {
             collector: self,
-            parse_item,
+            parse_item: Arc::new(parse_item),
+            previous_batch: None,
             batch: Vec::new(),
             batch_bytes: 0,
             summary,
@@ -68,12 +71,14 @@ impl<'a> Collector<'a> {
     }
 }
 
-type ParseItem<'a, Item> = dyn Fn(&Item, &mut EntryBuffer<'_>) + Sync + 'a;
+type ParseItem<Item> = dyn Fn(&Item, &mut EntryBuffer) + Send + Sync;
 
 /// The state of one file of an import.
 pub(crate) struct FileCollector<'a, 'b, Item> {
     collector: &'b mut Collector<'a>,
-    parse_item: &'b ParseItem<'b, Item>,
+    parse_item: Arc<ParseItem<Item>>,
+    /// Parsed while the next batch is read.
+    previous_batch: Option<BackgroundTask<Vec<EntryBuffer>>>,
     batch: Vec<Item>,
     batch_bytes: usize,
     summary: FileSummary,
@@ -87,7 +92,7 @@ pub(crate) struct FileCollector<'a, 'b, Item> {
     pub has_title: bool,
 }
 
-impl<Item: Sync> FileCollector<'_, '_, Item> {
+impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
     /// Queues `item`, which owns `byte_count` bytes of input.
     pub fn push_item(&mut self, item: Item, byte_count: usize) -> Result<(), RefusalReason> {
         self.batch.push(item);
@@ -97,6 +102,7 @@ impl<Item: Sync> FileCollector<'_, '_, Item> {
 
     pub fn finish_file(mut self) -> Result<(), RefusalReason> {
         self.parse_batch()?;
+        self.merge_previous_batch()?;
         let cancelled_hashes = std::mem::take(&mut self.exceptions).into_cancelled_hashes();
         let cancelled_count = self.entries.remove_hashes(&cancelled_hashes);
         self.summary.entry_count -= cancelled_count;
@@ -136,19 +142,28 @@ impl<Item: Sync> FileCollector<'_, '_, Item> {
     }
 
     fn parse_batch(&mut self) -> Result<(), RefusalReason> {
-        let (options, parse_item) = (self.collector.options, self.parse_item);
-        let add_item = |mut buffer, item| {
-            parse_item(item, &mut buffer);
-            buffer
-        };
-        let buffers: Vec<_> = self.batch.par_iter().fold(|| EntryBuffer::new(options), add_item).collect();
-        self.batch.clear();
+        let (options, parse_item) = (self.collector.options.clone(), Arc::clone(&self.parse_item));
+        let batch = std::mem::take(&mut self.batch);
         self.batch_bytes = 0;
-        buffers.into_iter().try_for_each(|buffer| self.merge_buffer(buffer))?;
-        self.entries.enforce_max_records(options.max_records)
+        let task = BackgroundTask::spawn(move || {
+            let add_item = |mut buffer, item| {
+                parse_item(item, &mut buffer);
+                buffer
+            };
+            batch.par_iter().fold(|| EntryBuffer::new(options.clone()), add_item).collect()
+        });
+        self.merge_previous_batch()?;
+        self.previous_batch = Some(task);
+        Ok(())
     }
 
-    fn merge_buffer(&mut self, mut buffer: EntryBuffer<'_>) -> Result<(), RefusalReason> {
+    fn merge_previous_batch(&mut self) -> Result<(), RefusalReason> {
+        let buffers = self.previous_batch.take().map(BackgroundTask::join).unwrap_or_default();
+        buffers.into_iter().try_for_each(|buffer| self.merge_buffer(buffer))?;
+        self.entries.enforce_max_records(self.collector.options.max_records)
+    }
+
+    fn merge_buffer(&mut self, mut buffer: EntryBuffer) -> Result<(), RefusalReason> {
         if let Some(reason) = buffer.refusal {
             return Err(reason);
         }

@@ -110,8 +110,8 @@ impl Exceptions {
 }
 
 /// The output of parsing one contiguous part of a file on one thread.
-pub(crate) struct EntryBuffer<'a> {
-    pub options: &'a ImportOptions,
+pub(crate) struct EntryBuffer {
+    pub options: ImportOptions,
     /// Position of the entry being parsed.
     pub position: Position,
     pub entries: Vec<Entry>,
@@ -123,8 +123,8 @@ pub(crate) struct EntryBuffer<'a> {
     pub refusal: Option<RefusalReason>,
 }
 
-impl<'a> EntryBuffer<'a> {
-    pub fn new(options: &'a ImportOptions) -> Self {
+impl EntryBuffer {
+    pub fn new(options: ImportOptions) -> Self {
         Self {
             options,
             position: Position::default(),

@@ -12,6 +12,7 @@
 
 #![forbid(unsafe_code)]
 
+mod background_task;
 mod collector;
 mod entry;
 mod entry_set;

@@ -84,7 +84,7 @@ fn is_element_hiding_rule(line: &str) -> bool {
     })
 }
 
-pub(super) fn parse_rule(line: &str, buffer: &mut EntryBuffer<'_>) -> Result<(), SkipReason> {
+pub(super) fn parse_rule(line: &str, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
     // Only element-hiding rules, options and regular expressions contain spaces.
     if !line.starts_with(['/', '|']) && contains_any(line, b" \t") && !contains_any(line, b"#$") {
         return Err(SkipReason::InvalidUrl);

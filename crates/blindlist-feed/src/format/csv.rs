@@ -80,13 +80,14 @@ pub(super) fn parse_records(
     header: &Header,
     collector: &mut Collector<'_>,
 ) -> Result<(), RefusalReason> {
-    let parse_row = |(line, record): &Row, buffer: &mut EntryBuffer<'_>| {
+    let columns = header.columns.clone();
+    let parse_row = move |(line, record): &Row, buffer: &mut EntryBuffer| {
         buffer.position = Position::at_line(*line);
         let result =
-            record.as_ref().map_or(Err(SkipReason::AboveHeader), |record| parse_record(record, header, buffer));
+            record.as_ref().map_or(Err(SkipReason::AboveHeader), |record| parse_record(record, &columns, buffer));
         buffer.record_result(result);
     };
-    let mut collector = collector.start_file(file, FeedFormat::Csv, &parse_row);
+    let mut collector = collector.start_file(file, FeedFormat::Csv, parse_row);
     let limiter = RecordLimiter::default();
     limiter.start_record(header.line);
     let mut text = BufReader::new(limiter.wrap_reader(text));
@@ -142,15 +143,15 @@ fn is_ignored(record: &ByteRecord) -> bool {
     record.as_slice().trim_ascii().first().is_none_or(|&byte| byte == b'#')
 }
 
-fn parse_record(record: &ByteRecord, header: &Header, buffer: &mut EntryBuffer<'_>) -> Result<(), SkipReason> {
+fn parse_record(record: &ByteRecord, columns: &[Option<Field>], buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
     if is_ignored(record) {
         return Ok(());
     }
-    if record.iter().skip(header.columns.len()).any(|field| !field.trim_ascii().is_empty()) {
+    if record.iter().skip(columns.len()).any(|field| !field.trim_ascii().is_empty()) {
         return Err(SkipReason::TooManyFields);
     }
     let mut values = Vec::with_capacity(record.len());
-    for (&field, bytes) in header.columns.iter().zip(record) {
+    for (&field, bytes) in columns.iter().zip(record) {
         let value = match String::from_utf8_lossy(bytes) {
             // A spreadsheet that saves a ThreatFox file keeps the quotes after the padding as text.
             Cow::Borrowed(value) if value.starts_with(" \"") => {
@@ -165,11 +166,11 @@ fn parse_record(record: &ByteRecord, header: &Header, buffer: &mut EntryBuffer<'
         values.push((field, value));
     }
     // A record that ends before its path would list the whole host.
-    if header.columns[values.len()..].contains(&Some(Field::Path)) {
+    if columns[values.len()..].contains(&Some(Field::Path)) {
         return Err(SkipReason::MissingUrl);
     }
     // A delete under a misnamed `op` column must not list the URL that it was meant to remove.
-    let may_be_delete = buffer.options.mode == ImportMode::Update && !header.columns.contains(&Some(Field::Operation));
+    let may_be_delete = buffer.options.mode == ImportMode::Update && !columns.contains(&Some(Field::Operation));
     if may_be_delete && values.iter().any(|(_, value)| value.eq_ignore_ascii_case("delete")) {
         return Err(SkipReason::InvalidOperation);
     }

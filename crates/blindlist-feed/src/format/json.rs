@@ -59,7 +59,7 @@ fn parse_record(text: &str) -> serde_json::Result<Record<'_>> {
     deserializer.end().map(|()| record)
 }
 
-pub(super) fn parse_object(text: &str, buffer: &mut EntryBuffer<'_>) -> Result<(), SkipReason> {
+pub(super) fn parse_object(text: &str, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
     let record = parse_record(text).map_err(|_| SkipReason::InvalidJson)?;
     if !record.has_feed_field() {
         if record.has_field(Field::Error) {
@@ -138,7 +138,7 @@ pub(super) fn parse_document(
     // Blank lines replace the skipped ones, so that line numbers stay correct.
     let text = io::repeat(b'\n').take(first_line - 1).chain(text);
     let format = if root == Node::Entries { FeedFormat::JsonArray } else { FeedFormat::JsonObject };
-    let mut collector = collector.start_file(file, format, &parse_element);
+    let mut collector = collector.start_file(file, format, parse_element);
     let limiter = RecordLimiter::default();
     limiter.start_record(1);
     let mut deserializer = serde_json::Deserializer::from_reader(limiter.wrap_reader(text));
@@ -155,7 +155,7 @@ pub(super) fn parse_document(
     if document.has_entry_array { collector.finish_file() } else { Err(RefusalReason::NoEntryArray) }
 }
 
-fn parse_element((position, value): &Element, buffer: &mut EntryBuffer<'_>) {
+fn parse_element((position, value): &Element, buffer: &mut EntryBuffer) {
     buffer.position = *position;
     let result = if value.get().starts_with('"') {
         let url = serde_json::from_str::<String>(value.get()).map_err(|_| SkipReason::InvalidJson);

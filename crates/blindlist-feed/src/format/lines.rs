@@ -34,13 +34,13 @@ pub(super) fn parse_lines(
     syntax: LineSyntax,
     collector: &mut Collector<'_>,
 ) -> Result<(), RefusalReason> {
-    let parse_item = |block: &Block, buffer: &mut EntryBuffer<'_>| parse_block(block, syntax, buffer);
+    let parse_item = move |block: &Block, buffer: &mut EntryBuffer| parse_block(block, syntax, buffer);
     let format = match syntax {
         LineSyntax::Jsonl => FeedFormat::Jsonl,
         LineSyntax::Adblock { .. } => FeedFormat::Adblock,
         LineSyntax::PlainText { .. } => FeedFormat::PlainText,
     };
-    let mut collector = collector.start_file(file, format, &parse_item);
+    let mut collector = collector.start_file(file, format, parse_item);
     collector.has_title = matches!(syntax, LineSyntax::PlainText { has_title: true });
     let mut text = BufReader::new(text);
     let mut first_line = 1;
@@ -66,7 +66,7 @@ pub(super) fn parse_lines(
     }
 }
 
-fn parse_block(block: &Block, syntax: LineSyntax, buffer: &mut EntryBuffer<'_>) {
+fn parse_block(block: &Block, syntax: LineSyntax, buffer: &mut EntryBuffer) {
     let mut preprocessor = block.preprocessor;
     for (line, bytes) in (block.first_line..).zip(block.bytes.split_inclusive(|&byte| byte == b'\n')) {
         buffer.position = Position::at_line(line);
@@ -83,7 +83,7 @@ fn parse_block(block: &Block, syntax: LineSyntax, buffer: &mut EntryBuffer<'_>) 
     }
 }
 
-fn parse_line(bytes: &[u8], syntax: LineSyntax, buffer: &mut EntryBuffer<'_>) -> Result<(), SkipReason> {
+fn parse_line(bytes: &[u8], syntax: LineSyntax, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
     let line = match str::from_utf8(bytes) {
         Ok(line) => trim_padding(line),
         // Invalid bytes are harmless in a comment.

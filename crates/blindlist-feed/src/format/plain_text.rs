@@ -20,7 +20,7 @@ pub(super) fn is_hosts_line(line: &str) -> bool {
 }
 
 /// Parses `line`, which is trimmed and neither blank nor a comment.
-pub(super) fn parse_line(line: &str, buffer: &mut EntryBuffer<'_>) -> Result<(), SkipReason> {
+pub(super) fn parse_line(line: &str, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
     let quoted_value = remove_quotes(line);
     let value = quoted_value.as_deref().unwrap_or(line);
     if is_comment(value) {

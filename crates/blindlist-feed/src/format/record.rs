@@ -161,7 +161,7 @@ impl<'a> Record<'a> {
             || (!self.values.is_empty() && self.values.iter().all(|(field, _)| field.is_some_and(is_entry_field)))
     }
 
-    pub fn add_entries(&self, buffer: &mut EntryBuffer<'_>) -> Result<(), SkipReason> {
+    pub fn add_entries(&self, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
         if self.has_keyword(Field::ToIds, &["0", "false"])
             || self.has_keyword(Field::Deleted, &["1", "true"])
             || self.has_keyword(Field::Verdict, &BENIGN_VERDICTS)

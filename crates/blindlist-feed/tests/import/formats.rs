@@ -166,3 +166,13 @@ fn other_spellings_list_the_same_entry() {
         assert_eq!(import.skipped, [], "line={line}");
     }
 }
+
+#[test]
+fn import_of_several_batches_runs_on_a_pool_of_any_size() {
+    let padding = "#".repeat(1000);
+    let feed: String = (0..25_000).map(|index| format!("host{index}.test\n{padding}\n")).collect();
+    for thread_count in [1, 2] {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
+        assert_eq!(pool.install(|| import_list(&feed)).changes.len(), 25_000);
+    }
+}
