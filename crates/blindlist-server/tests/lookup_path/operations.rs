@@ -72,18 +72,18 @@ fn worker_stays_caught_up_through_an_update_but_not_after_a_restart_that_missed_
         let states = (0..200).map(|_| {
             cluster.world.run_for(SECOND / 100);
             let report = cluster.world.with_node(host, |worker: &mut Worker, now| worker.get_status(now)).unwrap();
-            (report.is_caught_up, report.held_versions.last().copied())
+            (report.is_caught_up, report.held_versions)
         });
         states.collect::<std::collections::BTreeSet<_>>().into_iter().collect::<Vec<_>>()
     };
     cluster.publish_version();
-    assert_eq!(record_states(&mut cluster), [(true, Some(1)), (true, Some(2))]);
+    assert_eq!(record_states(&mut cluster), [(true, vec![1]), (true, vec![1, 2])]);
     cluster.world.crash_host(host, Crash::Kill);
     cluster.publish_version();
     cluster.world.start_host(host);
     let states = record_states(&mut cluster);
-    assert!(states.iter().all(|&(is_caught_up, version)| is_caught_up == (version == Some(3))), "{states:?}");
-    assert!(states.len() > 2, "the worker passes through its old slice: {states:?}");
+    assert!(states.iter().all(|(is_caught_up, versions)| *is_caught_up == (*versions == [1, 2, 3])), "{states:?}");
+    assert!(states.len() > 2 && states.last().unwrap().0, "the worker passes through its old slice: {states:?}");
 }
 
 #[test]
