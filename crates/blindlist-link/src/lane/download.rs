@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use super::UnverifiedObject;
+use super::blocks::BlockBuffer;
 use super::message::{
     ChunkHeader, MAX_NAME_SIZE, MAX_RANGE_LENGTH, MAX_REQUEST_RANGES, MAX_STREAM_SIZE, Variant, compute_name_tag,
     encode_request, get_lane_request_size,
@@ -16,6 +17,8 @@ use super::ranges::MissingRanges;
 use crate::{FRAME_LANE_REQUEST, FrameWriter};
 
 const MAX_IN_FLIGHT_RANGES: usize = 1024;
+/// Ranges that a source has passed, and whose reordered chunks are still accepted.
+const MAX_PASSED_RANGES: usize = 64;
 const MAX_OVERDUE_RANGES: usize = 4096;
 /// Overdue ranges that one request examines. Most have arrived completely.
 const OVERDUE_CHECKS_PER_REQUEST: usize = 256;
@@ -29,10 +32,17 @@ const MAX_CREDIT_TURNS: i64 = 64;
 /// The part of one variant that has arrived.
 struct Assembly {
     variant: Variant,
-    stream: Vec<u8>,
     missing: MissingRanges,
     /// The only source that contributed, if the assembly began in an exclusive turn.
     owner: Option<usize>,
+}
+
+/// What one source was asked for, oldest first.
+#[derive(Default)]
+struct RequestedRanges {
+    /// The source sends them in this order.
+    in_flight: VecDeque<Range<u64>>,
+    passed: VecDeque<Range<u64>>,
 }
 
 /// Which sources are asked.
@@ -54,10 +64,12 @@ pub struct Download {
     name_tag: [u8; 4],
     max_stream_size: u64,
     assembly: Option<Assembly>,
+    /// It outlives a replaced `assembly`, because freeing gigabytes would block.
+    buffer: BlockBuffer,
     is_taken: bool,
     cursor: u64,
-    /// The ranges that each source was asked for, in the order in which it sends them.
-    in_flight: BTreeMap<usize, VecDeque<Range<u64>>>,
+    /// Keyed by source index.
+    requested: BTreeMap<usize, RequestedRanges>,
     /// Ranges that their source has passed. What is missing from them was lost.
     overdue: VecDeque<Range<u64>>,
     mode: Mode,
@@ -78,9 +90,10 @@ impl Download {
             name_tag: compute_name_tag(name),
             max_stream_size: (max_size.saturating_add(CHECKSUM_SIZE) as u64).min(MAX_STREAM_SIZE),
             assembly: None,
+            buffer: BlockBuffer::default(),
             is_taken: false,
             cursor: 0,
-            in_flight: BTreeMap::new(),
+            requested: BTreeMap::new(),
             overdue: VecDeque::new(),
             mode: Mode::Shared,
             credit: 0,
@@ -108,10 +121,10 @@ impl Download {
         }
         let budget = (lane_bytes as u64).min(MAX_RANGE_LENGTH * MAX_REQUEST_RANGES as u64);
         self.lane_bytes = self.lane_bytes.max(budget as i64);
-        self.in_flight.entry(source_index).or_default();
+        self.requested.entry(source_index).or_default();
         if let Mode::Exclusive { source, .. } = self.mode {
             // Every call spends credit, so the turn also ends if the caller no longer offers the chosen source.
-            self.credit -= (budget / self.in_flight.len() as u64).max(1) as i64;
+            self.credit -= (budget / self.requested.len() as u64).max(1) as i64;
             if self.credit < 0 {
                 self.start_turn(self.get_next_source(source));
             }
@@ -124,20 +137,24 @@ impl Download {
         };
         let ranges = self.choose_ranges(budget);
         encode_request(body, &self.name, &ranges);
-        let in_flight = self.in_flight.entry(source_index).or_default();
+        let in_flight = &mut self.requested.entry(source_index).or_default().in_flight;
         in_flight.extend(ranges);
         in_flight.drain(..in_flight.len().saturating_sub(MAX_IN_FLIGHT_RANGES));
         true
     }
 
-    /// Stores the `body` of a [`FRAME_LANE_CHUNK`](crate::FRAME_LANE_CHUNK), unless it belongs to another object.
+    /// Stores the `body` of a [`FRAME_LANE_CHUNK`](crate::FRAME_LANE_CHUNK), if this download asked the source for it.
     pub fn handle_chunk(&mut self, source_index: usize, body: &[u8]) {
         let Some((header, data)) = ChunkHeader::decode(body) else { return };
         let is_size_valid = (CHECKSUM_SIZE as u64..=self.max_stream_size).contains(&header.variant.stream_size);
         if header.name_tag != self.name_tag || !is_size_valid || self.is_complete() {
             return;
         }
-        if !self.select_variant(source_index, header.variant, data.len()) {
+        let Some(requested) = self.requested.get(&source_index) else { return };
+        let covers_chunk = |range: &Range<u64>| is_chunk_in_range(&header, data.len(), range);
+        let in_flight_index = requested.in_flight.iter().position(covers_chunk);
+        let is_requested = in_flight_index.is_some() || requested.passed.iter().any(covers_chunk);
+        if !is_requested || !self.select_variant(source_index, header.variant, data.len()) {
             return;
         }
         let max_credit = self.get_turn_credit().saturating_mul(MAX_CREDIT_TURNS);
@@ -145,10 +162,10 @@ impl Download {
         let end = header.offset + data.len() as u64;
         while let Some(range) = assembly.missing.take_first(header.offset..end) {
             let source = &data[(range.start - header.offset) as usize..(range.end - header.offset) as usize];
-            assembly.stream[range.start as usize..range.end as usize].copy_from_slice(source);
+            self.buffer.write_at(range.start as usize, source, header.variant.stream_size as usize);
             self.credit = self.credit.saturating_add(source.len() as i64 * CREDIT_PER_BYTE).min(max_credit);
         }
-        self.retire_ranges(source_index, header.offset);
+        self.retire_ranges(source_index, in_flight_index.unwrap_or(0));
     }
 
     /// Returns the object once, when all of it has arrived. No request is written after that until
@@ -156,14 +173,15 @@ impl Download {
     pub fn take_complete(&mut self) -> Option<UnverifiedObject> {
         let assembly = self.assembly.take_if(|assembly| assembly.missing.is_empty())?;
         self.is_taken = true;
-        Some(UnverifiedObject { name: self.name.clone(), stream: assembly.stream })
+        let (buffer, stream_size) = (std::mem::take(&mut self.buffer), assembly.variant.stream_size as usize);
+        Some(UnverifiedObject { name: self.name.clone(), buffer, stream_size })
     }
 
     /// Starts again after a failed check. From now on the sources take turns, each fetching the whole object alone.
     pub fn restart(&mut self) {
         (self.assembly, self.is_taken) = (None, false);
         self.start_turn(match self.mode {
-            Mode::Shared => self.in_flight.keys().next().copied().unwrap_or(0),
+            Mode::Shared => self.requested.keys().next().copied().unwrap_or(0),
             Mode::Exclusive { source, .. } => self.get_next_source(source),
         });
     }
@@ -177,7 +195,7 @@ impl Download {
     }
 
     fn get_next_source(&self, source: usize) -> usize {
-        self.in_flight.range(source + 1..).chain(&self.in_flight).next().map_or(source, |(&source, _)| source)
+        self.requested.range(source + 1..).chain(&self.requested).next().map_or(source, |(&source, _)| source)
     }
 
     fn start_turn(&mut self, source: usize) {
@@ -189,7 +207,7 @@ impl Download {
         self.credit = self.get_turn_credit();
         self.cursor = 0;
         self.overdue.clear();
-        self.in_flight.values_mut().for_each(VecDeque::clear);
+        self.requested.values_mut().for_each(|ranges| *ranges = RequestedRanges::default());
     }
 
     /// Returns whether a chunk of `variant` from `source_index` belongs in the assembly, which it may replace.
@@ -222,21 +240,17 @@ impl Download {
     }
 
     fn start_assembly(&mut self, variant: Variant, owner: Option<usize>) {
-        let size = variant.stream_size as usize;
-        // Unmapping gigabytes would block, so a buffer is reused. A new one is zeroed lazily, by the kernel.
-        let reusable = self.assembly.take().map(|assembly| assembly.stream).filter(|stream| stream.len() >= size);
-        let mut stream = reusable.unwrap_or_else(|| vec![0; size]);
-        stream.truncate(size);
         self.cursor %= variant.stream_size;
-        self.assembly = Some(Assembly { variant, stream, missing: MissingRanges::new(variant.stream_size), owner });
+        self.assembly = Some(Assembly { variant, missing: MissingRanges::new(variant.stream_size), owner });
     }
 
-    /// Marks as overdue the ranges that `source_index` was asked for before the one that contains `offset`.
-    fn retire_ranges(&mut self, source_index: usize, offset: u64) {
-        let Some(in_flight) = self.in_flight.get_mut(&source_index) else { return };
-        let passed_count = in_flight.iter().position(|range| range.contains(&offset)).unwrap_or(0);
-        let room = MAX_OVERDUE_RANGES - self.overdue.len();
-        self.overdue.extend(in_flight.drain(..passed_count).take(room));
+    /// Marks as overdue the first `passed_count` ranges in flight from `source_index`.
+    fn retire_ranges(&mut self, source_index: usize, passed_count: usize) {
+        let Some(RequestedRanges { in_flight, passed }) = self.requested.get_mut(&source_index) else { return };
+        let capacity = MAX_OVERDUE_RANGES - self.overdue.len();
+        self.overdue.extend(in_flight.range(..passed_count).take(capacity).cloned());
+        passed.extend(in_flight.drain(..passed_count));
+        passed.drain(..passed.len().saturating_sub(MAX_PASSED_RANGES));
     }
 
     /// Returns lost ranges and then the ranges at the cursor, `budget` bytes in all.
@@ -272,6 +286,13 @@ impl Download {
     }
 }
 
+/// Returns whether a chunk lies within `range`, whose offsets wrap around at the stream size that the chunk states.
+fn is_chunk_in_range(header: &ChunkHeader, chunk_size: usize, range: &Range<u64>) -> bool {
+    let stream_size = header.variant.stream_size;
+    let distance = (header.offset + stream_size - range.start % stream_size) % stream_size;
+    distance + chunk_size as u64 <= range.end - range.start
+}
+
 /// The ranges of a request under construction.
 struct Request {
     ranges: Vec<Range<u64>>,
@@ -289,5 +310,35 @@ impl Request {
         self.budget -= length;
         self.ranges.push(range.start..range.start + length);
         range.start + length
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{PlaintextTick, Shape};
+
+    const STREAM_SIZE: u64 = 4 << 30;
+
+    fn send_chunk(download: &mut Download, source_index: usize, offset: u64) {
+        let mut body = [1; ChunkHeader::SIZE + 100];
+        let variant = Variant { checksum_prefix: [0; 4], stream_size: STREAM_SIZE };
+        ChunkHeader { name_tag: download.name_tag, variant, offset }.encode(&mut body);
+        download.handle_chunk(source_index, &body);
+    }
+
+    #[test]
+    fn only_requested_chunks_are_stored_and_the_stated_size_is_not_allocated() {
+        let mut download = Download::new("name", STREAM_SIZE as usize);
+        send_chunk(&mut download, 0, 0);
+        PlaintextTick::new(Shape { datagram_size: 1_200, datagram_count: 1 }, |writer| {
+            assert!(download.write_request(writer, 0, 1_000));
+        });
+        for (source_index, offset) in [(1, 0), (0, 901), (0, 1 << 30)] {
+            send_chunk(&mut download, source_index, offset);
+        }
+        assert_eq!((download.get_missing_size(), download.buffer.get_allocated_size()), (0, 0));
+        send_chunk(&mut download, 0, 900);
+        assert_eq!((download.get_missing_size(), download.buffer.get_allocated_size()), (STREAM_SIZE - 100, 1 << 20));
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! The lane transfers an object's *stream*: its bytes, then a checksum that binds them to the name.
 
+mod blocks;
 mod download;
 mod message;
 mod object;

@@ -2,6 +2,8 @@
 
 use blindlist_runtime::Bytes;
 
+use super::blocks::BlockBuffer;
+
 pub(super) const CHECKSUM_SIZE: usize = 32;
 
 /// Immutable bytes that a [`LaneSender`](crate::LaneSender) can serve. Clones share the bytes.
@@ -44,21 +46,22 @@ pub struct ChecksumError {
 /// A complete download that has not been hashed yet.
 pub struct UnverifiedObject {
     pub(super) name: Vec<u8>,
-    /// At least `CHECKSUM_SIZE` bytes.
-    pub(super) stream: Vec<u8>,
+    pub(super) buffer: BlockBuffer,
+    /// At least `CHECKSUM_SIZE`.
+    pub(super) stream_size: usize,
 }
 
 impl UnverifiedObject {
     /// Hashes the object, so it belongs in a job, and returns its contents if they match the sources' checksum.
     ///
     /// A source can lie consistently: the caller still authenticates the contents.
-    pub fn verify(mut self) -> Result<Vec<u8>, ChecksumError> {
-        let size = self.stream.len() - CHECKSUM_SIZE;
-        let (bytes, checksum) = self.stream.split_at(size);
+    pub fn verify(self) -> Result<Vec<u8>, ChecksumError> {
+        let (mut stream, size) = (self.buffer.into_bytes(self.stream_size), self.stream_size - CHECKSUM_SIZE);
+        let (bytes, checksum) = stream.split_at(size);
         if compute_checksum(&self.name, blake3::hash(bytes).as_bytes()) != checksum {
             return Err(ChecksumError { size });
         }
-        self.stream.truncate(size);
-        Ok(self.stream)
+        stream.truncate(size);
+        Ok(stream)
     }
 }

@@ -6,7 +6,7 @@ use std::io::{self, BufReader};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
 use anyhow::Result;
 use blindlist_client::{CallerId, CheckEvent, CheckReport, CheckUpdate};
@@ -15,7 +15,7 @@ use blindlist_cluster::local_socket::{read_message, write_message};
 use blindlist_runtime::{lower_thread_priority, read_clock};
 
 use super::clients::ActiveChecker;
-use crate::service::serve_local_api;
+use crate::service::{LocalConnection, RequestGuard, serve_local_api};
 
 const MAX_CONNECTIONS: usize = 256;
 
@@ -31,10 +31,11 @@ impl PendingChecks {
 
 /// Takes checks at the Unix socket `path`.
 pub(super) fn serve_checks(path: &Path, checker: ActiveChecker) -> Result<()> {
-    serve_local_api(path, MAX_CONNECTIONS, move |stream| serve_connection(stream, &checker))
+    serve_local_api(path, MAX_CONNECTIONS, move |connection| serve_connection(connection, &checker))
 }
 
-fn serve_connection(mut stream: &UnixStream, checker: &ActiveChecker) -> io::Result<()> {
+fn serve_connection(connection: &Arc<LocalConnection>, checker: &ActiveChecker) -> io::Result<()> {
+    let mut stream = &connection.socket;
     lower_thread_priority();
     let queue_capacity = checker.get_status().0.queue_capacity;
     let check_timeout_ms = checker.get_checker().get_check_timeout().as_millis() as u64;
@@ -48,24 +49,24 @@ fn serve_connection(mut stream: &UnixStream, checker: &ActiveChecker) -> io::Res
         let write =
             move || write_events(stream, &events, &permits, pending).or_else(|_| stream.shutdown(Shutdown::Both));
         std::thread::Builder::new().name("api-writer".into()).spawn_scoped(scope, write)?;
-        read_requests(stream, checker, event_sender, permit_sender, pending)
+        read_requests(connection, checker, event_sender, permit_sender, pending)
     });
     result.or_else(|error| write_message(&mut stream, &Event::Error { message: format!("invalid request: {error}") }))
 }
 
 fn read_requests(
-    stream: &UnixStream,
+    connection: &Arc<LocalConnection>,
     checker: &ActiveChecker,
     events: mpsc::Sender<CheckEvent>,
-    permits: mpsc::SyncSender<()>,
+    permits: mpsc::SyncSender<RequestGuard<UnixStream>>,
     pending: &PendingChecks,
 ) -> io::Result<()> {
     // Its keys are unique to the connection, so no connection can name the caller of another.
     let caller_hasher = RandomState::new();
-    let mut reader = BufReader::new(stream);
+    let mut reader = BufReader::new(&connection.socket);
     for check_id in 0.. {
         let Some(request) = read_message::<Request>(&mut reader)? else { break };
-        permits.send(()).map_err(io::Error::other)?;
+        permits.send(connection.begin_request()).map_err(io::Error::other)?;
         pending.lock().insert(check_id, (request.id, request.url.to_text()));
         let caller = CallerId(caller_hasher.hash_one(&request.caller));
         checker.get_checker().submit_check(read_clock(), caller, check_id, request.url.as_bytes(), &events);
@@ -77,7 +78,7 @@ fn read_requests(
 fn write_events(
     mut stream: &UnixStream,
     events: &mpsc::Receiver<CheckEvent>,
-    permits: &mpsc::Receiver<()>,
+    permits: &mpsc::Receiver<RequestGuard<UnixStream>>,
     pending: &PendingChecks,
 ) -> io::Result<()> {
     for CheckEvent { check_id, update, .. } in events {

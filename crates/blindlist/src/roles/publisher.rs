@@ -21,10 +21,11 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use super::feed_watcher::FeedWatcher;
 use super::submitter::Submitter;
 use super::{ManagedNode, NodeArguments, NodeProcess};
-use crate::service::{serve_local_api, spawn_thread};
+use crate::service::{LocalConnection, UploadLimit, serve_local_api, spawn_thread};
 
-/// Each connection may hold a whole list in memory.
-const MAX_CONNECTIONS: usize = 4;
+const MAX_CONNECTIONS: usize = 64;
+/// Each large request may hold a whole list in memory.
+const MAX_UPLOADS: usize = 4;
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
@@ -56,8 +57,9 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     }
     // An update may delete every record and add as many.
     let max_change_count = 2 * generation.max_records;
-    serve_local_api(&section.api_socket, MAX_CONNECTIONS, move |stream| {
-        serve_request(stream, max_change_count, &submitter)
+    let uploads = UploadLimit::new(MAX_UPLOADS);
+    serve_local_api(&section.api_socket, MAX_CONNECTIONS, move |connection| {
+        serve_request(connection, &uploads, max_change_count, &submitter)
     })?;
     process.run(publisher, exchange_publications)
 }
@@ -75,10 +77,18 @@ fn read_popular_sites(path: &Path) -> Result<PopularSites> {
     Ok(PopularSites::new(hashes)?)
 }
 
-fn serve_request(mut stream: &UnixStream, max_change_count: u64, submitter: &Submitter) -> io::Result<()> {
+fn serve_request(
+    connection: &Arc<LocalConnection>,
+    uploads: &UploadLimit,
+    max_change_count: u64,
+    submitter: &Submitter,
+) -> io::Result<()> {
+    let mut stream = &connection.socket;
     lower_thread_priority();
     stream.set_read_timeout(Some(READ_TIMEOUT))?;
-    let response = match read_request(&mut BufReader::new(stream), max_change_count) {
+    let request = read_request(&mut BufReader::new(uploads.create_reader(connection)), max_change_count);
+    let _guard = connection.begin_request();
+    let response = match request {
         Ok((header, changes)) => {
             let publication = Publication { changes, replace: header.replace, dry_run: header.dry_run };
             submitter.submit_publication(publication, || !is_closed(stream))

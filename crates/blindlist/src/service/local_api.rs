@@ -9,31 +9,35 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use blindlist_cluster::local_socket::bind_socket;
 
+use super::connections::{Connection, ConnectionTable, RETRY_INTERVAL};
 use super::spawn_thread;
 
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+pub type LocalConnection = Connection<UnixStream>;
 
 /// Listens at `path` and runs `serve_connection` on one thread per connection.
 ///
-/// Connections beyond `max_connections` wait in the listen backlog.
+/// A connection beyond `max_connections` evicts an idle one. It waits only while all others have active requests.
 pub fn serve_local_api(
     path: &Path,
     max_connections: usize,
-    serve_connection: impl Fn(&UnixStream) -> io::Result<()> + Send + Sync + 'static,
+    serve_connection: impl Fn(&Arc<LocalConnection>) -> io::Result<()> + Send + Sync + 'static,
 ) -> Result<()> {
     let listener = bind_socket(path).with_context(|| format!("cannot listen at api_socket {}", path.display()))?;
-    // Each connection thread holds one reference.
+    let mut table = ConnectionTable::new(max_connections, Duration::ZERO);
     let shared = Arc::new(serve_connection);
     spawn_thread("api", move || {
         loop {
-            let has_capacity = Arc::strong_count(&shared) <= max_connections;
-            let Some(Ok((stream, _))) = has_capacity.then(|| listener.accept()) else {
-                std::thread::sleep(ACCEPT_RETRY_INTERVAL);
+            let Ok((stream, _)) = listener.accept() else {
+                std::thread::sleep(RETRY_INTERVAL);
                 continue;
             };
+            let connection = Connection::new(stream);
+            while !table.try_insert(&connection) {
+                std::thread::sleep(RETRY_INTERVAL);
+            }
             let serve_connection = Arc::clone(&shared);
             // An error concerns only the peer, which sees the connection close. A log line would record its activity.
-            let _ = spawn_thread("api-connection", move || drop(serve_connection(&stream)));
+            let _ = spawn_thread("api-connection", move || drop(serve_connection(&connection)));
         }
     })
 }

@@ -1,9 +1,12 @@
 //! What every long-running process has: sockets, signal handlers and a management endpoint.
 
+mod connections;
+mod http;
 mod local_api;
 mod management;
 mod metrics;
 mod page_guard;
+mod uploads;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -18,16 +21,19 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Handle;
 use tokio::signal::unix::SignalKind;
 
-pub use self::local_api::serve_local_api;
+pub use self::connections::RequestGuard;
+pub use self::http::serve_http;
+pub use self::local_api::{LocalConnection, serve_local_api};
 pub use self::management::StatusSource;
 pub use self::page_guard::check_request_source;
+pub use self::uploads::UploadLimit;
 use crate::signals::{handle_signal, start_runtime, watch_interrupts_on};
 
 const OWNER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Linux's `SIGURG`, for which Tokio has no constructor.
 const PARTITION_SIGNAL: SignalKind = SignalKind::from_raw(rustix::process::Signal::URG.as_raw());
 
-/// The surroundings of one [`Node`].
+/// Owns a [`Node`]'s UDP driver, Tokio handle and stop flag.
 pub struct Service {
     name: ProcessName,
     driver: Driver,

@@ -3,6 +3,7 @@
 mod bad_input;
 mod faults;
 mod harness;
+mod idle_connections;
 mod lifecycle;
 mod offline;
 mod prefilter;

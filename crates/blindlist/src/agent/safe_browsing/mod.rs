@@ -21,7 +21,7 @@ use tokio::time::timeout;
 
 use self::error::ApiError;
 use self::messages::{FindRequest, FindResponse, ThreatInfo};
-use crate::service::{check_request_source, spawn_thread};
+use crate::service::{check_request_source, serve_http, spawn_thread};
 
 /// The path of the one method.
 pub const FIND_PATH: &str = "/v4/threatMatches:find";
@@ -64,8 +64,8 @@ pub(super) fn serve_safe_browsing(address: SocketAddr, api_socket: &Path) -> Res
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
     spawn_thread("safe-browsing", move || {
         lower_thread_priority();
-        // `serve` handles the errors of `accept` itself and never returns.
-        let _ = runtime.block_on(axum::serve(listener, router).into_future());
+        // `serve_http` handles the errors of `accept` itself and never returns.
+        let _ = runtime.block_on(serve_http(listener, router));
     })
 }
 

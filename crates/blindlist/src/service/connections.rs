@@ -1,0 +1,130 @@
+//! A limit on the connections of a listening socket. A new connection evicts an idle one, so it never waits for a timeout.
+
+use std::os::fd::AsFd;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::{Duration, Instant};
+
+use rustix::net::{Shutdown, shutdown};
+
+/// How long an accept loop waits before it tries again to accept or insert a connection.
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// Evicted connections that may still be open, because their tasks have not ended yet.
+const MAX_CLOSING_COUNT: usize = 16;
+/// A connection without any request is evicted before all others once it has been idle for this long.
+const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+
+struct Activity {
+    active_request_count: usize,
+    has_sent_request: bool,
+    is_evicted: bool,
+    last_progress_time: Instant,
+}
+
+/// An accepted socket. It is idle unless a [`RequestGuard`] exists for it.
+pub struct Connection<S> {
+    pub socket: S,
+    activity: Mutex<Activity>,
+}
+
+impl<S> Connection<S> {
+    pub(super) fn new(socket: S) -> Arc<Self> {
+        let last_progress_time = Instant::now();
+        let activity =
+            Activity { active_request_count: 0, has_sent_request: false, is_evicted: false, last_progress_time };
+        Arc::new(Self { socket, activity: Mutex::new(activity) })
+    }
+
+    /// Prevents eviction until the guard is dropped. Call it when the server, not the peer, has the next step.
+    pub fn begin_request(self: &Arc<Self>) -> RequestGuard<S> {
+        let mut activity = self.lock_activity();
+        (activity.active_request_count, activity.has_sent_request) = (activity.active_request_count + 1, true);
+        RequestGuard(Arc::clone(self))
+    }
+
+    /// Restarts the idle time.
+    pub(super) fn record_progress(&self) {
+        self.lock_activity().last_progress_time = Instant::now();
+    }
+
+    fn lock_activity(&self) -> MutexGuard<'_, Activity> {
+        self.activity.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Marks a request that is being served.
+pub struct RequestGuard<S>(Arc<Connection<S>>);
+
+impl<S> Drop for RequestGuard<S> {
+    fn drop(&mut self) {
+        self.0.record_progress();
+        self.0.lock_activity().active_request_count -= 1;
+    }
+}
+
+pub(super) struct ConnectionTable<S> {
+    connections: Vec<Weak<Connection<S>>>,
+    capacity: usize,
+    /// A connection that has been idle for a shorter time is not evicted.
+    min_idle_time: Duration,
+}
+
+impl<S: AsFd> ConnectionTable<S> {
+    pub(super) fn new(capacity: usize, min_idle_time: Duration) -> Self {
+        Self { connections: Vec::new(), capacity, min_idle_time }
+    }
+
+    /// Adds `connection` until its last reference is dropped. Returns false if the table is full and none can be evicted.
+    pub(super) fn try_insert(&mut self, connection: &Arc<Connection<S>>) -> bool {
+        self.connections.retain(|entry| entry.strong_count() > 0);
+        let open = Vec::from_iter(
+            self.connections.iter().filter_map(Weak::upgrade).filter(|entry| !entry.lock_activity().is_evicted),
+        );
+        let has_capacity = self.connections.len() < self.capacity + MAX_CLOSING_COUNT
+            && (open.len() < self.capacity || self.evict_idle_connection(&open));
+        if has_capacity {
+            self.connections.push(Arc::downgrade(connection));
+        }
+        has_capacity
+    }
+
+    /// Shuts down the one of `candidates` that has been idle longest, and returns whether there was one.
+    fn evict_idle_connection(&self, candidates: &[Arc<Connection<S>>]) -> bool {
+        let ranked = candidates.iter().filter_map(|candidate| {
+            let activity = candidate.lock_activity();
+            let idle_time = activity.last_progress_time.elapsed();
+            let is_unused = !activity.has_sent_request && idle_time >= FIRST_REQUEST_TIMEOUT;
+            let is_idle = activity.active_request_count == 0 && idle_time >= self.min_idle_time;
+            is_idle.then_some(((is_unused, idle_time), candidate))
+        });
+        let Some((_, evicted)) = ranked.max_by_key(|&(rank, _)| rank) else { return false };
+        evicted.lock_activity().is_evicted = true;
+        // It fails only if the peer has already disconnected.
+        let _ = shutdown(&evicted.socket, Shutdown::Both);
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixStream;
+
+    use super::*;
+
+    #[test]
+    fn unused_and_then_idle_connections_are_evicted_and_active_ones_never() {
+        let mut table = ConnectionTable::new(3, Duration::ZERO);
+        let connections = [(); 7].map(|()| Connection::new(UnixStream::pair().unwrap().0));
+        let list_evicted = || Vec::from_iter((0..7).filter(|&index| connections[index].lock_activity().is_evicted));
+        assert!(connections[..3].iter().all(|connection| table.try_insert(connection)));
+        let _guards = [0, 3, 4].map(|index| connections[index].begin_request());
+        drop(connections[1].begin_request());
+        for (index, idle_seconds) in [(0, 4), (1, 3), (2, 2)] {
+            connections[index].lock_activity().last_progress_time -= Duration::from_secs(idle_seconds);
+        }
+        assert!(table.try_insert(&connections[3]));
+        assert_eq!(list_evicted(), [2]);
+        assert!(table.try_insert(&connections[4]));
+        assert!(!table.try_insert(&connections[5]));
+        assert_eq!(list_evicted(), [1, 2]);
+    }
+}

@@ -1,0 +1,75 @@
+//! An HTTP server with a bounded number of connections.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::connect_info::Connected;
+use axum::extract::{ConnectInfo, Request};
+use axum::middleware::{self, Next};
+use axum::response::Response;
+use axum::serve::{IncomingStream, Listener};
+use tokio::net::{TcpListener, TcpStream};
+
+use super::connections::{Connection, ConnectionTable, RETRY_INTERVAL};
+
+/// Each has two descriptors: axum's, and a duplicate by which it is evicted.
+const MAX_CONNECTIONS: usize = 64;
+
+/// Serves `router` until the process exits.
+pub async fn serve_http(listener: TcpListener, router: Router) -> io::Result<()> {
+    let listener = BoundedListener { listener, table: ConnectionTable::new(MAX_CONNECTIONS, Duration::ZERO) };
+    let router = router.layer(middleware::from_fn(track_request));
+    axum::serve(listener, router.into_make_service_with_connect_info::<ConnectionHandle>()).await
+}
+
+async fn track_request(ConnectInfo(handle): ConnectInfo<ConnectionHandle>, request: Request, next: Next) -> Response {
+    let _guard = handle.0.begin_request();
+    next.run(request).await
+}
+
+/// Takes the role of the peer's address, which axum passes to each request and drops with the connection.
+#[derive(Clone)]
+struct ConnectionHandle(Arc<Connection<OwnedFd>>);
+
+impl std::fmt::Debug for ConnectionHandle {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.0.socket.fmt(formatter)
+    }
+}
+
+impl Connected<IncomingStream<'_, BoundedListener>> for ConnectionHandle {
+    fn connect_info(stream: IncomingStream<'_, BoundedListener>) -> Self {
+        stream.remote_addr().clone()
+    }
+}
+
+struct BoundedListener {
+    listener: TcpListener,
+    table: ConnectionTable<OwnedFd>,
+}
+
+impl Listener for BoundedListener {
+    type Io = TcpStream;
+    type Addr = ConnectionHandle;
+
+    async fn accept(&mut self) -> (TcpStream, ConnectionHandle) {
+        loop {
+            // Lets the previous connection read its request, and an evicted one close.
+            tokio::task::yield_now().await;
+            let (stream, _) = Listener::accept(&mut self.listener).await;
+            let Ok(duplicate) = stream.as_fd().try_clone_to_owned() else { continue };
+            let connection = Connection::new(duplicate);
+            while !self.table.try_insert(&connection) {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            return (stream, ConnectionHandle(connection));
+        }
+    }
+
+    fn local_addr(&self) -> io::Result<ConnectionHandle> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
