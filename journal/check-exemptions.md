@@ -10,7 +10,7 @@ passed every seed.
 |---|---|
 | Map each fault to the links that it can touch | Not built. A network fault touches all links, and P5 matters most then |
 | Ask the frontend which leases it holds | Not built. A frontend that ends a lease wrongly would excuse itself |
-| Follow each lease from the requests that the frontend received | Chosen. 99.2% of the responses and of the requests are checked (seeds 0 to 1,199) |
+| Follow each lease from the requests that the frontend received | Chosen. 98.7% of the responses and 99.2% of the requests are checked (seeds 0 to 199) |
 
 Links decrypt in place, so a wrapper reads a request's intent and ticket from the buffer after the frontend has handled it. The
 frontend needed no change, and the same wrapper sits behind the malicious operator's proxy.

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use blindlist_protocol::messages::client::{ClientLayout, Intent};
+use blindlist_protocol::messages::client::{ClientLayout, Intent, Ticket};
 use blindlist_protocol::{NodeId, Role};
 use blindlist_runtime::Time;
 use blindlist_runtime::simulation::HostId;
@@ -40,9 +40,9 @@ struct ResponseLink {
     has_unanswered_request: bool,
     /// Whether the lease may have ended since the previous response, other than by the silence since `request_time`.
     may_have_ended: bool,
-    /// The lease that the client's newest ticket names.
-    lease_index: Option<u32>,
-    /// Whether the client is known to hold that lease, and not another one that it was offered.
+    /// The ticket in the client's newest request.
+    ticket: Option<Ticket>,
+    /// Whether the client is known to hold that ticket's lease, and not another one that it was offered.
     is_lease_confirmed: bool,
 }
 
@@ -130,20 +130,23 @@ impl FrontendLinks {
         (link.request_time, link.has_request_since_response, link.has_unanswered_request) = (now, true, true);
         let Some(header) = &request.request_header else { return };
         link.may_have_ended |= header.intent != Intent::Query;
-        self.record_ticket(now, endpoint, header.ticket.map(|ticket| ticket.lease_index), timing);
+        self.record_ticket(now, endpoint, header.ticket, timing);
     }
 
     /// A ticket takes its lease from a session that holds a ticket for it, or that was only offered it.
-    fn record_ticket(&mut self, now: Time, endpoint: Endpoint, lease_index: Option<u32>, timing: Timing) {
+    fn record_ticket(&mut self, now: Time, endpoint: Endpoint, ticket: Option<Ticket>, timing: Timing) {
         let mut is_contested = false;
-        for (_, other) in self.links.iter_mut().filter(|(other, _)| lease_index.is_some() && **other != endpoint) {
-            is_contested |= other.lease_index == lease_index && now - other.request_time <= 2 * timing.lease_timeout;
-            other.may_have_ended |= other.lease_index == lease_index || !other.is_lease_confirmed;
+        for (_, other) in self.links.iter_mut().filter(|(other, _)| **other != endpoint) {
+            let Some(ticket) = ticket else { break };
+            let rival = other.ticket.filter(|rival| rival.lease_index == ticket.lease_index);
+            is_contested |= rival.is_some_and(|rival| rival.id != ticket.id)
+                && now - other.request_time <= 2 * timing.lease_timeout;
+            other.may_have_ended |= rival.is_some() || !other.is_lease_confirmed;
         }
         let link = self.links.entry(endpoint).or_default();
         // A client whose ticket is not accepted gets an offer of another lease, and presents that in its next request.
-        let is_repeated = std::mem::replace(&mut link.lease_index, lease_index) == lease_index;
-        link.is_lease_confirmed = lease_index.is_some() && is_repeated && !is_contested;
+        let previous = std::mem::replace(&mut link.ticket, ticket);
+        link.is_lease_confirmed = previous.zip(ticket).is_some_and(|(old, new)| old.id == new.id) && !is_contested;
     }
 
     fn check_silence(&self, now: Time, timing: Timing) -> Result<(), String> {
