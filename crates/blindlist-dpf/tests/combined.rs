@@ -68,3 +68,18 @@ fn keys_of_the_full_list_have_the_documented_sizes() {
 fn row_in_the_padding_is_rejected() {
     generate_pair(&Prg::derive(&[1; 32]), 3072, 0, 3072, &[[1; 16], [2; 16]]);
 }
+
+#[test]
+fn keys_match_test_vectors() {
+    let lines: Vec<&str> = include_str!("combined-vectors.txt").lines().filter(|line| !line.starts_with('#')).collect();
+    assert_eq!(lines.len(), 5);
+    for line in lines {
+        let fields: Vec<&str> = line.split(' ').collect();
+        let decode = |index: usize| hex::decode(fields[index]).unwrap();
+        let (prg, row_count) = (Prg::derive(&decode(0).try_into().unwrap()), fields[1].parse().unwrap());
+        let seeds = [4, 5].map(|index| decode(index).try_into().unwrap());
+        let keys = generate_pair(&prg, row_count, fields[2].parse().unwrap(), fields[3].parse().unwrap(), &seeds);
+        assert_eq!(keys, [6, 7].map(decode), "row_count={row_count}");
+        assert_eq!([0, 1].map(|subtable| derive_key(&prg, row_count, &keys[0], subtable)), [8, 9].map(decode));
+    }
+}

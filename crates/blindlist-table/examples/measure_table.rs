@@ -1,8 +1,9 @@
 //! Measures the table and the prefilter on synthetic records, and checks every result.
 //!
-//! `measure_table table RECORD_COUNT` measures the server side. `measure_table client RECORD_COUNT` measures a client's
-//! prefilter in a child process, so that its peak memory excludes the table. `measure_table small RECORD_COUNT`
-//! repeats the operations that the simulator performs on small tables.
+//! `measure_table table RECORD_COUNT` measures the server side. `measure_table small RECORD_COUNT` repeats the
+//! operations that the simulator performs on small tables. `measure_table filter RECORD_COUNT` measures the deltas of
+//! both kinds of prefilter. `measure_table client RECORD_COUNT located|unlocated` measures a client's prefilter in a
+//! child process, so that its peak memory excludes the table.
 
 use std::error::Error;
 use std::hint::black_box;
@@ -17,7 +18,11 @@ use rayon::prelude::*;
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
 const SEED: Seed = [1; 32];
-const FORMAT: PrefilterFormat = PrefilterFormat { prefix_bits: 45, is_located: true };
+const UNLOCATED: PrefilterFormat = PrefilterFormat { prefix_bits: 40, is_located: false };
+const LOCATED: PrefilterFormat = PrefilterFormat { prefix_bits: 45, is_located: true };
+/// Decreasing, so that the smallest delta of additions meets the highest load.
+const FILTER_CHANGE_COUNTS: [u64; 4] = [300_000, PEAK_CHANGE_COUNT, 1_000, 300];
+const UNLISTED_HASH_COUNT: u64 = 400_000_000;
 const CLIENT_DELTA_COUNT: u64 = 48;
 const PEAK_CHANGE_COUNT: u64 = 10_000;
 
@@ -26,9 +31,13 @@ fn main() -> Result {
     match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["table", record_count] => measure_table(record_count.parse()?),
         ["small", record_count] => measure_small_tables(record_count.parse()?),
-        ["client", record_count] => send_filter_updates(record_count.parse()?),
+        ["filter", record_count] => measure_filter_deltas(record_count.parse()?),
+        ["client", record_count, "located"] => send_filter_updates(record_count.parse()?, LOCATED),
+        ["client", record_count, "unlocated"] => send_filter_updates(record_count.parse()?, UNLOCATED),
         ["client-process", record_count] => measure_client(record_count.parse()?),
-        _ => Err("usage: measure_table table|small|client RECORD_COUNT".into()),
+        _ => {
+            Err("usage: measure_table table|small|filter RECORD_COUNT, or client RECORD_COUNT located|unlocated".into())
+        }
     }
 }
 
@@ -69,10 +78,10 @@ fn print_memory(label: &str) -> Result {
     Ok(())
 }
 
-fn build_table(record_count: u64) -> Result<Table> {
+fn build_table(max_records: u64, record_count: u64) -> Result<Table> {
     let changes = (0..record_count).into_par_iter().map(|id| Change::Upsert(create_record(id))).collect();
     measure("build (total)", || {
-        let mut table = measure("  new", || Geometry::new(record_count).map(|geometry| Table::new(geometry, SEED)))?;
+        let mut table = measure("  new", || Geometry::new(max_records).map(|geometry| Table::new(geometry, SEED)))?;
         let (delta, _) = measure("  compute_delta", || table.compute_delta(changes, true))?;
         measure("  apply_delta", || table.apply_delta(&delta, &SEED))?;
         Ok(table)
@@ -80,10 +89,8 @@ fn build_table(record_count: u64) -> Result<Table> {
 }
 
 fn measure_table(record_count: u64) -> Result {
-    let mut table = build_table(record_count)?;
+    let mut table = build_table(record_count, record_count)?;
     print_memory("after build")?;
-    let mut state =
-        measure("prefilter from_table", || PrefilterState::from_table(FORMAT, &table, &Default::default()))?;
     let mut ids = 0..record_count;
     for change_count in [300, PEAK_CHANGE_COUNT, 300_000].into_iter().filter(|&count| count <= record_count) {
         println!("{change_count} changes");
@@ -91,8 +98,6 @@ fn measure_table(record_count: u64) -> Result {
         let (delta, _) = measure("  compute_delta", || table.compute_delta(changes, false))?;
         let applied = measure("  apply_delta", || table.apply_delta(&delta, &SEED))?;
         println!("  diff (rows, nodes): {:?}", applied.diff().map(|diff| (diff.rows.len(), diff.nodes.len())));
-        let filter_applied = measure("  prefilter apply_delta", || state.apply_delta(&applied, &table, None))?;
-        println!("  prefilter delta: {} bytes", filter_applied.delta().encode().len());
     }
     let snapshot = measure("encode_snapshot", || table.encode_snapshot());
     println!("snapshot: {} bytes", snapshot.len());
@@ -102,6 +107,48 @@ fn measure_table(record_count: u64) -> Result {
     measure("reseed", || table.apply_delta(&Delta::default(), &[2; 32]))?;
     assert!(ids.clone().into_par_iter().all(|id| table.get_record(&create_hash(id)) == Some(create_record(id))));
     measure_verification(&table, ids);
+    Ok(())
+}
+
+fn measure_filter_deltas(max_records: u64) -> Result {
+    let change_counts = FILTER_CHANGE_COUNTS.into_iter().filter(|&count| count <= max_records / 2);
+    let mut ids = 0..max_records - change_counts.clone().sum::<u64>();
+    let mut table = build_table(max_records, ids.end)?;
+    let mut filters = Vec::new();
+    for format in [UNLOCATED, LOCATED] {
+        let state = measure("from_table", || PrefilterState::from_table(format, &table, &Default::default()))?;
+        filters.push((state.filter().clone(), state));
+    }
+    let mut publish_changes = |label: String, changes: Vec<Change>, seed: &Seed| -> Result {
+        let applied = table.apply_delta(&table.compute_delta(changes, false)?.0, seed)?;
+        for (client, state) in &mut filters {
+            let name = format!("{label}, {} bits", client.prefix_bits());
+            let applied = measure(&format!("{name}, server"), || state.apply_delta(&applied, &table, None))?;
+            let (bytes, digest) = (applied.delta().encode(), state.filter().digest());
+            let apply_bytes = || -> Result { Ok(client.apply_delta(&PrefilterDelta::decode(&bytes)?, &digest)?) };
+            measure(&format!("{name}, client"), apply_bytes)?;
+            println!("{name}, size: {} bytes, {} moves", bytes.len(), applied.delta().moved_count());
+        }
+        Ok(())
+    };
+    for count in change_counts.clone() {
+        let changes = (ids.end..ids.end + count).map(|id| Change::Upsert(create_record(id))).collect();
+        ids.end += count;
+        publish_changes(format!("{count} additions"), changes, &SEED)?;
+    }
+    for count in change_counts {
+        publish_changes(format!("{count} mixed changes"), create_churn(&mut ids, count), &SEED)?;
+    }
+    publish_changes("reseed".into(), Vec::new(), &[2; 32])?;
+    for (client, _) in &filters {
+        assert_eq!(
+            PrefilterState::from_table(client.format(), &table, &Default::default())?.filter().digest(),
+            client.digest()
+        );
+        let unlisted = (ids.end..ids.end + UNLISTED_HASH_COUNT).into_par_iter().map(create_hash);
+        let (size, match_count) = (client.encode().len(), unlisted.filter(|hash| client.contains(hash)).count());
+        println!("{client:?}: {size} bytes, {match_count} false matches in {UNLISTED_HASH_COUNT}");
+    }
     Ok(())
 }
 
@@ -138,18 +185,23 @@ fn measure_verification(table: &Table, ids: Range<u64>) {
 }
 
 /// Sends a filter, and then each (digest, size, delta), to a child process that runs [`measure_client`].
-fn send_filter_updates(record_count: u64) -> Result {
-    let mut table = build_table(record_count)?;
-    let mut state = PrefilterState::from_table(FORMAT, &table, &PopularSites::default())?;
+fn send_filter_updates(record_count: u64, format: PrefilterFormat) -> Result {
+    let mut table = build_table(record_count, record_count)?;
+    let mut state = PrefilterState::from_table(format, &table, &PopularSites::default())?;
     let mut input = state.filter().encode();
     println!("prefilter: {} bytes", input.len());
     let mut ids = 0..record_count;
+    let mut append_delta = |applied: &Applied, table: &Table| -> Result {
+        let bytes = state.apply_delta(applied, table, None)?.delta().encode();
+        input.extend([&state.filter().digest()[..], &bytes.len().to_le_bytes(), &bytes].concat());
+        Ok(())
+    };
     for _ in 0..CLIENT_DELTA_COUNT {
         let (delta, _) = table.compute_delta(create_churn(&mut ids, PEAK_CHANGE_COUNT), false)?;
-        let applied = table.apply_delta(&delta, &SEED)?;
-        let bytes = state.apply_delta(&applied, &table, None)?.delta().encode();
-        input.extend([&state.filter().digest()[..], &bytes.len().to_le_bytes(), &bytes].concat());
+        append_delta(&table.apply_delta(&delta, &SEED)?, &table)?;
     }
+    let applied = table.apply_delta(&Delta::default(), &[2; 32])?;
+    append_delta(&applied, &table)?;
     let mut command = Command::new(std::env::current_exe()?);
     let mut child = command.args(["client-process", &record_count.to_string()]).stdin(Stdio::piped()).spawn()?;
     child.stdin.take().ok_or("child has no stdin")?.write_all(&input)?;
@@ -160,21 +212,22 @@ fn measure_client(record_count: u64) -> Result {
     let mut input = BufReader::with_capacity(1 << 16, std::io::stdin().lock());
     let mut filter = measure("client read_from", || Prefilter::read_from(&mut input))?;
     print_memory("client after load")?;
-    measure(&format!("client {CLIENT_DELTA_COUNT} deltas of {PEAK_CHANGE_COUNT} changes"), || -> Result {
-        for _ in 0..CLIENT_DELTA_COUNT {
-            let (mut digest, mut size) = ([0; 32], 0_usize.to_le_bytes());
-            input.read_exact(&mut digest)?;
-            input.read_exact(&mut size)?;
-            let mut bytes = vec![0; usize::from_le_bytes(size)];
-            input.read_exact(&mut bytes)?;
-            filter.apply_delta(&PrefilterDelta::decode(&bytes)?, &digest)?;
-        }
-        Ok(())
-    })?;
+    let mut apply_next_delta = || -> Result {
+        let (mut digest, mut size) = ([0; 32], 0_usize.to_le_bytes());
+        input.read_exact(&mut digest)?;
+        input.read_exact(&mut size)?;
+        let mut bytes = vec![0; usize::from_le_bytes(size)];
+        input.read_exact(&mut bytes)?;
+        Ok(filter.apply_delta(&PrefilterDelta::decode(&bytes)?, &digest)?)
+    };
+    let label = format!("client {CLIENT_DELTA_COUNT} deltas of {PEAK_CHANGE_COUNT} changes");
+    measure(&label, || (0..CLIENT_DELTA_COUNT).try_for_each(|_| apply_next_delta()))?;
     print_memory("client after deltas")?;
+    measure("client reseed", apply_next_delta)?;
+    print_memory("client after reseed")?;
     let first_id = CLIENT_DELTA_COUNT * PEAK_CHANGE_COUNT / 2;
     let listed: Vec<_> = (first_id..first_id + record_count).take(1_000_000).map(create_hash).collect();
-    measure_each("contains (listed)", &listed, |hash| filter.contains(hash));
+    measure_each("locate (listed)", &listed, |hash| filter.locate(hash) != Location::Absent);
     let unlisted: Vec<_> = (1 << 40..).take(4_000_000).map(create_hash).collect();
     let count_matches = || unlisted.iter().filter(|hash| filter.contains(hash)).count();
     println!("false matches: {}", measure("contains (4,000,000 unlisted)", count_matches));

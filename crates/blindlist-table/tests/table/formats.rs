@@ -131,6 +131,44 @@ fn altered_prefilter_is_rejected_or_has_another_digest() {
     }
 }
 
+/// Follows `docs/table.md`, and reads only the header, one directory entry and one block.
+fn locate_in_snapshot(snapshot: &[u8], hash: &[u8; 32]) -> Location {
+    let read_u32 = |offset: usize| u32::from_le_bytes(*snapshot[offset..].first_chunk().unwrap()) as usize;
+    let directory_offset = 16 + 32 * read_u32(8);
+    let block_bits = read_u32(directory_offset - 4).div_ceil(1024).next_power_of_two().ilog2();
+    let suffix_bits = u32::from(snapshot[5]) + 1 - block_bits;
+    let prefix = u64::from_be_bytes(*hash.first_chunk().unwrap()) >> (64 - snapshot[5]);
+    let entry_offset = directory_offset + 8 * (prefix >> (suffix_bits - 1)) as usize;
+    let block_offset = directory_offset + (8 << block_bits) + 8 * read_u32(entry_offset + 4);
+    assert_eq!(block_offset % 8, 0);
+    let read_bit = |index: usize| u64::from(snapshot[block_offset + index / 8] >> (index % 8) & 1);
+    let count = read_u32(entry_offset);
+    let high_bits = count.next_power_of_two().ilog2().min(suffix_bits);
+    let (low_bits, low_start) = ((suffix_bits - high_bits) as usize, (count + (1 << high_bits)).next_multiple_of(64));
+    let suffixes = (0..).filter(|&bit| read_bit(bit) == 1).take(count).enumerate().map(|(index, bit)| {
+        let low: u64 = (0..low_bits).map(|bit| read_bit(low_start + index * low_bits + bit) << bit).sum();
+        ((bit - index) as u64) << low_bits | low
+    });
+    match suffixes.filter(|suffix| suffix >> 1 == prefix % (1 << (suffix_bits - 1))).collect::<Vec<_>>()[..] {
+        [] => Location::Absent,
+        [suffix] => Location::Subtable(suffix as u8 & 1),
+        _ => Location::Unknown,
+    }
+}
+
+#[test]
+fn located_snapshot_supports_lookups_in_place() {
+    let (table, popular_sites) =
+        (build_table(7_000, 7_000), PopularSites::new((9_000..9_100).map(create_hash)).unwrap());
+    for prefix_bits in [14, 45] {
+        let state = PrefilterState::from_table(create_format(prefix_bits, true), &table, &popular_sites).unwrap();
+        let snapshot = state.filter().encode();
+        for hash in (6_500..7_500).map(create_hash) {
+            assert_eq!(locate_in_snapshot(&snapshot, &hash), state.filter().locate(&hash));
+        }
+    }
+}
+
 /// Returns a snapshot that has record 0 in each of the (sub-table, cell index) `cells`.
 fn create_snapshot(cells: &[(usize, usize)]) -> Vec<u8> {
     let mut leaves = [Vec::new(), Vec::new()];

@@ -236,3 +236,66 @@ fn build_rejects_invalid_prefix_bits() {
         assert_eq!(Prefilter::build(prefix_bits, []).unwrap_err(), PrefilterError::InvalidPrefixBits(prefix_bits));
     }
 }
+
+/// At 13 bits, unlisted hashes match often, and many prefixes have both pairs.
+#[test]
+fn located_row_proves_presence_or_absence() {
+    let mut fixture = Fixture::new(create_format(13, true), build_table(ID_COUNT, 7_600), &PopularSites::default());
+    assert!(fixture.publish_changes(create_upserts(7_600..ID_COUNT), None).moved_count() > 0);
+    let (table, mut counts) = (&fixture.table, BTreeMap::new());
+    for hash in (0..2 * ID_COUNT).map(create_hash) {
+        let Location::Subtable(subtable) = fixture.client.locate(&hash) else { continue };
+        let row = get_candidate_rows(table.geometry(), &SEED, &hash)[usize::from(subtable)];
+        let answer = table.read_row_answer(subtable.into(), row);
+        let record = verify_row(table.geometry(), &table.roots(), subtable, row, &answer).unwrap().find_record(&hash);
+        assert_eq!(record, table.get_record(&hash));
+        *counts.entry((subtable, record.is_some())).or_insert(0) += 1;
+    }
+    assert!(counts.len() == 4 && counts.values().all(|&count| count > 1_000), "counts={counts:?}");
+}
+
+/// Returns the entropy in bytes of `count` uniform values below `2^value_bits`.
+fn compute_entropy(count: usize, value_bits: f64) -> f64 {
+    (0..count).map(|index| ((value_bits.exp2() - index as f64) / (count - index) as f64).log2()).sum::<f64>() / 8.0
+}
+
+#[test]
+fn moves_are_encoded_as_ranks_and_a_reseed_as_a_bitmap() {
+    const HEADERS_SIZE: usize = 37;
+    let mut fixture = Fixture::new(create_format(45, true), build_table(125_000, 124_700), &PopularSites::default());
+    let delta = fixture.publish_changes(create_upserts(124_700..125_000), None);
+    assert_eq!((delta.added_count(), delta.removed_count()), (300, 0));
+    assert!(delta.moved_count() > 300, "{delta:?}");
+    let entropy = compute_entropy(300, 46.0) + compute_entropy(delta.moved_count(), 124_700_f64.log2());
+    assert!((delta.encode().len() - HEADERS_SIZE) as f64 <= 1.01 * entropy, "entropy={entropy}");
+
+    let delta = fixture.publish_with_seed(Vec::new(), &[8; 32], None);
+    assert_eq!((delta.added_count(), delta.removed_count()), (0, 0));
+    assert!(delta.moved_count() > 50_000 && delta.encode().len() <= HEADERS_SIZE + 125_000 / 8, "{delta:?}");
+    fixture.assert_matches_table();
+}
+
+/// The moves of a foreign delta name ranks of prefixes that have both pairs, which no computed delta does.
+#[test]
+fn located_delta_of_another_filter_changes_nothing() {
+    for prefix_bits in [8, 12, 45] {
+        let create_fixture = |is_located, record_count| {
+            let table = build_table(ID_COUNT, record_count);
+            Fixture::new(create_format(prefix_bits, is_located), table, &PopularSites::default())
+        };
+        let mut fixture = create_fixture(true, 700);
+        let changes = (0..50).map(|id| Change::Delete(create_hash(id))).chain(create_upserts(700..750)).collect();
+        let delta = fixture.publish_with_seed(changes, &[8; 32], None);
+        assert!(delta.moved_count() > 10, "{delta:?}");
+        for (is_located, record_count, expected) in [
+            (false, 700, PrefilterError::DeltaMismatch),
+            (true, 10, PrefilterError::DeltaMismatch),
+            (true, 3_000, PrefilterError::DigestMismatch),
+        ] {
+            let mut filter = create_fixture(is_located, record_count).client;
+            let previous = filter.encode();
+            assert_eq!(filter.apply_delta(&delta, &fixture.client.digest()), Err(expected));
+            assert!(filter.encode() == previous, "a failed delta modified the filter");
+        }
+    }
+}

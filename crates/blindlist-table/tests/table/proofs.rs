@@ -113,3 +113,81 @@ fn wrong_size_and_padding_rows_are_rejected() {
     let result = verify_answer(geometry, &table.roots(), [0, 3072], &vec![0; expected]);
     assert_eq!(result.unwrap_err(), VerifyError::RowOutOfRange { row_count: 3072 });
 }
+
+/// Returns an empty table, one whose sub-table 1 alone is empty, a sparse one and a full one. Each has three leaves.
+fn build_sample_tables() -> [Table; 4] {
+    let tables = [0, 10, 2_000, 20_000].map(|record_count| build_table(20_000, record_count));
+    let is_subtable_empty = tables.each_ref().map(|table| table.roots().map(|root| root == [0; NODE_SIZE]));
+    assert_eq!(is_subtable_empty, [[true, true], [false, true], [false, false], [false, false]]);
+    tables
+}
+
+fn iter_positions(table: &Table) -> impl Iterator<Item = (u8, u32)> {
+    (0..table.geometry().row_count()).flat_map(|row| [(0, row), (1, row)])
+}
+
+fn xor_bytes(left: &[u8], right: &[u8]) -> Vec<u8> {
+    left.iter().zip(right).map(|(left, right)| left ^ right).collect()
+}
+
+/// An operator does not know the row, so its error is the same for all of them. The errors here include those that
+/// turn the answer of some row into zeros, into its sibling's, or into the other sub-table's.
+#[test]
+fn constant_error_fails_for_every_row_of_both_subtables() {
+    for table in build_sample_tables() {
+        let (geometry, roots) = (table.geometry(), table.roots());
+        let size = geometry.subtable_answer_size();
+        let row = get_candidate_rows(geometry, &SEED, &create_hash(0))[0];
+        let answer = table.read_row_answer(0, row);
+        let mut errors = vec![answer.clone(), table.read_row_answer(1, row), vec![0xff; size]];
+        let others = [(1, row), (0, row ^ 512), (0, (row + 1024) % 3072)];
+        errors.extend(others.map(|(subtable, row)| xor_bytes(&answer, &table.read_row_answer(subtable, row))));
+        for (offset, bytes) in [
+            (0, &create_record(0, 0).as_bytes()[..]),
+            (ROW_SIZE - 1, &[1]),
+            (ROW_SIZE, &[1]),
+            (size - NODE_SIZE, &answer[size - NODE_SIZE..]),
+            (size - NODE_SIZE, &xor_bytes(&roots[0], &roots[1])),
+            (size - 1, &[1]),
+        ] {
+            errors.push([&vec![0; offset], bytes, &vec![0; size - offset - bytes.len()]].concat());
+        }
+        errors.retain(|error| error.iter().any(|&byte| byte != 0));
+        for (subtable, row) in iter_positions(&table) {
+            let answer = table.read_row_answer(subtable.into(), row);
+            verify_row(geometry, &roots, subtable, row, &answer).unwrap();
+            for (index, error) in errors.iter().enumerate() {
+                let result = verify_row(geometry, &roots, subtable, row, &xor_bytes(&answer, error));
+                assert_eq!(
+                    result.err(),
+                    Some(VerifyError::RootMismatch),
+                    "subtable={subtable} row={row} error={index}"
+                );
+            }
+        }
+    }
+}
+
+/// The zeros of an empty sub-table must not prove absence in the other one.
+#[test]
+fn row_is_verified_against_the_root_of_its_own_subtable() {
+    for table in &build_sample_tables()[1..] {
+        for (subtable, row) in iter_positions(table) {
+            let answer = table.read_row_answer(usize::from(1 - subtable), row);
+            let result = verify_row(table.geometry(), &table.roots(), subtable, row, &answer);
+            assert_eq!(result.unwrap_err(), VerifyError::RootMismatch, "subtable={subtable} row={row}");
+        }
+    }
+}
+
+#[test]
+fn row_with_wrong_size_or_position_is_rejected() {
+    let table = build_table(20_000, 0);
+    let (geometry, expected) = (table.geometry(), table.geometry().subtable_answer_size());
+    let verify = |subtable, row, size| verify_row(geometry, &table.roots(), subtable, row, &vec![0; size]).unwrap_err();
+    for actual in [0, expected - 1, expected + 1, geometry.answer_size()] {
+        assert_eq!(verify(0, 0, actual), VerifyError::WrongSize { expected, actual });
+    }
+    assert_eq!(verify(1, 3072, expected), VerifyError::RowOutOfRange { row_count: 3072 });
+    assert_eq!(verify(2, 0, expected), VerifyError::SubtableOutOfRange);
+}
