@@ -30,6 +30,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Merkle hash function](table-merkle-hash.md)
 - [Cuckoo placement and updates](table-placement.md)
 - [Prefilter encoding](prefilter-encoding.md)
+- [A prefilter that names the sub-table](prefilter-located.md)
 - [Feed import](feed-import.md)
 
 ## Links and the lookup path
