@@ -58,11 +58,18 @@ pub(crate) fn is_valid_name(name: &str, allows_punctuation: bool) -> bool {
         && subdomain.bytes().all(|byte| is_name_byte(byte) || SUBDOMAIN_PUNCTUATION.contains(&byte))
 }
 
-/// Applies IDNA as Chromium does. It escapes a space and `*` first, denies no ASCII character, and then decodes again,
-/// which includes the escapes that a full-width `%` forms.
+/// Applies IDNA as Chromium does: it escapes the ASCII characters that a host cannot contain, maps the name, and decodes
+/// again. A full-width `%` can so form an escape, and a combining mark can merge with the last digit of one.
 fn convert_name_to_ascii(name: &[u8]) -> Option<Vec<u8>> {
-    let name = str::from_utf8(name).ok()?.replace(' ', "%20").replace('*', "%2A");
-    let mapped = idna::domain_to_ascii_cow(name.as_bytes(), idna::AsciiDenyList::EMPTY).ok()?;
+    let mut escaped = String::with_capacity(name.len());
+    for character in str::from_utf8(name).ok()?.chars() {
+        if character.is_ascii_control() || r" #%*/<>?@\^|".contains(character) {
+            percent::append_escape(&mut escaped, character as u8);
+        } else {
+            escaped.push(character);
+        }
+    }
+    let mapped = idna::domain_to_ascii_cow(escaped.as_bytes(), idna::AsciiDenyList::EMPTY).ok()?;
     Some(percent::decode_repeatedly(mapped.as_bytes()).into_owned()).filter(|name| name.is_ascii())
 }
 

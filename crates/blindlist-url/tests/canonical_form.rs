@@ -44,6 +44,8 @@ fn international_names_become_punycode() {
         ("BÜCHER.example", "http://xn--bcher-kva.example/"),
         ("b%C3%BCcher.example", "http://xn--bcher-kva.example/"),
         ("a_b.faß.example", "http://a_b.xn--fa-hia.example/"),
+        ("%6c%75re.ｔ％65st", "http://lure.test/"),
+        ("^\u{301}2.example", "http://xn--r-cma.example/"),
         ("💩.example", "http://xn--ls8h.example/"),
         ("ｅｖ\u{ad}ｉｌ。。test。", "http://evil.test/"),
     ]);
@@ -57,7 +59,13 @@ fn ip_addresses_have_one_spelling() {
     {
         assert_eq!(parse_url(host).get_expressions(), ["192.0.2.10/"], "host={host}");
     }
-    for host in ["[::ffff:192.0.2.012]", "[::ffff:0xc0.0.2.10]", "[::%66fff:c000:20a]", "［::ffff:c000:20a]"] {
+    for host in [
+        "[::ffff:192.0.2.012]",
+        "[::ffff:0xc0.0.2.10]",
+        "[::%66fff:c000:20a]",
+        "［::ffff:c000:20a]",
+        "[::ffff:c000:20a%5D",
+    ] {
         assert_eq!(parse_url(&format!("http://{host}/")).get_expressions(), ["192.0.2.10/"], "host={host}");
     }
     for input in ["http://[2001:DB8:0:0::5]:80/", "2001:db8::5", "2001:db8::5/a"] {

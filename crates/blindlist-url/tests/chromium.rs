@@ -188,3 +188,14 @@ fn every_code_point_matches_the_entries_of_the_parsed_url() {
         compare_with_chromium(template, &inputs, 100_000);
     }
 }
+
+#[test]
+#[ignore = "requires Chromium"]
+fn every_ascii_character_before_a_combining_mark_matches_the_entries_of_the_parsed_url() {
+    let create_inputs = |byte: u8| {
+        let spellings = [char::from(byte).to_string(), format!("%{byte:02x}"), format!("%25{byte:02x}")];
+        ('\u{300}'..'\u{340}')
+            .flat_map(move |mark| spellings.clone().map(|text| format!("http://a{text}{mark}b.lure.test/")))
+    };
+    compare_with_chromium("combining marks", &(0..128).flat_map(create_inputs).collect::<Vec<_>>(), 5000);
+}
