@@ -3,8 +3,14 @@
 const HOST_NAME = "org.blindlist.agent";
 /** How much longer than its own check timeout the agent may be silent. */
 const RESPONSE_MARGIN_MS = 2000;
+/** The agent refuses a longer URL. */
+const MAX_URL_LENGTH = 2 * 1024 * 1024;
+/** Half the backlog at which the agent stops reading, so that pages cannot delay a check until it times out. */
+const MAX_PAGE_BACKLOG = { checkCount: 512, size: 8 * 1024 * 1024 };
+/** The caller of navigations by the user, the browser and extensions. */
+export const BROWSER_CALLER = "#browser";
 
-/** @typedef {{ resolve: (verdict: Verdict) => void, onSuspected: () => void, suspected: boolean, start: number }} Check */
+/** @typedef {{ resolve: (verdict: Verdict) => void, onSuspected: () => void, suspected: boolean, start: number, size: number }} Check */
 
 class Connection {
   /** @type {Map<number, Check>} In order of submission. */
@@ -24,13 +30,25 @@ class Connection {
   submitCheck(url, caller, onSuspected) {
     return new Promise((resolve) => {
       const id = this.#nextId++;
-      this.#checks.set(id, { resolve, onSuspected, suspected: false, start: performance.now() });
+      // The fragment is not part of any expression, and a URL that is cut here still exceeds the limit.
+      const request = { id, url: url.split("#", 1)[0].slice(0, MAX_URL_LENGTH + 1), caller };
+      const size = JSON.stringify(request).length;
+      if (caller !== BROWSER_CALLER && !this.#hasPageCapacity(size)) {
+        return resolve({ status: "refused", reason: "queue_full: too many checks by pages are unanswered" });
+      }
+      this.#checks.set(id, { resolve, onSuspected, suspected: false, start: performance.now(), size });
       try {
-        this.#port.postMessage({ id, url, caller });
+        this.#port.postMessage(request);
       } catch (error) {
         this.#close(String(error));
       }
     });
+  }
+
+  /** @param {number} size */
+  #hasPageCapacity(size) {
+    const totalSize = [...this.#checks.values()].reduce((sum, check) => sum + check.size, size);
+    return this.#checks.size < MAX_PAGE_BACKLOG.checkCount && totalSize <= MAX_PAGE_BACKLOG.size;
   }
 
   /** @param {AgentEvent} event */

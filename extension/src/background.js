@@ -1,17 +1,15 @@
 // The service worker: checks every top-level navigation, and replaces a dangerous page with the warning page.
 
-import { checkUrl } from "./agent.js";
+import { BROWSER_CALLER, checkUrl } from "./agent.js";
 import { Severity, describeVerdict, getSeverity } from "./verdict.js";
+import { MAX_STORED_URL_LENGTH, WARNING_URL, createWarningUrl, longUrls } from "./warning-url.js";
 
-/** The warning page's own URL holds the URL, escaped, and the browser drops a navigation above 2 MiB. */
-const MAX_STORED_URL_LENGTH = 100_000;
 /** A tab whose page keeps cancelling the warning is replaced after this many attempts. */
 const MAX_WARNING_ATTEMPTS = 10;
 /** The transition types of the navigations that a page can start. */
 const PAGE_TRANSITIONS = ["link", "form_submit", "reload"];
-const WARNING_URL = chrome.runtime.getURL("src/warning.html");
-/** The caller of navigations by the user, the browser and extensions. */
-const BROWSER_CALLER = "#browser";
+/** A page that causes more separate warning tabs is replaced instead. */
+const MAX_WARNING_TAB_COUNT = 4;
 const NOTIFICATION_ID = "refusal";
 const BADGES = [
   { text: "", color: "#1e7a46" },
@@ -26,9 +24,11 @@ class Tab {
   requestedUrl;
   /** @type {string | undefined} The same for all hops of a redirect chain. */
   requestId;
+  /** Whether a hop of that chain had a method other than GET. */
+  isSubmission = false;
   /** @type {{ url: string, verdict?: Verdict } | undefined} */
   latestCheck;
-  /** @type {string | undefined} The committed page, unless it caused a warning. */
+  /** @type {string | undefined} The latest committed page that caused no warning and that a GET request reopens. */
   committedUrl;
   /** @type {Map<string, number>} The severity that the user has accepted for each origin. */
   acceptedSeverities = new Map();
@@ -36,6 +36,17 @@ class Tab {
   clearedUrl;
   /** @type {{ url: string, warning: Warning, attemptCount: number } | undefined} Until the user leaves it. */
   activeWarning;
+  /** @type {Map<string, Promise<chrome.tabs.Tab | void>>} The separate warning tabs of submissions, by submitted URL. */
+  warningTabs = new Map();
+
+  /** Ends the warnings so far, including those of checks that are still running. */
+  startEpoch() {
+    this.epoch++;
+    for (const creation of this.warningTabs.values()) {
+      creation.then(async (tab) => tab?.id && chrome.tabs.remove(tab.id)).catch(ignoreClosedTab);
+    }
+    this.warningTabs.clear();
+  }
 
   /** @param {string} url @param {Verdict} verdict */
   acceptVerdict(url, verdict) {
@@ -64,8 +75,9 @@ function getCaller(initiator) {
   return /^https?:/.test(initiator) ? new URL(initiator).hostname : `#${crypto.randomUUID()}`;
 }
 
-/** @param {number} tabId @param {string} url @param {string} caller */
-async function checkNavigation(tabId, url, caller) {
+/** @param {number} tabId @param {CheckedNavigation} navigation */
+async function checkNavigation(tabId, navigation) {
+  const { url, caller, isSubmission } = navigation;
   const tab = getTab(tabId);
   const { epoch, committedUrl: previousUrl } = tab;
   /** @type {Tab["latestCheck"]} */
@@ -73,8 +85,13 @@ async function checkNavigation(tabId, url, caller) {
   /** @param {Verdict} verdict */
   const warnUser = (verdict) => {
     const acceptedSeverity = tab.acceptedSeverities.get(new URL(url).origin) ?? Severity.NONE;
-    if (tab.epoch === epoch && getSeverity(verdict) > acceptedSeverity) {
-      openWarning(tabId, tab, { url, caller, verdict, previousUrl: previousUrl === url ? undefined : previousUrl });
+    if (tab.epoch !== epoch || getSeverity(verdict) <= acceptedSeverity) return;
+    const warning = { url, caller, verdict, isSubmission, previousUrl: previousUrl === url ? undefined : previousUrl };
+    // Replacing the page would cancel the submission or discard its response, and neither can be restored.
+    if (isSubmission && verdict.status !== "listed" && tab.warningTabs.size < MAX_WARNING_TAB_COUNT) {
+      if (!tab.warningTabs.has(url)) tab.warningTabs.set(url, openWarningTab(tabId, warning).catch(ignoreClosedTab));
+    } else {
+      openWarning(tabId, tab, warning);
     }
   };
   check.verdict = await checkUrl(url, caller, () => url !== tab.clearedUrl && warnUser({ status: "suspected" }));
@@ -82,7 +99,7 @@ async function checkNavigation(tabId, url, caller) {
   if (getSeverity(check.verdict) !== Severity.UNCHECKED) {
     hasNotified = false;
     warnUser(check.verdict);
-  } else if (await needsRefusalWarning(check.verdict, caller)) {
+  } else if (await needsRefusalWarning(check.verdict, navigation)) {
     warnUser(check.verdict);
   } else if (!hasNotified) {
     hasNotified = true;
@@ -91,20 +108,21 @@ async function checkNavigation(tabId, url, caller) {
   }
 }
 
-/** @param {Verdict} refusal @param {string} caller */
-async function needsRefusalWarning({ reason = "" }, caller) {
-  // A page can cause these refusals itself, to get a listed URL past the check.
-  if (caller !== BROWSER_CALLER && /^(queue_full|url_too_long):/.test(reason)) return true;
+/** @param {Verdict} refusal @param {CheckedNavigation} navigation */
+async function needsRefusalWarning({ reason = "" }, { url, caller, isRedirect }) {
+  // The author of a page, a redirect or a URL can cause these refusals, to get a listed URL past the check.
+  const isChosenBySite = caller !== BROWSER_CALLER || isRedirect;
+  if (url.length > MAX_STORED_URL_LENGTH || (isChosenBySite && reason.startsWith("queue_full:"))) return true;
+  // Escapes in the path can raise the number of expressions above the smallest queue capacity.
+  if (reason.startsWith("too_many_lookups:") && new URL(url).pathname.includes("%")) return true;
   return Boolean((await chrome.storage.local.get("warnOnRefusal")).warnOnRefusal);
 }
 
 /** @param {number} tabId @param {Tab} tab @param {Warning} warning */
 function openWarning(tabId, tab, warning) {
-  tab.epoch++;
-  warning.url = warning.url.slice(0, MAX_STORED_URL_LENGTH);
-  warning.previousUrl = tab.committedUrl = warning.previousUrl?.slice(0, MAX_STORED_URL_LENGTH);
-  // The query identifies this attempt, and keeps a second warning from being a same-document navigation.
-  const url = `${WARNING_URL}?${crypto.randomUUID()}#${encodeURIComponent(JSON.stringify(warning))}`;
+  tab.startEpoch();
+  tab.committedUrl = warning.previousUrl;
+  const url = createWarningUrl(warning);
   const attemptCount = (tab.activeWarning?.attemptCount ?? 0) + 1;
   tab.activeWarning = { url, warning, attemptCount };
   if (attemptCount <= MAX_WARNING_ATTEMPTS) {
@@ -112,6 +130,13 @@ function openWarning(tabId, tab, warning) {
   } else if (attemptCount === MAX_WARNING_ATTEMPTS + 1) {
     replaceTab(tabId, url).catch(ignoreClosedTab);
   }
+}
+
+/** Opens `warning` in front of the tab `tabId`, which continues to load. @param {number} tabId @param {Warning} warning */
+async function openWarningTab(tabId, warning) {
+  const { windowId, index, active } = await chrome.tabs.get(tabId);
+  const url = createWarningUrl({ ...warning, submissionTabId: tabId });
+  return chrome.tabs.create({ windowId, index: index + 1, active, url });
 }
 
 /** @param {number} tabId @param {string} url */
@@ -140,17 +165,19 @@ function ignoreClosedTab(error) {
 
 // Reports each hop of a redirect chain, with its initiator, as the request starts.
 chrome.webRequest.onBeforeRequest.addListener(
-  ({ tabId, url, initiator, requestId, documentLifecycle }) => {
+  ({ tabId, url, method, initiator, requestId, documentLifecycle }) => {
     if (tabId === chrome.tabs.TAB_ID_NONE || documentLifecycle === "prerender") return undefined;
     const tab = getTab(tabId);
     const caller = getCaller(initiator);
-    if (caller === BROWSER_CALLER && requestId !== tab.requestId) {
-      tab.epoch++;
+    const isRedirect = requestId === tab.requestId;
+    if (caller === BROWSER_CALLER && !isRedirect) {
+      tab.startEpoch();
       tab.activeWarning = undefined;
     }
     tab.requestId = requestId;
     tab.requestedUrl = url;
-    void checkNavigation(tabId, url, caller);
+    tab.isSubmission = method !== "GET" || (isRedirect && tab.isSubmission);
+    void checkNavigation(tabId, { url, caller, isRedirect, isSubmission: tab.isSubmission });
     return undefined;
   },
   { urls: ["http://*/*", "https://*/*"], types: ["main_frame"] },
@@ -167,8 +194,10 @@ chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url, transitionT
     } else if (tab.activeWarning) {
       return openWarning(tabId, tab, tab.activeWarning.warning);
     }
-    if (url !== tab.requestedUrl) void checkNavigation(tabId, url, getCaller("null"));
-    tab.committedUrl = url;
+    const isChecked = url === tab.requestedUrl;
+    const isSubmission = isChecked ? tab.isSubmission : transitionType === "form_submit";
+    if (!isChecked) void checkNavigation(tabId, { url, caller: getCaller("null"), isRedirect: false, isSubmission });
+    if (!isSubmission) tab.committedUrl = url;
   } else if (!url.startsWith(WARNING_URL)) {
     tab.activeWarning = undefined;
     tab.latestCheck = undefined;
@@ -184,7 +213,13 @@ chrome.webNavigation.onErrorOccurred.addListener(({ tabId, url }) => {
   if (tab?.activeWarning?.url === url) openWarning(tabId, tab, tab.activeWarning.warning);
 });
 
-chrome.tabs.onRemoved.addListener((tabId) => tabs.delete(tabId));
+chrome.tabs.onRemoved.addListener((tabId) => {
+  tabs.get(tabId)?.startEpoch();
+  tabs.delete(tabId);
+  for (const { warningTabs } of tabs.values()) {
+    warningTabs.forEach(async (creation, url) => (await creation)?.id === tabId && warningTabs.delete(url));
+  }
+});
 
 // Only the extension's own pages can send messages: it has no content script and no external listener.
 chrome.runtime.onMessage.addListener((/** @type {PageMessage} */ message, sender, sendResponse) => {
@@ -194,8 +229,10 @@ chrome.runtime.onMessage.addListener((/** @type {PageMessage} */ message, sender
   }
   if (message.type === "get_verdict") {
     sendResponse(tabs.get(message.tabId)?.latestCheck?.verdict);
+  } else if (message.type === "get_long_url") {
+    sendResponse(longUrls.get(message.longUrlId));
   } else if (sender.tab?.id !== undefined) {
-    const tab = getTab(sender.tab.id);
+    const tab = getTab(message.tabId ?? sender.tab.id);
     tab.activeWarning = undefined;
     if (message.type === "proceed") tab.acceptVerdict(message.url, message.verdict);
     sendResponse();

@@ -20,9 +20,23 @@ type AgentEvent =
   | ({ event: "result"; id: number } & Verdict)
   | { event: "error"; message: string };
 
+/** One hop of a top-level navigation. */
+interface CheckedNavigation {
+  url: string;
+  caller: string;
+  isRedirect: boolean;
+  /** Whether this hop or an earlier one had a method other than GET. The extension never requests such a URL. */
+  isSubmission: boolean;
+}
+
 /** The state of a warning page, which is kept in the fragment of its URL. */
 interface Warning {
   url: string;
+  /** Set if `url` is only a prefix. The service worker keeps the whole URL under this ID. */
+  longUrlId?: string;
+  isSubmission: boolean;
+  /** Set if the warning has its own tab: the tab in which the submission continues. */
+  submissionTabId?: number;
   caller: string;
   verdict: Verdict;
   /** The page that "Go back" opens. */
@@ -32,6 +46,7 @@ interface Warning {
 /** A message from one of the extension's pages to the service worker. */
 type PageMessage =
   | { type: "check"; url: string; caller: string }
-  | { type: "proceed"; url: string; verdict: Verdict }
-  | { type: "go_back" }
+  | { type: "proceed"; url: string; verdict: Verdict; tabId?: number }
+  | { type: "go_back"; tabId?: number }
+  | { type: "get_long_url"; longUrlId: string }
   | { type: "get_verdict"; tabId: number };

@@ -29,5 +29,8 @@ export function describeVerdict({ status, matches, reason, suspected }) {
   if (reason?.startsWith("agent_unavailable:")) {
     return ["The Blindlist agent is not reachable", "Pages are not checked until the agent is running and registered."];
   }
+  if (/^(invalid_url|url_too_long):/.test(reason ?? "")) {
+    return ["This page could not be checked", "Its address is malformed or too long."];
+  }
   return ["This page could not be checked", "The lookup service gave no answer, so the page may or may not be listed."];
 }

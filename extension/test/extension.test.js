@@ -68,6 +68,17 @@ async function openUnlistedPage(url) {
   await waitForPage(url, "", "Not listed");
 }
 
+/** Submits a POST form from a new unlisted page. @param {string} action */
+async function submitForm(action) {
+  await openUnlistedPage(createUrl("form.test"));
+  pages.requests.length = 0;
+  await page.evaluate((action) => {
+    const form = Object.assign(document.createElement("form"), { method: "post", action });
+    form.append(Object.assign(document.createElement("input"), { name: "amount", value: "5" }));
+    document.body.appendChild(form).submit();
+  }, action);
+}
+
 /** @param {string} name */
 async function saveScreenshot(name, target = page) {
   const directory = process.env.SCREENSHOT_DIRECTORY;
@@ -167,6 +178,51 @@ for (const options of [[], ["--prefilter"]]) {
       assert.deepEqual((await page.locator("dd").allTextContents()).slice(0, 3), expected);
       assert.equal(await page.locator("dd *").count(), 0);
       await saveScreenshot("markup");
+    });
+
+    it("warns about a listed URL of the largest size, and keeps the native port", async () => {
+      const url = createUrl("long.test", "/?").padEnd(2 * 1024 * 1024, "x\\");
+      const updatePath = join(cluster.directory, "update.jsonl");
+      const entries = [url, "long.test/short"].map((url) =>
+        JSON.stringify({ op: "upsert", url, threat_type: "other" }),
+      );
+      await writeFile(updatePath, entries.join("\n"));
+      await cluster.runCommand(["publish", "--update", updatePath]);
+      await cluster.waitUntilListed("long.test/short");
+      // A closed port is opened again for the next check.
+      await worker.evaluate(() => {
+        const { connectNative } = chrome.runtime;
+        chrome.runtime.connectNative = (name) => (
+          Object.assign(globalThis, { isReconnected: true }),
+          connectNative(name)
+        );
+      });
+      await openUrl(url);
+      await waitForWarning("listed", "on the blocklist");
+      await openUnlistedPage(createUrl("unlisted.test"));
+      assert.equal(await worker.evaluate(() => "isReconnected" in globalThis), false);
+    });
+
+    it("does not repeat a submission to a listed site, and returns to the form", async () => {
+      const url = createUrl("pay.toolbar.test", "/pay");
+      await submitForm(url);
+      await waitForWarning("listed", "unwanted software");
+      await page.getByText("return to the form").click();
+      await waitForPage(createUrl("form.test"), "", "Not listed");
+      const requests = pages.requests.filter((request) => request.includes(url));
+      assert.ok(requests.length <= 1 && requests.every((request) => request.startsWith("POST")), requests.join());
+      await submitForm(url);
+      await waitForPage(url, "!", "This site distributes unwanted software");
+      assert.deepEqual(pages.requests, [`POST ${url} amount=5`]);
+    });
+
+    it("does not go back to the response of a submission", async () => {
+      await submitForm(createUrl("shop.test", "/order"));
+      await waitForPage(createUrl("shop.test", "/order"), "", "Not listed");
+      await openUrl(createUrl("phishing.test"));
+      await waitForWarning("listed", "Deceptive site");
+      await page.click("#back");
+      await waitForPage(createUrl("form.test"), "", "Not listed");
     });
 
     it("gives web pages no access to the agent or the warning page", async () => {
@@ -280,6 +336,12 @@ describe("extension with a short queue", () => {
     await waitForWarning("refused", "could not be checked");
     await page.getByText("queue_full:").waitFor();
   });
+
+  it("warns about a URL whose encoded dot segments need more lookups than the queue holds", async () => {
+    await openUrl(createUrl("a.b.c.d.phishing.test", "/1/2/3/..%2F..%2F..%2F4/5/6/7?query"));
+    await waitForWarning("refused", "could not be checked");
+    await page.getByText("too_many_lookups:").waitFor();
+  });
 });
 
 describe("extension with suspected URLs", () => {
@@ -303,6 +365,46 @@ describe("extension with suspected URLs", () => {
     await openUrl(url);
     await warning;
     await waitForPage(url, "", "Not listed");
+  });
+
+  it("checks and opens the whole of a long suspected URL", async () => {
+    const url = createUrl(`long.${findCollidingHost("phishing.test")}`, `/?${"x".repeat(1_500_000)}`);
+    await cluster.pauseNodesDuring("b-frontend", async () => {
+      await openUrl(url);
+      await waitForWarning("refused", "probably dangerous");
+    });
+    await page.click("#retry");
+    await waitUntil("the page opens", async () => page.url().startsWith("http"));
+    assert.ok(page.url() === url, `the URL has ${page.url().length} of ${url.length} characters`);
+  });
+
+  it("neither repeats nor alters a suspected submission that proves not to be listed", async () => {
+    const url = createUrl(findCollidingHost("toolbar.test"), "/pay");
+    /** @type {import("playwright-core").Page | undefined} */
+    let warningTab;
+    await openUnlistedPage(createUrl("form.test"));
+    await cluster.pauseNodesDuring("b-frontend", async () => {
+      [warningTab] = await Promise.all([browser.waitForEvent("page"), submitForm(url)]);
+      await warningTab.locator("body.warning[data-status=refused] h1", { hasText: "probably dangerous" }).waitFor();
+    });
+    await Promise.all([warningTab?.waitForEvent("close"), warningTab?.click("#retry").catch(() => {})]);
+    await page.getByText("Local page").waitFor();
+    assert.equal(page.url(), url);
+    assert.deepEqual(pages.requests, [`POST ${url} amount=5`]);
+  });
+
+  it("leaves the response of a suspected submission on request", async () => {
+    const url = createUrl("pay.phishing.test", "/pay");
+    await openUnlistedPage(createUrl("form.test"));
+    await cluster.pauseNodesDuring("b-frontend", async () => {
+      const [warningTab] = await Promise.all([browser.waitForEvent("page"), submitForm(url)]);
+      await warningTab.getByText("probably dangerous").waitFor();
+      await page.waitForURL(url);
+      // The tab may close before the click is acknowledged.
+      await Promise.all([warningTab.waitForEvent("close"), warningTab.click("#back").catch(() => {})]);
+      await page.waitForURL(createUrl("form.test"));
+    });
+    assert.deepEqual(pages.requests, [`POST ${url} amount=5`, `GET ${createUrl("form.test")}`]);
   });
 });
 

@@ -7,6 +7,7 @@ import { mkdtemp, rm } from "node:fs/promises";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
+import { text } from "node:stream/consumers";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { chromium } from "playwright-core";
@@ -74,9 +75,17 @@ export async function waitUntil(description, isMet, timeoutMs = 30_000) {
   }
 }
 
-/** Serves a page for every URL. `?redirect=URL` redirects by status code, `?script=URL` by script; `?reload` loops. */
+/**
+ * Serves a page for every URL. `?redirect=URL` redirects by status code, `?script=URL` by script; `?reload` loops.
+ * `requests` receives the method, URL and body of each request other than for an icon.
+ */
 export async function startPageServer() {
-  const server = createServer((request, response) => {
+  /** @type {string[]} */
+  const requests = [];
+  const server = createServer({ maxHeaderSize: 4 << 20 }, async (request, response) => {
+    const body = await text(request).catch(() => "(cancelled)");
+    const line = `${request.method} http://${request.headers.host}${request.url} ${body}`;
+    if (request.url !== "/favicon.ico") requests.push(line.trim());
     const parameters = new URL(request.url ?? "", "http://localhost").searchParams;
     const [redirect, script] = [parameters.get("redirect"), parameters.get("script")];
     if (redirect) return void response.writeHead(302, { location: redirect }).end();
@@ -86,7 +95,7 @@ export async function startPageServer() {
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
-  return { server, port };
+  return { server, port, requests };
 }
 
 /** Starts headless Chromium with the extension. Names under `.test` are loopback; no other name resolves. @param {string} userDataDirectory */
