@@ -368,7 +368,7 @@ describe("extension with suspected URLs", () => {
   });
 
   it("checks and opens the whole of a long suspected URL", async () => {
-    const url = createUrl(`long.${findCollidingHost("phishing.test")}`, `/?${"x".repeat(1_500_000)}`);
+    const url = createUrl(findCollidingHost("markup.test"), `/?${"x".repeat(1_500_000)}`);
     await cluster.pauseNodesDuring("b-frontend", async () => {
       await openUrl(url);
       await waitForWarning("refused", "probably dangerous");

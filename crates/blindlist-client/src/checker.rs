@@ -102,6 +102,12 @@ impl Checker {
         }
     }
 
+    /// Returns how long a result from `version` may be cached: zero if the version has expired or has been replaced.
+    pub fn get_remaining_validity(&self, now: Now, version: u64) -> Duration {
+        let expiry = lock(&self.shared.view).get_expiry(version).filter(|&expiry| expiry > now.time);
+        expiry.map_or(Duration::ZERO, |expiry| expiry - now.time)
+    }
+
     /// Returns how long a check may take before it is refused.
     pub fn get_check_timeout(&self) -> Duration {
         self.shared.timeout

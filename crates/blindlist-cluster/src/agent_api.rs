@@ -15,6 +15,10 @@ use crate::local_socket::{connect_socket, read_message, write_message};
 
 /// The agent stops reading from a connection that has this many unanswered checks.
 pub const MAX_PENDING_CHECKS: usize = 1024;
+/// The agent also stops reading from a connection whose unanswered requests have this many bytes.
+pub const MAX_PENDING_BYTES: usize = 16 << 20;
+/// [`CheckStream`] takes no input while it holds this many bytes of URLs. JSON needs up to 6 bytes for each.
+const MAX_STREAM_BYTES: usize = MAX_PENDING_BYTES / 8;
 /// How much longer than its own check timeout the agent may be silent.
 const RESPONSE_MARGIN: Duration = Duration::from_secs(10);
 
@@ -105,7 +109,7 @@ impl Window {
         Self { size: queue_capacity / 8, max_size: queue_capacity, target_latency: check_timeout * 3 / 5, used: 0 }
     }
 
-    fn has_room(&self, lookup_count: usize) -> bool {
+    fn has_capacity(&self, lookup_count: usize) -> bool {
         self.used == 0 || self.used + lookup_count <= self.size
     }
 
@@ -134,6 +138,8 @@ pub struct CheckStream {
     connection: io::Result<BufReader<UnixStream>>,
     window: Window,
     pending: VecDeque<PendingCheck>,
+    /// The total size of the URLs of `pending`.
+    pending_size: usize,
     /// The ID of the first of `pending`.
     first_id: u64,
     /// The IDs of the pending checks that wait for room in the window.
@@ -156,7 +162,15 @@ impl CheckStream {
             reader.get_ref().set_read_timeout(Some(check_timeout + RESPONSE_MARGIN))?;
             Ok(reader)
         });
-        Self { urls, connection, window, pending: VecDeque::new(), first_id: 0, unsent_ids: BTreeSet::new() }
+        Self {
+            urls,
+            connection,
+            window,
+            pending: VecDeque::new(),
+            pending_size: 0,
+            first_id: 0,
+            unsent_ids: BTreeSet::new(),
+        }
     }
 
     /// Like [`new`](Self::new), for a fixed set of URLs.
@@ -171,8 +185,10 @@ impl CheckStream {
         let url = match self.pending.len() {
             0 => self.urls.recv().ok()?,
             MAX_PENDING_CHECKS.. => return None,
+            _ if self.pending_size >= MAX_STREAM_BYTES => return None,
             _ => self.urls.try_recv().ok()?,
         };
+        self.pending_size += url.len();
         let lookup_count = CanonicalUrl::parse(&url).map_or(1, |url| url.get_expressions().len());
         let id = self.first_id + self.pending.len() as u64;
         let request = Request { id, url: url.into(), caller: String::new() };
@@ -191,7 +207,7 @@ impl CheckStream {
         while let Some(id) = self.unsent_ids.pop_first().or_else(|| self.accept_url()) {
             let Ok(connection) = &mut self.connection else { continue };
             let check = &mut self.pending[(id - self.first_id) as usize];
-            if !self.window.has_room(check.lookup_count) {
+            if !self.window.has_capacity(check.lookup_count) {
                 self.unsent_ids.insert(id);
                 return;
             }
@@ -225,7 +241,8 @@ impl CheckStream {
             self.window.size = self.window.used / 2;
             self.unsent_ids.insert(id);
         } else {
-            check.report = Some(report);
+            // The agent omits a URL that it had no memory for.
+            check.report = Some(CheckReport { url: check.request.url.to_text(), ..report });
         }
         Ok(())
     }
@@ -245,9 +262,10 @@ impl Iterator for CheckStream {
         }
         self.first_id += 1;
         let PendingCheck { request, is_suspected, report, .. } = self.pending.pop_front()?;
+        self.pending_size -= request.url.as_bytes().len();
         report.or_else(|| {
             let cause = match self.connection.as_ref().err()? {
-                error if error.kind() == io::ErrorKind::WouldBlock => "it does not respond".to_owned(),
+                error if error.kind() == io::ErrorKind::WouldBlock => "the socket timed out".to_owned(),
                 error => error.to_string(),
             };
             let reason = Some(format!("agent_unavailable: the agent is not running or not reachable: {cause}"));

@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Fits a URL of the largest accepted size with every byte escaped.
-const MAX_LINE_SIZE: u64 = 6 * blindlist_url::MAX_URL_BYTES as u64 + (1 << 16);
+pub const MAX_LINE_SIZE: u64 = 6 * blindlist_url::MAX_URL_BYTES as u64 + (1 << 16);
 const LISTEN_BACKLOG: i32 = 1024;
 
 /// Calls `operation` with a short alias of `path`, because a socket address holds only 108 bytes.

@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use blindlist_url::{CanonicalUrl, hash_expression};
+use blindlist_url::{CanonicalUrl, CheckTarget, hash_expression};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let bytes = std::fs::read(std::env::args_os().nth(1).ok_or("usage: benchmark FILE")?)?;
@@ -19,5 +19,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             black_box(hash_expression(&expression));
         }
     });
+    let start_time = Instant::now();
+    lines.iter().for_each(|line| drop(black_box(CheckTarget::parse(line))));
+    println!("parse and validate: {} ns per URL", start_time.elapsed().as_nanos() / lines.len() as u128);
     Ok(())
 }

@@ -57,6 +57,12 @@ impl ListView {
         self.get_fresh_filter_number(now).or((now < self.version.valid_until).then_some(self.version.number))
     }
 
+    /// Returns the time until which the version `number` is known to be fresh, if checks are answered from it.
+    pub fn get_expiry(&self, number: u64) -> Option<Time> {
+        let filter_expiry = (self.get_filter_number() == Some(number)).then_some(self.filter_valid_until);
+        (self.version.number == number).then_some(self.version.valid_until).or(filter_expiry)
+    }
+
     /// Adopts the version that the links name. `has_new_files` starts an update of the prefilter.
     pub fn set_version(&mut self, version: FreshVersion, version_id: Option<VersionId>, has_new_files: bool) {
         (self.version, self.version_id) = (version, version_id);

@@ -2,39 +2,64 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, BufReader};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
 use anyhow::Result;
-use blindlist_client::{CallerId, CheckEvent, CheckReport, CheckUpdate};
-use blindlist_cluster::agent_api::{Event, MAX_PENDING_CHECKS, Request};
-use blindlist_cluster::local_socket::{read_message, write_message};
+use blindlist_client::{CallerId, CheckEvent, CheckReport, CheckResult, CheckUpdate, Refusal};
+use blindlist_cluster::agent_api::{Event, Request};
+use blindlist_cluster::local_socket::{MAX_LINE_SIZE, write_message};
 use blindlist_runtime::{lower_thread_priority, read_clock};
+use serde::Deserialize;
 
+use super::backlog::{Backlog, Reservation};
 use super::clients::ActiveChecker;
 use crate::service::{LocalConnection, RequestGuard, serve_local_api};
 
 const MAX_CONNECTIONS: usize = 256;
 
-/// The request ID and the URL of each unanswered check of a connection, by check ID.
-#[derive(Default)]
-struct PendingChecks(Mutex<HashMap<u64, (u64, String)>>);
+struct PendingCheck<'a> {
+    id: u64,
+    url: String,
+    reservation: Reservation<'a>,
+    /// Protects the connection from eviction.
+    guard: RequestGuard<UnixStream>,
+}
 
-impl PendingChecks {
-    fn lock(&self) -> MutexGuard<'_, HashMap<u64, (u64, String)>> {
+/// The unanswered checks of a connection, by check ID.
+#[derive(Default)]
+struct PendingChecks<'a>(Mutex<HashMap<u64, PendingCheck<'a>>>);
+
+impl<'a> PendingChecks<'a> {
+    fn lock(&self) -> MutexGuard<'_, HashMap<u64, PendingCheck<'a>>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
-/// Takes checks at the Unix socket `path`.
-pub(super) fn serve_checks(path: &Path, checker: ActiveChecker) -> Result<()> {
-    serve_local_api(path, MAX_CONNECTIONS, move |connection| serve_connection(connection, &checker))
+enum RequestLine {
+    Accepted(Request),
+    /// The agent had no memory to spare for the rest of the request.
+    Discarded(RequestId),
 }
 
-fn serve_connection(connection: &Arc<LocalConnection>, checker: &ActiveChecker) -> io::Result<()> {
+#[derive(Deserialize)]
+struct RequestId {
+    id: u64,
+}
+
+/// Takes checks at the Unix socket `path`.
+pub(super) fn serve_checks(path: &Path, checker: ActiveChecker) -> Result<()> {
+    let total_byte_count = AtomicUsize::new(0);
+    serve_local_api(path, MAX_CONNECTIONS, move |connection| {
+        serve_connection(connection, &checker, &Backlog::new(&total_byte_count))
+    })
+}
+
+fn serve_connection(connection: &Arc<LocalConnection>, checker: &ActiveChecker, backlog: &Backlog) -> io::Result<()> {
     let mut stream = &connection.socket;
     lower_thread_priority();
     let queue_capacity = checker.get_status().0.queue_capacity;
@@ -43,59 +68,116 @@ fn serve_connection(connection: &Arc<LocalConnection>, checker: &ActiveChecker) 
 
     let pending = &PendingChecks::default();
     let (event_sender, events) = mpsc::channel();
-    // Each unanswered check occupies one element, so a peer that does not read its results is not read either.
-    let (permit_sender, permits) = mpsc::sync_channel(MAX_PENDING_CHECKS);
     let result = std::thread::scope(|scope| {
-        let write =
-            move || write_events(stream, &events, &permits, pending).or_else(|_| stream.shutdown(Shutdown::Both));
+        let write = move || {
+            write_events(stream, &events, pending).or_else(|_| {
+                backlog.close();
+                stream.shutdown(Shutdown::Both)
+            })
+        };
         std::thread::Builder::new().name("api-writer".into()).spawn_scoped(scope, write)?;
-        read_requests(connection, checker, event_sender, permit_sender, pending)
+        read_requests(connection, checker, event_sender, backlog, pending)
     });
     result.or_else(|error| write_message(&mut stream, &Event::Error { message: format!("invalid request: {error}") }))
 }
 
-fn read_requests(
+fn read_requests<'a>(
     connection: &Arc<LocalConnection>,
     checker: &ActiveChecker,
     events: mpsc::Sender<CheckEvent>,
-    permits: mpsc::SyncSender<RequestGuard<UnixStream>>,
-    pending: &PendingChecks,
+    backlog: &'a Backlog,
+    pending: &PendingChecks<'a>,
 ) -> io::Result<()> {
     // Its keys are unique to the connection, so no connection can name the caller of another.
     let caller_hasher = RandomState::new();
     let mut reader = BufReader::new(&connection.socket);
     for check_id in 0.. {
-        let Some(request) = read_message::<Request>(&mut reader)? else { break };
-        permits.send(connection.begin_request()).map_err(io::Error::other)?;
-        pending.lock().insert(check_id, (request.id, request.url.to_text()));
-        let caller = CallerId(caller_hasher.hash_one(&request.caller));
-        checker.get_checker().submit_check(read_clock(), caller, check_id, request.url.as_bytes(), &events);
+        let mut reservation = backlog.reserve_request()?;
+        let Some(line) = read_request(&mut reader, &mut reservation)? else { break };
+        let guard = connection.begin_request();
+        match line {
+            RequestLine::Accepted(Request { id, url, caller }) => {
+                pending.lock().insert(check_id, PendingCheck { id, url: url.to_text(), reservation, guard });
+                let caller = CallerId(caller_hasher.hash_one(&caller));
+                checker.get_checker().submit_check(read_clock(), caller, check_id, url.as_bytes(), &events);
+            }
+            RequestLine::Discarded(RequestId { id }) => {
+                pending.lock().insert(check_id, PendingCheck { id, url: String::new(), reservation, guard });
+                let update = CheckUpdate::Final(CheckResult::Refused { reason: Refusal::QueueFull, suspected: false });
+                events.send(CheckEvent { check_id, time: read_clock().time, update }).map_err(io::Error::other)?;
+            }
+        }
     }
     Ok(())
 }
 
+/// Reads one line, and adds its bytes to `reservation` as they arrive. Returns `None` at the end of the stream.
+fn read_request(reader: &mut impl BufRead, reservation: &mut Reservation) -> io::Result<Option<RequestLine>> {
+    let mut input = LineReader { reader, size: 0, is_complete: false };
+    let (mut line, mut buffer) = (Vec::new(), [0; 4096]);
+    loop {
+        let size = input.read(&mut buffer)?;
+        if size == 0 {
+            return (!line.is_empty()).then(|| Ok(RequestLine::Accepted(serde_json::from_slice(&line)?))).transpose();
+        }
+        line.extend_from_slice(&buffer[..size]);
+        if !reservation.try_grow(size) {
+            // The parser skips the other fields without storing them.
+            let id = serde_json::from_reader(BufReader::new(line.as_slice().chain(input)))?;
+            reservation.release_bytes();
+            return Ok(Some(RequestLine::Discarded(id)));
+        }
+    }
+}
+
+/// Ends after the first line of `reader`.
+struct LineReader<R> {
+    reader: R,
+    size: u64,
+    is_complete: bool,
+}
+
+impl<R: BufRead> Read for LineReader<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.is_complete {
+            return Ok(0);
+        }
+        let available = self.reader.fill_buf()?;
+        let chunk = available[..available.len().min(buffer.len())].split_inclusive(|&byte| byte == b'\n').next();
+        let size = chunk.unwrap_or_default().read(buffer)?;
+        self.reader.consume(size);
+        self.is_complete = buffer[..size].ends_with(b"\n");
+        self.size += size as u64;
+        if self.size >= MAX_LINE_SIZE {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, format!("a line exceeds {MAX_LINE_SIZE} bytes")));
+        }
+        Ok(size)
+    }
+}
+
 /// Returns after the reader has ended and every check has its result.
-fn write_events(
-    mut stream: &UnixStream,
-    events: &mpsc::Receiver<CheckEvent>,
-    permits: &mpsc::Receiver<RequestGuard<UnixStream>>,
-    pending: &PendingChecks,
-) -> io::Result<()> {
+fn write_events(stream: &UnixStream, events: &mpsc::Receiver<CheckEvent>, pending: &PendingChecks) -> io::Result<()> {
+    let mut writer = BufWriter::new(stream);
+    // Unlike `write_message`, this makes no copy of a long URL.
+    let mut write_event = |event: Event| {
+        serde_json::to_writer(&mut writer, &event)?;
+        writer.write_all(b"\n").and_then(|()| writer.flush())
+    };
     for CheckEvent { check_id, update, .. } in events {
-        let create_suspected_event =
-            |version, matches| pending.lock().get(&check_id).map(|&(id, _)| Event::Suspected { id, version, matches });
-        let event = match update {
-            CheckUpdate::Suspected => create_suspected_event(None, Vec::new()),
-            CheckUpdate::FirstMatch { version, found } => create_suspected_event(Some(version), vec![found]),
-            CheckUpdate::Final(result) => {
-                permits.recv().map_err(io::Error::other)?;
-                pending
-                    .lock()
-                    .remove(&check_id)
-                    .map(|(id, url)| Event::Result { id, report: CheckReport::new(url, &result) })
+        let Some(id) = pending.lock().get(&check_id).map(|check| check.id) else { continue };
+        match update {
+            CheckUpdate::Suspected => write_event(Event::Suspected { id, version: None, matches: Vec::new() })?,
+            CheckUpdate::FirstMatch { version, found } => {
+                write_event(Event::Suspected { id, version: Some(version), matches: vec![found] })?
             }
-        };
-        event.map_or(Ok(()), |event| write_message(&mut stream, &event))?;
+            CheckUpdate::Final(result) => {
+                let Some(PendingCheck { url, reservation, guard, .. }) = pending.lock().remove(&check_id) else {
+                    continue;
+                };
+                write_event(Event::Result { id, report: CheckReport::new(url, &result) })?;
+                drop((reservation, guard));
+            }
+        }
     }
     Ok(())
 }

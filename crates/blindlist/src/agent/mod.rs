@@ -1,6 +1,7 @@
 //! The agent: one client that holds its links from boot to shutdown and answers local programs.
 
 mod api;
+mod backlog;
 mod canary;
 mod clients;
 pub mod filter_loader;
@@ -35,6 +36,7 @@ pub struct Arguments {
 }
 
 pub fn run_agent(arguments: Arguments) -> Result<()> {
+    backlog::fix_mmap_threshold();
     let file = AgentFile::read(&arguments.config)?;
     let settings = ClientSettings::read(&file)?;
     let bind_address = file.bind_address.unwrap_or_else(|| settings.choose_bind_address());
@@ -46,7 +48,7 @@ pub fn run_agent(arguments: Arguments) -> Result<()> {
     let checker = client.create_active_checker();
     api::serve_checks(&file.api_socket, checker.clone())?;
     if let Some(address) = file.safe_browsing_address {
-        safe_browsing::serve_safe_browsing(address, &file.api_socket)?;
+        safe_browsing::serve_safe_browsing(address, &file.api_socket, checker.clone())?;
     }
     let canary = file.canary.map(|section| Canary::start(section, checker.clone())).transpose()?;
     let status_checker = checker.clone();

@@ -7,11 +7,14 @@ use std::net::{IpAddr, Shutdown};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 
+use blindlist_client::Match;
 use blindlist_cluster::agent_api::{Event, Request};
 use blindlist_cluster::local_socket::{connect_socket, read_message, write_message};
 
 /// Fits the browser's longest URL, 2 MiB, with JSON escapes.
 const MAX_FRAME_SIZE: u32 = 8 << 20;
+/// The browser closes the port on a message above 1 MiB. The extension displays only the start of an expression.
+const MAX_EXPRESSION_SIZE: usize = 1024;
 
 /// Relays between the standard streams and `api_socket` until either side closes.
 pub fn relay_messages(api_socket: &Path) -> io::Result<()> {
@@ -41,13 +44,24 @@ fn relay_requests(mut input: impl BufRead, mut stream: &UnixStream) -> io::Resul
 fn relay_events(stream: &UnixStream, output: &mut impl Write) -> io::Result<()> {
     let mut reader = BufReader::new(stream);
     while let Some(mut event) = read_message(&mut reader)? {
-        // The browser closes the port on a message above 1 MiB, and the extension knows the URL.
-        if let Event::Result { report, .. } = &mut event {
-            report.url.clear();
+        match &mut event {
+            Event::Result { report, .. } => {
+                // The extension knows the URL.
+                report.url.clear();
+                truncate_expressions(&mut report.matches);
+            }
+            Event::Suspected { matches, .. } => truncate_expressions(matches),
+            Event::Hello { .. } | Event::Error { .. } => {}
         }
         write_frame(output, &event)?;
     }
     Ok(())
+}
+
+fn truncate_expressions(matches: &mut [Match]) {
+    for Match { expression, .. } in matches {
+        expression.truncate(expression.floor_char_boundary(MAX_EXPRESSION_SIZE));
+    }
 }
 
 /// Returns the registrable domain of a host name, so that a site gets no more callers by using subdomains.

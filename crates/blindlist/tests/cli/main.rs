@@ -1,5 +1,6 @@
 //! Tests of the `blindlist` executable, with real processes, sockets and files.
 
+mod agent_memory;
 mod bad_input;
 mod faults;
 mod harness;

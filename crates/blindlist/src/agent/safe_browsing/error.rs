@@ -17,8 +17,12 @@ impl ApiError {
         Self { code, message }
     }
 
-    /// Returns the error of a request whose entry at `index` was refused.
-    pub fn from_refusal(index: usize, report: &CheckReport) -> Self {
+    pub fn from_invalid_argument(message: String) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, message)
+    }
+
+    /// Returns the error of a request whose URL at `index` of the field `field_name` was refused.
+    pub fn from_refusal(field_name: &str, index: usize, report: &CheckReport) -> Self {
         let reason = report.reason.as_deref().unwrap_or_default();
         let code = match report.get_refusal_code() {
             Some("queue_full") => StatusCode::TOO_MANY_REQUESTS,
@@ -26,7 +30,7 @@ impl ApiError {
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
         let state = if report.suspected { "is suspected, but was refused" } else { "was refused" };
-        Self::new(code, format!("threatEntries[{index}] {state}: {reason}"))
+        Self::new(code, format!("{field_name}[{index}] {state}: {reason}"))
     }
 }
 

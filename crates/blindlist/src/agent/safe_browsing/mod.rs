@@ -1,30 +1,38 @@
-//! Google Safe Browsing v4 `threatMatches:find` on loopback.
+//! Google Safe Browsing v4 `threatMatches:find` and v5 `urls:search` on loopback.
 
+mod common;
 mod error;
-mod messages;
+mod v4;
+mod v5;
 
+use std::collections::BTreeSet;
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use axum::extract::{DefaultBodyLimit, FromRequest, Request, State};
-use axum::http::StatusCode;
-use axum::routing::post;
+use axum::extract::{DefaultBodyLimit, FromRequest, Query, Request, State};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::Response;
+use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use blindlist_client::CheckStatus;
 use blindlist_cluster::agent_api::CheckStream;
-use blindlist_runtime::lower_thread_priority;
-use tokio::sync::{Semaphore, oneshot};
+use blindlist_runtime::{lower_thread_priority, read_clock};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::timeout;
 
+use self::common::{Answers, CacheDuration};
 use self::error::ApiError;
-use self::messages::{FindRequest, FindResponse, ThreatInfo};
+use self::v4::{FindRequest, FindResponse};
+use self::v5::SearchRequest;
+use super::clients::ActiveChecker;
 use crate::service::{check_request_source, serve_http, spawn_thread};
 
-/// The path of the one method.
+/// The path of the v4 method.
 pub const FIND_PATH: &str = "/v4/threatMatches:find";
+const SEARCH_PATH: &str = "/v5/urls:search";
 
 const MAX_BODY_SIZE: usize = 2 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,12 +44,13 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct Endpoint {
     api_socket: PathBuf,
+    checker: ActiveChecker,
     permits: Arc<Semaphore>,
     batch_permits: Arc<Semaphore>,
 }
 
-/// Serves the method at `address`, by way of the agent's own API at `api_socket`.
-pub(super) fn serve_safe_browsing(address: SocketAddr, api_socket: &Path) -> Result<()> {
+/// Serves both methods at `address`, by way of the agent's own API at `api_socket`.
+pub(super) fn serve_safe_browsing(address: SocketAddr, api_socket: &Path, checker: ActiveChecker) -> Result<()> {
     ensure!(address.ip().is_loopback(), "safe_browsing_address is {address}; expected a loopback address");
     let listener =
         TcpListener::bind(address).with_context(|| format!("cannot bind safe_browsing_address {address}"))?;
@@ -49,12 +58,16 @@ pub(super) fn serve_safe_browsing(address: SocketAddr, api_socket: &Path) -> Res
     tracing::info!("Safe Browsing API: http://{}{FIND_PATH}", listener.local_addr()?);
     let endpoint = Endpoint {
         api_socket: api_socket.to_owned(),
+        checker,
         permits: Semaphore::new(MAX_ACTIVE_REQUESTS).into(),
         batch_permits: Semaphore::new(MAX_ACTIVE_BATCHES).into(),
     };
-    let reject_method = async || ApiError::new(StatusCode::NOT_FOUND, format!("the only method is POST {FIND_PATH}"));
+    let reject_method = async || {
+        ApiError::new(StatusCode::NOT_FOUND, format!("the methods are POST {FIND_PATH} and GET {SEARCH_PATH}"))
+    };
     let router = Router::new()
         .route(FIND_PATH, post(find_threat_matches).fallback(reject_method))
+        .route(SEARCH_PATH, get(search_urls).fallback(reject_method))
         .fallback(reject_method)
         .layer(DefaultBodyLimit::max(MAX_BODY_SIZE))
         .layer(middleware::map_request(reject_web_pages))
@@ -80,37 +93,74 @@ async fn find_threat_matches(
     request: Request,
 ) -> Result<Json<FindResponse>, ApiError> {
     // Before the body is read, so that the permits also bound memory.
-    let Ok(Ok(permit)) = timeout(ADMISSION_TIMEOUT, Arc::clone(&endpoint.permits).acquire_owned()).await else {
-        let message = format!("{MAX_ACTIVE_REQUESTS} requests are active, and none ended in {ADMISSION_TIMEOUT:?}");
-        return Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, message));
-    };
+    let permit = endpoint.admit_request().await?;
     let Ok(body) = timeout(BODY_TIMEOUT, Json::<FindRequest>::from_request(request, &())).await else {
         return Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, format!("the body took over {BODY_TIMEOUT:?}")));
     };
     let threat_info = body?.0.threat_info;
-    threat_info.validate().map_err(|message| ApiError::new(StatusCode::BAD_REQUEST, message))?;
-    let is_batch = threat_info.get_urls().count() > 1;
-    let batch_permit = if is_batch { Arc::clone(&endpoint.batch_permits).acquire_owned().await.ok() } else { None };
-    let (sender, receiver) = oneshot::channel();
-    tokio::task::spawn_blocking(move || {
-        let result = check_entries(&endpoint.api_socket, &threat_info, || sender.is_closed());
-        drop((sender.send(result), permit, batch_permit));
-    });
-    receiver.await.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?.map(Json)
+    threat_info.validate().map_err(ApiError::from_invalid_argument)?;
+    let answers = endpoint.check_urls("threatEntries", threat_info.get_urls(), permit).await?;
+    Ok(Json(FindResponse::new(&threat_info, &answers)))
 }
 
-/// Each request has its own connection, and so its own caller: it can observe no cache of another request.
-fn check_entries(
-    api_socket: &Path,
-    threat_info: &ThreatInfo,
-    is_cancelled: impl Fn() -> bool,
-) -> Result<FindResponse, ApiError> {
-    let mut response = FindResponse::default();
-    for (index, report) in CheckStream::from_urls(api_socket, threat_info.get_urls()).enumerate() {
-        if report.status == CheckStatus::Refused || is_cancelled() {
-            return Err(ApiError::from_refusal(index, &report));
-        }
-        response.add_matches(threat_info, &report);
+async fn search_urls(
+    State(endpoint): State<Arc<Endpoint>>,
+    Query(parameters): Query<Vec<(String, String)>>,
+    headers: HeaderMap,
+) -> Result<Response, ApiError> {
+    let SearchRequest { urls, encoding } =
+        SearchRequest::new(parameters, &headers).map_err(ApiError::from_invalid_argument)?;
+    let permit = endpoint.admit_request().await?;
+    Ok(v5::create_response(endpoint.check_urls("urls", urls, permit).await?, encoding))
+}
+
+impl Endpoint {
+    async fn admit_request(&self) -> Result<OwnedSemaphorePermit, ApiError> {
+        let Ok(Ok(permit)) = timeout(ADMISSION_TIMEOUT, Arc::clone(&self.permits).acquire_owned()).await else {
+            let message = format!("{MAX_ACTIVE_REQUESTS} requests are active, and none ended in {ADMISSION_TIMEOUT:?}");
+            return Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, message));
+        };
+        Ok(permit)
     }
-    Ok(response)
+
+    /// Checks `urls`, which errors call `field_name`, on a thread that holds `permit` until it ends.
+    async fn check_urls(
+        self: Arc<Self>,
+        field_name: &'static str,
+        urls: Vec<String>,
+        permit: OwnedSemaphorePermit,
+    ) -> Result<Answers, ApiError> {
+        let batch_permit =
+            if urls.len() > 1 { Arc::clone(&self.batch_permits).acquire_owned().await.ok() } else { None };
+        let (sender, receiver) = oneshot::channel();
+        tokio::task::spawn_blocking(move || {
+            let result = self.collect_answers(field_name, urls, || sender.is_closed());
+            drop((sender.send(result), permit, batch_permit));
+        });
+        receiver.await.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?
+    }
+
+    /// Each request has its own connection, and so its own caller: it can observe no cache of another request.
+    fn collect_answers(
+        &self,
+        field_name: &str,
+        urls: Vec<String>,
+        is_cancelled: impl Fn() -> bool,
+    ) -> Result<Answers, ApiError> {
+        let (_, first_generation) = self.checker.get_status();
+        let mut reports = Vec::new();
+        for (index, report) in CheckStream::from_urls(&self.api_socket, urls).enumerate() {
+            if report.status == CheckStatus::Refused || is_cancelled() {
+                return Err(ApiError::from_refusal(field_name, index, &report));
+            }
+            reports.push(report);
+        }
+        let checker = self.checker.get_checker();
+        // Version numbers are comparable only within one generation.
+        let is_same_generation = self.checker.get_status().1 == first_generation;
+        let versions: BTreeSet<_> = reports.iter().filter_map(|report| report.version).collect();
+        let validity = versions.into_iter().map(|version| checker.get_remaining_validity(read_clock(), version)).min();
+        let cache_duration = CacheDuration::new(validity.filter(|_| is_same_generation).unwrap_or_default());
+        Ok(Answers { reports, cache_duration })
+    }
 }

@@ -3,35 +3,12 @@
 use std::collections::BTreeSet;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use blindlist_client::{CheckReport, Match};
+use blindlist_client::Match;
 use serde::{Deserialize, Serialize};
 
+use super::common::{Answers, CacheDuration, ThreatType};
+
 const MAX_ENTRY_COUNT: usize = 500;
-/// The standard interval between list versions.
-const CACHE_DURATION: &str = "300s";
-
-/// An unknown name is an error: a misspelled filter must not hide every match.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
-enum ThreatType {
-    #[serde(rename = "THREAT_TYPE_UNSPECIFIED")]
-    Unspecified,
-    Malware,
-    SocialEngineering,
-    UnwantedSoftware,
-    PotentiallyHarmfulApplication,
-}
-
-impl From<blindlist_client::ThreatType> for ThreatType {
-    fn from(threat_type: blindlist_client::ThreatType) -> Self {
-        match threat_type {
-            blindlist_client::ThreatType::Malware => Self::Malware,
-            blindlist_client::ThreatType::Phishing => Self::SocialEngineering,
-            blindlist_client::ThreatType::Unwanted => Self::UnwantedSoftware,
-            blindlist_client::ThreatType::Other => Self::Unspecified,
-        }
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "SCREAMING_SNAKE_CASE")]
@@ -87,8 +64,8 @@ impl ThreatInfo {
         Ok(())
     }
 
-    pub fn get_urls(&self) -> impl Iterator<Item = &str> {
-        self.threat_entries.iter().map(|entry| entry.url.as_str())
+    pub fn get_urls(&self) -> Vec<String> {
+        self.threat_entries.iter().map(|entry| entry.url.clone()).collect()
     }
 
     /// Entries of type `other` pass every filter, since existing clients have no name by which to ask for them.
@@ -124,11 +101,11 @@ struct ThreatMatch {
     threat_entry_type: &'static str,
     threat: ThreatEntry,
     threat_entry_metadata: Metadata,
-    cache_duration: &'static str,
+    cache_duration: CacheDuration,
 }
 
 impl ThreatMatch {
-    fn new(url: &str, found: &Match, platform_type: PlatformType) -> Self {
+    fn new(url: &str, found: &Match, platform_type: PlatformType, cache_duration: CacheDuration) -> Self {
         let entries = [("expression", &found.expression), ("detail", &found.detail)].map(|(key, value)| {
             MetadataEntry { key: BASE64_STANDARD.encode(key), value: BASE64_STANDARD.encode(value) }
         });
@@ -138,26 +115,31 @@ impl ThreatMatch {
             threat_entry_type: "URL",
             threat: ThreatEntry { url: url.to_owned() },
             threat_entry_metadata: Metadata { entries },
-            cache_duration: CACHE_DURATION,
+            cache_duration,
         }
     }
 }
 
-#[derive(Default, Serialize)]
+#[derive(Serialize)]
 pub(super) struct FindResponse {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     matches: Vec<ThreatMatch>,
 }
 
 impl FindResponse {
-    /// Adds the most specific match of each requested threat type, once for each requested platform.
-    pub fn add_matches(&mut self, request: &ThreatInfo, report: &CheckReport) {
-        let mut reported_types = BTreeSet::new();
-        for found in &report.matches {
-            if request.includes_type(found.threat_type.into()) && reported_types.insert(found.threat_type) {
-                let platforms = request.get_platform_types();
-                self.matches.extend(platforms.map(|platform| ThreatMatch::new(&report.url, found, platform)));
+    /// Reports each URL's most specific match of each requested threat type, once for each requested platform.
+    pub fn new(request: &ThreatInfo, answers: &Answers) -> Self {
+        let mut matches = Vec::new();
+        for report in &answers.reports {
+            let mut reported_types = BTreeSet::new();
+            for found in &report.matches {
+                if request.includes_type(found.threat_type.into()) && reported_types.insert(found.threat_type) {
+                    let create_match =
+                        |platform| ThreatMatch::new(&report.url, found, platform, answers.cache_duration);
+                    matches.extend(request.get_platform_types().map(create_match));
+                }
             }
         }
+        Self { matches }
     }
 }

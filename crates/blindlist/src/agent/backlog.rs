@@ -1,0 +1,104 @@
+//! Bounds the requests that the agent holds until their results are written.
+
+use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+
+use blindlist_cluster::agent_api::{MAX_PENDING_BYTES, MAX_PENDING_CHECKS};
+
+/// The bytes of requests that all connections together may hold, apart from their guaranteed ones.
+const MAX_SHARED_BYTES: usize = 64 << 20;
+/// The bytes that a connection may always hold, so that long URLs on other connections do not cause it refusals.
+const GUARANTEED_BYTES: usize = 256 << 10;
+
+/// Makes the allocator return each large buffer to the system when it is freed.
+///
+/// By default glibc raises this threshold after the first such buffer, and each thread's arena then keeps several.
+pub(super) fn fix_mmap_threshold() {
+    #[cfg(target_env = "gnu")]
+    #[allow(unsafe_code, reason = "mallopt has no safe wrapper")]
+    // SAFETY: `mallopt` takes no pointer and locks the allocator itself.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 256 << 10);
+    }
+}
+
+#[derive(Default)]
+struct Usage {
+    request_count: usize,
+    byte_count: usize,
+    is_closed: bool,
+}
+
+/// The unanswered requests of one connection.
+pub(super) struct Backlog<'a> {
+    /// The sum of `byte_count` over all connections.
+    total_byte_count: &'a AtomicUsize,
+    usage: Mutex<Usage>,
+    usage_changed: Condvar,
+}
+
+impl<'a> Backlog<'a> {
+    pub fn new(total_byte_count: &'a AtomicUsize) -> Self {
+        Self { total_byte_count, usage: Mutex::default(), usage_changed: Condvar::new() }
+    }
+
+    /// Blocks until the connection is below its limits, so a peer that does not read its results is not read either.
+    pub fn reserve_request(&self) -> io::Result<Reservation<'_>> {
+        let is_blocked = |usage: &mut Usage| {
+            !usage.is_closed && (usage.request_count >= MAX_PENDING_CHECKS || usage.byte_count >= MAX_PENDING_BYTES)
+        };
+        let mut usage = self.usage_changed.wait_while(self.lock(), is_blocked).unwrap_or_else(PoisonError::into_inner);
+        if usage.is_closed {
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+        usage.request_count += 1;
+        Ok(Reservation { backlog: self, byte_count: 0 })
+    }
+
+    /// Makes every current and later call of [`reserve_request`](Self::reserve_request) fail.
+    pub fn close(&self) {
+        self.lock().is_closed = true;
+        self.usage_changed.notify_one();
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Usage> {
+        self.usage.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// One request's share of a [`Backlog`], released on drop.
+pub(super) struct Reservation<'a> {
+    backlog: &'a Backlog<'a>,
+    byte_count: usize,
+}
+
+impl Reservation<'_> {
+    /// Adds `byte_count` bytes. Returns `false` instead of waiting for other connections, whose peers may be stopped.
+    pub fn try_grow(&mut self, byte_count: usize) -> bool {
+        let mut usage = self.backlog.lock();
+        let is_guaranteed = usage.byte_count + byte_count <= GUARANTEED_BYTES;
+        let add_bytes = |total| Some(total + byte_count).filter(|&total| is_guaranteed || total <= MAX_SHARED_BYTES);
+        let is_reserved =
+            self.backlog.total_byte_count.try_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).is_ok();
+        if is_reserved {
+            usage.byte_count += byte_count;
+            self.byte_count += byte_count;
+        }
+        is_reserved
+    }
+
+    pub fn release_bytes(&mut self) {
+        let byte_count = std::mem::take(&mut self.byte_count);
+        self.backlog.total_byte_count.fetch_sub(byte_count, Ordering::Relaxed);
+        self.backlog.lock().byte_count -= byte_count;
+    }
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        self.release_bytes();
+        self.backlog.lock().request_count -= 1;
+        self.backlog.usage_changed.notify_one();
+    }
+}

@@ -1,0 +1,59 @@
+//! The types that both API versions use.
+
+use std::time::Duration;
+
+use blindlist_client::CheckReport;
+use serde::{Deserialize, Serialize, Serializer};
+
+/// The standard interval between list versions.
+const MAX_CACHE_DURATION: Duration = Duration::from_secs(300);
+
+/// The results of a request's URLs, none of which is a refusal.
+pub(super) struct Answers {
+    pub reports: Vec<CheckReport>,
+    /// Applies to all of `reports`.
+    pub cache_duration: CacheDuration,
+}
+
+/// A `google.protobuf.Duration` of whole seconds.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(super) struct CacheDuration {
+    #[prost(uint64, tag = "1")]
+    seconds: u64,
+}
+
+impl CacheDuration {
+    /// Rounds down, so that a cached answer expires no later than its version.
+    pub fn new(remaining_validity: Duration) -> Self {
+        Self { seconds: remaining_validity.min(MAX_CACHE_DURATION).as_secs() }
+    }
+}
+
+impl Serialize for CacheDuration {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&format_args!("{}s", self.seconds))
+    }
+}
+
+/// The discriminants are the protobuf values. An unknown name is an error: a misspelled filter must not hide every match.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
+pub(super) enum ThreatType {
+    #[serde(rename = "THREAT_TYPE_UNSPECIFIED")]
+    Unspecified,
+    Malware,
+    SocialEngineering,
+    UnwantedSoftware,
+    PotentiallyHarmfulApplication,
+}
+
+impl From<blindlist_client::ThreatType> for ThreatType {
+    fn from(threat_type: blindlist_client::ThreatType) -> Self {
+        match threat_type {
+            blindlist_client::ThreatType::Malware => Self::Malware,
+            blindlist_client::ThreatType::Phishing => Self::SocialEngineering,
+            blindlist_client::ThreatType::Unwanted => Self::UnwantedSoftware,
+            blindlist_client::ThreatType::Other => Self::Unspecified,
+        }
+    }
+}

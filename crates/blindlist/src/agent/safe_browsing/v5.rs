@@ -1,0 +1,99 @@
+//! The request and response of `urls:search`, and their relation to check results.
+
+use std::collections::BTreeSet;
+
+use axum::Json;
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use blindlist_client::CheckReport;
+use prost::Message;
+use serde::Serialize;
+
+use super::common::{Answers, CacheDuration, ThreatType};
+
+const MAX_URL_COUNT: usize = 50;
+const PROTOBUF_TYPE: &str = "application/x-protobuf";
+
+#[derive(Clone, Copy)]
+pub(super) enum Encoding {
+    Json,
+    Protobuf,
+}
+
+pub(super) struct SearchRequest {
+    pub urls: Vec<String>,
+    pub encoding: Encoding,
+}
+
+impl SearchRequest {
+    /// Ignores the other `parameters` of Google's APIs, such as `key`.
+    pub fn new(parameters: Vec<(String, String)>, headers: &HeaderMap) -> Result<Self, String> {
+        let accepted_types = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok()).unwrap_or_default();
+        let mut encoding = if accepted_types.contains("protobuf") { Encoding::Protobuf } else { Encoding::Json };
+        let mut urls = Vec::new();
+        for (name, value) in parameters {
+            match (name.trim_start_matches('$'), value.as_str()) {
+                ("urls" | "urls[]", _) => urls.push(value),
+                ("alt", "json") => encoding = Encoding::Json,
+                ("alt", "proto") => encoding = Encoding::Protobuf,
+                ("alt", _) => return Err(format!("alt is {value:?}; expected json or proto")),
+                _ => {}
+            }
+        }
+        if !(1..=MAX_URL_COUNT).contains(&urls.len()) {
+            return Err(format!("the query has {} urls parameters; expected 1 to {MAX_URL_COUNT}", urls.len()));
+        }
+        Ok(Self { urls, encoding })
+    }
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct ThreatUrl {
+    url: String,
+    threat_types: BTreeSet<ThreatType>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct SearchResponse {
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    threats: Vec<ThreatUrl>,
+    cache_duration: CacheDuration,
+}
+
+#[derive(Message)]
+struct BinaryThreatUrl {
+    #[prost(string, tag = "1")]
+    url: String,
+    #[prost(int32, repeated, tag = "2")]
+    threat_types: Vec<i32>,
+}
+
+#[derive(Message)]
+struct BinarySearchResponse {
+    #[prost(message, repeated, tag = "1")]
+    threats: Vec<BinaryThreatUrl>,
+    #[prost(message, required, tag = "2")]
+    cache_duration: CacheDuration,
+}
+
+/// Reports each listed URL as it was requested, with the threat types of all its matches.
+pub(super) fn create_response(Answers { reports, cache_duration }: Answers, encoding: Encoding) -> Response {
+    let describe_threat = |CheckReport { url, matches, .. }| ThreatUrl {
+        url,
+        threat_types: matches.iter().map(|found| found.threat_type.into()).collect(),
+    };
+    let threats = reports.into_iter().filter(|report| !report.matches.is_empty()).map(describe_threat);
+    match encoding {
+        Encoding::Json => Json(SearchResponse { threats: threats.collect(), cache_duration }).into_response(),
+        Encoding::Protobuf => {
+            let convert_threat = |ThreatUrl { url, threat_types }| BinaryThreatUrl {
+                url,
+                threat_types: threat_types.into_iter().map(|threat_type| threat_type as i32).collect(),
+            };
+            let response = BinarySearchResponse { threats: threats.map(convert_threat).collect(), cache_duration };
+            ([(header::CONTENT_TYPE, PROTOBUF_TYPE)], response.encode_to_vec()).into_response()
+        }
+    }
+}
