@@ -36,3 +36,20 @@ A warning page on every refusal makes the browser unusable without an agent, and
 will. A banner inside the page would tell the page that it is unchecked. The default is a badge and one notification
 per outage, and the warning page is a setting. The exceptions are `queue_full` and `url_too_long` for a navigation that a
 page started: a redirect through one URL with 30 expressions fills a short queue, and the listed target would open unchecked.
+
+## Form submissions
+
+After a false match the warning page reopened the URL, which repeated a POST as a GET without its body. Waiting for the
+final verdict would leave a phishing page in front for a whole tick, and `history.back()` asks to send the POST again. So
+an unconfirmed warning about a submission opens in its own tab. Links keep the replacing warning, which stops the page's
+scripts. `webRequest` does not tell a GET form from a link.
+
+## Long URLs
+
+A listed expression above 1 MiB closed the native port, so the relay truncates expressions. The warning page stored 100,000
+characters of the URL, and checked and opened that prefix; the service worker now keeps the whole URL.
+
+The agent held the URL of every unread result: 2 GB for 1,024 URLs of 2 MB. A connection now stops being read at 16 MiB.
+Blocking on the shared 64 MiB as well would let a stopped peer stall all others, so a request beyond it is skipped as it
+arrives and refused. With 128 connections the peak resident set was still 252 MiB, because glibc kept freed buffers in
+each thread's arena. A fixed `M_MMAP_THRESHOLD` gave 99 MiB.

@@ -311,6 +311,22 @@ describe("extension with refusals", () => {
     });
   });
 
+  it("refuses the checks of pages before their size makes the agent stop reading", async () => {
+    await page.goto(new URL("popup.html", worker.url()).href);
+    const checkLongUrls = (/** @type {string[]} */ callers) => {
+      const url = "http://unlisted.test/?".padEnd(2_000_000, "x");
+      return Promise.all(callers.map((caller) => chrome.runtime.sendMessage({ type: "check", url, caller })));
+    };
+    await cluster.pauseNodesDuring("agent", async () => {
+      const verdicts = await page.evaluate(checkLongUrls, [...Array(5).fill("page.test"), "#browser"]);
+      const expected = [...Array(4).fill("agent_unavailable"), "queue_full", "agent_unavailable"];
+      assert.deepEqual(
+        verdicts.map(({ reason }) => reason.split(":")[0]),
+        expected,
+      );
+    });
+  });
+
   it("can warn about a refusal, and checks again on request", async () => {
     await page.goto(new URL("popup.html", worker.url()).href);
     await page.check("#warn-on-refusal");

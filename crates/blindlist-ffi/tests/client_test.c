@@ -97,6 +97,11 @@ static void test_blocking_checks(const BlindlistClient *client) {
   EXPECT(blindlist_check_url(client, 1, long_url, sizeof long_url, &event) == BLINDLIST_CODE_OK);
   EXPECT(event->verdict == BLINDLIST_VERDICT_REFUSED && has_prefix(event->reason, "url_too_long: "));
   blindlist_free_event(event);
+
+  const char *quoted_url = "<https://unlisted.test/>";
+  EXPECT(blindlist_check_url(client, 1, quoted_url, strlen(quoted_url), &event) == BLINDLIST_CODE_OK);
+  EXPECT(event->verdict == BLINDLIST_VERDICT_REFUSED && has_prefix(event->reason, "invalid_url: "));
+  blindlist_free_event(event);
 }
 
 static void test_asynchronous_check(const BlindlistClient *client, bool has_filter) {

@@ -43,7 +43,7 @@ fn unread_results_are_bounded_per_connection_and_overall() {
     let mut streams = vec![first_stream];
     for _ in 0..127 {
         streams.push(connect_socket(&socket).unwrap());
-        assert_eq!(send_requests(streams.last().unwrap(), &url, 2), 2);
+        assert_eq!(send_requests(streams.last().unwrap(), &url, 8), 8);
     }
     let peak_size = read_peak_memory(&fixture);
     println!("peak resident set: {} MiB", peak_size >> 20);
