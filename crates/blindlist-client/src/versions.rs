@@ -27,6 +27,10 @@ pub(crate) struct VersionTracker {
     common: BTreeMap<u64, Time>,
     /// Under a number in `common` there is only the manifest that both operators serve.
     manifests: BTreeMap<u64, Arc<SavedVersion>>,
+    /// While `common` is empty, the newest number that one operator serves. The other will serve it after its outage.
+    prefetch_number: Option<u64>,
+    /// A manifest that was fetched as `prefetch_number`. It moves to `manifests` once both operators serve it.
+    prefetched: Option<Arc<SavedVersion>>,
     current: Option<Arc<SavedVersion>>,
     /// The current version and the ones before it, which slots in flight may name.
     chosen: BTreeMap<u64, VersionId>,
@@ -57,6 +61,8 @@ impl VersionTracker {
             listings: Default::default(),
             common: BTreeMap::new(),
             manifests: BTreeMap::new(),
+            prefetch_number: None,
+            prefetched: None,
             current: None,
             chosen: BTreeMap::new(),
             has_history_change: false,
@@ -114,6 +120,9 @@ impl VersionTracker {
     /// Moves to the newest version that both operators serve, or to the prefilter's while they serve that.
     pub fn choose_version(&mut self, now: Time, links: &[OperatorLink; 2]) {
         self.update_common(now, links);
+        if let Some(version) = self.prefetched.take_if(|version| is_served(&self.listings, version.id(), now)) {
+            self.manifests.insert(version.id().number, version);
+        }
         self.advance_filter(now);
         let kept_numbers = [self.get_filter_number(), Some(self.get_current_number())];
         self.manifests.retain(|&number, version| match self.common.contains_key(&number) {
@@ -162,6 +171,7 @@ impl VersionTracker {
         let newest = newest.filter(|&number| number > self.get_current_number() || !self.is_current_served());
         let successor = self.find_filter_successor();
         let is_on_filter = self.is_current_served() && self.is_filter_current();
+        let prefetched_number = self.prefetched.as_ref().map(|version| version.id().number);
         let select_manifest = |number: Option<u64>| {
             let missing = number.filter(|number| !self.manifests.contains_key(number))?;
             Some((ObjectName::CertifiedManifest(missing), CertifiedManifest::MAX_SIZE))
@@ -171,6 +181,7 @@ impl VersionTracker {
             .or_else(|| Some((ObjectName::FilterDelta(successor?), self.get_lane_delta_size()?)))
             // The manifest is at hand when the prefilter's version retires before a static file arrives.
             .or_else(|| select_manifest(newest))
+            .or_else(|| select_manifest(self.prefetch_number.filter(|&number| Some(number) != prefetched_number)))
     }
 
     /// Keeps a downloaded object, or returns `None` if it is not the named one.
@@ -178,8 +189,12 @@ impl VersionTracker {
         match name {
             ObjectName::CertifiedManifest(number) => {
                 let saved = decode::<CertifiedManifest>(bytes).ok()?.verify(&self.trust, now.unix_seconds).ok()?;
-                let is_named = saved.id().number == number && is_served(&self.listings, saved.id(), now.time);
-                is_named.then(|| self.manifests.insert(number, Arc::new(saved)))?;
+                let saved = (saved.id().number == number).then(|| Arc::new(saved))?;
+                if self.prefetch_number == Some(number) {
+                    self.prefetched = Some(saved);
+                } else {
+                    is_served(&self.listings, saved.id(), now.time).then(|| self.manifests.insert(number, saved))?;
+                }
             }
             ObjectName::FilterDelta(number) => {
                 let file = VerifiedFilterFile::from_delta(Arc::clone(self.manifests.get(&number)?), bytes).ok()?;
@@ -240,6 +255,8 @@ impl VersionTracker {
         let candidates: BTreeSet<_> = (first.iter_served_numbers(now))
             .filter(|&number| second.iter_served_numbers(now).any(|other| other == number))
             .collect();
+        let served_numbers = first.iter_served_numbers(now).chain(second.iter_served_numbers(now));
+        self.prefetch_number = served_numbers.max().filter(|_| candidates.is_empty());
         self.common.retain(|number, _| candidates.contains(number));
         for number in candidates {
             let ready_time = self.common.entry(number).or_insert(now + ROLLOUT_TIMEOUT);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{ClientLink, MIN_DATAGRAM_SIZE, Schedule, Shape};
-use blindlist_protocol::{NodeId, Operator, Profile, Role, Trust};
+use blindlist_protocol::{MAX_LIVE_VERSIONS, NodeId, Operator, Profile, Role, Trust};
 use blindlist_runtime::simulation::Crash;
 use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
 
@@ -104,4 +104,17 @@ fn clients_that_move_to_a_nearly_full_group_get_no_batch_past_the_deadline() {
     let unserved_count = count_unserved_clients(&mut cluster, TICK);
     assert!(unserved_count <= 1_500 / 200, "unserved_count={unserved_count}");
     assert_eq!(count_unserved_clients(&mut cluster, 6 * TICK), 0);
+}
+
+#[test]
+fn clients_fetch_the_newest_manifest_while_one_operator_is_down() {
+    const TICK: Duration = Duration::from_secs(5);
+    let mut cluster = start_cluster(8, 8, TICK);
+    let frontends = [0, 1].map(|index| cluster.get_host(Operator::A, Role::Frontend, index));
+    frontends.iter().for_each(|&host| cluster.world.crash_host(host, Crash::Kill));
+    (0..=MAX_LIVE_VERSIONS).for_each(|_| cluster.publish_version());
+    cluster.world.run_for(6 * TICK);
+    frontends.iter().for_each(|&host| cluster.world.start_host(host));
+    // One tick each for the handshake, for the status that lists the version, and for a slot that names it.
+    assert_eq!(count_unserved_clients(&mut cluster, 3 * TICK + SECOND), 0);
 }
