@@ -69,6 +69,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The list is near max_records. Prepare the next generation.
+      - alert: BlindlistFeedFault
+        expr: blindlist_feed_fault == 1
+        for: 6m
+        labels: {severity: warning}
+        annotations:
+          summary: The feed {{ $labels.feed }} is missing, refused, shrunk or outdated. Run `blindlist feeds status`.
+      - alert: BlindlistEntriesHeld
+        expr: blindlist_held_entries > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A feed lists the whole of a popular site, or a parent of an allowlisted URL. Run `blindlist feeds status`.
       - alert: BlindlistLaneBacklog
         expr: blindlist_lane_backlog_bytes > 0
         for: 15m

@@ -174,3 +174,22 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: [{labels: '{alertname="BlindlistVerificationFailed", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_feed_fault{feed="one-bad-download.txt"}', values: 0x25 1x4}
+      - {series: 'blindlist_feed_fault{feed="failing.txt"}', values: 1x30}
+    alert_rule_test:
+      - alertname: BlindlistFeedFault
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {feed: failing.txt, severity: warning}
+            exp_annotations:
+              summary: The feed failing.txt is missing, refused, shrunk or outdated. Run `blindlist feeds status`.
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_held_entries{instance="healthy"}', values: 0x30}
+      - {series: 'blindlist_held_entries{instance="failing"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistEntriesHeld", instance="failing"}', value: 1}]

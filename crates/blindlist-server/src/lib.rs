@@ -3,6 +3,9 @@
 //! Each role is a [`Node`](blindlist_runtime::Node) with the constructor
 //! `new(&NodeConfig, NodeSecret, Resources, Now)` and a `get_status` method.
 
+// The state machines run on a real-time thread, which must not use channels.
+#![deny(clippy::disallowed_methods)]
+
 mod frontend;
 mod operator_links;
 mod publisher;

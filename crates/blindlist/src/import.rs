@@ -10,7 +10,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use crate::output::{escape_text, print_progress};
 
 /// The skipped entries that are shown on stderr.
-const MAX_SHOWN_ENTRIES: usize = 20;
+pub const MAX_SHOWN_ENTRIES: usize = 20;
 
 #[derive(clap::Args, Default)]
 pub struct ImportArguments {

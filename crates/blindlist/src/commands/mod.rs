@@ -1,5 +1,6 @@
 //! The subcommands. Each module has an `Arguments` type and a `run` function.
 
+mod allow;
 mod audit;
 mod bench;
 mod check;
@@ -8,9 +9,11 @@ mod demo;
 mod explain;
 mod export;
 mod extension;
+mod feeds;
 mod init;
 mod plan;
 mod publish;
+mod publisher_client;
 mod selection;
 mod spec;
 mod status;
@@ -36,6 +39,11 @@ pub enum Command {
     Publish(publish::Arguments),
     /// Publish a new version with the contents of an earlier one
     Rollback(publish::RollbackArguments),
+    /// Unlist false positives, and keep them unlisted whatever the feeds say
+    Allow(allow::Arguments),
+    /// Show which feeds list a URL, and resolve faults of the watched feed directory
+    #[command(subcommand)]
+    Feeds(feeds::Command),
     /// Print the records of a saved version
     Export(export::Arguments),
     /// Print the canonical form and the expressions of a URL, offline
@@ -87,6 +95,8 @@ impl Command {
             Self::Check(arguments) => check::run(arguments),
             Self::Publish(arguments) => publish::run(arguments),
             Self::Rollback(arguments) => publish::run_rollback(arguments),
+            Self::Allow(arguments) => allow::run(arguments).map(succeed),
+            Self::Feeds(command) => feeds::run(command),
             Self::Export(arguments) => export::run(arguments),
             Self::Explain(arguments) => explain::run(arguments),
             Self::Plan(arguments) => plan::run(arguments),

@@ -1,51 +1,42 @@
 //! `publish` and `rollback`: new versions through the publisher's local API.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use blindlist_cluster::config::{NodeFile, read_toml};
-use blindlist_cluster::publisher_api::{PublishOptions, PublishReport, publish_changes};
-use blindlist_cluster::{ClusterError, LocalCluster, StoreDirectories};
+use anyhow::{Result, bail};
+use blindlist_cluster::publisher_api::{PublicationResult, RequestHeader, send_publication};
+use blindlist_cluster::{LocalCluster, StoreDirectories};
 use blindlist_feed::{FileSummary, ImportMode, SkippedEntry};
-use blindlist_protocol::{Trust, TrustAnchors};
+use blindlist_sources::HoldCause;
 use blindlist_table::Change;
 use serde::Serialize;
 
-use crate::import::{ImportArguments, import_with_progress};
-use crate::output::{print_json, print_progress};
+use super::publisher_client::{PublisherClient, Summary, WriteArguments};
+use crate::import::{ImportArguments, MAX_SHOWN_ENTRIES, import_with_progress};
+use crate::output::{escape_text, print_json, print_progress};
 use crate::shrinkage::find_shrinkage;
 
-const AGENT_TIMEOUT: Duration = Duration::from_secs(10);
-
+/// The arguments of both commands.
 #[derive(clap::Args)]
-struct PublisherArguments {
-    /// The cluster directory
-    #[arg(long, required_unless_present = "config")]
-    dir: Option<PathBuf>,
-    /// The configuration file of a publisher on this machine, instead of --dir
-    #[arg(long, value_name = "FILE", conflicts_with = "dir")]
-    config: Option<PathBuf>,
-    /// Report the effect without writing a version
+struct CommonArguments {
+    #[command(flatten)]
+    write: WriteArguments,
+    /// List entries that cover the whole of a popular site, such as google.com/, instead of leaving them out
     #[arg(long)]
-    dry_run: bool,
-    /// The longest wait for the version to be saved
-    #[arg(long, value_name = "SECONDS", default_value_t = 1800, value_parser = clap::value_parser!(u64).range(1..1 << 32))]
-    timeout: u64,
+    allow_popular_sites: bool,
 }
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
-    publisher: PublisherArguments,
+    common: CommonArguments,
     /// Apply the files as changes instead of replacing the list
     #[arg(long)]
     update: bool,
     /// Accept an update file without entries
     #[arg(long, requires = "update")]
     allow_empty: bool,
-    /// With --config, accept a list that has under half the records of the saved one
+    /// Accept a list that has under half the records of the saved one
     #[arg(long, conflicts_with = "update")]
     allow_shrink: bool,
     #[command(flatten)]
@@ -58,7 +49,7 @@ pub struct Arguments {
 #[derive(clap::Args)]
 pub struct RollbackArguments {
     #[command(flatten)]
-    publisher: PublisherArguments,
+    common: CommonArguments,
     /// The saved version whose contents the new version gets
     #[arg(long, value_name = "N")]
     to: u64,
@@ -67,94 +58,64 @@ pub struct RollbackArguments {
     store_directory: Option<PathBuf>,
 }
 
-/// The fields that both commands print.
-#[derive(Serialize)]
-struct Summary {
-    #[serde(flatten)]
-    report: PublishReport,
-    dry_run: bool,
-}
-
 #[derive(Serialize)]
 struct ImportSummary<'a> {
     #[serde(flatten)]
-    summary: Summary,
+    summary: Summary<PublicationResult>,
     skipped: u64,
     duplicates: u64,
     files: &'a [FileSummary],
     skipped_entries: &'a [SkippedEntry],
 }
 
-impl PublisherArguments {
-    /// Returns the publisher's socket and what it trusts.
-    fn find_publisher(&self) -> Result<(PathBuf, Trust)> {
-        let path = match &self.dir {
-            Some(directory) => {
-                LocalCluster::open(directory).map(|cluster| cluster.get_config_path(cluster.find_publisher()))?
-            }
-            None => self.config.clone().context("expected --dir or --config")?,
-        };
-        let file = NodeFile::read(&path)?;
-        let section = file.publisher.with_context(|| format!("{} lacks the [publisher] section", path.display()))?;
-        Ok((section.api_socket, Trust::new(&read_toml::<TrustAnchors>(&file.trust_file)?)?))
-    }
-
-    /// Refuses a much shorter list at a deployment's publisher, which has no store from which to undo it.
-    fn check_shrinkage(&self, socket: &Path, record_count: usize) -> Result<()> {
-        let options = PublishOptions { replace: false, dry_run: true, timeout: Duration::from_secs(self.timeout) };
-        print_progress("waiting for the publisher to report the size of the saved list");
-        let saved = publish_changes(socket, &[], options)?;
-        let Some(shrinkage) = find_shrinkage(saved.record_count, record_count) else { return Ok(()) };
-        ensure!(
-            self.dir.is_some(),
-            "{shrinkage}; pass --update if they are changes, or --allow-shrink if they are whole"
-        );
-        print_progress(format_args!("warning: {shrinkage}; `rollback --to {}` restores that", saved.version));
-        Ok(())
-    }
-
-    fn submit_changes(&self, socket: &Path, trust: &Trust, changes: &[Change], replace: bool) -> Result<Summary> {
-        let options = PublishOptions { replace, dry_run: self.dry_run, timeout: Duration::from_secs(self.timeout) };
-        if !self.dry_run {
-            print_progress(format_args!(
-                "publishing {} entries: waiting until {} s after the previous version (min_version_interval_ms), \
-                 and then for both operators to save them. Ctrl-C may not withdraw them",
-                changes.len(),
-                f64::from(trust.generation().min_version_interval_ms) / 1000.0
-            ));
+impl CommonArguments {
+    /// Publishes `changes` in the mode of `header`, and names the additions that the publisher leaves out.
+    fn submit_changes(
+        &self,
+        client: &PublisherClient,
+        header: RequestHeader,
+        changes: &[Change],
+    ) -> Result<Summary<PublicationResult>> {
+        let header =
+            RequestHeader { dry_run: self.write.dry_run, hold_popular_sites: !self.allow_popular_sites, ..header };
+        let send = || send_publication(&client.socket, header, changes, client.timeout);
+        let summary = client.write_version(header.dry_run, send, |result| result.report.version)?;
+        let blocked = &summary.result.blocked;
+        let held = blocked.held.iter().map(|held| match held.cause {
+            HoldCause::PopularSite => format!("{held}; pass --allow-popular-sites to list it"),
+            HoldCause::CoversAllowlisted(_) => held.to_string(),
+        });
+        let allowlisted = blocked.allowlisted.iter().map(|expression| format!("{expression} is on the allowlist"));
+        for cause in held.chain(allowlisted).take(MAX_SHOWN_ENTRIES) {
+            print_progress(format_args!("warning: not listed: {}", escape_text(&cause)));
         }
-        let report = publish_changes(socket, changes, options)?;
-        if let Some(directory) = self.dir.as_deref().filter(|_| !self.dry_run) {
-            wait_for_agent(directory, trust, report.version);
-        }
-        Ok(Summary { report, dry_run: self.dry_run })
+        Ok(summary)
     }
 }
 
-/// Lets a check that follows the command see `version`, which is saved either way.
-fn wait_for_agent(directory: &Path, trust: &Trust, version: u64) {
-    let wait = |cluster: LocalCluster| cluster.wait_for_agent_version(version, AGENT_TIMEOUT);
-    let cause = match LocalCluster::open(directory).and_then(wait) {
-        Ok(()) => return,
-        Err(ClusterError::Timeout { .. }) => {
-            format!("clients adopt it within {} s (freshness_ms)", trust.generation().freshness_ms / 1000)
-        }
-        Err(error) => error.to_string(),
-    };
-    print_progress(format_args!("version {version} is saved, but checks do not use it yet: {cause}"));
+/// Refuses a list that is much shorter than the saved one.
+fn check_shrinkage(client: &PublisherClient, record_count: usize) -> Result<()> {
+    print_progress("waiting for the publisher to report the size of the saved list");
+    let header = RequestHeader { dry_run: true, ..RequestHeader::default() };
+    let saved = send_publication(&client.socket, header, &[], client.timeout)?.report;
+    if let Some(shrinkage) = find_shrinkage(saved.record_count, record_count) {
+        bail!("{shrinkage}; pass --update if they are changes, or --allow-shrink if they are whole");
+    }
+    Ok(())
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let (socket, trust) = arguments.publisher.find_publisher()?;
+    let client = arguments.common.write.publisher.find_publisher()?;
     let mode = if arguments.update { ImportMode::Update } else { ImportMode::Replace };
-    let mut options = arguments.import.create_options(mode, trust.generation().max_records);
+    let mut options = arguments.import.create_options(mode, client.trust.generation().max_records);
     options.allow_empty_update = arguments.allow_empty;
     let import = import_with_progress(&arguments.files, &options)?;
-    if !arguments.update && !arguments.allow_shrink && !arguments.publisher.dry_run {
-        arguments.publisher.check_shrinkage(&socket, import.changes.len())?;
+    if !arguments.update && !arguments.allow_shrink && !arguments.common.write.dry_run {
+        check_shrinkage(&client, import.changes.len())?;
     }
+    let header = RequestHeader { replace: !arguments.update, ..RequestHeader::default() };
     print_json(&ImportSummary {
-        summary: arguments.publisher.submit_changes(&socket, &trust, &import.changes, !arguments.update)?,
+        summary: arguments.common.submit_changes(&client, header, &import.changes)?,
         skipped: import.skipped_count,
         duplicates: import.duplicate_count,
         files: &import.files,
@@ -164,14 +125,16 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 }
 
 pub fn run_rollback(arguments: RollbackArguments) -> Result<ExitCode> {
-    let (socket, trust) = arguments.publisher.find_publisher()?;
-    let stores = match (arguments.store_directory, &arguments.publisher.dir) {
+    let publisher = &arguments.common.write.publisher;
+    let client = publisher.find_publisher()?;
+    let stores = match (arguments.store_directory, &publisher.dir) {
         (None, Some(directory)) => LocalCluster::open(directory)?.get_store_directories(None)?,
-        (directory, _) => StoreDirectories { paths: Vec::from_iter(directory), trust: trust.clone() },
+        (directory, _) => StoreDirectories { paths: Vec::from_iter(directory), trust: client.trust.clone() },
     };
     let table = stores.read_version(Some(arguments.to))?;
     let changes: Vec<_> = table.iter_records().map(Change::Upsert).collect();
     drop(table);
-    print_json(&arguments.publisher.submit_changes(&socket, &trust, &changes, true)?)?;
+    let header = RequestHeader { replace: true, rollback: true, ..RequestHeader::default() };
+    print_json(&arguments.common.submit_changes(&client, header, &changes)?)?;
     Ok(ExitCode::SUCCESS)
 }

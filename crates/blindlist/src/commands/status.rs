@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use blindlist_cluster::management::{StatusReport, fetch_status};
+use blindlist_cluster::publisher_api::FeedsReport;
 use blindlist_cluster::site::Site;
 use blindlist_cluster::{LocalCluster, ProcessName, RestartChecker};
 use blindlist_protocol::{DeploymentSpec, NodeId};
 use blindlist_runtime::read_clock;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::selection::NodeSelection;
 use crate::output::{escape_text, print_json, print_line};
@@ -174,5 +175,8 @@ fn describe_details(report: &StatusReport) -> Vec<String> {
             .map(|time| format!("key valid {} d", time.saturating_sub(now) / (24 * 3600))),
         report.details["release"].as_str().map(|release| format!("release {release}")),
     ];
-    notes.into_iter().flatten().collect()
+    let sources = FeedsReport::deserialize(&report.details["sources"]).unwrap_or_default();
+    let held_note =
+        sources.held_entries.first().map(|first| format!("{} held entries ({first})", sources.held_entries.len()));
+    notes.into_iter().flatten().chain(sources.describe_faults()).chain(held_note).collect()
 }

@@ -1,111 +1,211 @@
-//! Publication of a watched feed directory.
+//! Keeps each feed's entries equal to its file in the watched directory, and reports the feeds for which it cannot.
 
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
-use anyhow::{Context, Result, bail, ensure};
-use blindlist_cluster::durable_file::{PUBLIC_MODE, replace_file};
-use blindlist_cluster::publisher_api::{PublishReport, Response};
-use blindlist_feed::{ImportOptions, import_files};
-use blindlist_server::Publication;
+use blindlist_cluster::publisher_api::{FEED_DIRECTORY_NAME, FeedReport, FeedsReport, PublishReport};
+use blindlist_runtime::read_clock;
+use blindlist_sources::{FeedAction, FeedBatch, FeedState};
 
-use super::submitter::Submitter;
+use super::feed_files::{FeedDirectory, FeedFile};
+use super::list_editor::{EditContext, ListEditor};
+use super::submitter::Failure;
 use crate::output::escape_text;
-use crate::shrinkage::find_shrinkage;
 
-/// A file must be unchanged for this long before it is read: a prefix of a plain list is a valid list.
-const SETTLING_TIME: Duration = Duration::from_secs(2);
-/// The extensions that download tools give to incomplete files.
-const TEMPORARY_EXTENSIONS: [&str; 4] = ["tmp", "part", "partial", "crdownload"];
-const MAX_LOGGED_ENTRIES: usize = 20;
-const STATE_FILE_NAME: &str = "published-feeds";
-const STATE_FILE_MAGIC: &str = "blindlist published feeds 1\n";
+/// A file must be unchanged for this long before it is used: a prefix of a plain list is a valid list.
+const DEBOUNCE_INTERVAL: Duration = Duration::from_secs(2);
+const MISSING_FAULT: &str = "missing: its entries stay until the file returns or `feeds accept` removes them";
+const OUTDATED_FAULT: &str = "outdated: the file is older than the published one; update it or run `feeds accept`";
 
-/// The path of each feed file, with its inode, size and change time.
-type Listing = Vec<(PathBuf, u64, u64, (i64, i64))>;
+/// The text of each feed's fault, by name.
+type Faults = BTreeMap<String, String>;
 
-/// Keeps the list equal to the union of the files in a directory.
+/// What this process has learned from the files.
+#[derive(Default)]
+struct FileHistory {
+    /// The last file of each feed that is not worth parsing again, and its fault.
+    rejections: BTreeMap<String, (FeedFile, String)>,
+    /// The feeds whose file has been at least as new as the published one. The others may be a standby's old copies.
+    current_feeds: BTreeSet<String>,
+}
+
 pub(super) struct FeedWatcher {
-    pub directory: PathBuf,
-    pub options: ImportOptions,
-    /// The publisher's data directory.
-    pub data_directory: PathBuf,
-    pub submitter: Submitter,
+    directory: FeedDirectory,
+    editor: ListEditor,
+    /// Locked from reading the state of the feeds until it is changed.
+    history: Mutex<FileHistory>,
+    /// The faults of the last poll that the saved version does not show.
+    file_faults: Mutex<Faults>,
+    report: Mutex<FeedsReport>,
+}
+
+fn lock_state<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn describe_shrinkage(feed: &FeedState) -> Option<String> {
+    let (peak_count, entry_count) = (feed.shrinkage?.peak_count, feed.file.entry_count);
+    Some(format!(
+        "shrunk: {entry_count} entries after {peak_count}; it removes none until it recovers or `feeds accept` is run"
+    ))
 }
 
 impl FeedWatcher {
-    /// Publishes the files once per `interval` if they have changed.
+    pub fn new(directory: FeedDirectory, editor: ListEditor) -> Self {
+        let feeds = BTreeMap::from([(FEED_DIRECTORY_NAME.to_owned(), FeedReport::default())]);
+        let report = Mutex::new(FeedsReport { feeds, held_entries: Vec::new() });
+        Self { directory, editor, history: Mutex::default(), file_faults: Mutex::default(), report }
+    }
+
+    /// Publishes the changed files once per `interval`.
     pub fn watch_directory(&self, interval: Duration) {
-        // Read from disk, so that a restart does not undo a `rollback` by publishing the same files again.
-        let mut published = fs::read_to_string(self.data_directory.join(STATE_FILE_NAME)).unwrap_or_default();
         loop {
             let start = Instant::now();
-            if let Err(error) = self.publish_if_changed(&mut published) {
-                tracing::warn!("feed directory {}: {error:#}", self.directory.display());
+            if let Err(failure) = self.poll_directory() {
+                lock_state(&self.file_faults).insert(FEED_DIRECTORY_NAME.into(), format!("refused: {failure}"));
+            }
+            if let Err(failure) = self.refresh_report() {
+                tracing::warn!("cannot read the state of the feeds: {failure}");
             }
             std::thread::sleep(interval.saturating_sub(start.elapsed()));
         }
     }
 
-    /// `published` describes the input of the last publication. It is compared and never parsed.
-    fn publish_if_changed(&self, published: &mut String) -> Result<()> {
-        let listing = list_feed_files(&self.directory)?;
-        let state = format!("{STATE_FILE_MAGIC}{} {listing:?}\n", self.options.allow_public_suffixes);
-        if state == *published {
-            return Ok(());
+    fn poll_directory(&self) -> Result<(), Failure> {
+        let mut history = lock_state(&self.history);
+        let feeds = self.editor.query_list(|sources| Ok(sources.get_feeds().clone()))?;
+        let files =
+            self.directory.list_files().map_err(|error| Failure::Refused(format!("feed_directory: {error}")))?;
+        let debounce_deadline = Instant::now() + DEBOUNCE_INTERVAL;
+        let missing_names = feeds.keys().filter(|name| !files.contains_key(*name));
+        let mut faults: Faults = missing_names.map(|name| (name.clone(), MISSING_FAULT.to_owned())).collect();
+        history.rejections.retain(|name, (rejected, _)| matches!(files.get(name), Some(Ok(file)) if file == rejected));
+        let mut batch = FeedBatch::default();
+        for (name, file) in files {
+            let result = match file {
+                Ok(file) => self.add_file(&mut batch, &mut history, &name, &file, feeds.get(&name), debounce_deadline),
+                Err(error) => Err(format!("refused: {error}")),
+            };
+            faults.extend(result.err().map(|fault| (name, fault)));
         }
-        self.publish_files(&listing).context("not published")?;
-        *published = state;
-        replace_file(&self.data_directory.join(STATE_FILE_NAME), published.as_bytes(), PUBLIC_MODE)
-            .with_context(|| format!("cannot write {STATE_FILE_NAME}"))
-    }
-
-    fn publish_files(&self, listing: &Listing) -> Result<()> {
-        ensure!(!listing.is_empty(), "it has no feed files");
-        std::thread::sleep(SETTLING_TIME);
-        let paths: Vec<_> = listing.iter().map(|file| file.0.clone()).collect();
-        let import = import_files(&paths, &self.options, &|_| {})?;
-        ensure!(list_feed_files(&self.directory)? == *listing, "a file is being written");
-        for entry in import.skipped.iter().take(MAX_LOGGED_ENTRIES) {
-            tracing::warn!("skipped {}", escape_text(&entry.to_string()));
+        if !batch.is_empty() {
+            let (_, refusals) = self.publish_batch(batch, EditContext { dry_run: false, is_current: &|| true })?;
+            faults.extend(refusals.into_iter().map(|(name, cause)| (name, format!("refused: {cause}"))));
         }
-        let saved = self.submit_publication(Publication { changes: Vec::new(), replace: false, dry_run: true })?;
-        let shrinkage = find_shrinkage(saved.record_count, import.changes.len());
-        if let Some(shrinkage) = &shrinkage {
-            tracing::warn!("{shrinkage}, so nothing is removed; run `publish --allow-shrink` if they are whole");
-        }
-        let publication = Publication { changes: import.changes, replace: shrinkage.is_none(), dry_run: false };
-        let report = self.submit_publication(publication)?;
-        tracing::info!("published the feed directory: {report:?}, skipped {}", import.skipped_count);
+        *lock_state(&self.file_faults) = faults;
         Ok(())
     }
 
-    fn submit_publication(&self, publication: Publication) -> Result<PublishReport> {
-        match self.submitter.submit_publication(publication, || true) {
-            Response::Completed(report) => Ok(report),
-            Response::Refused(reason) | Response::Unavailable(reason) => bail!(reason),
+    /// Adds `file` to `batch` if it differs from that of the published `feed`, or returns its fault.
+    fn add_file(
+        &self,
+        batch: &mut FeedBatch,
+        history: &mut FileHistory,
+        name: &str,
+        file: &FeedFile,
+        feed: Option<&FeedState>,
+        debounce_deadline: Instant,
+    ) -> Result<(), String> {
+        if feed.is_some_and(|feed| feed.file.fingerprint == self.directory.compute_fingerprint(file)) {
+            history.current_feeds.insert(name.to_owned());
+            return Ok(());
         }
+        if let Some((_, fault)) = history.rejections.get(name) {
+            return Err(fault.clone());
+        }
+        let mut reject_file = |fault: String, is_permanent: bool| {
+            history.rejections.extend(is_permanent.then(|| (name.to_owned(), (file.clone(), fault.clone()))));
+            fault
+        };
+        std::thread::sleep(debounce_deadline.saturating_duration_since(Instant::now()));
+        let result = self.directory.import_file(file);
+        let (version, changes) =
+            result.map_err(|refusal| reject_file(format!("refused: {}", refusal.cause), refusal.is_permanent))?;
+        match feed.map(|feed| &feed.file) {
+            Some(published) if published.content_digest == version.content_digest => {
+                batch.add_feed(name.to_owned(), FeedAction::Touch(version), &[]);
+            }
+            Some(published)
+                if version.modification_time < published.modification_time && !history.current_feeds.contains(name) =>
+            {
+                return Err(reject_file(OUTDATED_FAULT.to_owned(), true));
+            }
+            None if self.directory.is_published_in_format_1(file) => {
+                batch.add_feed(name.to_owned(), FeedAction::Adopt(version), &changes);
+            }
+            _ => batch.add_feed(name.to_owned(), FeedAction::Import(version), &changes),
+        }
+        history.current_feeds.insert(name.to_owned());
+        Ok(())
     }
-}
 
-fn list_feed_files(directory: &Path) -> io::Result<Listing> {
-    let mut listing = Listing::new();
-    for entry in fs::read_dir(directory)? {
-        let entry = entry?;
-        let path = entry.path();
-        let is_temporary =
-            path.extension().is_some_and(|extension| TEMPORARY_EXTENSIONS.iter().any(|name| extension == *name));
-        if is_temporary || entry.file_name().as_bytes().starts_with(b".") {
-            continue;
+    /// Also returns the feeds that exceed a limit of the list, with the cause.
+    fn publish_batch(&self, batch: FeedBatch, context: EditContext<'_>) -> Result<(PublishReport, Faults), Failure> {
+        let result =
+            self.editor.edit_list(context, move |sources| sources.update_feeds(&batch, read_clock().unix_seconds))?;
+        if !context.dry_run {
+            tracing::info!("published the feed directory: {:?}", result.0);
         }
-        let metadata = path.metadata()?;
-        if metadata.is_file() {
-            listing.push((path, metadata.ino(), metadata.len(), (metadata.ctime(), metadata.ctime_nsec())));
+        Ok(result)
+    }
+
+    /// Makes the present file of the feed `name` its contents, or removes the feed if it has no file.
+    pub fn accept_feed(&self, name: &str, context: EditContext<'_>) -> Result<PublishReport, Failure> {
+        let _history = lock_state(&self.history);
+        let refuse = |cause: String| Failure::Refused(format!("feed {name}: {cause}"));
+        let feeds = self.editor.query_list(|sources| Ok(sources.get_feeds().clone()))?;
+        let file = self.directory.list_files().and_then(|mut files| files.remove(name).transpose());
+        let mut batch = FeedBatch::default();
+        match file.map_err(|error| refuse(error.to_string()))? {
+            Some(file) => {
+                std::thread::sleep(DEBOUNCE_INTERVAL);
+                let (version, changes) = self.directory.import_file(&file).map_err(|refusal| refuse(refusal.cause))?;
+                batch.add_feed(name.to_owned(), FeedAction::Accept(version), &changes);
+            }
+            None if feeds.contains_key(name) => batch.add_feed(name.to_owned(), FeedAction::Remove, &[]),
+            None => return Err(refuse(format!("no such feed; the feeds are {:?}", Vec::from_iter(feeds.keys())))),
+        }
+        let (report, mut refusals) = self.publish_batch(batch, context)?;
+        refusals.remove(name).map_or(Ok(()), |cause| Err(refuse(cause)))?;
+        if !context.dry_run {
+            lock_state(&self.file_faults).remove(name);
+            self.refresh_report()?;
+        }
+        Ok(report)
+    }
+
+    /// Returns the report of the last refresh.
+    pub fn get_report(&self) -> FeedsReport {
+        lock_state(&self.report).clone()
+    }
+
+    /// Follows a manual change, which may have ended a hold. If this fails, the next poll does it.
+    pub fn refresh_held_entries(&self) {
+        if !lock_state(&self.report).held_entries.is_empty() {
+            let _ = self.refresh_report();
         }
     }
-    listing.sort();
-    Ok(listing)
+
+    /// Rebuilds the report from the saved version, and logs the new faults and holds.
+    pub fn refresh_report(&self) -> Result<(), Failure> {
+        let (feeds, held_entries) =
+            self.editor.query_list(|sources| Ok((sources.get_feeds().clone(), sources.list_held_entries())))?;
+        let create_report = |(name, feed): (String, FeedState)| {
+            (name, FeedReport { entry_count: feed.file.entry_count, fault: describe_shrinkage(&feed) })
+        };
+        let mut report = FeedsReport { feeds: feeds.into_iter().map(create_report).collect(), held_entries };
+        report.feeds.entry(FEED_DIRECTORY_NAME.into()).or_default();
+        for (name, fault) in lock_state(&self.file_faults).iter() {
+            report.feeds.entry(name.clone()).or_default().fault = Some(fault.clone());
+        }
+        let list_warnings = |report: &FeedsReport| -> BTreeSet<_> {
+            report.describe_faults().chain(report.held_entries.iter().map(|held| format!("held: {held}"))).collect()
+        };
+        let previous = std::mem::replace(&mut *lock_state(&self.report), report.clone());
+        for warning in list_warnings(&report).difference(&list_warnings(&previous)) {
+            tracing::warn!("{}", escape_text(warning));
+        }
+        Ok(())
+    }
 }

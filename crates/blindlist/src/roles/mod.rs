@@ -1,12 +1,18 @@
 //! The server roles as foreground processes.
 
+// The link thread may run at real-time priority, where a channel's spinning starves the thread that it waits for.
+#![deny(clippy::disallowed_methods)]
+
+mod feed_files;
 mod feed_watcher;
+mod list_editor;
 mod operator;
 mod publisher;
+mod publisher_requests;
 mod submitter;
 
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -57,12 +63,15 @@ trait ManagedNode: Node {
     fn apply_config(&mut self, config: &NodeConfig, now: Now) -> Result<()>;
 }
 
+/// The validated configuration that the link thread has yet to apply.
+type NewConfig = Arc<Mutex<Option<NodeConfig>>>;
+
 /// A process between reading its configuration and running its node.
 struct NodeProcess {
     loaded: LoadedNode,
     trust: Trust,
     service: Service,
-    new_configs: mpsc::Receiver<NodeConfig>,
+    new_config: NewConfig,
 }
 
 impl NodeProcess {
@@ -84,12 +93,22 @@ impl NodeProcess {
             random: Box::new(OsRandom),
         };
         // Before the node reads its data: without a handler, a `SIGHUP` would end the process.
-        let new_configs = watch_config(&service, arguments.config, loaded.clone())?;
-        Ok((Self { loaded, trust, service, new_configs }, resources))
+        let new_config = watch_config(&service, arguments.config, loaded.clone())?;
+        Ok((Self { loaded, trust, service, new_config }, resources))
     }
 
     /// Runs `node` until a signal stops it.
-    fn run<N: ManagedNode>(self, mut node: N, mut between_steps: impl FnMut(&mut N)) -> Result<()> {
+    fn run<N: ManagedNode>(self, node: N) -> Result<()> {
+        self.run_with_hooks(node, |_| {}, |_| {})
+    }
+
+    /// Like [`run`](Self::run). The link thread calls `between_steps`, and each status request `extend_details`.
+    fn run_with_hooks<N: ManagedNode>(
+        self,
+        mut node: N,
+        mut between_steps: impl FnMut(&mut N),
+        extend_details: impl Fn(&mut serde_json::Value) + Send + Sync + 'static,
+    ) -> Result<()> {
         let snapshot = Arc::new(Mutex::new(Arc::new((read_clock().time, node.create_snapshot(read_clock())))));
         let shared_snapshot = Arc::clone(&snapshot);
         let delegation_not_after = self.loaded.secret.delegation.get_unverified().not_after;
@@ -103,6 +122,7 @@ impl NodeProcess {
             details["delegation_not_after"] = delegation_not_after.into();
             details["generation"] = generation.number.into();
             details["max_records"] = generation.max_records.into();
+            extend_details(&mut details);
             (health, details)
         };
         self.service.serve_management(self.loaded.file.management_address, Box::new(get_status))?;
@@ -114,7 +134,7 @@ impl NodeProcess {
                 return;
             }
             next_snapshot_time = now.time + SNAPSHOT_INTERVAL;
-            if let Ok(config) = self.new_configs.try_recv() {
+            if let Some(config) = self.new_config.try_lock().ok().and_then(|mut config| config.take()) {
                 log_reload_result(node.apply_config(&config, now));
             }
             if let Ok(mut snapshot) = snapshot.try_lock() {
@@ -125,17 +145,19 @@ impl NodeProcess {
 }
 
 /// Reads and validates the configuration at `path` after each `SIGHUP`.
-fn watch_config(service: &Service, path: PathBuf, loaded: LoadedNode) -> Result<mpsc::Receiver<NodeConfig>> {
-    let (sender, receiver) = mpsc::channel();
+fn watch_config(service: &Service, path: PathBuf, loaded: LoadedNode) -> Result<NewConfig> {
+    let new_config = NewConfig::default();
+    let output = Arc::clone(&new_config);
     let LoadedNode { config: initial, secret, .. } = loaded;
     let load_config = move || -> Result<()> {
         let config = NodeFile::load(&path)?.config;
         config.validate(secret.get_node().role, &secret, read_clock().unix_seconds)?;
         initial.check_reload(&config)?;
-        Ok(sender.send(config)?)
+        *output.lock().expect("the lock is held only to move a configuration") = Some(config);
+        Ok(())
     };
     service.handle_reload(move || load_config().unwrap_or_else(|error| log_reload_result(Err(error))))?;
-    Ok(receiver)
+    Ok(new_config)
 }
 
 fn log_reload_result(result: Result<()>) {

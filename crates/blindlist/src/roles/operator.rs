@@ -41,7 +41,7 @@ pub fn run_worker(arguments: WorkerArguments) -> Result<()> {
         (config.trust.generation.get_unverified().clone(), config.get_topology()?.settings.clone());
     let cpu_count = thread_count.min(count_cpus());
     std::thread::spawn(move || report_scan_shortfall(&generation, &settings, backend, cpu_count));
-    process.run(worker, |_| {})
+    process.run(worker)
 }
 
 impl ManagedNode for Worker {
@@ -63,7 +63,7 @@ impl ManagedNode for Worker {
 pub fn run_frontend(arguments: NodeArguments) -> Result<()> {
     let (process, resources) = NodeProcess::open(arguments, Role::Frontend)?;
     let frontend = Frontend::new(&process.loaded.config, process.loaded.secret.clone(), resources, read_clock())?;
-    process.run(frontend, |_| {})
+    process.run(frontend)
 }
 
 impl ManagedNode for Frontend {
@@ -86,7 +86,7 @@ impl ManagedNode for Frontend {
 pub fn run_store(arguments: NodeArguments) -> Result<()> {
     let (process, resources) = NodeProcess::open(arguments, Role::Store)?;
     let store = Store::new(&process.loaded.config, process.loaded.secret.clone(), resources, read_clock())?;
-    process.run(store, |_| {})
+    process.run(store)
 }
 
 impl ManagedNode for Store {

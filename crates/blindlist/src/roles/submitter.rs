@@ -1,51 +1,69 @@
-//! The channel from the publisher's API and feed threads to its link thread.
+//! The hand-over of requests from the publisher's API and feed threads to its link thread.
 
-use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::mem;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
-use blindlist_cluster::publisher_api::{PublishReport, Response};
-use blindlist_server::{Outcome, Publication, PublishError, Publisher};
+use blindlist_server::{Outcome, PublishError, Publisher, Request, RequestMode};
 
-type PublishResult = Result<Outcome, PublishError>;
+/// Setting the value wakes the waiting thread, and neither blocks nor spins.
+type ResultSlot = Arc<OnceLock<Result<Outcome, Failure>>>;
 
-/// Passes publications to the link thread, one at a time.
-#[derive(Clone)]
-pub(super) struct Submitter(Arc<Mutex<(mpsc::Sender<Publication>, mpsc::Receiver<PublishResult>)>>);
+/// Why a request has no result.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(super) enum Failure {
+    /// The list is unchanged.
+    #[error("{0}")]
+    Refused(String),
+    /// The request may be repeated.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl From<PublishError> for Failure {
+    fn from(error: PublishError) -> Self {
+        match error {
+            PublishError::Interrupted | PublishError::QueueFull { .. } => Self::Unavailable(error.to_string()),
+            _ => Self::Refused(error.to_string()),
+        }
+    }
+}
+
+/// Passes requests to the link thread: queries at once, and the others one at a time.
+#[derive(Default)]
+pub(super) struct Submitter {
+    /// The link thread only tries this lock.
+    queue: Arc<Mutex<Vec<(Request, ResultSlot)>>>,
+    /// Held until the result, so that a request whose sender disconnects before its turn has no effect.
+    turn: Mutex<()>,
+}
 
 impl Submitter {
     /// Also returns the function that the link thread calls between its steps.
-    pub fn new() -> (Self, impl Fn(&mut Publisher)) {
-        let ((publication_sender, publications), (outcome_sender, outcomes)) = (mpsc::channel(), mpsc::channel());
-        let exchange = move |publisher: &mut Publisher| {
-            // The receiver lasts as long as the API thread, which never ends.
-            if let Some((_, outcome)) = publisher.poll_outcome() {
-                let _ = outcome_sender.send(outcome);
+    pub fn new() -> (Self, impl FnMut(&mut Publisher)) {
+        let submitter = Self::default();
+        let (queue, mut pending) = (Arc::clone(&submitter.queue), Vec::new());
+        let exchange_requests = move |publisher: &mut Publisher| {
+            for (request, slot) in queue.try_lock().map(|mut queue| mem::take(&mut *queue)).unwrap_or_default() {
+                pending.push((publisher.submit_request(request), slot));
             }
-            if let Ok(publication) = publications.try_recv() {
-                publisher.submit_publication(publication);
+            while let Some((id, result)) = publisher.poll_outcome() {
+                if let Some((_, slot)) = pending.extract_if(.., |(pending_id, _)| *pending_id == id).next() {
+                    slot.get_or_init(|| Ok(result?));
+                }
             }
         };
-        (Self(Arc::new(Mutex::new((publication_sender, outcomes)))), exchange)
+        (submitter, exchange_requests)
     }
 
-    /// Waits for earlier publications and then for this one, unless `is_current` is false by its turn.
-    pub fn submit_publication(&self, publication: Publication, is_current: impl FnOnce() -> bool) -> Response {
-        let (sender, receiver) = &*self.0.lock().unwrap_or_else(PoisonError::into_inner);
+    /// Waits for the result of `request`, unless `is_current` is false by its turn.
+    pub fn submit_request(&self, request: Request, is_current: &dyn Fn() -> bool) -> Result<Outcome, Failure> {
+        let _turn =
+            (request.mode != RequestMode::Query).then(|| self.turn.lock().unwrap_or_else(PoisonError::into_inner));
         if !is_current() {
-            return Response::Unavailable("the request was withdrawn".into());
+            return Err(Failure::Unavailable("the request was withdrawn".into()));
         }
-        match sender.send(publication).ok().and_then(|()| receiver.recv().ok()) {
-            Some(Ok(outcome)) => Response::Completed(PublishReport {
-                version: outcome.version,
-                added: outcome.added,
-                changed: outcome.changed,
-                removed: outcome.removed,
-                record_count: outcome.record_count,
-            }),
-            Some(Err(error @ (PublishError::Interrupted | PublishError::QueueFull { .. }))) => {
-                Response::Unavailable(error.to_string())
-            }
-            Some(Err(error)) => Response::Refused(error.to_string()),
-            None => Response::Unavailable("it is stopping; the version may still be saved".into()),
-        }
+        let slot = ResultSlot::default();
+        self.queue.lock().unwrap_or_else(PoisonError::into_inner).push((request, Arc::clone(&slot)));
+        slot.wait().clone()
     }
 }

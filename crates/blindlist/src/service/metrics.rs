@@ -15,7 +15,7 @@ use prometheus_client::registry::Registry;
 use serde::Deserialize;
 use serde_json::Value;
 
-use self::Conversion::{Age, Divide, Label, LastValidity, Length, Margins, Number, Text};
+use self::Conversion::{Age, Divide, FeedFaults, Label, LastValidity, Length, Margins, Number, Text};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -36,6 +36,8 @@ enum Conversion {
     Label(&'static str),
     /// The constant 1, with the field's text as the value of this label.
     Text(&'static str),
+    /// One sample for each feed, which is 1 if it has a fault.
+    FeedFaults,
     /// A [`MarginHistogram`].
     Margins,
 }
@@ -69,6 +71,8 @@ const DEFINITIONS: &[Definition] = &[
     ("store_voter", Gauge, "/details/is_voter", Number, "1 if the store votes on new versions"),
     ("list_records", Gauge, "/details/record_count", Number, "The records of the newest saved version"),
     ("max_records", Gauge, "/details/max_records", Number, "The capacity of the generation's table"),
+    ("feed_fault", Gauge, "/details/sources/feeds", FeedFaults, "1 if the feed is missing, refused, shrunk or outdated"),
+    ("held_entries", Gauge, "/details/sources/held_entries", Length, "Entries of feeds that are not listed until a person accepts them"),
     ("damaged_files", Counter, "/details/damaged_file_count", Number, "Files that were missing, unreadable or corrupt"),
     ("disk_errors", Counter, "/details/disk_error_count", Number, "Failed disk operations"),
     ("skipped_ticks", Counter, "/details/skipped_tick_count", Number, "Ticks that were skipped because the process ran late"),
@@ -145,6 +149,13 @@ impl ReportCollector {
             Label(label) => {
                 return field.as_object().ok_or(fmt::Error)?.iter().try_for_each(|(name, field)| {
                     self.encode_field(encoder.encode_family(&[(label, name.as_str())])?, metric_type, Number, field)
+                });
+            }
+            FeedFaults => {
+                return field.as_object().ok_or(fmt::Error)?.iter().try_for_each(|(name, feed)| {
+                    encoder
+                        .encode_family(&[("feed", name.as_str())])?
+                        .encode_gauge(&i64::from(!feed["fault"].is_null()))
                 });
             }
             Text(label) => {

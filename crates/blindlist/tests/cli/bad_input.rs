@@ -84,7 +84,7 @@ fn root_key_is_refused_inside_the_site_by_any_path_and_accepted_outside() {
 }
 
 #[test]
-fn shrunken_list_needs_confirmation_where_no_store_can_undo_it() {
+fn shrunken_list_needs_confirmation() {
     let fixture = Fixture::start_cluster("--synthetic 3000");
     fixture.write_file("cut.txt", "listed-0.example\n");
     let publish = |options: &str| {
@@ -97,7 +97,8 @@ fn shrunken_list_needs_confirmation_where_no_store_can_undo_it() {
     assert_eq!(publish("--allow-shrink").expect_exit_code(0).parse_lines()[0]["removed"], 2999);
 
     assert_eq!(fixture.run_json("rollback --to 1")["version"], 4);
-    assert!(fixture.run("publish cut.txt").expect_exit_code(0).stderr.contains("rollback --to 4"));
+    fixture.run("publish cut.txt").expect_error("under half of the 3000");
+    assert_eq!(fixture.run_json("publish --allow-shrink cut.txt")["version"], 5);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use blindlist_url::hash_expression;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
 
-use crate::harness::{Fixture, find_processes, run_command, wait_until};
+use crate::harness::{Fixture, find_processes, run_command};
 
 const LIST: &str = r#"{"url":"lure.example/","threat_type":"phishing","detail":"first \u001b[2J"}
 {"url":"shared.example/files/a.exe","threat_type":"malware","detail":"second"}
@@ -100,44 +100,6 @@ fn check_paces_long_input_streams_and_accepts_any_bytes() {
     let line = BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap().unwrap();
     assert_eq!(line, "not listed  example.org  (version 2)");
     assert_eq!(child.wait().unwrap().code(), Some(0));
-}
-
-#[test]
-fn feed_directory_replaces_the_list_unless_a_file_is_bad() {
-    let fixture = Fixture::new();
-    fixture.write_file("feeds/hosts.txt", "0.0.0.0 one.example\n");
-    fixture.write_file("feeds/download.part", "<html>");
-    fixture.run("cluster up --feed-directory feeds --set generation.publish_interval_ms=2000").expect_exit_code(0);
-    wait_until("the feed is listed", || fixture.check_urls("one.example") == ["listed"]);
-
-    fixture.write_file("feeds/error.txt", "<!DOCTYPE html><html><body>503</body></html>");
-    fixture.write_file("feeds/hosts.txt", "0.0.0.0 two.example\n");
-    let log_path = fixture.cluster_directory.join("logs/publisher-0.log");
-    wait_until("the bad file is reported", || std::fs::read_to_string(&log_path).unwrap().contains("error.txt"));
-    assert_eq!(fixture.check_urls("one.example two.example"), ["listed", "not_listed"]);
-
-    std::fs::remove_file(fixture.root.path().join("feeds/error.txt")).unwrap();
-    wait_until("the list is replaced", || fixture.check_urls("one.example two.example") == ["not_listed", "listed"]);
-}
-
-#[test]
-fn shrunken_feed_directory_removes_nothing_and_a_restart_keeps_a_rollback() {
-    let fixture = Fixture::new();
-    fixture.write_file("feeds/cut.txt", "one.example\n");
-    let options = "--synthetic 3000 --feed-directory feeds --set generation.publish_interval_ms=2000";
-    fixture.run(&format!("cluster up {options}")).expect_exit_code(0);
-    let state_path = fixture.cluster_directory.join("data/publisher-0/published-feeds");
-    wait_until("the feed is listed", || state_path.exists() && fixture.check_urls("one.example") == ["listed"]);
-    assert_eq!(fixture.check_urls("listed-7.example"), ["listed"]);
-
-    fixture.run("rollback --to 1").expect_exit_code(0);
-    fixture.run("cluster down publisher-0").expect_exit_code(0);
-    fixture.run("cluster start").expect_exit_code(0);
-    // Versions follow the watcher's interval, so by the third one it has looked at the directory and settled.
-    let get_version = || fixture.run_json("cluster status --json")["saved_version"].as_u64().unwrap();
-    let first_version = get_version();
-    wait_until("three more versions are saved", || get_version() >= first_version + 3);
-    assert_eq!(fixture.run("export").parse_lines().len(), 3000);
 }
 
 #[test]

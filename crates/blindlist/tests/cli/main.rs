@@ -3,6 +3,7 @@
 mod agent_memory;
 mod bad_input;
 mod faults;
+mod feeds;
 mod harness;
 mod idle_connections;
 mod lifecycle;

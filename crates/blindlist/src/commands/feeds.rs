@@ -1,0 +1,115 @@
+//! `feeds`: the state of the watched feeds, and the sources of entries.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use blindlist_cluster::publisher_api::{self, FEED_DIRECTORY_NAME, SourcesStatus};
+use blindlist_sources::{EntryCounts, EntrySources, HeldEntry, Override, UrlSources};
+
+use super::publisher_client::{PublisherArguments, WriteArguments};
+use crate::output::{escape_text, print_json, print_line};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show each feed and the held entries; exit code 1 if any needs a person
+    Status {
+        #[command(flatten)]
+        publisher: PublisherArguments,
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Show the entries that match URLs, and which feeds list them
+    Which {
+        #[command(flatten)]
+        publisher: PublisherArguments,
+        /// Print one JSON object per URL
+        #[arg(long)]
+        json: bool,
+        #[arg(required = true, value_name = "URL")]
+        urls: Vec<String>,
+    },
+    /// Accept a feed's shrunk or outdated file, or remove the entries of a feed whose file is missing
+    Accept {
+        #[command(flatten)]
+        write: WriteArguments,
+        /// The file name of the feed
+        feed: String,
+    },
+    /// List a held entry, which covers the whole of a popular site
+    AcceptEntry {
+        #[command(flatten)]
+        write: WriteArguments,
+        /// The entry, such as google.com/
+        url: String,
+    },
+    /// End the effects of rollbacks and replacements, and remove the entries that have no known source
+    Reset {
+        #[command(flatten)]
+        write: WriteArguments,
+    },
+}
+
+pub fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Status { publisher, json } => {
+            let status: SourcesStatus = publisher.run_query(&publisher_api::Command::GetStatus)?;
+            if json { print_json(&status) } else { print_status(&status) }?;
+            let is_ok = status.report.describe_faults().next().is_none() && status.report.held_entries.is_empty();
+            return Ok(u8::from(!is_ok).into());
+        }
+        Command::Which { publisher, json, urls } => {
+            let results: Vec<UrlSources> = publisher.run_query(&publisher_api::Command::FindSources { urls })?;
+            results.iter().try_for_each(|sources| if json { print_json(sources) } else { print_sources(sources) })
+        }
+        Command::Accept { write, feed } => {
+            write.run_command(|dry_run| publisher_api::Command::AcceptFeed { feed, dry_run })
+        }
+        Command::AcceptEntry { write, url } => {
+            write.run_command(|dry_run| publisher_api::Command::AcceptEntry { url, dry_run })
+        }
+        Command::Reset { write } => write.run_command(|dry_run| publisher_api::Command::Reset { dry_run }),
+    }?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_status(status: &SourcesStatus) -> Result<()> {
+    let print_row =
+        |name: &str, count: &str, state: &str| print_line(escape_text(&format!("{name:<30} {count:>10}  {state}")));
+    print_row("FEED", "ENTRIES", "STATE")?;
+    for (name, feed) in
+        status.report.feeds.iter().filter(|(name, feed)| *name != FEED_DIRECTORY_NAME || feed.fault.is_some())
+    {
+        print_row(name, &feed.entry_count.to_string(), feed.fault.as_deref().unwrap_or("ok"))?;
+    }
+    status.report.held_entries.iter().try_for_each(|held| print_line(format_args!("held: {held}")))?;
+    let EntryCounts { manual, deleted, temporary, unattributed, allowlisted } = status.entry_counts;
+    print_line(format_args!(
+        "other entries: {manual} published manually, {deleted} deleted manually, {allowlisted} allowlisted, \
+         {temporary} changed by a rollback or replacement, {unattributed} unattributed"
+    ))
+}
+
+fn print_sources(sources: &UrlSources) -> Result<()> {
+    let suffix = if sources.entries.is_empty() { ": no entry" } else { "" };
+    print_line(format_args!("{}{suffix}", escape_text(&sources.url)))?;
+    for entry in &sources.entries {
+        let state = if entry.is_listed { "LISTED" } else { "not listed" };
+        print_line(escape_text(&format!("  {state:<10}  {}  {}", entry.expression, describe_entry(entry))))?;
+    }
+    Ok(())
+}
+
+fn describe_entry(entry: &EntrySources) -> String {
+    let decision = entry.manual_override.map(|kind| match kind {
+        Override::Manual if entry.is_listed => "published manually",
+        Override::Manual => "deleted manually",
+        Override::Temporary => "changed by a rollback or replacement",
+    });
+    let held = entry.held.clone().map(|cause| HeldEntry { expression: entry.expression.clone(), cause });
+    let mut notes: Vec<_> =
+        entry.feeds.iter().map(|listing| format!("{} ({})", listing.feed, listing.threat_type)).collect();
+    notes.extend(decision.into_iter().chain(entry.is_allowlisted.then_some("allowlisted")).map(str::to_owned));
+    notes.extend(held.map(|held| format!("held: {held}")));
+    if notes.is_empty() { "unattributed".to_owned() } else { notes.join("; ") }
+}

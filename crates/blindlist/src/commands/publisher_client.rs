@@ -1,0 +1,125 @@
+//! What the commands that use the publisher's local API share.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use blindlist_cluster::config::{NodeFile, read_toml};
+use blindlist_cluster::publisher_api::{Command, PublishReport, send_command};
+use blindlist_cluster::{ClusterError, LocalCluster};
+use blindlist_protocol::{Trust, TrustAnchors};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::output::{print_json, print_progress};
+
+const AGENT_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct PublisherArguments {
+    /// The cluster directory
+    #[arg(long, required_unless_present = "config")]
+    pub dir: Option<PathBuf>,
+    /// The configuration file of a publisher on this machine, instead of --dir
+    #[arg(long, value_name = "FILE", conflicts_with = "dir")]
+    config: Option<PathBuf>,
+    /// The longest wait for the publisher
+    #[arg(long, value_name = "SECONDS", default_value_t = 1800, value_parser = clap::value_parser!(u64).range(1..1 << 32))]
+    timeout: u64,
+}
+
+/// The arguments of a command that writes a version.
+#[derive(clap::Args)]
+pub struct WriteArguments {
+    #[command(flatten)]
+    pub publisher: PublisherArguments,
+    /// Report the effect without writing a version
+    #[arg(long)]
+    pub dry_run: bool,
+}
+
+/// What a command that writes a version prints.
+#[derive(Serialize)]
+pub struct Summary<T> {
+    #[serde(flatten)]
+    pub result: T,
+    pub dry_run: bool,
+}
+
+/// A publisher on this machine.
+pub struct PublisherClient {
+    pub socket: PathBuf,
+    pub trust: Trust,
+    pub timeout: Duration,
+    cluster_directory: Option<PathBuf>,
+}
+
+impl PublisherArguments {
+    pub fn find_publisher(&self) -> Result<PublisherClient> {
+        let path = match &self.dir {
+            Some(directory) => {
+                LocalCluster::open(directory).map(|cluster| cluster.get_config_path(cluster.find_publisher()))?
+            }
+            None => self.config.clone().context("expected --dir or --config")?,
+        };
+        let file = NodeFile::read(&path)?;
+        let section = file.publisher.with_context(|| format!("{} lacks the [publisher] section", path.display()))?;
+        Ok(PublisherClient {
+            socket: section.api_socket,
+            trust: Trust::new(&read_toml::<TrustAnchors>(&file.trust_file)?)?,
+            timeout: Duration::from_secs(self.timeout),
+            cluster_directory: self.dir.clone(),
+        })
+    }
+
+    /// Returns the result of `command`, which writes no version.
+    pub fn run_query<T: DeserializeOwned>(&self, command: &Command) -> Result<T> {
+        let client = self.find_publisher()?;
+        Ok(send_command(&client.socket, command, client.timeout)?)
+    }
+}
+
+impl WriteArguments {
+    /// Runs the command that `create_command` returns for `dry_run`, and prints its effect.
+    pub fn run_command(&self, create_command: impl FnOnce(bool) -> Command) -> Result<()> {
+        let (client, dry_run) = (self.publisher.find_publisher()?, self.dry_run);
+        let send = || send_command::<PublishReport>(&client.socket, &create_command(dry_run), client.timeout);
+        print_json(&client.write_version(dry_run, send, |report| report.version)?)
+    }
+}
+
+impl PublisherClient {
+    /// Calls `send` with progress messages, and waits until a cluster's agent uses the new version.
+    pub fn write_version<T>(
+        &self,
+        dry_run: bool,
+        send: impl FnOnce() -> Result<T, ClusterError>,
+        get_version: impl FnOnce(&T) -> u64,
+    ) -> Result<Summary<T>> {
+        if !dry_run {
+            print_progress(format_args!(
+                "waiting until {} s after the previous version (min_version_interval_ms), \
+                 and then for both operators to save the changes. Ctrl-C may not withdraw them",
+                f64::from(self.trust.generation().min_version_interval_ms) / 1000.0
+            ));
+        }
+        let result = send()?;
+        if let Some(directory) = self.cluster_directory.as_deref().filter(|_| !dry_run) {
+            self.wait_for_agent(directory, get_version(&result));
+        }
+        Ok(Summary { result, dry_run })
+    }
+
+    /// Lets a check that follows the command see `version`, which is saved either way.
+    fn wait_for_agent(&self, directory: &Path, version: u64) {
+        let wait = |cluster: LocalCluster| cluster.wait_for_agent_version(version, AGENT_TIMEOUT);
+        let cause = match LocalCluster::open(directory).and_then(wait) {
+            Ok(()) => return,
+            Err(ClusterError::Timeout { .. }) => {
+                format!("clients adopt it within {} s (freshness_ms)", self.trust.generation().freshness_ms / 1000)
+            }
+            Err(error) => error.to_string(),
+        };
+        print_progress(format_args!("version {version} is saved, but checks do not use it yet: {cause}"));
+    }
+}

@@ -1,0 +1,121 @@
+//! The server of the publisher's local API.
+
+use std::io::{self, BufReader};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindlist_cluster::local_socket::write_message;
+use blindlist_cluster::publisher_api::{
+    Command, PublicationResult, PublishReport, Request, RequestHeader, Response, SourcesStatus, read_request,
+};
+use blindlist_runtime::lower_thread_priority;
+use blindlist_sources::{ManualMode, ManualOptions, SourceError, Sources, Update};
+use blindlist_table::Change;
+use rustix::event::{PollFd, PollFlags, Timespec};
+use serde_json::{Value, json};
+
+use super::feed_watcher::FeedWatcher;
+use super::list_editor::{EditContext, ListEditor};
+use super::submitter::Failure;
+use crate::service::{LocalConnection, UploadLimit};
+
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(super) struct RequestHandler {
+    pub uploads: UploadLimit,
+    pub editor: ListEditor,
+    pub watcher: Arc<FeedWatcher>,
+    pub has_feed_directory: bool,
+    pub max_change_count: u64,
+}
+
+impl RequestHandler {
+    pub fn serve_connection(&self, connection: &Arc<LocalConnection>) -> io::Result<()> {
+        let mut stream = &connection.socket;
+        lower_thread_priority();
+        stream.set_read_timeout(Some(READ_TIMEOUT))?;
+        let is_current = &|| !is_closed(stream);
+        let request = read_request(&mut BufReader::new(self.uploads.create_reader(connection)), self.max_change_count);
+        let _guard = connection.begin_request();
+        let result = match request {
+            Ok(Request::Publish(header, changes)) => self.publish_changes(header, changes, is_current),
+            Ok(Request::Command(command)) => self.run_command(command, is_current),
+            Err(error) => Err(Failure::Refused(format!("invalid request: {error}"))),
+        };
+        let response = match result {
+            Ok(value) => Response::Completed(value),
+            Err(Failure::Refused(reason)) => Response::Refused(reason),
+            Err(Failure::Unavailable(reason)) => Response::Unavailable(reason),
+        };
+        write_message(&mut stream, &response)
+    }
+
+    fn publish_changes(
+        &self,
+        header: RequestHeader,
+        changes: Vec<Change>,
+        is_current: &dyn Fn() -> bool,
+    ) -> Result<Value, Failure> {
+        let mode = match header {
+            RequestHeader { replace: false, .. } => ManualMode::Update,
+            RequestHeader { rollback: false, .. } => ManualMode::Replace,
+            RequestHeader { rollback: true, .. } => ManualMode::Rollback,
+        };
+        let has_feed_directory = self.has_feed_directory;
+        let options = ManualOptions { mode, hold_popular_sites: header.hold_popular_sites, has_feed_directory };
+        let context = EditContext { dry_run: header.dry_run, is_current };
+        let (report, blocked) =
+            self.editor.edit_list(context, move |sources| sources.publish_manually(changes, options))?;
+        self.watcher.refresh_held_entries();
+        Ok(json!(PublicationResult { report, blocked }))
+    }
+
+    fn run_command(&self, command: Command, is_current: &dyn Fn() -> bool) -> Result<Value, Failure> {
+        let create_context = |dry_run| EditContext { dry_run, is_current };
+        Ok(match command {
+            Command::Allow { urls, dry_run } => {
+                json!(self.edit_list(create_context(dry_run), move |sources| sources.allow_urls(&urls))?)
+            }
+            Command::Disallow { urls, dry_run } => {
+                json!(self.edit_list(create_context(dry_run), move |sources| sources.disallow_urls(&urls))?)
+            }
+            Command::AcceptEntry { url, dry_run } => {
+                json!(self.edit_list(create_context(dry_run), move |sources| sources.accept_entry(&url))?)
+            }
+            Command::AcceptFeed { feed, dry_run } => json!(self.watcher.accept_feed(&feed, create_context(dry_run))?),
+            Command::Reset { dry_run } => {
+                // The unattributed entries may be those of a feed that has never been imported.
+                if let Some(fault) = self.watcher.get_report().describe_faults().next() {
+                    return Err(Failure::Refused(format!("{fault}; resolve that first")));
+                }
+                json!(self.edit_list(create_context(dry_run), |sources| sources.reset_to_feeds())?)
+            }
+            Command::GetAllowlist => json!(self.editor.query_list(|sources| Ok(sources.list_allowlist()))?),
+            Command::GetStatus => {
+                let entry_counts = self.editor.query_list(|sources| sources.count_entries())?;
+                self.watcher.refresh_report()?;
+                json!(SourcesStatus { report: self.watcher.get_report(), entry_counts })
+            }
+            Command::FindSources { urls } => json!(self.editor.query_list(move |sources| {
+                urls.iter().map(|url| sources.find_sources(url)).collect::<Result<Vec<_>, _>>()
+            })?),
+        })
+    }
+
+    fn edit_list(
+        &self,
+        context: EditContext<'_>,
+        operation: impl FnOnce(&Sources<'_>) -> Result<Update, SourceError> + Send + 'static,
+    ) -> Result<PublishReport, Failure> {
+        let (report, ()) = self.editor.edit_list(context, |sources| Ok((operation(sources)?, ())))?;
+        self.watcher.refresh_held_entries();
+        Ok(report)
+    }
+}
+
+fn is_closed(stream: &UnixStream) -> bool {
+    let mut descriptors = [PollFd::new(stream, PollFlags::empty())];
+    rustix::event::poll(&mut descriptors, Some(&Timespec::default())).is_ok()
+        && descriptors[0].revents().contains(PollFlags::HUP)
+}

@@ -1,0 +1,263 @@
+//! The watched feed directory, the allowlist and provenance, on a running cluster.
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use blindlist_cluster::config::NodeFile;
+use serde_json::{Value, json};
+
+use crate::harness::{Fixture, wait_until};
+
+const OPTIONS: &str = "--feed-directory feeds --set generation.publish_interval_ms=1000";
+
+fn format_hosts(prefix: &str, indices: Range<usize>) -> String {
+    indices.map(|index| format!("{prefix}-{index}.example\n")).collect()
+}
+
+impl Fixture {
+    /// Starts a cluster that watches `feeds/`, and waits until it has imported `feeds`.
+    fn start_with_feeds(options: &str, feeds: &[(&str, &str)]) -> Self {
+        let fixture = Self::new();
+        feeds.iter().for_each(|(name, contents)| fixture.write_feed(name, contents));
+        fixture.run(&format!("cluster up {OPTIONS} {options}")).expect_exit_code(0);
+        wait_until("the feeds are imported", || {
+            let status = fixture.get_feeds_status();
+            feeds.iter().all(|(name, _)| status["feeds"][name]["entry_count"].as_u64() > Some(0))
+        });
+        fixture
+    }
+
+    fn get_feed_path(&self, name: &str) -> PathBuf {
+        self.root.path().join("feeds").join(name)
+    }
+
+    /// Replaces a feed atomically, as a download should.
+    fn write_feed(&self, name: &str, contents: &str) {
+        self.write_file("feeds/download.part", contents);
+        fs::rename(self.get_feed_path("download.part"), self.get_feed_path(name)).unwrap();
+    }
+
+    fn get_feeds_status(&self) -> Value {
+        self.run("feeds status --json").parse_lines().remove(0)
+    }
+
+    #[track_caller]
+    fn wait_for_fault(&self, feed: &str, expected: &str) {
+        wait_until(&format!("{feed} is {expected}"), || {
+            self.get_feeds_status()["feeds"][feed]["fault"].as_str().unwrap_or("ok").starts_with(expected)
+        });
+    }
+
+    /// Waits until the first of the `listed` URLs is listed, and then expects the result of every URL.
+    #[track_caller]
+    fn expect_results(&self, listed: &str, not_listed: &str) {
+        let first_url = listed.split(' ').next().unwrap();
+        wait_until(&format!("{first_url} is listed"), || self.check_urls(first_url) == ["listed"]);
+        for (urls, expected) in [(listed, "listed"), (not_listed, "not_listed")] {
+            assert_eq!(self.check_urls(urls), vec![expected; urls.split(' ').count()], "{urls}");
+        }
+    }
+
+    fn get_threat_type(&self, url: &str) -> Value {
+        self.run(&format!("check --json {url}")).parse_lines()[0]["matches"][0]["threat_type"].take()
+    }
+
+    fn get_publisher_config(&self, index: usize) -> PathBuf {
+        self.cluster_directory.join(format!("nodes/publisher-{index}/config.toml"))
+    }
+
+    fn fetch_publisher_metrics(&self) -> String {
+        let address = NodeFile::read(&self.get_publisher_config(0)).unwrap().management_address.unwrap();
+        let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+        agent.get(format!("http://{address}/metrics")).call().unwrap().body_mut().read_to_string().unwrap()
+    }
+
+    fn count_parses(&self, feed: &str) -> usize {
+        let log = fs::read_to_string(self.cluster_directory.join("logs/publisher-0.log")).unwrap();
+        log.lines().filter(|line| line.contains("parsed") && line.contains(feed)).count()
+    }
+}
+
+#[test]
+fn faulty_feeds_keep_their_entries_and_are_named_while_the_others_continue() {
+    let feeds = ["cut", "gone", "text", "page", "good"].map(|name| (format!("{name}.txt"), format_hosts(name, 0..100)));
+    let fixture = Fixture::start_with_feeds("", &feeds.each_ref().map(|(name, hosts)| (name.as_str(), hosts.as_str())));
+    fixture.run("feeds status").expect_exit_code(0);
+
+    fixture.write_feed("cut.txt", &(format_hosts("cut", 0..59) + "cut-new.example\n"));
+    fs::remove_file(fixture.get_feed_path("gone.txt")).unwrap();
+    fixture.write_feed(
+        "text.txt",
+        "Too many requests.\nThe limits of each plan are described at\nhttps://feed.example/plans\n",
+    );
+    fixture.write_feed("page.txt", "<!DOCTYPE html><html><body>503</body></html>");
+    fixture.write_feed("new \"page\".txt", "<!DOCTYPE html><html></html>");
+    fixture.write_file("feeds/ignored.part", "<html>");
+    fixture.write_feed("good.txt", &format_hosts("good", 10..101));
+    fixture.expect_results(
+        "good-100.example cut-new.example cut-99.example gone-99.example text-99.example page-99.example",
+        "good-0.example feed.example/plans",
+    );
+    let faults = [("cut.txt", "shrunk"), ("gone.txt", "missing"), ("text.txt", "refused"), ("page.txt", "refused")];
+    for (feed, fault) in faults {
+        fixture.wait_for_fault(feed, fault);
+        assert!(fixture.run("status").stdout.contains(&format!("feed {feed} is {fault}")));
+    }
+    let metrics = fixture.fetch_publisher_metrics();
+    let faulty: Vec<_> =
+        metrics.lines().filter(|line| line.starts_with("blindlist_feed_fault") && line.ends_with(" 1")).collect();
+    assert!(faulty.len() == 5 && faulty.concat().contains(r#"feed="new \"page\".txt""#), "{faulty:?}");
+    assert!(fixture.run("feeds status").expect_exit_code(1).stdout.contains("shrunk: 60 entries after 100"));
+    fixture.run("feeds reset").expect_error("resolve that first");
+    fixture.run("feeds accept page.txt").expect_error("HTML");
+    fixture.run("feeds accept unknown.txt").expect_error("no such feed");
+
+    assert_eq!(fixture.run_json("feeds accept --dry-run cut.txt")["removed"], 41);
+    assert_eq!(fixture.run_json("feeds accept cut.txt")["removed"], 41);
+    assert_eq!(fixture.run_json("feeds accept gone.txt")["removed"], 100);
+    fixture.write_feed("text.txt", &format_hosts("text", 1..101));
+    fixture.write_feed("page.txt", &format_hosts("page", 0..100));
+    fs::remove_file(fixture.get_feed_path("new \"page\".txt")).unwrap();
+    fixture.expect_results(
+        "text-100.example cut-0.example page-0.example",
+        "cut-99.example gone-0.example text-0.example",
+    );
+    wait_until("no feed has a fault", || fixture.run("feeds status").exit_code == Some(0));
+}
+
+#[test]
+fn decisions_of_a_person_outlast_feed_changes_and_restarts() {
+    let typed_feed = r#"{"url":"both.example/","threat_type":"malware"}"#;
+    let plain_feed = format_hosts("plain", 0..20) + "both.example\n";
+    let fixture = Fixture::start_with_feeds("", &[("a.jsonl", typed_feed), ("z.txt", &plain_feed)]);
+    fixture.expect_results("both.example", "manual.example");
+    assert_eq!(fixture.get_threat_type("both.example"), "malware");
+    let entry = fixture.run_json("feeds which --json https://www.both.example/page")["entries"][0].take();
+    let create_listing = |feed, threat_type| json!({ "feed": feed, "threat_type": threat_type, "detail": "" });
+    assert_eq!(entry["feeds"], json!([create_listing("a.jsonl", "malware"), create_listing("z.txt", "other")]));
+
+    fixture.run("allow plain-0.example/page").expect_error("below the listed entry plain-0.example/");
+    assert_eq!(fixture.run_json("allow https://plain-0.example/")["removed"], 1);
+    fixture.write_file(
+        "update.jsonl",
+        "{\"op\":\"delete\",\"url\":\"plain-1.example\"}\n{\"op\":\"upsert\",\"url\":\"manual.example\"}",
+    );
+    let good_version = fixture.run_json("publish --update update.jsonl")["version"].take();
+    fixture.write_file("relist.txt", "plain-0.example\n");
+    assert_eq!(fixture.run_json("publish --update relist.txt")["allowlisted"], json!(["plain-0.example/"]));
+    let plain_feed = plain_feed.replace("plain-2.", "wrong.");
+    fixture.write_feed("z.txt", &plain_feed);
+    fixture.expect_results("wrong.example manual.example", "plain-0.example plain-1.example plain-2.example");
+
+    fixture.run(&format!("rollback --to {good_version}")).expect_exit_code(0);
+    fixture.run("cluster down publisher-0").expect_exit_code(0);
+    fixture.run("cluster start").expect_exit_code(0);
+    fixture.write_feed("z.txt", &(plain_feed + "later.example\n"));
+    fixture.expect_results(
+        "later.example manual.example plain-2.example",
+        "plain-0.example plain-1.example wrong.example",
+    );
+    assert_eq!(fixture.count_parses("a.jsonl"), 1);
+    let provenance =
+        fixture.run("feeds which plain-0.example plain-1.example manual.example").expect_exit_code(0).stdout;
+    for expected in ["z.txt (other); allowlisted", "z.txt (other); deleted manually", "published manually"] {
+        assert!(provenance.contains(expected), "{provenance}");
+    }
+
+    assert_eq!(fixture.run("allow --list").expect_exit_code(0).stdout, "plain-0.example/\n");
+    fixture.run("allow --remove manual.example").expect_error("neither on the allowlist");
+    fixture.run("allow --remove plain-1.example").expect_exit_code(0);
+    fixture.run("feeds reset").expect_exit_code(0);
+    fixture.expect_results("wrong.example manual.example plain-1.example", "plain-0.example plain-2.example");
+}
+
+#[test]
+fn entry_that_covers_a_popular_site_is_held_until_it_is_accepted() {
+    let fixture =
+        Fixture::start_with_feeds("", &[("feed.txt", "google.com\nbit.ly\nhttps://docs.google.com/forms/1\n")]);
+    fixture.expect_results("docs.google.com/forms/1", "docs.google.com/forms/2 bit.ly");
+    assert!(fixture.run("feeds status").expect_exit_code(1).stdout.contains("held: google.com/ covers a popular site"));
+    assert!(fixture.run("status").stdout.contains("2 held entries"));
+    assert!(
+        fixture
+            .fetch_publisher_metrics()
+            .lines()
+            .any(|line| line.starts_with("blindlist_held_entries") && line.ends_with(" 2.0"))
+    );
+
+    fixture.run("feeds accept-entry other.example").expect_error("not a held entry");
+    assert_eq!(fixture.run_json("feeds accept-entry bit.ly")["added"], 1);
+    fixture.run("allow google.com").expect_exit_code(0);
+    fixture.run("feeds status").expect_exit_code(0);
+    fixture.write_file("manual.txt", "dropbox.com\nmanual.example\n");
+    assert!(
+        fixture
+            .run("publish --update manual.txt")
+            .expect_exit_code(0)
+            .stderr
+            .contains("dropbox.com/ covers a popular site")
+    );
+    fixture.expect_results("manual.example bit.ly", "dropbox.com google.com");
+    assert_eq!(fixture.run_json("publish --update --allow-popular-sites manual.txt")["added"], 1);
+}
+
+#[test]
+fn standby_with_an_empty_disk_and_its_own_files_neither_drops_nor_relists() {
+    let feeds = ["stale", "absent", "cut", "current"].map(|name| (format!("{name}.txt"), format_hosts(name, 0..20)));
+    let fixture = Fixture::start_with_feeds(
+        "--set publisher_count=2",
+        &feeds.each_ref().map(|(name, hosts)| (name.as_str(), hosts.as_str())),
+    );
+    fixture.run("allow current-0.example").expect_exit_code(0);
+    fixture.write_file(
+        "update.jsonl",
+        "{\"op\":\"delete\",\"url\":\"current-1.example\"}\n{\"op\":\"upsert\",\"url\":\"manual.example\"}",
+    );
+    fixture.run("publish --update update.jsonl").expect_exit_code(0);
+
+    // The standby's host has other files, and nothing of the first publisher's disk.
+    fixture.run("cluster down publisher-0").expect_exit_code(0);
+    fs::remove_dir_all(fixture.cluster_directory.join("data/publisher-0")).unwrap();
+    fs::remove_dir_all(fixture.get_feed_path("")).unwrap();
+    fixture.write_feed("stale.txt", &(format_hosts("stale", 1..20) + "dropped-yesterday.example\n"));
+    let yesterday = SystemTime::now() - Duration::from_secs(24 * 3600);
+    File::open(fixture.get_feed_path("stale.txt")).unwrap().set_modified(yesterday).unwrap();
+    fixture.write_feed("cut.txt", &format_hosts("cut", 0..12));
+    fixture.write_feed("current.txt", &format_hosts("current", 0..21).replace("current-2.", "current-3."));
+    fixture.run("cluster start publisher-1 --wait").expect_exit_code(0);
+    fixture.expect_results(
+        "current-20.example stale-0.example absent-0.example cut-19.example manual.example",
+        "current-0.example current-1.example current-2.example dropped-yesterday.example",
+    );
+    for (feed, fault) in [("stale.txt", "outdated"), ("absent.txt", "missing"), ("cut.txt", "shrunk")] {
+        fixture.wait_for_fault(feed, fault);
+    }
+
+    fixture.write_feed("stale.txt", &format_hosts("stale", 1..21));
+    fixture.expect_results("stale-20.example", "stale-0.example");
+}
+
+#[test]
+fn list_of_release_0_1_0_keeps_its_removals_and_follows_its_feeds() {
+    // That release has published `feed.txt`, after which a person has deleted `feed-0` and added `manual`.
+    let fixture = Fixture::new();
+    fixture.write_feed("feed.txt", &format_hosts("feed", 0..20));
+    fixture.write_file("saved.txt", format_hosts("feed", 1..20) + "manual.example\n");
+    fixture.run(&format!("cluster generate --list saved.txt {OPTIONS}")).expect_exit_code(0);
+    let path = fixture.get_feed_path("feed.txt");
+    let metadata = path.metadata().unwrap();
+    let listing = [(path, metadata.ino(), metadata.len(), (metadata.ctime(), metadata.ctime_nsec()))];
+    let data_directory = fixture.cluster_directory.join("data/publisher-0");
+    fs::create_dir_all(&data_directory).unwrap();
+    fs::write(data_directory.join("published-feeds"), format!("blindlist published feeds 1\nfalse {listing:?}\n"))
+        .unwrap();
+    fixture.run("cluster up").expect_exit_code(0);
+    wait_until("the feed is imported", || fixture.get_feeds_status()["feeds"]["feed.txt"]["entry_count"] == 20);
+
+    fixture.write_feed("feed.txt", &format_hosts("feed", 0..21).replace("feed-1.", "feed-2."));
+    fixture.expect_results("feed-20.example manual.example", "feed-0.example feed-1.example");
+    assert_eq!(fixture.get_feeds_status()["entry_counts"]["unattributed"], 1);
+}
