@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use blindlist_protocol::{Operator, Role, SavedVersion, Trust};
 use blindlist_runtime::FileDisk;
-use blindlist_server::{HistoryError, export_seed_file, list_saved_versions, read_saved_version};
+use blindlist_server::{HistoryError, SavedContents, export_seed_file, list_saved_versions, read_saved_contents};
 use blindlist_table::Table;
 
 use crate::{ClusterError, LocalCluster};
@@ -32,7 +32,12 @@ impl StoreDirectories {
 
     /// Returns the contents of the version `number`, by default the newest that any of the stores holds.
     pub fn read_version(&self, number: Option<u64>) -> Result<Table, ClusterError> {
-        self.read_from_any_store(number, |disk| Ok(read_saved_version(disk, &self.trust, number)?.1))
+        Ok(self.read_contents(number)?.table)
+    }
+
+    /// Like [`read_version`](Self::read_version), with the version's metadata.
+    pub fn read_contents(&self, number: Option<u64>) -> Result<SavedContents, ClusterError> {
+        self.read_from_any_store(number, |disk| read_saved_contents(disk, &self.trust, number))
     }
 
     /// Like [`read_version`](Self::read_version), as a seed file for an empty store or publisher.

@@ -20,7 +20,8 @@ pub use publisher::{
     create_seed_file,
 };
 pub use replica::{
-    HistoryError, PeerStatus, ReplicaStatus, SEED_FILE_NAME, export_seed_file, list_saved_versions, read_saved_version,
+    HistoryError, PeerStatus, ReplicaStatus, SEED_FILE_NAME, SavedContents, export_seed_file, list_saved_versions,
+    read_saved_contents, read_saved_version,
 };
 pub use resources::{Resources, StartError, create_coding};
 pub use store::{Store, StoreStatus};

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use blindlist_protocol::messages::replication::Ballot;
 use blindlist_protocol::{ByteArray, Delegated, Digest, FilterDigests, Manifest, NodeSecret, Trust, VersionId};
 use blindlist_runtime::Random;
-use blindlist_table::{Change, Delta, Metadata, PopularSites, Seed, Table, TableError, get_max_metadata_size};
+use blindlist_table::{Delta, Metadata, PopularSites, Seed, Table, TableError, get_max_metadata_size};
 
-use super::publication::{Outcome, Publication, PublishError, Request, RequestMode};
+use super::publication::{Edit, Outcome, PublishError, Request, RequestMode};
 use crate::replica::HistoryError;
 use crate::replica::agreement::SEED_EPOCH;
 use crate::replica::files::VersionFile;
@@ -34,21 +34,22 @@ pub(super) struct VersionBuilder {
     pub popular_sites: Option<PopularSites>,
 }
 
-/// Returns a seed file with a signed version 1 that contains the records of `changes`.
+/// Returns a seed file with a signed version 1 that has `contents`, such as a `Vec` of changes.
 ///
 /// Stores and publishers import it from [`SEED_FILE_NAME`](crate::SEED_FILE_NAME) in their data directories. The
 /// version is saved once a running publisher has proposed it and the stores have signed their receipts.
 pub fn create_seed_file(
     trust: &Trust,
     secret: &NodeSecret,
-    changes: Vec<Change>,
+    contents: impl Into<Edit>,
     random: &mut dyn Random,
     unix_seconds: u64,
 ) -> Result<Vec<u8>, PublishError> {
     let (trust, secret, random) = (Arc::new(trust.clone()), secret.clone(), random.fork());
     let mut builder = VersionBuilder { trust, secret, random, epoch: SEED_EPOCH, unix_seconds, popular_sites: None };
-    let (_, proposed) =
-        builder.stage_publication(&mut None, Publication { changes, replace: true, dry_run: false }.into())?;
+    let edit = contents.into();
+    let request = Request { planner: Box::new(|_, _| Ok(edit)), mode: RequestMode::Write };
+    let (_, proposed) = builder.stage_publication(&mut None, request)?;
     let ProposedVersion { signed, bytes } = proposed.expect("only a dry run yields no version");
     let version = Some(signed.get_unverified().compute_id());
     let ballot = Ballot { generation: builder.trust.generation_digest(), epoch: SEED_EPOCH, version };

@@ -27,6 +27,12 @@ pub struct Edit {
     pub metadata_changes: Vec<u8>,
 }
 
+impl From<Vec<Change>> for Edit {
+    fn from(changes: Vec<Change>) -> Self {
+        Self { changes, ..Self::default() }
+    }
+}
+
 /// Computes an [`Edit`] from the table and the metadata of the newest saved version, or returns why it is refused.
 pub type Planner = Box<dyn FnOnce(&Table, &Metadata) -> Result<Edit, String> + Send>;
 

@@ -2,7 +2,7 @@
 
 use blindlist_protocol::{SavedVersion, Trust};
 use blindlist_runtime::Disk;
-use blindlist_table::Table;
+use blindlist_table::{Metadata, Table};
 
 use super::files::HistoryError;
 use super::list::List;
@@ -21,9 +21,23 @@ pub fn read_saved_version(
     trust: &Trust,
     number: Option<u64>,
 ) -> Result<(SavedVersion, Table), HistoryError> {
+    read_saved_contents(disk, trust, number).map(|contents| (contents.version, contents.table))
+}
+
+/// A saved version with everything that it holds.
+#[allow(missing_docs, reason = "the types describe the fields")]
+pub struct SavedContents {
+    pub version: SavedVersion,
+    pub table: Table,
+    pub metadata: Metadata,
+}
+
+/// Like [`read_saved_version`], with the version's metadata.
+pub fn read_saved_contents(disk: &dyn Disk, trust: &Trust, number: Option<u64>) -> Result<SavedContents, HistoryError> {
     let mut loader = Loader::open(disk, trust)?;
     let list = rebuild_exactly(&mut loader, number)?;
-    Ok((loader.versions[&list.get_base_id().number].clone(), list.into_table()))
+    let (version, metadata) = (loader.versions[&list.get_base_id().number].clone(), list.get_base_metadata().clone());
+    Ok(SavedContents { version, table: list.into_table(), metadata })
 }
 
 /// Returns a seed file with the saved version `number`, or the newest one, for a node with an empty data directory.

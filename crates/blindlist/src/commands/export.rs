@@ -8,11 +8,12 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use blindlist_cluster::config::{NodeFile, read_toml};
-use blindlist_cluster::durable_file::{PUBLIC_MODE, replace_file};
+use blindlist_cluster::durable_file::{PUBLIC_MODE, create_file, replace_file};
 use blindlist_cluster::local_socket::write_message;
 use blindlist_cluster::{LocalCluster, StoreDirectories};
 use blindlist_protocol::{Operator, Trust};
-use blindlist_table::ThreatType;
+use blindlist_server::SavedContents;
+use blindlist_table::{Metadata, ThreatType};
 use serde::{Deserialize, Serialize};
 
 use crate::output::convert_output_error;
@@ -40,6 +41,9 @@ pub struct Arguments {
     /// Write a signed seed file, from which an empty store or publisher starts, instead of printing the records
     #[arg(long, value_name = "FILE")]
     seed_file: Option<PathBuf>,
+    /// Also write the state of the feeds and the allowlist to this new file, for `init seed --feed-state`
+    #[arg(long, value_name = "FILE", conflicts_with = "seed_file")]
+    feed_state: Option<PathBuf>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +56,8 @@ pub struct ExportLine<'a> {
 
 /// The start of a seed file of any format version.
 const SEED_FILE_PREFIX: &[u8] = b"blindlist seed ";
+/// The start of a feed state file. The metadata's digest and its encoding follow.
+const FEED_STATE_HEADER: &[u8] = b"blindlist feed state 1\n";
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let stores = if let Some(path) = &arguments.config {
@@ -66,7 +72,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         write_seed_file(path, &bytes).with_context(|| format!("cannot write {}", path.display()))?;
         return Ok(ExitCode::SUCCESS);
     }
-    let table = stores.read_version(arguments.version)?;
+    let SavedContents { table, metadata, .. } = stores.read_contents(arguments.version)?;
+    if let Some(path) = &arguments.feed_state {
+        let bytes = [FEED_STATE_HEADER, &metadata.compute_digest(), &metadata.encode()].concat();
+        create_file(path, &bytes, PUBLIC_MODE).with_context(|| format!("cannot create {}", path.display()))?;
+    }
     let mut records: Vec<_> = table.iter_records().collect();
     records.sort_unstable();
     let mut output = BufWriter::new(std::io::stdout().lock());
@@ -77,6 +87,15 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     });
     result.and_then(|()| output.flush()).map_err(convert_output_error)?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the encoded metadata in the output of `--feed-state`.
+pub fn read_feed_state(path: &Path) -> Result<Vec<u8>> {
+    let bytes = fs::read(path)?;
+    let contents = bytes.strip_prefix(FEED_STATE_HEADER).and_then(<[u8]>::split_first_chunk);
+    let (digest, encoded) = contents.context("it is not the output of `export --feed-state`")?;
+    ensure!(Metadata::default().apply_changes(encoded)?.compute_digest() == *digest, "it is truncated or corrupt");
+    Ok(encoded.to_vec())
 }
 
 /// Replaces nothing but an earlier seed file, which stays whole if the write fails.

@@ -142,6 +142,8 @@ fn agent_moves_to_a_larger_generation_without_a_gap() {
             .run_script(&format!("blindlist publish --config publisher/{site}/nodes/publisher-0/config.toml {feed}"))
     };
     publish("g1").expect_error("10000");
+    let allow = "blindlist allow --config publisher/g1/nodes/publisher-0/config.toml listed-11998.example";
+    rehearsal.run_script(allow).expect_exit_code(0);
     let agent_pid = rehearsal.find_agent_report(1).unwrap().pid;
     let get_generation = || rehearsal.find_agent_report(1).unwrap().details["generation"].clone();
     run_under_load(&rehearsal, "user", false, || {
@@ -158,7 +160,9 @@ fn agent_moves_to_a_larger_generation_without_a_gap() {
         rehearsal.run_sections(&["Retire the old generation"]);
     });
     assert_eq!(rehearsal.find_agent_report(1).unwrap().pid, agent_pid);
-    assert_eq!(publish("g2").expect_exit_code(0).parse_lines()[0]["added"], 12_000 - INITIAL_RECORD_COUNT);
+    let report = publish("g2").expect_exit_code(0).parse_lines().remove(0);
+    assert_eq!(report["allowlisted"][0], "listed-11998.example/");
+    assert_eq!(report["added"], 11_999 - INITIAL_RECORD_COUNT);
     let check = || rehearsal.run_script("blindlist check --config user/agent.toml listed-11999.example");
     wait_until("the agent uses the larger list", || check().exit_code == Some(1));
 }

@@ -12,10 +12,10 @@ use blindlist_cluster::site::Site;
 use blindlist_feed::ImportMode;
 use blindlist_protocol::{NodeId, NodeSecret, Trust};
 use blindlist_runtime::{OsRandom, read_clock};
-use blindlist_server::create_seed_file;
+use blindlist_server::{Edit, create_seed_file};
 use blindlist_table::{Change, Record};
 
-use crate::commands::export::ExportLine;
+use crate::commands::export::{ExportLine, read_feed_state};
 use crate::import::{ImportArguments, import_with_progress};
 
 #[derive(clap::Args)]
@@ -26,6 +26,9 @@ pub struct Arguments {
     /// The output of `blindlist export`, instead of --list
     #[arg(long, value_name = "FILE", conflicts_with = "list")]
     export: Option<PathBuf>,
+    /// The file that the same `export` wrote with --feed-state: the state of the feeds and the allowlist
+    #[arg(long, value_name = "FILE", requires = "export")]
+    feed_state: Option<PathBuf>,
     /// The new seed file
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -46,7 +49,11 @@ pub fn write_seed_file(site: &Site, arguments: Arguments) -> Result<PathBuf> {
             import_with_progress(&arguments.list, &options)?.changes
         }
     };
-    let bytes = create_seed_file(&trust, &secret, changes, &mut OsRandom, now)?;
+    let mut contents = Edit::from(changes);
+    if let Some(path) = &arguments.feed_state {
+        contents.metadata_changes = read_feed_state(path).with_context(|| format!("cannot use {}", path.display()))?;
+    }
+    let bytes = create_seed_file(&trust, &secret, contents, &mut OsRandom, now)?;
     let result = create_file(&arguments.output, &bytes, PUBLIC_MODE);
     result.with_context(|| format!("cannot create {}", arguments.output.display()))?;
     Ok(arguments.output)
