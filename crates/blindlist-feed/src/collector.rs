@@ -73,12 +73,18 @@ impl<'a> Collector<'a> {
 
 type ParseItem<Item> = dyn Fn(&Item, &mut EntryBuffer) + Send + Sync;
 
+struct ParsedBatch<Item> {
+    buffers: Vec<EntryBuffer>,
+    /// Returned to the thread that allocated them. Freeing them on another thread contends for the allocator's lock.
+    _items: Vec<Item>,
+}
+
 /// The state of one file of an import.
 pub(crate) struct FileCollector<'a, 'b, Item> {
     collector: &'b mut Collector<'a>,
     parse_item: Arc<ParseItem<Item>>,
     /// Parsed while the next batch is read.
-    previous_batch: Option<BackgroundTask<Vec<EntryBuffer>>>,
+    previous_batch: Option<BackgroundTask<ParsedBatch<Item>>>,
     batch: Vec<Item>,
     batch_bytes: usize,
     summary: FileSummary,
@@ -150,7 +156,8 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
                 parse_item(item, &mut buffer);
                 buffer
             };
-            batch.par_iter().fold(|| EntryBuffer::new(options.clone()), add_item).collect()
+            let buffers = batch.par_iter().fold(|| EntryBuffer::new(options.clone()), add_item).collect();
+            ParsedBatch { buffers, _items: batch }
         });
         self.merge_previous_batch()?;
         self.previous_batch = Some(task);
@@ -158,8 +165,8 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
     }
 
     fn merge_previous_batch(&mut self) -> Result<(), RefusalReason> {
-        let buffers = self.previous_batch.take().map(BackgroundTask::join).unwrap_or_default();
-        buffers.into_iter().try_for_each(|buffer| self.merge_buffer(buffer))?;
+        let Some(task) = self.previous_batch.take() else { return Ok(()) };
+        task.join().buffers.into_iter().try_for_each(|buffer| self.merge_buffer(buffer))?;
         self.entries.enforce_max_records(self.collector.options.max_records)
     }
 

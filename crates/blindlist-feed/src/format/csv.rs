@@ -154,8 +154,8 @@ fn parse_record(record: &ByteRecord, columns: &[Option<Field>], buffer: &mut Ent
     for (&field, bytes) in columns.iter().zip(record) {
         let value = match String::from_utf8_lossy(bytes) {
             // A spreadsheet that saves a ThreatFox file keeps the quotes after the padding as text.
-            Cow::Borrowed(value) if value.starts_with(" \"") => {
-                remove_quotes(trim_padding(value)).map_or(value.into(), Cow::Owned)
+            Cow::Borrowed(value) if value.starts_with(char::is_whitespace) => {
+                remove_quotes(trim_padding(value)).map_or(trim_padding(value).into(), Cow::Owned)
             }
             Cow::Borrowed(value) => trim_padding(value).into(),
             _ if field.is_some_and(|field| field.is_location() || field == Field::Path) => {
