@@ -4,10 +4,7 @@ use std::sync::Mutex;
 
 use crate::xor_into;
 
-/// Keys whose answers share a lock.
-pub(crate) const ANSWER_CHUNK_KEY_COUNT: usize = 64;
-
-/// The answers of up to [`ANSWER_CHUNK_KEY_COUNT`] keys.
+/// The answers of one [`KeyChunk`](crate::kernel::KeyChunk), which share a lock.
 ///
 /// The first contribution overwrites them, so that the caller need not zero a whole batch before the threads start.
 pub(crate) struct AnswerChunk<'a> {
@@ -21,12 +18,8 @@ struct ChunkState<'a> {
 }
 
 impl<'a> AnswerChunk<'a> {
-    /// Splits the concatenated `answers` into chunks.
-    pub fn split_answers(answers: &'a mut [u8], answer_size: usize) -> Vec<Self> {
-        let chunks = answers.chunks_mut(ANSWER_CHUNK_KEY_COUNT * answer_size);
-        chunks
-            .map(|answers| Self { answer_size, state: Mutex::new(ChunkState { answers, is_initialized: false }) })
-            .collect()
+    pub fn new(answers: &'a mut [u8], answer_size: usize) -> Self {
+        Self { answer_size, state: Mutex::new(ChunkState { answers, is_initialized: false }) }
     }
 
     /// Adds one thread's contribution. That of key `i` starts at byte `i * stride` of `partial_answers`.

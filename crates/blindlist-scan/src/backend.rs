@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::kernel::{self, Kernel};
-use crate::layout::WordFormat;
+use crate::packing::WordFormat;
 
 /// A scan kernel. All backends give the same answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -112,7 +112,7 @@ impl Coding {
     }
 
     /// Returns the bytes that one shard holds of a row (level 0) or of a Merkle node.
-    pub(crate) fn get_width(&self, level: u32) -> usize {
+    pub fn get_width(&self, level: u32) -> usize {
         if level == 0 { ROW_SIZE } else { NODE_SIZE }.div_ceil(self.data_shard_count)
     }
 
@@ -167,7 +167,7 @@ impl SliceSpec {
     }
 
     /// Returns the leaves of the sub-table that the partition covers.
-    pub(crate) fn leaves(&self) -> Range<usize> {
+    pub fn leaves(&self) -> Range<usize> {
         let Coding { geometry, range_count, .. } = self.coding;
         let get_start = |range: usize| range * geometry.leaf_count() as usize / range_count;
         let range = self.partition() % range_count;
@@ -175,12 +175,12 @@ impl SliceSpec {
     }
 
     /// Returns level 0, which holds the rows, and every Merkle level.
-    pub(crate) fn levels(&self) -> Range<u32> {
+    pub fn levels(&self) -> Range<u32> {
         0..self.coding.geometry.depth() + 1
     }
 
     /// Returns the indices of the rows or nodes at `level` that depend on the partition's rows.
-    pub(crate) fn get_index_range(&self, level: u32) -> Range<usize> {
+    pub fn get_index_range(&self, level: u32) -> Range<usize> {
         let leaves = self.leaves();
         (leaves.start * LEAF_ROWS) >> level..(leaves.end * LEAF_ROWS).div_ceil(1 << level)
     }

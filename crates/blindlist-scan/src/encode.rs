@@ -5,7 +5,7 @@ use rayon::prelude::*;
 
 use crate::format::{HEADER_SIZE, PATCH_MAGIC, SLICE_MAGIC, encode_header, parse_patch, parse_slice};
 use crate::reed_solomon::Interpolator;
-use crate::{SliceError, SliceSpec, xor_into};
+use crate::{SliceError, SliceSpec};
 
 /// Rows or nodes per Reed-Solomon call; their data shards stay in the L2 cache.
 const CHUNK_VALUE_COUNT: usize = 256;
@@ -84,10 +84,7 @@ pub fn patch_encoded_slice(spec: &SliceSpec, encoded: &mut [u8], patch: &[u8]) -
     parse_slice(spec, encoded)?;
     let mut level_offset = HEADER_SIZE;
     for patch_level in parse_patch(spec, patch)? {
-        let first_index = spec.get_index_range(patch_level.level).start;
-        for (index, difference) in patch_level.entries() {
-            xor_into(&mut encoded[level_offset + (index - first_index) * difference.len()..], difference);
-        }
+        patch_level.xor_into_level(spec, &mut encoded[level_offset..]);
         level_offset += spec.get_level_size(patch_level.level);
     }
     Ok(())

@@ -1,6 +1,6 @@
 //! The header of encoded slices and patches, and the parser of patches.
 
-use crate::SliceSpec;
+use crate::{SliceSpec, xor_into};
 
 pub(crate) const HEADER_SIZE: usize = 20;
 pub(crate) const SLICE_MAGIC: [u8; 4] = *b"BLSL";
@@ -39,6 +39,9 @@ pub enum SliceError {
     /// The operating system refused the memory.
     #[error("cannot allocate memory for a slice: {0}")]
     Allocation(#[from] std::io::Error),
+    /// The reader of [`Slice::read_encoded`](crate::Slice::read_encoded) failed or ended early.
+    #[error("cannot read the encoded slice: {0}")]
+    Read(std::io::Error),
 }
 
 pub(crate) fn encode_header(magic: [u8; 4], spec: &SliceSpec) -> Vec<u8> {
@@ -52,7 +55,7 @@ pub(crate) fn encode_header(magic: [u8; 4], spec: &SliceSpec) -> Vec<u8> {
     header
 }
 
-fn strip_header<'a>(magic: [u8; 4], spec: &SliceSpec, bytes: &'a [u8]) -> Result<&'a [u8], SliceError> {
+pub(crate) fn strip_header<'a>(magic: [u8; 4], spec: &SliceSpec, bytes: &'a [u8]) -> Result<&'a [u8], SliceError> {
     bytes
         .strip_prefix(&encode_header(magic, spec)[..])
         .ok_or(SliceError::WrongHeader { worker_index: spec.worker_index() })
@@ -79,6 +82,14 @@ impl<'a> PatchLevel<'a> {
     pub fn entries(&self) -> impl Iterator<Item = (usize, &'a [u8])> {
         self.indices.iter().map(|&index| u32::from_le_bytes(index) as usize).zip(self.differences.clone())
     }
+
+    /// Applies the entries to the encoded `values` of their level.
+    pub fn xor_into_level(&self, spec: &SliceSpec, values: &mut [u8]) {
+        let first_index = spec.get_index_range(self.level).start;
+        for (index, difference) in self.entries() {
+            xor_into(&mut values[(index - first_index) * difference.len()..], difference);
+        }
+    }
 }
 
 /// Validates a whole patch.
@@ -103,4 +114,13 @@ pub(crate) fn parse_patch<'a>(spec: &SliceSpec, bytes: &'a [u8]) -> Result<Vec<P
         levels.push(patch_level);
     }
     if body.is_empty() { Ok(levels) } else { Err(SliceError::WrongPatchSize) }
+}
+
+/// Validates all `patches`, and returns the levels of all of them.
+pub(crate) fn parse_patches<'a>(spec: &SliceSpec, patches: &[&'a [u8]]) -> Result<Vec<PatchLevel<'a>>, SliceError> {
+    let mut levels = Vec::new();
+    for patch in patches {
+        levels.extend(parse_patch(spec, patch)?);
+    }
+    Ok(levels)
 }

@@ -48,6 +48,11 @@ impl Segment {
         LEAF_ROWS >> self.level
     }
 
+    /// Returns the bytes of the rows without padding.
+    pub fn encoded_size(&self) -> usize {
+        self.row_count() * self.width
+    }
+
     /// Returns the stored columns of each stripe.
     pub fn stripes(&self) -> impl Iterator<Item = Range<usize>> + use<> {
         let width = self.stored_width;
@@ -95,40 +100,4 @@ impl Layout {
     pub fn is_wide(&self) -> bool {
         self.segments[0].width >= MIN_WIDE_ROW_WIDTH
     }
-}
-
-/// How a [`Word`] represents its 8 bytes. Both forms are linear, so words of one form can be XORed.
-#[derive(Clone, Copy)]
-pub(crate) enum WordFormat {
-    /// Byte `r` belongs to row `r`.
-    Plain,
-    /// Bit `r` of byte `7 - b` is bit `b` of row `r`: the matrix operand of `gf2p8affineqb`.
-    BitMatrix,
-}
-
-impl WordFormat {
-    /// Converts a word from the plain form.
-    pub fn pack(self, word: Word) -> Word {
-        match self {
-            Self::Plain => word,
-            Self::BitMatrix => transpose_bits(u64::from_le_bytes(word)).to_be_bytes(),
-        }
-    }
-
-    /// Converts a word to the plain form.
-    pub fn unpack(self, word: Word) -> Word {
-        match self {
-            Self::Plain => word,
-            Self::BitMatrix => transpose_bits(u64::from_be_bytes(word)).to_le_bytes(),
-        }
-    }
-}
-
-/// Transposes an 8x8 bit matrix (Warren, "Hacker's Delight", section 7-3).
-fn transpose_bits(mut matrix: u64) -> u64 {
-    for (shift, mask) in [(7, 0x00aa_00aa_00aa_00aa), (14, 0x0000_cccc_0000_cccc), (28, 0x0000_0000_f0f0_f0f0)] {
-        let swapped = (matrix ^ matrix >> shift) & mask;
-        matrix ^= swapped ^ swapped << shift;
-    }
-    matrix
 }

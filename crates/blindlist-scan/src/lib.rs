@@ -3,6 +3,7 @@
 //! A [`Coding`] cuts a table into slices, one per worker. [`encode_slice`] serializes a slice, [`Slice::load`]
 //! lays it out for a [`Backend`], and [`Scanner::scan`] answers a batch of keys from it. A [`Decoder`] combines
 //! the answers of any `k` shards of a partition into one operator's share of a row and its authentication path.
+//! An [`Overlay`] holds the difference to another version, so that [`Scanner::scan_runs`] answers both in one pass.
 
 #![allow(unsafe_code, reason = "for SIMD intrinsics, and for lending a scan to the thread pool")]
 
@@ -17,10 +18,13 @@ mod format;
 mod kernel;
 mod layout;
 mod leaf_queue;
+mod overlay;
+mod packing;
 mod reed_solomon;
 mod scanner;
 mod slice;
 mod thread_pool;
+mod top_levels;
 
 pub use backend::{Backend, ParseBackendError};
 pub use benchmark::{BenchmarkError, BenchmarkOptions, BenchmarkReport, run_benchmark};
@@ -28,7 +32,8 @@ pub use coding::{Coding, CodingError, MAX_SHARD_COUNT, SliceSpec};
 pub use decoder::{DecodeError, Decoded, Decoder};
 pub use encode::{encode_slice, encode_slice_patch, patch_encoded_slice};
 pub use format::SliceError;
-pub use scanner::Scanner;
+pub use overlay::Overlay;
+pub use scanner::{KeyRun, Scanner};
 pub use slice::Slice;
 
 /// XORs `source` into `target`, up to the shorter length.

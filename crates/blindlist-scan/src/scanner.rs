@@ -4,15 +4,15 @@ use std::cell::RefCell;
 
 use blindlist_dpf::{Prg, get_key_size};
 
-use crate::Slice;
-use crate::answers::{ANSWER_CHUNK_KEY_COUNT, AnswerChunk};
+use crate::answers::AnswerChunk;
 use crate::buffer::Buffer;
-use crate::kernel::KeyBlock;
+use crate::kernel::{CHUNK_KEY_COUNT, KeyBlock, KeyChunk};
 use crate::leaf_queue::LeafQueue;
 use crate::thread_pool::ThreadPool;
+use crate::{Overlay, Slice};
 
 /// Every block but the last is a multiple of this many keys, which fill the widest register tile.
-const BLOCK_KEY_MULTIPLE: usize = 2 * ANSWER_CHUNK_KEY_COUNT;
+const BLOCK_KEY_MULTIPLE: usize = 2 * CHUNK_KEY_COUNT;
 /// With narrow rows, the state of this many keys stays in the L2 cache.
 const MAX_NARROW_BLOCK_KEY_COUNT: usize = 1024;
 /// With wide rows, this many keys repay two levels of Strassen's algorithm.
@@ -23,6 +23,38 @@ const MIN_LEAVES_PER_THREAD: usize = 64;
 thread_local! {
     /// The kernels' working memory. Keeping it avoids page faults and cache misses at the start of every scan.
     static SCRATCH: RefCell<Buffer> = RefCell::default();
+}
+
+/// The keys of one list version in a call of [`Scanner::scan_runs`].
+pub struct KeyRun<'a> {
+    /// The AES keys of the version.
+    pub prg: &'a Prg,
+    /// The difference between the slice and the version, if there is one.
+    pub overlay: Option<&'a Overlay>,
+    /// Concatenated keys.
+    pub keys: &'a [u8],
+    /// Overwritten with one slice answer for each key.
+    pub answers: &'a mut [u8],
+}
+
+impl KeyRun<'_> {
+    fn split_chunks(&mut self, slice: &Slice) -> impl Iterator<Item = KeyChunk<'_>> + use<'_> {
+        let (prg, overlay, keys, coding) = (self.prg, self.overlay, self.keys, slice.spec().coding());
+        let (key_size, answer_size) = (get_key_size(coding.geometry().row_count()), coding.slice_answer_size());
+        assert_eq!(keys.len() % key_size, 0, "keys length is not a multiple of key_size={key_size}");
+        assert_eq!(self.answers.len(), keys.len() / key_size * answer_size, "wrong length of answers");
+        if let Some(overlay) = overlay {
+            let expected = (slice.backend(), slice.spec());
+            assert_eq!((overlay.backend(), overlay.spec()), expected, "overlay belongs to another slice");
+        }
+        let answers = self.answers.chunks_mut(CHUNK_KEY_COUNT * answer_size);
+        keys.chunks(CHUNK_KEY_COUNT * key_size).zip(answers).map(move |(keys, answers)| KeyChunk {
+            prg,
+            overlay,
+            keys,
+            answers: AnswerChunk::new(answers, answer_size),
+        })
+    }
 }
 
 /// Evaluates batches of keys against slices, on a fixed set of threads.
@@ -50,26 +82,28 @@ impl Scanner {
     /// Overwrites `answers` with one slice answer for each of the concatenated `keys`.
     ///
     /// # Panics
-    /// Unless `keys` holds a whole number of keys for the slice's geometry, and `answers` has
-    /// [`Coding::slice_answer_size`](crate::Coding::slice_answer_size) bytes for each.
+    /// As [`Scanner::scan_runs`] does.
     pub fn scan(&self, slice: &Slice, prg: &Prg, keys: &[u8], answers: &mut [u8]) {
-        let coding = slice.spec().coding();
-        let (key_size, answer_size) = (get_key_size(coding.geometry().row_count()), coding.slice_answer_size());
-        assert_eq!(keys.len() % key_size, 0, "keys length is not a multiple of key_size={key_size}");
-        assert_eq!(answers.len(), keys.len() / key_size * answer_size, "wrong length of answers");
-        if keys.is_empty() {
+        self.scan_runs(slice, &mut [KeyRun { prg, overlay: None, keys, answers }]);
+    }
+
+    /// Answers all `runs` in one pass over `slice`.
+    ///
+    /// # Panics
+    /// Unless each run holds a whole number of keys for the slice's geometry, has
+    /// [`Coding::slice_answer_size`](crate::Coding::slice_answer_size) bytes of `answers` for each, and has no overlay
+    /// for another backend or specification.
+    pub fn scan_runs(&self, slice: &Slice, runs: &mut [KeyRun<'_>]) {
+        let chunks: Vec<KeyChunk> = runs.iter_mut().flat_map(|run| run.split_chunks(slice)).collect();
+        if chunks.is_empty() {
             return;
         }
         let kernel = slice.backend().get_kernel().expect("Slice::load checked the backend");
-        let chunks = AnswerChunk::split_answers(answers, answer_size);
         let thread_count = self.thread_count();
-        let block_key_count = choose_block_key_count(slice, keys.len() / key_size, thread_count);
-        let blocks: Vec<(KeyBlock, LeafQueue)> = keys
-            .chunks(block_key_count * key_size)
-            .zip(chunks.chunks(block_key_count / ANSWER_CHUNK_KEY_COUNT))
-            .map(|(keys, answers)| {
-                (KeyBlock { slice, prg, keys, answers }, LeafQueue::new(slice.spec().leaves(), thread_count))
-            })
+        let block_key_count = choose_block_key_count(slice, chunks.len() * CHUNK_KEY_COUNT, thread_count);
+        let blocks: Vec<(KeyBlock, LeafQueue)> = chunks
+            .chunks(block_key_count / CHUNK_KEY_COUNT)
+            .map(|chunks| (KeyBlock { slice, chunks }, LeafQueue::new(slice.spec().leaves(), thread_count)))
             .collect();
 
         // A thread starts on a block of its own, then takes leaves from the blocks that are unfinished. When it

@@ -1,15 +1,26 @@
 //! A worker's slice in memory: conversion from and to the encoded form, and patching.
 
+use std::io::{Read, Write};
 use std::ops::Range;
 
 use blindlist_table::LEAF_ROWS;
+use rayon::prelude::*;
 
 use crate::buffer::Buffer;
-use crate::format::{SLICE_MAGIC, encode_header, parse_patch, parse_slice};
-use crate::layout::{GROUP_ROW_COUNT, Layout, Segment, TOP_LEVEL, Word};
-use crate::{Backend, SliceError, SliceSpec, xor_into};
+use crate::format::{HEADER_SIZE, PatchLevel, SLICE_MAGIC, encode_header, parse_patches, parse_slice, strip_header};
+use crate::layout::{Layout, Segment, TOP_LEVEL, Word};
+use crate::packing::is_zero;
+use crate::top_levels::TopLevels;
+use crate::{Backend, SliceError, SliceSpec};
+
+/// The fewest bytes that one thread converts. Less than twice as many are converted on the calling thread.
+const MIN_TASK_SIZE: usize = 2 << 20;
+/// The bytes that are converted between two calls of a reader or writer.
+const STREAM_BUFFER_SIZE: usize = 16 << 20;
 
 /// One version of one worker's part of the table, laid out for a [`Backend`] that this CPU supports.
+///
+/// Large conversions run on the current rayon pool.
 pub struct Slice {
     backend: Backend,
     spec: SliceSpec,
@@ -20,25 +31,34 @@ pub struct Slice {
 impl Slice {
     /// Parses the result of [`encode_slice`](crate::encode_slice) or [`Slice::encode`].
     pub fn load(backend: Backend, spec: SliceSpec, encoded: &[u8]) -> Result<Self, SliceError> {
-        if !backend.is_supported() {
-            return Err(SliceError::UnsupportedBackend(backend));
-        }
+        let mut slice = Self::new_zeroed(backend, spec)?;
         let levels = parse_slice(&spec, encoded)?;
-        let layout = Layout::new(&spec.coding());
-        let buffer = Buffer::new(spec.leaves().len() * layout.leaf_word_count * size_of::<Word>())?;
-        let mut slice = Self { backend, spec, layout, buffer };
-        let mut top_rows = Vec::new();
-        for leaf in spec.leaves() {
-            gather_top_rows(&spec, &levels, leaf, &mut top_rows);
-            for segment in &layout.segments {
-                let size = segment.row_count() * segment.width;
-                let rows = match segment.level {
-                    TOP_LEVEL => &top_rows,
-                    level => &levels[level as usize][(leaf - spec.leaves().start) * size..][..size],
-                };
-                slice.pack_segment(leaf, segment, rows);
+        for (level, values) in (0..TOP_LEVEL).zip(&levels) {
+            slice.pack_leaves(level, 0, values);
+        }
+        let mut top_levels = TopLevels::new_zeroed(spec);
+        top_levels.iter_levels_mut().for_each(|(level, values)| values.copy_from_slice(levels[level as usize]));
+        slice.xor_top_levels(&top_levels);
+        Ok(slice)
+    }
+
+    /// As [`Slice::load`], without a second copy in memory. Reads exactly [`SliceSpec::encoded_size`] bytes.
+    pub fn read_encoded(backend: Backend, spec: SliceSpec, mut reader: impl Read) -> Result<Self, SliceError> {
+        let mut slice = Self::new_zeroed(backend, spec)?;
+        let mut read_bytes = |bytes: &mut [u8]| reader.read_exact(bytes).map_err(SliceError::Read);
+        let mut bytes = vec![0; HEADER_SIZE];
+        read_bytes(&mut bytes)?;
+        strip_header(SLICE_MAGIC, &spec, &bytes)?;
+        for level in 0..TOP_LEVEL {
+            for indices in slice.split_level(level) {
+                bytes.resize(indices.len() * spec.coding().get_width(level), 0);
+                read_bytes(&mut bytes)?;
+                slice.pack_leaves(level, (indices.start << level) / LEAF_ROWS - spec.leaves().start, &bytes);
             }
         }
+        let mut top_levels = TopLevels::new_zeroed(spec);
+        top_levels.iter_levels_mut().try_for_each(|(_, values)| read_bytes(values))?;
+        slice.xor_top_levels(&top_levels);
         Ok(slice)
     }
 
@@ -49,41 +69,84 @@ impl Slice {
 
     /// Returns a copy with all `patches` applied. Their order does not matter.
     pub fn with_patches(&self, patches: &[&[u8]]) -> Result<Self, SliceError> {
-        let patches = patches.iter().map(|patch| parse_patch(&self.spec, patch)).collect::<Result<Vec<_>, _>>()?;
-        let mut slice = Self { buffer: Buffer::new(self.buffer.len())?, ..*self };
+        let patch_levels = parse_patches(&self.spec, patches)?;
+        let mut slice = Self::new_zeroed(self.backend, self.spec)?;
         slice.buffer.copy_from_slice(&self.buffer);
-        for patch_level in patches.iter().flatten() {
-            for (index, difference) in patch_level.entries() {
-                slice.xor_value(patch_level.level, index, difference);
-            }
-        }
+        slice.xor_patch_levels(&patch_levels);
         Ok(slice)
+    }
+
+    /// Applies all `patches` in place. Their order does not matter, and an error leaves the slice unchanged.
+    pub fn apply_patches(&mut self, patches: &[&[u8]]) -> Result<(), SliceError> {
+        self.xor_patch_levels(&parse_patches(&self.spec, patches)?);
+        Ok(())
     }
 
     /// Returns the bytes that [`encode_slice`](crate::encode_slice) gives for the same table.
     pub fn encode(&self) -> Vec<u8> {
-        let mut encoded = encode_header(SLICE_MAGIC, &self.spec);
-        encoded.reserve_exact(self.spec.encoded_size() - encoded.len());
+        let mut encoded = vec![0; self.spec.encoded_size()];
+        let (header, mut body) = encoded.split_at_mut(HEADER_SIZE);
+        header.copy_from_slice(&encode_header(SLICE_MAGIC, &self.spec));
         for level in self.spec.levels() {
-            let (segment, columns) = self.locate_level(level);
-            let indices = self.spec.get_index_range(level);
-            // Up to the top level, a group is 8 consecutive values of the encoding. Above it, values are read singly.
-            let value_count = if level <= TOP_LEVEL { GROUP_ROW_COUNT } else { 1 };
-            for index in indices.step_by(value_count) {
-                let (leaves, mut rows) = self.locate_copies(level, index);
-                let row = rows.next().expect("every value has a copy");
-                let (words, start) = (self.get_leaf(leaves.start), encoded.len());
-                encoded.resize(start + value_count * columns.len(), 0);
-                for (offset, column) in columns.clone().enumerate() {
-                    let word =
-                        self.backend.word_format().unpack(words[segment.get_word_index(row / GROUP_ROW_COUNT, column)]);
-                    for (value, &byte) in word[row % GROUP_ROW_COUNT..][..value_count].iter().enumerate() {
-                        encoded[start + value * columns.len() + offset] = byte;
-                    }
-                }
-            }
+            let values =
+                body.split_off_mut(..self.spec.get_level_size(level)).expect("encoded_size covers every level");
+            self.read_values(level, self.spec.get_index_range(level).start, values);
         }
         encoded
+    }
+
+    /// Writes the result of [`Slice::encode`], without a second copy in memory.
+    pub fn write_encoded(&self, mut writer: impl Write) -> std::io::Result<()> {
+        let mut bytes = encode_header(SLICE_MAGIC, &self.spec);
+        writer.write_all(&bytes)?;
+        for level in self.spec.levels() {
+            for indices in self.split_level(level) {
+                bytes.resize(indices.len() * self.spec.coding().get_width(level), 0);
+                self.read_values(level, indices.start, &mut bytes);
+                writer.write_all(&bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fills `values` with consecutive rows (`level` 0) or Merkle nodes, from `first_index` of the sub-table on.
+    ///
+    /// Whole leaves are read fastest. A check of the memory also needs [`Slice::has_consistent_copies`].
+    ///
+    /// # Panics
+    /// Unless `values` is a whole number of values, all within [`SliceSpec::get_index_range`].
+    pub fn read_values(&self, level: u32, first_index: usize, values: &mut [u8]) {
+        let (width, own_indices) = (self.spec.coding().get_width(level), self.spec.get_index_range(level));
+        assert_eq!(values.len() % width, 0, "values length is not a multiple of width={width}");
+        let indices = first_index..first_index + values.len() / width;
+        assert!(
+            self.spec.levels().contains(&level) && own_indices.start <= indices.start && indices.end <= own_indices.end,
+            "indices={indices:?} at level={level} are outside the slice"
+        );
+        let leaf_value_count = (LEAF_ROWS >> level).max(1);
+        let head_count = (first_index.next_multiple_of(leaf_value_count) - first_index).min(indices.len());
+        let (head, body) = values.split_at_mut(head_count * width);
+        self.read_leaf_values(level, first_index, head);
+        let leaves = body.par_chunks_mut(leaf_value_count * width);
+        leaves.with_min_len(get_task_leaf_count(&self.get_segment(level))).enumerate().for_each(
+            |(position, values)| {
+                self.read_leaf_values(level, first_index + head_count + position * leaf_value_count, values);
+            },
+        );
+    }
+
+    /// Returns whether all copies of each upper Merkle node are equal. Scans read every copy, and the other methods one.
+    pub fn has_consistent_copies(&self) -> bool {
+        let (segment, mut top_levels) = (self.get_segment(TOP_LEVEL), TopLevels::new_zeroed(self.spec));
+        for (level, values) in top_levels.iter_levels_mut() {
+            self.read_values(level, self.spec.get_index_range(level).start, values);
+        }
+        let (mut expected, mut actual) = (vec![0; segment.encoded_size()], vec![0; segment.encoded_size()]);
+        self.spec.leaves().all(|leaf| {
+            top_levels.gather_rows(leaf, &mut expected);
+            segment.unpack_rows(self.backend.word_format(), self.get_leaf(leaf), &mut actual);
+            actual == expected
+        })
     }
 
     /// Returns the backend that scans this slice.
@@ -110,6 +173,15 @@ impl Slice {
         &self.buffer.as_chunks().0[self.get_word_range(leaf)]
     }
 
+    fn new_zeroed(backend: Backend, spec: SliceSpec) -> Result<Self, SliceError> {
+        if !backend.is_supported() {
+            return Err(SliceError::UnsupportedBackend(backend));
+        }
+        let layout = Layout::new(&spec.coding());
+        let buffer = Buffer::new(spec.leaves().len() * layout.leaf_word_count * size_of::<Word>())?;
+        Ok(Self { backend, spec, layout, buffer })
+    }
+
     fn get_leaf_mut(&mut self, leaf: usize) -> &mut [Word] {
         let range = self.get_word_range(leaf);
         &mut self.buffer.as_chunks_mut().0[range]
@@ -120,53 +192,67 @@ impl Slice {
         start..start + self.layout.leaf_word_count
     }
 
-    /// Fills `segment` of `leaf` from consecutive `rows`.
-    fn pack_segment(&mut self, leaf: usize, segment: &Segment, rows: &[u8]) {
-        let format = self.backend.word_format();
-        let words = self.get_leaf_mut(leaf);
-        for stripe in segment.stripes() {
-            let stripe_words = words[segment.get_word_index(0, stripe.start)..].chunks_mut(stripe.len());
-            let stripe = stripe.start..stripe.end.min(segment.width);
-            for (group_words, group) in stripe_words.zip(rows.chunks(GROUP_ROW_COUNT * segment.width)) {
-                let group: [&[u8]; GROUP_ROW_COUNT] =
-                    std::array::from_fn(|row| &group[row * segment.width..][stripe.clone()]);
-                for (column, word) in (0..stripe.len()).zip(group_words) {
-                    *word = format.pack(group.map(|row| row[column]));
-                }
-            }
+    fn get_segment(&self, level: u32) -> Segment {
+        self.layout.segments[level.min(TOP_LEVEL) as usize]
+    }
+
+    /// Cuts the indices of `level` into ranges of whole leaves and about [`STREAM_BUFFER_SIZE`] bytes.
+    fn split_level(&self, level: u32) -> impl Iterator<Item = Range<usize>> + use<> {
+        let indices = self.spec.get_index_range(level);
+        let length = (STREAM_BUFFER_SIZE / self.spec.coding().get_width(level)).next_multiple_of(LEAF_ROWS);
+        indices.clone().step_by(length).map(move |start| start..indices.end.min(start + length))
+    }
+
+    /// Stores the `values` of whole leaves at a `level` below the top, after `skipped_leaf_count` leaves of the slice.
+    fn pack_leaves(&mut self, level: u32, skipped_leaf_count: usize, values: &[u8]) {
+        let (segment, format) = (self.get_segment(level), self.backend.word_format());
+        let leaves = self.buffer.as_chunks_mut().0.par_chunks_mut(self.layout.leaf_word_count).skip(skipped_leaf_count);
+        leaves
+            .zip(values.par_chunks(segment.encoded_size()))
+            .with_min_len(get_task_leaf_count(&segment))
+            .for_each(|(words, rows)| segment.pack_rows(format, rows, words));
+    }
+
+    /// As [`Slice::read_values`], for values that one leaf holds.
+    fn read_leaf_values(&self, level: u32, first_index: usize, values: &mut [u8]) {
+        if values.is_empty() {
+            return;
+        }
+        let (coding, segment, format) = (self.spec.coding(), self.get_segment(level), self.backend.word_format());
+        let words = self.get_leaf(self.spec.leaves().start.max((first_index << level) / LEAF_ROWS));
+        if values.len() == segment.encoded_size() {
+            return segment.unpack_rows(format, words, values);
+        }
+        let mut rows = vec![0; segment.encoded_size()];
+        segment.unpack_rows(format, words, &mut rows);
+        let rows = rows.chunks(segment.width).skip(first_index % (LEAF_ROWS >> level).max(1));
+        let (first_column, width) = (coding.get_answer_offset(level) - segment.answer_offset, coding.get_width(level));
+        for (value, row) in values.chunks_mut(width).zip(rows) {
+            value.copy_from_slice(&row[first_column..][..width]);
         }
     }
 
-    /// XORs `difference` into every copy of the row or node `index` of `level`.
-    fn xor_value(&mut self, level: u32, index: usize, difference: &[u8]) {
+    fn xor_patch_levels(&mut self, patch_levels: &[PatchLevel]) {
         let format = self.backend.word_format();
-        let (segment, columns) = self.locate_level(level);
-        let (leaves, rows) = self.locate_copies(level, index);
-        for leaf in leaves {
-            let words = self.get_leaf_mut(leaf);
-            for row in rows.clone() {
-                for (column, &byte) in columns.clone().zip(difference) {
-                    let word = (u64::from(byte) << (8 * (row % GROUP_ROW_COUNT))).to_le_bytes();
-                    xor_into(&mut words[segment.get_word_index(row / GROUP_ROW_COUNT, column)], &format.pack(word));
-                }
+        for patch_level in patch_levels.iter().filter(|patch_level| patch_level.level < TOP_LEVEL) {
+            let segment = self.get_segment(patch_level.level);
+            for (index, difference) in patch_level.entries() {
+                let words = self.get_leaf_mut(index / segment.row_count());
+                segment.xor_row(format, index % segment.row_count(), difference, words);
             }
         }
+        self.xor_top_levels(&TopLevels::from_patches(self.spec, patch_levels));
     }
 
-    /// Returns the segment that holds `level`, and its columns there.
-    fn locate_level(&self, level: u32) -> (Segment, Range<usize>) {
-        let segment = self.layout.segments[level.min(TOP_LEVEL) as usize];
-        let start = self.spec.coding().get_answer_offset(level) - segment.answer_offset;
-        (segment, start..start + self.spec.coding().get_width(level))
-    }
-
-    /// Returns the leaves that hold the row or node `index` of `level`, and its rows in their segment.
-    fn locate_copies(&self, level: u32, index: usize) -> (Range<usize>, impl Iterator<Item = usize> + Clone + use<>) {
-        let own_leaves = self.spec.leaves();
-        let leaves = own_leaves.start.max((index << level) / LEAF_ROWS)
-            ..own_leaves.end.min(((index + 1) << level).div_ceil(LEAF_ROWS));
-        let values_per_leaf = (LEAF_ROWS >> level).max(1);
-        (leaves, (index % values_per_leaf..LEAF_ROWS >> level.min(TOP_LEVEL)).step_by(values_per_leaf))
+    fn xor_top_levels(&mut self, top_levels: &TopLevels) {
+        let (segment, format) = (self.get_segment(TOP_LEVEL), self.backend.word_format());
+        let mut rows = vec![0; segment.encoded_size()];
+        for leaf in self.spec.leaves() {
+            top_levels.gather_rows(leaf, &mut rows);
+            if !is_zero(&rows) {
+                segment.xor_rows(format, &rows, self.get_leaf_mut(leaf));
+            }
+        }
     }
 }
 
@@ -180,14 +266,32 @@ impl std::fmt::Debug for Slice {
     }
 }
 
-/// Replaces `top_rows` with each node of `leaf` at [`TOP_LEVEL`], followed by its ancestors.
-fn gather_top_rows(spec: &SliceSpec, levels: &[&[u8]], leaf: usize, top_rows: &mut Vec<u8>) {
-    let (geometry, width) = (spec.coding().geometry(), spec.coding().get_width(TOP_LEVEL));
-    top_rows.clear();
-    for row in (leaf * LEAF_ROWS..).take(LEAF_ROWS >> TOP_LEVEL) {
-        for level in TOP_LEVEL..=geometry.depth() {
-            let position = geometry.get_ancestor_index(row as u32, level) as usize - spec.get_index_range(level).start;
-            top_rows.extend_from_slice(&levels[level as usize][position * width..][..width]);
+fn get_task_leaf_count(segment: &Segment) -> usize {
+    MIN_TASK_SIZE.div_ceil(segment.encoded_size())
+}
+
+#[cfg(test)]
+mod tests {
+    use blindlist_table::Geometry;
+
+    use super::*;
+    use crate::Coding;
+
+    #[test]
+    fn every_flipped_bit_changes_the_encoding_or_the_copies() {
+        let spec = Coding::new(Geometry::new(20_000).unwrap(), 32, 0, 1).unwrap().get_slice_spec(0);
+        let mut slice = Slice::new_zeroed(Backend::detect(), spec).unwrap();
+        let (expected, segment) = (slice.encode(), slice.get_segment(TOP_LEVEL));
+        for leaf in spec.leaves() {
+            for offset in 0..segment.encoded_size() {
+                let flip_bit = |slice: &mut Slice| {
+                    slice.get_leaf_mut(leaf)[segment.word_offset..].as_flattened_mut()[offset] ^= 1 << (offset % 7);
+                };
+                flip_bit(&mut slice);
+                assert!(!slice.has_consistent_copies() || slice.encode() != expected, "leaf={leaf} offset={offset}");
+                flip_bit(&mut slice);
+            }
         }
+        assert!(slice.has_consistent_copies());
     }
 }

@@ -2,7 +2,7 @@
 
 use blindlist_dpf::{Prg, evaluate_key, get_key_size};
 use blindlist_scan::{
-    Backend, BenchmarkOptions, Coding, DecodeError, Decoder, Scanner, Slice, SliceSpec, encode_slice,
+    Backend, BenchmarkOptions, Coding, DecodeError, Decoder, KeyRun, Overlay, Scanner, Slice, SliceSpec, encode_slice,
     encode_slice_patch, patch_encoded_slice, run_benchmark,
 };
 use blindlist_table::{Change, Geometry, Record, Table, TableDiff, ThreatType};
@@ -101,7 +101,77 @@ fn check_backends(seed: u64, spec: SliceSpec, key_count: usize, thread_count: us
             "backend={backend} key_count={key_count} {spec:?}"
         );
         assert!(slice.encode() == encoded, "backend={backend} {spec:?}");
+        let mut streamed = Vec::new();
+        Slice::read_encoded(backend, spec, &encoded[..]).unwrap().write_encoded(&mut streamed).unwrap();
+        assert!(streamed == encoded && slice.has_consistent_copies(), "backend={backend} {spec:?}");
     }
+}
+
+/// A patch that changes about one in `period` values of each level, each in a random range of its bytes.
+fn draw_patch(random: &mut ChaCha8Rng, spec: &SliceSpec, period: u32) -> Vec<u8> {
+    let mut patch = encode_slice_patch(&TableDiff::default(), spec)[..HEADER_SIZE].to_vec();
+    for level in spec.levels() {
+        let width = spec.coding().get_width(level);
+        let indices: Vec<usize> =
+            spec.get_index_range(level).filter(|_| random.next_u32().is_multiple_of(period)).collect();
+        patch.extend((indices.len() as u32).to_le_bytes());
+        patch.extend(indices.iter().flat_map(|&index| (index as u32).to_le_bytes()));
+        for _ in indices {
+            let bounds = [(); 2].map(|()| random.next_u32() as usize % (width + 1));
+            let mut difference = vec![0; width];
+            random.fill_bytes(&mut difference[bounds[0].min(bounds[1])..bounds[0].max(bounds[1])]);
+            patch.extend(difference);
+        }
+    }
+    patch
+}
+
+/// Each run is a key count and the periods of its patches. The first patch of the first run also applies to the others.
+fn check_runs(seed: u64, spec: SliceSpec, runs: &[(usize, Vec<u32>)], thread_count: usize) {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let encoded = draw_slice(&mut random, &spec);
+    let key_size = get_key_size(spec.coding().geometry().row_count());
+    let prgs: Vec<Prg> = (0..runs.len()).map(|index| Prg::derive(&[index as u8; 32])).collect();
+    let keys: Vec<Vec<u8>> = runs.iter().map(|(key_count, _)| draw_bytes(&mut random, key_count * key_size)).collect();
+    let mut draw_patches =
+        |periods: &[u32]| periods.iter().map(|&period| draw_patch(&mut random, &spec, period)).collect();
+    let patches: Vec<Vec<Vec<u8>>> = runs.iter().map(|(_, periods)| draw_patches(periods)).collect();
+    let patches: Vec<Vec<&[u8]>> =
+        patches.iter().map(|own| own.iter().chain(patches[0].first()).map(Vec::as_slice).collect()).collect();
+    let scanner = Scanner::new(thread_count, || {});
+    for backend in Backend::list_supported() {
+        let slice = Slice::load(backend, spec, &encoded).unwrap();
+        let (mut expected, mut overlays) = (Vec::new(), Vec::new());
+        for ((prg, keys), patches) in prgs.iter().zip(&keys).zip(&patches) {
+            let mut patched_encoded = encoded.clone();
+            patches.iter().for_each(|patch| patch_encoded_slice(&spec, &mut patched_encoded, patch).unwrap());
+            let patched = slice.with_patches(patches).unwrap();
+            assert!(patched.encode() == patched_encoded && patched.has_consistent_copies(), "backend={backend}");
+            expected.push(scan_keys(&scanner, &patched, prg, keys));
+            let overlay = Overlay::new(backend, spec, patches).unwrap();
+            let [old_rows, new_rows] =
+                [&encoded, &patched_encoded].map(|bytes| bytes[HEADER_SIZE..].chunks(spec.coding().get_width(0)));
+            let row_pairs = old_rows.zip(new_rows).take(spec.get_index_range(0).len());
+            assert_eq!(overlay.count_rows(), row_pairs.filter(|(old, new)| old != new).count());
+            overlays.push((!patches.is_empty()).then_some(overlay));
+        }
+        let mut answers: Vec<Vec<u8>> = expected.iter().map(|answers| vec![0xa5; answers.len()]).collect();
+        let mut key_runs: Vec<KeyRun> = (answers.iter_mut().enumerate())
+            .map(|(index, answers)| KeyRun {
+                prg: &prgs[index],
+                overlay: overlays[index].as_ref(),
+                keys: &keys[index],
+                answers,
+            })
+            .collect();
+        scanner.scan_runs(&slice, &mut key_runs);
+        assert!(answers == expected, "backend={backend} runs={runs:?} {spec:?}");
+    }
+}
+
+fn choose_run() -> impl Strategy<Value = (usize, Vec<u32>)> {
+    let periods = prop::collection::vec(prop::sample::select(vec![1, 2, 7, 200, 5000]), 0..=2);
+    (prop_oneof![0..=3usize, 30..=140usize, 250..=450usize], periods)
 }
 
 fn choose_coding(max_leaf_count: u64) -> impl Strategy<Value = Coding> {
@@ -149,6 +219,32 @@ proptest! {
         thread_count in 1..=3usize,
     ) {
         check_backends(seed, spec, key_count, thread_count);
+    }
+
+    #[test]
+    fn runs_with_overlays_match_patched_slices(
+        seed: u64,
+        spec in choose_spec(11),
+        runs in prop::collection::vec(choose_run(), 0..=4),
+        thread_count in 1..=3usize,
+    ) {
+        check_runs(seed, spec, &runs, thread_count);
+    }
+
+    #[test]
+    fn any_range_of_values_can_be_read(seed: u64, spec in choose_spec(5)) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let encoded = draw_slice(&mut random, &spec);
+        let slice = Slice::load(Backend::detect(), spec, &encoded).unwrap();
+        let mut body = &encoded[HEADER_SIZE..];
+        for level in spec.levels() {
+            let (indices, width) = (spec.get_index_range(level), spec.coding().get_width(level));
+            let values = body.split_off(..indices.len() * width).unwrap();
+            let start = random.next_u32() as usize % indices.len();
+            let mut actual = vec![0xa5; random.next_u32() as usize % (indices.len() - start + 1) * width];
+            slice.read_values(level, indices.start + start, &mut actual);
+            prop_assert!(values[start * width..].starts_with(&actual), "level={}", level);
+        }
     }
 
     #[test]
@@ -249,6 +345,12 @@ fn large_batches_match_the_reference() {
 }
 
 #[test]
+fn large_runs_with_overlays_match_patched_slices() {
+    let spec = Coding::new(Geometry::new(37 * RECORDS_PER_LEAF).unwrap(), 1, 0, 2).unwrap().get_slice_spec(3);
+    check_runs(1, spec, &[(1500, vec![]), (1900, vec![200]), (70, vec![200, 6]), (700, vec![])], 2);
+}
+
+#[test]
 fn lookups_verify_against_the_merkle_roots() {
     for backend in Backend::list_supported() {
         for (data_shard_count, parity_shard_count, range_count) in [(1, 0, 1), (13, 3, 2), (2, 1, 5)] {
@@ -279,7 +381,7 @@ fn malformed_slices_and_patches_are_rejected() {
     );
     assert!(load(&encode_slice(&table, &coding.get_slice_spec(14))).is_err());
 
-    let slice = load(&encoded).unwrap();
+    let mut slice = load(&encoded).unwrap();
     let changes: Vec<Change> = (0..20).map(|_| Change::Upsert(draw_record(&mut random))).collect();
     let patch = encode_slice_patch(&apply_changes(&mut table, changes), &spec);
     assert!(slice.with_patch(&patch).is_ok() && slice.with_patch(&[&patch[..], &[0]].concat()).is_err());
@@ -289,9 +391,13 @@ fn malformed_slices_and_patches_are_rejected() {
         corrupted[length] ^= 0x84;
         assert!(slice.with_patch(&corrupted).is_err() || length >= HEADER_SIZE + 4, "offset={length}");
     }
-    let mut outside_range = patch;
+    let mut outside_range = patch.clone();
     outside_range[HEADER_SIZE + 4..][..4].copy_from_slice(&1024u32.to_le_bytes());
     assert!(slice.with_patch(&outside_range).is_err());
+    assert!(Overlay::new(Backend::Portable, spec, &[&patch, &outside_range]).is_err());
+    assert!(slice.apply_patches(&[&patch, &outside_range]).is_err() && slice.encode() == encoded);
+    assert!(Slice::read_encoded(Backend::Portable, spec, &encoded[..encoded.len() - 1]).is_err());
+    assert!(Slice::read_encoded(Backend::Portable, coding.get_slice_spec(14), &encoded[..]).is_err());
 }
 
 #[test]

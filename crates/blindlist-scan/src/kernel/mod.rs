@@ -9,9 +9,12 @@ pub(crate) use portable::Portable;
 #[cfg(target_arch = "x86_64")]
 pub(crate) use x86::{Avx2, Avx2Gfni, Avx512Gfni};
 
-use crate::Slice;
 use crate::answers::AnswerChunk;
 use crate::buffer::Buffer;
+use crate::{Overlay, Slice};
+
+/// The most keys in a [`KeyChunk`]: those of the widest vector.
+pub(crate) const CHUNK_KEY_COUNT: usize = 64;
 
 /// The entry point of a backend.
 pub(crate) trait Kernel: Sync {
@@ -20,12 +23,18 @@ pub(crate) trait Kernel: Sync {
     fn scan_block(&self, block: &KeyBlock, leaves: &mut dyn Iterator<Item = usize>, scratch: &mut Buffer);
 }
 
-/// One or more keys that share a pass over the slice, and the answers that all threads add to.
+/// One or more keys of one version, and the answers that all threads add to.
+pub(crate) struct KeyChunk<'a> {
+    pub prg: &'a Prg,
+    pub overlay: Option<&'a Overlay>,
+    pub keys: &'a [u8],
+    pub answers: AnswerChunk<'a>,
+}
+
+/// Keys that share a pass over the slice.
 pub(crate) struct KeyBlock<'a, 'b> {
     pub slice: &'a Slice,
-    pub prg: &'a Prg,
-    pub keys: &'a [u8],
-    pub answers: &'a [AnswerChunk<'b>],
+    pub chunks: &'a [KeyChunk<'b>],
 }
 
 impl<'a> KeyBlock<'a, '_> {
@@ -41,9 +50,13 @@ impl<'a> KeyBlock<'a, '_> {
         self.slice.spec().coding().slice_answer_size()
     }
 
-    fn parse_keys(&self) -> Vec<KeyView<'a>> {
+    fn count_keys(&self, chunk: &KeyChunk) -> usize {
+        chunk.keys.len() / get_key_size(self.row_count())
+    }
+
+    fn parse_keys(&self, chunk: &'a KeyChunk) -> Vec<KeyView<'a>> {
         let row_count = self.row_count();
-        self.keys.chunks(get_key_size(row_count)).map(|key| KeyView::new(row_count, key)).collect()
+        chunk.keys.chunks(get_key_size(row_count)).map(|key| KeyView::new(row_count, key)).collect()
     }
 }
 

@@ -2,35 +2,45 @@
 
 use blindlist_dpf::{KeyView, Prg};
 
-use super::{Kernel, KeyBlock, get_path_steps};
-use crate::answers::ANSWER_CHUNK_KEY_COUNT;
+use super::{Kernel, KeyBlock, KeyChunk, get_path_steps};
 use crate::buffer::Buffer;
-use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH, Word};
+use crate::layout::{GROUP_ROW_COUNT, LEAF_GROUP_COUNT, STRIPE_WIDTH, Word};
+use crate::overlay::Band;
+use crate::{Overlay, Slice};
 
 pub(crate) struct Portable;
 
 impl Kernel for Portable {
     fn scan_block(&self, block: &KeyBlock, leaves: &mut dyn Iterator<Item = usize>, _scratch: &mut Buffer) {
-        let (keys, answer_size) = (block.parse_keys(), block.answer_size());
-        let path_length = block.level_count() + 1;
+        let (answer_size, path_length) = (block.answer_size(), block.level_count() + 1);
+        let parse_chunk = |chunk| block.parse_keys(chunk).into_iter().map(move |key| (chunk, key));
+        let keys: Vec<(&KeyChunk, KeyView)> = block.chunks.iter().flat_map(parse_chunk).collect();
         let mut paths: Vec<Vec<u128>> =
-            keys.iter().map(|key| vec![u128::from_le_bytes(*key.root); path_length]).collect();
+            keys.iter().map(|(_, key)| vec![u128::from_le_bytes(*key.root); path_length]).collect();
         let mut answers = vec![0; keys.len() * answer_size];
         let mut previous_leaf = None;
         for leaf in leaves {
-            for ((key, path), answer) in keys.iter().zip(&mut paths).zip(answers.chunks_mut(answer_size)) {
+            for (((chunk, key), path), answer) in keys.iter().zip(&mut paths).zip(answers.chunks_mut(answer_size)) {
                 for (level, is_right) in get_path_steps(key.correction_words.len(), previous_leaf, leaf) {
                     let seed = path[level];
-                    let left = apply_correction(block.prg.hash_nodes([seed])[0], &key.correction_words[level], seed);
+                    let left = apply_correction(chunk.prg.hash_nodes([seed])[0], &key.correction_words[level], seed);
                     path[level + 1] = if is_right { left ^ seed } else { left };
                 }
-                let masks = expand_masks(block.prg, key, path[path_length - 1]);
-                multiply_leaf(block.slice.layout(), block.slice.get_leaf(leaf), masks, answer);
+                multiply_leaf(
+                    block.slice,
+                    chunk.overlay,
+                    leaf,
+                    expand_masks(chunk.prg, key, path[path_length - 1]),
+                    answer,
+                );
             }
             previous_leaf = Some(leaf);
         }
-        for (chunk, answers) in block.answers.iter().zip(answers.chunks(ANSWER_CHUNK_KEY_COUNT * answer_size)) {
-            chunk.add_answers(answers, answer_size);
+        let mut answers = &answers[..];
+        for chunk in block.chunks {
+            let (chunk_answers, remaining) = answers.split_at(block.count_keys(chunk) * answer_size);
+            chunk.answers.add_answers(chunk_answers, answer_size);
+            answers = remaining;
         }
     }
 }
@@ -54,8 +64,15 @@ fn expand_masks(prg: &Prg, key: &KeyView, seed: u128) -> [u64; LEAF_GROUP_COUNT]
     masks
 }
 
-fn multiply_leaf(layout: &Layout, words: &[Word], mut masks: [u64; LEAF_GROUP_COUNT], answer: &mut [u8]) {
-    for segment in &layout.segments {
+fn multiply_leaf(
+    slice: &Slice,
+    overlay: Option<&Overlay>,
+    leaf: usize,
+    mut masks: [u64; LEAF_GROUP_COUNT],
+    answer: &mut [u8],
+) {
+    let words = slice.get_leaf(leaf);
+    for segment in &slice.layout().segments {
         let masks = &mut masks[..segment.group_count()];
         for stripe in segment.stripes() {
             let words = &words[segment.get_word_index(0, stripe.start)..];
@@ -65,12 +82,30 @@ fn multiply_leaf(layout: &Layout, words: &[Word], mut masks: [u64; LEAF_GROUP_CO
                 width => multiply_stripe(words, masks, width),
             };
             for (byte, sum) in answer[segment.answer_offset..][stripe].iter_mut().zip(sums) {
-                *byte ^= [32, 16, 8].iter().fold(sum, |sum, shift| sum ^ sum >> shift) as u8;
+                *byte ^= fold_bytes(sum);
             }
+        }
+        for band in overlay.into_iter().flat_map(Overlay::bands).filter(|band| band.level == segment.level) {
+            multiply_band(band, leaf, masks, answer);
         }
         let (low_half, high_half) = masks.split_at_mut(masks.len() / 2);
         low_half.iter_mut().zip(high_half).for_each(|(low, high)| *low ^= *high);
     }
+}
+
+fn multiply_band(band: &Band, leaf: usize, masks: &[u64], answer: &mut [u8]) {
+    let get_mask =
+        |row: u16| masks[usize::from(row) / GROUP_ROW_COUNT].to_le_bytes()[usize::from(row) % GROUP_ROW_COUNT];
+    for (rows, words) in band.get_rows(leaf).iter().zip(band.get_words(leaf).chunks(band.stored_width())) {
+        let mask = u64::from_le_bytes(rows.map(get_mask));
+        for (byte, &word) in answer[band.answer_offset..].iter_mut().zip(words) {
+            *byte ^= fold_bytes(u64::from_le_bytes(word) & mask);
+        }
+    }
+}
+
+fn fold_bytes(sum: u64) -> u8 {
+    [32, 16, 8].iter().fold(sum, |sum, shift| sum ^ sum >> shift) as u8
 }
 
 #[inline(always)]

@@ -1,15 +1,15 @@
 //! The loop nest that all vector backends share.
 
-use super::expand::{Ciphers, KeyVector};
+use super::expand::KeyVector;
 use super::multiply::{MAX_TERM_COUNT, Prefetch};
+use super::overlay_product::OverlayProduct;
 use super::plan::Plan;
 use super::rows::{RowProduct, Tile};
 use super::tail::Tail;
 use super::workspace::allocate_vectors;
 use super::{Simd, TILE_VECTOR_COUNT, get_block_index, transpose_bytes};
-use crate::answers::ANSWER_CHUNK_KEY_COUNT;
 use crate::buffer::Buffer;
-use crate::kernel::{Kernel, KeyBlock};
+use crate::kernel::{CHUNK_KEY_COUNT, Kernel, KeyBlock};
 use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH, Word};
 
 /// Words between the one that is multiplied and the one that is prefetched, when a leaf is read as a stream.
@@ -28,6 +28,7 @@ impl<S: Simd> Kernel for S {
                     let tile_leaves: Vec<usize> = pending_leaves.drain(..1 << exponent).collect();
                     let words: Vec<&[Word]> = tile_leaves.iter().map(|&leaf| block.slice.get_leaf(leaf)).collect();
                     scan.expand_tile(&tile_leaves, &words);
+                    scan.overlays.add_leaves(*self, &tile_leaves, scan.sums, scan.column_count);
                     scan.multiply_rows(&words);
                 }
                 scan.write_answers(block);
@@ -41,7 +42,6 @@ struct BlockScan<'a, S: Simd> {
     simd: S,
     plan: Plan,
     layout: &'a Layout,
-    ciphers: Ciphers,
     key_vectors: Vec<KeyVector<'a, S>>,
     /// `[key vector][leaf of the tile][group][digit]`.
     selections: &'a mut [S::Vector],
@@ -51,6 +51,7 @@ struct BlockScan<'a, S: Simd> {
     sums: &'a mut [S::Vector],
     column_count: usize,
     rows: RowProduct<'a, S>,
+    overlays: OverlayProduct<'a, S>,
     /// The operands of each leaf's tail, for backends that convert them.
     operand_buffers: Vec<Vec<S::Operand>>,
 }
@@ -58,36 +59,42 @@ struct BlockScan<'a, S: Simd> {
 impl<'a, S: Simd> BlockScan<'a, S> {
     #[inline(always)]
     fn new(simd: S, block: &KeyBlock<'a, '_>, scratch: &'a mut Buffer) -> Self {
-        let (keys, layout) = (block.parse_keys(), block.slice.layout());
-        let plan = Plan::new::<S>(keys.len(), layout);
+        let layout = block.slice.layout();
+        let chunk_keys: Vec<_> = block.chunks.iter().map(|chunk| (chunk, block.parse_keys(chunk))).collect();
+        let vector_keys: Vec<_> =
+            chunk_keys.iter().flat_map(|(chunk, keys)| keys.chunks(S::KEY_COUNT).map(|keys| (*chunk, keys))).collect();
+        let vector_overlays: Vec<_> = vector_keys.iter().map(|(chunk, _)| chunk.overlay).collect();
+        let plan = Plan::new::<S>(vector_keys.len() * S::KEY_COUNT, layout);
         let key_length = KeyVector::<S>::get_storage_length(block.level_count());
-        let column_count = block.answer_size().next_multiple_of(16);
+        // The last stripe of an overlay may end after the answer.
+        let column_count = (block.answer_size() + STRIPE_WIDTH - 1).next_multiple_of(16);
         let lengths = [
             plan.vector_count() * key_length,
             plan.vector_count() * plan.tile_leaf_count() * S::SELECTION_LENGTH,
             TILE_VECTOR_COUNT * S::SELECTION_LENGTH,
             plan.vector_count() * column_count,
             RowProduct::<S>::get_storage_length(plan),
+            OverlayProduct::<S>::get_storage_length(&vector_overlays, plan.tile_leaf_count()),
         ];
-        let [key_storage, selections, folded, sums, row_storage] = allocate_vectors::<S, _>(scratch, lengths);
+        let [key_storage, selections, folded, sums, row_storage, overlay_storage] =
+            allocate_vectors::<S, _>(scratch, lengths);
         sums.fill(simd.zero());
         // Vectors without keys cancel out of Strassen's sums only if their digits are in range.
-        selections[keys.len().div_ceil(S::KEY_COUNT) * plan.tile_leaf_count() * S::SELECTION_LENGTH..]
-            .fill(simd.zero());
-        let key_vectors = keys.chunks(S::KEY_COUNT).zip(key_storage.chunks_mut(key_length));
+        selections[vector_keys.len() * plan.tile_leaf_count() * S::SELECTION_LENGTH..].fill(simd.zero());
+        let key_vectors = vector_keys.iter().zip(key_storage.chunks_mut(key_length));
         Self {
             simd,
             plan,
             layout,
-            ciphers: Ciphers::new(simd, block.prg),
             key_vectors: key_vectors
-                .map(|(keys, storage)| KeyVector::new(block.level_count(), keys, storage))
+                .map(|((chunk, keys), storage)| KeyVector::new(simd, chunk.prg, block.level_count(), keys, storage))
                 .collect(),
             selections,
             folded,
             sums,
             column_count,
             rows: RowProduct::new(simd, plan, row_storage),
+            overlays: OverlayProduct::new(simd, &vector_overlays, plan.tile_leaf_count(), overlay_storage),
             operand_buffers: vec![Vec::new(); plan.tile_leaf_count()],
         }
     }
@@ -128,7 +135,9 @@ impl<'a, S: Simd> BlockScan<'a, S> {
                 for (index, (keys, folded)) in
                     key_vectors.iter_mut().zip(self.folded.chunks_mut(S::SELECTION_LENGTH)).enumerate()
                 {
-                    keys.expand_leaf(simd, &self.ciphers, leaf, &mut selections[index * stride..], folded);
+                    let selection = &mut selections[index * stride..];
+                    keys.expand_leaf(simd, leaf, selection, folded);
+                    self.overlays.gather_selection(simd, pass * TILE_VECTOR_COUNT + index, leaf, selection, folded);
                 }
                 let (first_sums, second_sums) = sums.split_at_mut(column_count);
                 let (first_folded, second_folded) = self.folded.split_at(S::SELECTION_LENGTH);
@@ -165,14 +174,18 @@ impl<'a, S: Simd> BlockScan<'a, S> {
     fn write_answers(self, block: &KeyBlock) {
         let Self { simd, column_count, .. } = self;
         self.rows.add_outputs(simd, self.sums, column_count);
+        self.overlays.add_remainder(simd, self.sums, column_count);
         // Transposing into a private buffer keeps the scattered accesses away from the shared cache lines and the lock.
-        let mut answers = vec![0; ANSWER_CHUNK_KEY_COUNT * column_count];
-        let chunk_sums = self.sums.chunks(ANSWER_CHUNK_KEY_COUNT / S::KEY_COUNT * column_count);
-        for (chunk, sums) in block.answers.iter().zip(chunk_sums) {
-            for (sums, answers) in sums.chunks(column_count).zip(answers.chunks_mut(S::KEY_COUNT * column_count)) {
+        let mut answers = vec![0; CHUNK_KEY_COUNT * column_count];
+        let mut vector_sums = self.sums.chunks(column_count);
+        for chunk in block.chunks {
+            let vector_answers = answers.chunks_mut(S::KEY_COUNT * column_count);
+            for (answers, sums) in
+                vector_answers.take(block.count_keys(chunk).div_ceil(S::KEY_COUNT)).zip(&mut vector_sums)
+            {
                 transpose_sums(simd, sums, answers);
             }
-            chunk.add_answers(&answers, column_count);
+            chunk.answers.add_answers(&answers, column_count);
         }
     }
 }

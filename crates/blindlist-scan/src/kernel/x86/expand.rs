@@ -10,13 +10,13 @@ use crate::kernel::get_path_steps;
 type RoundKeys = [__m128i; 11];
 
 /// The AES key schedules of a [`Prg`].
-pub(super) struct Ciphers {
+struct Ciphers {
     tree: RoundKeys,
     leaf: RoundKeys,
 }
 
 impl Ciphers {
-    pub fn new(_simd: impl Simd, prg: &Prg) -> Self {
+    fn new(_simd: impl Simd, prg: &Prg) -> Self {
         // SAFETY: every implementation of `Simd` requires AES-NI and SSSE3.
         unsafe { Self { tree: expand_aes_key(prg.tree_key()), leaf: expand_aes_key(prg.leaf_key()) } }
     }
@@ -49,6 +49,7 @@ pub(super) struct KeyVector<'a, S: Simd> {
     /// One correction word for each level, then the leaf correction.
     corrections: &'a [Blocks<S>],
     leaf: Option<usize>,
+    ciphers: Ciphers,
 }
 
 impl<'a, S: Simd> KeyVector<'a, S> {
@@ -58,7 +59,7 @@ impl<'a, S: Simd> KeyVector<'a, S> {
     }
 
     /// Lanes beyond the end of `keys` evaluate whatever `storage` holds. No other lane's answer depends on them.
-    pub fn new(level_count: usize, keys: &[KeyView], storage: &'a mut [S::Vector]) -> Self {
+    pub fn new(simd: S, prg: &Prg, level_count: usize, keys: &[KeyView], storage: &'a mut [S::Vector]) -> Self {
         let (path, corrections) = storage.as_chunks_mut().0.split_at_mut(level_count + 1);
         for (index, key) in keys.iter().enumerate() {
             let block_index = get_block_index::<S>(index);
@@ -67,7 +68,7 @@ impl<'a, S: Simd> KeyVector<'a, S> {
                 S::as_blocks(blocks)[block_index] = *word;
             }
         }
-        Self { path, corrections, leaf: None }
+        Self { path, corrections, leaf: None, ciphers: Ciphers::new(simd, prg) }
     }
 
     /// Returns the address that follows this vector's storage.
@@ -78,19 +79,12 @@ impl<'a, S: Simd> KeyVector<'a, S> {
     /// Writes the selection of the rows of `leaf` to `selection`, and those of its Merkle levels to `folded`, where a
     /// level of `n` vectors starts at index `n`.
     #[inline(always)]
-    pub fn expand_leaf(
-        &mut self,
-        simd: S,
-        ciphers: &Ciphers,
-        leaf: usize,
-        selection: &mut [S::Vector],
-        folded: &mut [S::Vector],
-    ) {
+    pub fn expand_leaf(&mut self, simd: S, leaf: usize, selection: &mut [S::Vector], folded: &mut [S::Vector]) {
         simd.run(
             #[inline(always)]
             || {
-                self.descend_to_leaf(simd, ciphers, leaf);
-                self.expand_seeds(simd, ciphers, selection, folded);
+                self.descend_to_leaf(simd, leaf);
+                self.expand_seeds(simd, selection, folded);
                 // The levels that are shorter than a block.
                 for length in [8, 4, 2].map(|group_count| group_count * S::DIGIT_COUNT) {
                     for index in length..2 * length {
@@ -102,7 +96,7 @@ impl<'a, S: Simd> KeyVector<'a, S> {
     }
 
     #[inline(always)]
-    fn descend_to_leaf(&mut self, simd: S, ciphers: &Ciphers, leaf: usize) {
+    fn descend_to_leaf(&mut self, simd: S, leaf: usize) {
         let level_count = self.path.len() - 1;
         let high_half = simd.broadcast_block(to_block(u128::MAX << 64));
         let previous_leaf = self.leaf.replace(leaf);
@@ -117,12 +111,12 @@ impl<'a, S: Simd> KeyVector<'a, S> {
         for (level, is_right) in steps {
             let [seeds, children] = self.path.get_disjoint_mut([level, level + 1]).expect("the path has this level");
             let side_mask = simd.broadcast_block(to_block(if is_right { u128::MAX } else { 0 }));
-            let (corrections, last_key) = (&self.corrections[level], simd.broadcast_block(ciphers.tree[10]));
+            let (corrections, last_key) = (&self.corrections[level], simd.broadcast_block(self.ciphers.tree[10]));
             let inputs =
                 build_array!(16, |index| simd.xor(simd.swap_halves(seeds[index]), simd.and(seeds[index], high_half)));
             encrypt_blocks(
                 simd,
-                &ciphers.tree,
+                &self.ciphers.tree,
                 &inputs,
                 simd.zero(),
                 children,
@@ -136,12 +130,12 @@ impl<'a, S: Simd> KeyVector<'a, S> {
     }
 
     #[inline(always)]
-    fn expand_seeds(&self, simd: S, ciphers: &Ciphers, selection: &mut [S::Vector], folded: &mut [S::Vector]) {
+    fn expand_seeds(&self, simd: S, selection: &mut [S::Vector], folded: &mut [S::Vector]) {
         let level_count = self.path.len() - 1;
         let seeds = &self.path[level_count];
         let masks = build_array!(16, |index| simd.get_control_mask(seeds[index]));
         // The last round's XOR also adds the seed and the correction.
-        let last_key = simd.broadcast_block(ciphers.leaf[10]);
+        let last_key = simd.broadcast_block(self.ciphers.leaf[10]);
         let seeds = &build_array!(16, |index| simd.xor(seeds[index], last_key));
         let (selection, folded) = (&mut selection[..S::SELECTION_LENGTH], &mut folded[..S::SELECTION_LENGTH]);
         for (block, corrections) in self.corrections[level_count..][..LEAF_BLOCK_COUNT].iter().enumerate() {
@@ -151,7 +145,7 @@ impl<'a, S: Simd> KeyVector<'a, S> {
             let mut outputs = [simd.zero(); 16];
             encrypt_blocks(
                 simd,
-                &ciphers.leaf,
+                &self.ciphers.leaf,
                 seeds,
                 tweak,
                 &mut outputs,

@@ -5,6 +5,7 @@ mod avx512;
 mod driver;
 mod expand;
 mod multiply;
+mod overlay_product;
 mod plan;
 mod rows;
 mod step;
