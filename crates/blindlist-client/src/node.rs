@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{FRAME_LANE_CHUNK, Schedule};
-use blindlist_protocol::messages::client::{ClientLayout, FragmentHeader, Intent, ResponseStatus};
+use blindlist_protocol::messages::client::{ClientLayout, Intent, ResponseStatus};
+use blindlist_protocol::messages::fragments::FragmentHeader;
 use blindlist_protocol::messages::{Fetcher, Message, ObjectName};
 use blindlist_protocol::{ClientConfig, ConfigError, Directory, Operator, Trust, decode};
 use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
@@ -30,6 +31,12 @@ const BACKOFF_TIME: Duration = Duration::from_secs(2);
 const MAX_TICK_LATENESS: Duration = Duration::from_millis(250);
 /// The largest random delay of a request. It hides the wake-up latency of the thread, which depends on CPU load.
 const MAX_SEND_WINDOW: Duration = Duration::from_millis(20);
+/// A status for an older request than this, and than twice the deadline, lists no versions.
+const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(4);
+/// The send times of this many requests are kept however old they are.
+const MIN_SEND_TIME_COUNT: usize = 4;
+/// A client joins for at least this long while any member has not admitted it, which would take two ticks afterwards.
+const MEMBER_JOIN_TIME: Duration = Duration::from_secs(2);
 /// The wait before the queue's lock is tried again.
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_micros(100);
 /// How often a client with a long tick looks for installed prefilter files and expired checks.
@@ -58,6 +65,8 @@ enum Step {
     Collecting { retry_time: Time, cutoff: Time, send_time: Time },
     /// Waits for the send time.
     Ready { send_time: Time, keys: Option<PreparedKeys> },
+    /// Has sent to the first member of each group, and waits for the send time of the second.
+    Staggering { send_time: Time, keys: Option<PreparedKeys> },
 }
 
 /// A client without I/O. It uses socket index 0.
@@ -177,10 +186,13 @@ impl ClientNode {
         self.update_version(now);
         let is_admitted = self.links.iter().all(|link| link.get_serving_mask() != 0);
         self.is_service_full &= !is_admitted;
+        let has_all_members = self.links.iter().all(OperatorLink::has_common_ticket);
+        let is_joined =
+            |timeout: Time| has_all_members || is_admitted && timeout - now <= JOIN_TIMEOUT - MEMBER_JOIN_TIME;
         if self.links.iter().any(OperatorLink::is_service_full) {
             (self.mode, self.is_service_full) = (Mode::Releasing, true);
         } else if let Mode::Joining(timeout) = self.mode
-            && (now >= timeout || is_admitted && now < self.versions.get_fresh_version().valid_until)
+            && (now >= timeout || is_joined(timeout) && now < self.versions.get_fresh_version().valid_until)
         {
             self.exchange_time = now;
             return self.set_mode(Mode::Querying, now, request_interval);
@@ -285,38 +297,61 @@ impl ClientNode {
         };
     }
 
-    fn send_request(&mut self, now: Now, keys: Option<&PreparedKeys>, output: &mut dyn Transmit) {
+    /// Starts the request of this tick, and returns how long after the first members the second ones get it.
+    fn begin_request(&mut self, now: Time) -> Duration {
         let generation = self.shared.trust.generation();
-        let (intent, lane_bytes) = match self.mode {
-            Mode::Joining(_) => (Intent::Join, ClientLayout::JOIN_LANE_BYTES),
-            Mode::Querying => (Intent::Query, generation.client_lane_bytes as usize),
-            Mode::Releasing | Mode::Refused => (Intent::Release, 0),
+        let intent = match self.mode {
+            Mode::Joining(_) => Intent::Join,
+            Mode::Querying => Intent::Query,
+            Mode::Releasing | Mode::Refused => Intent::Release,
+        };
+        self.links.iter_mut().for_each(|link| link.begin_request(now, self.sequence, intent));
+        self.sequence = self.sequence.wrapping_add(1);
+        self.send_times.push_back(now);
+        let history_time = (2 * generation.deadline()).max(MAX_ROUND_TRIP_TIME);
+        if self.send_times.len() > MIN_SEND_TIME_COUNT && now - self.send_times[0] > history_time {
+            self.send_times.pop_front();
+        }
+        if intent == Intent::Join { Duration::ZERO } else { generation.get_member_stagger() }
+    }
+
+    /// Sends the current request to the member `member_index` of both groups.
+    fn send_request(&mut self, now: Now, member_index: usize, keys: Option<&PreparedKeys>, output: &mut dyn Transmit) {
+        let lane_bytes = match self.mode {
+            Mode::Joining(_) => ClientLayout::JOIN_LANE_BYTES,
+            Mode::Querying => self.shared.trust.generation().client_lane_bytes as usize,
+            Mode::Releasing | Mode::Refused => 0,
         };
         for link in &mut self.links {
             let operator = link.operator;
             let is_source = lane_bytes > 0 && self.directory_source.is_none_or(|source| source == operator);
-            link.send_request(now, (self.sequence, intent), &mut *self.random, output, |writer, member_index| {
+            link.send_request(now, member_index, &mut *self.random, output, |writer| {
                 keys.inspect(|keys| keys.write_slots(writer, operator));
                 if is_source {
                     self.fetcher.write_request(writer, get_source_index(operator, member_index), lane_bytes);
                 }
             });
         }
-        self.sequence = self.sequence.wrapping_add(1);
-        self.send_times.push_back(now.time);
-        if self.send_times.len() > (2 * generation.deadline_ms / generation.request_interval_ms) as usize + 4 {
-            self.send_times.pop_front();
+    }
+
+    /// Sends the current request to the second members, if groups have them, and ends the tick.
+    fn finish_request(&mut self, now: Now, keys: Option<&PreparedKeys>, output: &mut dyn Transmit) {
+        for member_index in 1..self.shared.trust.generation().frontends_per_client.into() {
+            self.send_request(now, member_index, keys, output);
         }
+        // After a pause, this request takes the place of the tick that has become due, so that there is no burst.
+        self.schedule.poll_tick(now.time);
         if self.mode == Mode::Releasing {
-            let backoff = BACKOFF_TIME.max(generation.request_interval());
+            let backoff = BACKOFF_TIME.max(self.shared.trust.generation().request_interval());
             self.set_mode(Mode::Refused, now.time + backoff, backoff);
         }
     }
 
-    fn handle_status(&mut self, operator: Operator, member_index: usize, status: ResponseStatus) {
+    fn handle_status(&mut self, now: Time, operator: Operator, member_index: usize, status: ResponseStatus) {
         let age = self.sequence.wrapping_sub(status.acknowledged_sequence) as usize;
         if let Some(&request_time) = self.send_times.len().checked_sub(age).and_then(|index| self.send_times.get(index))
         {
+            self.slots.record_round_trip(operator, (now - request_time).min(MAX_ROUND_TRIP_TIME));
             self.versions.handle_listing(operator, request_time, &status);
         }
         self.links[operator.index()].handle_status(member_index, status, self.sequence);
@@ -360,7 +395,7 @@ impl Node for ClientNode {
                 FRAME_LANE_CHUNK => self.fetcher.handle_chunk(get_source_index(operator, member_index), body),
                 ResponseStatus::KIND => {
                     if let Ok(status) = ResponseStatus::decode_frame(body) {
-                        self.handle_status(operator, member_index, status);
+                        self.handle_status(now.time, operator, member_index, status);
                     }
                 }
                 _ => {}
@@ -379,12 +414,19 @@ impl Node for ClientNode {
         match std::mem::replace(&mut self.step, Step::Idle) {
             Step::Collecting { cutoff, send_time, .. } => self.collect_lookups(now.time, cutoff, send_time),
             Step::Ready { send_time, keys } if now.time >= send_time => {
-                // After a pause, this request takes the place of the tick that has become due, so that there is no burst.
-                self.schedule.poll_tick(now.time);
-                self.send_request(now, keys.as_ref(), output);
+                let stagger = self.begin_request(now.time);
+                self.send_request(now, 0, keys.as_ref(), output);
+                if stagger.is_zero() {
+                    self.finish_request(now, keys.as_ref(), output);
+                } else {
+                    self.step = Step::Staggering { send_time: send_time + stagger, keys };
+                }
+            }
+            Step::Staggering { send_time, keys } if now.time >= send_time => {
+                self.finish_request(now, keys.as_ref(), output);
             }
             // The queue's work depends on demand, so none is done between key generation and the send.
-            step @ Step::Ready { .. } => self.step = step,
+            step @ (Step::Ready { .. } | Step::Staggering { .. }) => self.step = step,
             Step::Idle if now.time >= self.exchange_time => {
                 self.update_version(now.time);
                 if self.exchange_with_queue(now.time, 0).is_none() {
@@ -402,7 +444,7 @@ impl Node for ClientNode {
         match self.step {
             Step::Idle => self.schedule.get_next_deadline().min(self.exchange_time),
             Step::Collecting { retry_time, .. } => retry_time,
-            Step::Ready { send_time, .. } => send_time,
+            Step::Ready { send_time, .. } | Step::Staggering { send_time, .. } => send_time,
         }
     }
 }

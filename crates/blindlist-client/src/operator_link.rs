@@ -9,7 +9,7 @@ use std::time::Duration;
 use blindlist_link::{ClientLink, FrameWriter, Frames, Shape};
 use blindlist_protocol::messages::client::{Admission, Intent, RequestHeader, ResponseStatus, Ticket};
 use blindlist_protocol::messages::{Message, is_sequence_after};
-use blindlist_protocol::{Directory, DirectoryGroup, NodeId, Operator, Role, Trust};
+use blindlist_protocol::{Directory, DirectoryGroup, NodeId, Operator, Role, SlotKind, Trust};
 use blindlist_runtime::{Now, Random, Time, Transmit};
 
 /// The most groups that a client asks before it takes the service to be full.
@@ -28,11 +28,26 @@ struct Member {
     unanswered_since: Option<Time>,
     /// When the first cookie since the last completed handshake arrived.
     first_cookie_time: Option<Time>,
-    /// Whether the frontend was silent for a whole timeout, and has not sent a status since.
+    /// Whether the link probes a session after one timeout, and has not been heard since.
+    is_probing: bool,
+    /// Whether the session was given up after a timeout, and the frontend has not sent a status since.
     is_silent: bool,
 }
 
 impl Member {
+    /// With located slots one timeout may be two lost datagrams, so the session stays for another one.
+    fn handle_timeout(&mut self, slot_kind: SlotKind) {
+        self.status = None;
+        self.is_probing = slot_kind == SlotKind::Located && self.link.is_connected() && !self.is_probing;
+        self.is_silent |= !self.is_probing;
+        if self.is_probing {
+            self.link.start_probing();
+        } else if self.link.is_connected() {
+            // An unfinished handshake continues, since a new hello would discard its cookie.
+            self.link.reconnect();
+        }
+    }
+
     fn is_serving(&self) -> bool {
         self.status.as_ref().is_some_and(|status| matches!(status.admission, Admission::Admitted(_)))
     }
@@ -57,6 +72,8 @@ pub(crate) struct OperatorLink {
     leave_time: Option<Time>,
     /// Whether the last request released the lease, so that the next goes to another group.
     has_left: bool,
+    /// The header of the current request, which is the same for all members.
+    header: RequestHeader,
     /// The groups in a row that were full.
     full_group_count: usize,
 }
@@ -81,6 +98,7 @@ impl OperatorLink {
             ticket: None,
             leave_time: None,
             has_left: false,
+            header: RequestHeader { sequence: 0, intent: Intent::Join, ticket: None },
             full_group_count: 0,
         };
         link.join_next_group(random);
@@ -94,6 +112,13 @@ impl OperatorLink {
 
     pub fn is_connected(&self) -> bool {
         self.members.iter().all(Member::is_serving)
+    }
+
+    /// Returns whether every member has admitted the client under its ticket, so that they can answer for each other.
+    pub fn has_common_ticket(&self) -> bool {
+        let is_own = |offered: Ticket| self.ticket.is_some_and(|(ticket, _)| ticket.id == offered.id);
+        let mut admissions = self.members.iter().map(|member| member.status.as_ref().map(|status| status.admission));
+        admissions.all(|admission| matches!(admission, Some(Admission::Admitted(offered)) if is_own(offered)))
     }
 
     /// Returns whether every group that was tried has refused the client.
@@ -136,7 +161,7 @@ impl OperatorLink {
         self.leave_time = None;
         for member in &mut self.members {
             member.link.reconnect();
-            (member.status, member.is_silent) = (None, false);
+            (member.status, member.is_probing, member.is_silent) = (None, false, false);
             (member.unanswered_since, member.first_cookie_time) = (None, None);
         }
     }
@@ -149,7 +174,7 @@ impl OperatorLink {
         if !is_sequence_after(next_sequence, sequence) {
             return;
         }
-        (member.unanswered_since, member.is_silent) = (None, false);
+        (member.unanswered_since, member.is_probing, member.is_silent) = (None, false, false);
         if member.status.as_ref().is_some_and(|newest| is_sequence_after(newest.acknowledged_sequence, sequence)) {
             return;
         }
@@ -175,11 +200,7 @@ impl OperatorLink {
     pub fn check_members(&mut self, now: Time, silence_timeout: Duration, random: &mut dyn Random) {
         for member in &mut self.members {
             if member.unanswered_since.take_if(|since| now - *since > silence_timeout).is_some() {
-                // An unfinished handshake continues, since a new hello would discard its cookie.
-                if member.link.is_connected() {
-                    member.link.reconnect();
-                }
-                (member.status, member.is_silent) = (None, true);
+                member.handle_timeout(self.trust.generation().get_slot_kind());
             }
         }
         let is_group_dead = self.members.iter().all(|member| member.is_silent) && self.directory.groups.len() > 1;
@@ -204,25 +225,28 @@ impl OperatorLink {
         }
     }
 
-    /// Sends one request to every member. `write_body` gets the member's index and adds the slots and lane request.
+    /// Decides on the header of the request with `sequence`.
+    pub fn begin_request(&mut self, now: Time, sequence: u32, intent: Intent) {
+        self.has_left = self.group_position.is_none() || self.leave_time.is_some_and(|time| now >= time);
+        let intent = if self.has_left { Intent::Release } else { intent };
+        self.header = RequestHeader { sequence, intent, ticket: self.ticket.map(|(ticket, _)| ticket) };
+    }
+
+    /// Sends the current request to one member. `write_body` adds the slots and the lane request.
     pub fn send_request(
         &mut self,
         now: Now,
-        (sequence, intent): (u32, Intent),
+        member_index: usize,
         random: &mut dyn Random,
         output: &mut dyn Transmit,
-        mut write_body: impl FnMut(&mut FrameWriter<'_>, usize),
+        write_body: impl FnOnce(&mut FrameWriter<'_>),
     ) {
-        self.has_left = self.group_position.is_none() || self.leave_time.is_some_and(|time| now.time >= time);
-        let intent = if self.has_left { Intent::Release } else { intent };
-        let header = RequestHeader { sequence, intent, ticket: self.ticket.map(|(ticket, _)| ticket) };
-        for (member_index, member) in self.members.iter_mut().enumerate() {
-            member.unanswered_since.get_or_insert(now.time);
-            member.link.send_tick(now, random, 0, output, |writer| {
-                header.write_frame(writer);
-                write_body(writer, member_index);
-            });
-        }
+        let member = &mut self.members[member_index];
+        member.unanswered_since.get_or_insert(now.time);
+        member.link.send_tick(now, random, 0, output, |writer| {
+            self.header.write_frame(writer);
+            write_body(writer);
+        });
     }
 
     /// Returns the index of the member at `address`.
@@ -239,11 +263,14 @@ impl OperatorLink {
         datagram: &'a mut [u8],
     ) -> Option<Frames<'a>> {
         let member = &mut self.members[member_index];
-        let was_connected = member.link.is_connected();
+        let handshake_count = member.link.get_counters().handshakes_completed;
         let frames = member.link.handle_datagram(now, source, datagram);
-        if member.link.is_connected() && !was_connected {
+        if member.link.get_counters().handshakes_completed > handshake_count {
             // With a long tick the first status comes a tick later.
-            (member.unanswered_since, member.first_cookie_time) = (None, None);
+            (member.unanswered_since, member.first_cookie_time, member.is_probing) = (None, None, false);
+        } else if frames.is_some() && member.status.is_some() {
+            // The datagram with the status may have been lost.
+            member.unanswered_since = None;
         } else if member.link.take_cookie_event() {
             // A frontend that sends only cookies for a whole lease timeout is overloaded, and counts as silent.
             let first_cookie_time = *member.first_cookie_time.get_or_insert(now.time);
@@ -273,6 +300,13 @@ impl OperatorLink {
             NodeId::new(self.operator, Role::Frontend, group.index as usize * group.frontends.len() + member_index);
         let (address, prologue) = (group.frontends[member_index], self.trust.get_prologue());
         let link = ClientLink::new(address, node.into(), self.shape, self.route, prologue, self.trust.clone());
-        Member { link, status: None, unanswered_since: None, first_cookie_time: None, is_silent: false }
+        Member {
+            link,
+            status: None,
+            unanswered_since: None,
+            first_cookie_time: None,
+            is_probing: false,
+            is_silent: false,
+        }
     }
 }

@@ -39,7 +39,8 @@ impl Shared {
         let capacity = request_count as usize * usize::from(generation.slots_per_request);
         let queue = CheckQueue::new(capacity, options.cache_capacity);
         let state = QueueState { queue, link_status: ClientStatus::default(), filter_updates: Vec::new() };
-        Self { trust, timeout, state: state.into(), view: Mutex::default(), filter_files: Mutex::default() }
+        let view = ListView::new(trust.generation().get_slot_kind()).into();
+        Self { trust, timeout, state: state.into(), view, filter_files: Mutex::default() }
     }
 
     /// Answers a new or restarted `check` from the prefilter, or passes it to the queue with its lookups.

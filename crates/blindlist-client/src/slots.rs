@@ -1,27 +1,31 @@
 //! Slots in flight: key generation, the combination of shares, and verification.
 //!
-//! A dummy is a lookup of a random hash. It takes the same code path as a real one until its outcome is discarded.
+//! A dummy is a lookup of a random hash in a random sub-table. It takes the same code path as a real one until its outcome is discarded.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_dpf::{Prg, generate_keys};
+use blindlist_dpf::{Prg, generate_combined_keys, generate_keys};
 use blindlist_link::FrameWriter;
-use blindlist_protocol::messages::client::{ClientLayout, FragmentHeader, SlotHeader};
+use blindlist_protocol::messages::client::{ClientLayout, SlotHeader};
+use blindlist_protocol::messages::fragments::{FragmentHeader, PartialShare};
 use blindlist_protocol::messages::{is_sequence_after, push_frame};
-use blindlist_protocol::{Operator, SavedVersion, Trust};
+use blindlist_protocol::{Operator, SavedVersion, SlotFormat, SlotKind, Trust};
 use blindlist_runtime::{Random, Time};
-use blindlist_table::{Geometry, SUBTABLE_COUNT, get_candidate_rows, verify_answer};
+use blindlist_table::{Roots, SUBTABLE_COUNT, VerifyError, get_candidate_rows, verify_answer, verify_row};
 use serde::{Deserialize, Serialize};
+use subtle::ConditionallySelectable;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 use zeroize::Zeroize;
 
 use crate::Refusal;
-use crate::queue::{Answer, Hash, Lookup};
+use crate::queue::{Answer, Hash, Lookup, LookupTarget};
 
 /// The responses that may overtake a fragment in the network before it counts as lost.
 const REORDER_TOLERANCE: u32 = 2;
+/// More than the time from the start of a tick to its send, so that a lost lookup can take the next slot.
+const MAX_SEND_DELAY: Duration = Duration::from_millis(250);
 
 /// What became of the slots that named a version, real and dummy alike.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +49,8 @@ pub struct SlotCounters {
 #[repr(C)]
 struct SlotRandomness {
     dummy_hash: Hash,
+    dummy_subtable: u8,
+    priority: u8,
     seeds: [[[u8; 16]; 2]; SUBTABLE_COUNT],
 }
 
@@ -53,7 +59,8 @@ pub(crate) struct PreparedKeys {
     sequence: u32,
     version: u64,
     slot_keys_size: usize,
-    /// For each operator, both keys of every slot.
+    priorities: Vec<u8>,
+    /// For each operator, the keys of every slot.
     keys: [Vec<u8>; 2],
 }
 
@@ -64,6 +71,7 @@ impl PreparedKeys {
                 sequence: self.sequence.into(),
                 slot_index: slot_index.into(),
                 version: self.version.into(),
+                priority: self.priorities[usize::from(slot_index)],
             };
             push_frame(writer, SlotHeader::KIND, &header, keys);
         }
@@ -72,12 +80,10 @@ impl PreparedKeys {
 
 struct SentSlot {
     lookup: Option<Lookup>,
-    hash: Hash,
+    target: LookupTarget,
     rows: [u32; SUBTABLE_COUNT],
-    /// The XOR of the fragments that have arrived from both operators.
-    combined: Vec<u8>,
-    /// For each operator, a bit for each fragment that has arrived.
-    fragment_masks: [u8; 2],
+    /// Indexed by operator.
+    shares: [PartialShare; 2],
     /// For each operator, a bit for each frontend that has refused.
     refusal_masks: [u8; 2],
 }
@@ -100,10 +106,12 @@ pub(crate) struct FrameSource {
 }
 
 pub(crate) struct SlotTracker {
-    geometry: Geometry,
     layout: ClientLayout,
     slot_count: usize,
     deadline: Duration,
+    request_interval: Duration,
+    /// For each operator, the time from the most recently acknowledged request to its status.
+    round_trip_times: [Duration; 2],
     /// Oldest first.
     requests: VecDeque<SentRequest>,
     /// For each operator and group member, the sequence number in its most recent fragment.
@@ -116,10 +124,11 @@ pub(crate) struct SlotTracker {
 impl SlotTracker {
     pub fn new(trust: &Trust, layout: ClientLayout) -> Self {
         Self {
-            geometry: trust.geometry(),
             layout,
             slot_count: trust.generation().slots_per_request.into(),
             deadline: trust.generation().deadline(),
+            request_interval: trust.generation().request_interval(),
+            round_trip_times: Default::default(),
             requests: VecDeque::new(),
             answered_sequences: Default::default(),
             outcomes: Vec::new(),
@@ -135,6 +144,10 @@ impl SlotTracker {
         !self.requests.is_empty()
     }
 
+    pub fn record_round_trip(&mut self, operator: Operator, time: Duration) {
+        self.round_trip_times[operator.index()] = time;
+    }
+
     /// Generates fresh keys for `lookups` and for dummies in the remaining slots.
     pub fn prepare_keys(
         &mut self,
@@ -144,33 +157,26 @@ impl SlotTracker {
         lookups: &[Lookup],
         random: &mut dyn Random,
     ) -> PreparedKeys {
-        let (prg, key_size) = (Prg::derive(&version.id().digest.0), self.layout.key_size);
+        let (prg, format) = (Prg::derive(&version.id().digest.0), self.layout.slot);
+        let slot_keys_size = format.get_keys_size();
         let mut randomness = vec![SlotRandomness::new_zeroed(); self.slot_count];
         random.fill_bytes(randomness.as_mut_bytes());
-        let mut keys = [(); 2].map(|()| vec![0; self.slot_count * SUBTABLE_COUNT * key_size]);
+        let mut keys = [(); 2].map(|()| vec![0; self.slot_count * slot_keys_size]);
         let mut slots = Vec::with_capacity(self.slot_count);
         for (slot_index, randomness) in randomness.iter().enumerate() {
             let lookup = lookups.get(slot_index).copied();
-            let hash = lookup.map_or(randomness.dummy_hash, |lookup| lookup.target.hash);
-            let rows = get_candidate_rows(self.geometry, &version.manifest().seed.0, &hash);
-            for (subtable, (&row, seeds)) in rows.iter().zip(&randomness.seeds).enumerate() {
-                let offset = (slot_index * SUBTABLE_COUNT + subtable) * key_size;
-                let key_pair = keys.each_mut().map(|keys| &mut keys[offset..offset + key_size]);
-                generate_keys(&prg, self.geometry.row_count(), row, seeds, key_pair);
-            }
-            slots.push(Some(SentSlot {
-                lookup,
-                hash,
-                rows,
-                combined: Vec::new(),
-                fragment_masks: [0; 2],
-                refusal_masks: [0; 2],
-            }));
+            let dummy = LookupTarget { hash: randomness.dummy_hash, subtable: randomness.dummy_subtable & 1 };
+            let target = lookup.map_or(dummy, |lookup| lookup.target);
+            let rows = get_candidate_rows(format.geometry, &version.manifest().seed.0, &target.hash);
+            let slot = SentSlot { lookup, target, rows, shares: Default::default(), refusal_masks: [0; 2] };
+            let key_pair = keys.each_mut().map(|keys| &mut keys[slot_index * slot_keys_size..][..slot_keys_size]);
+            slot.generate_keys(format, &prg, &randomness.seeds, key_pair);
+            slots.push(Some(slot));
         }
+        let priorities = randomness.iter().map(|randomness| randomness.priority).collect();
         randomness.as_mut_bytes().zeroize();
         self.counters.sent += self.slot_count as u64;
-        let prepared =
-            PreparedKeys { sequence, version: version.id().number, slot_keys_size: SUBTABLE_COUNT * key_size, keys };
+        let prepared = PreparedKeys { sequence, version: version.id().number, slot_keys_size, priorities, keys };
         self.requests.push_back(SentRequest { sequence, send_time, version, slots });
         prepared
     }
@@ -185,22 +191,22 @@ impl SlotTracker {
         let operator_index = source.operator.index();
         let outcome = if fragment.is_empty() {
             slot.refusal_masks[operator_index] |= 1 << source.member_index;
-            let has_share = slot.fragment_masks[operator_index] != 0;
+            let has_share = !slot.shares[operator_index].is_empty();
             if has_share || source.serving_mask & !slot.refusal_masks[operator_index] != 0 {
                 return None;
             }
             self.counters.refused += 1;
             Err(Refusal::OperatorRefused)
         } else {
-            slot.add_fragment(&self.layout, operator_index, header.fragment_index.into(), fragment)?;
-            let roots = request.version.manifest().roots.map(|root| root.0);
-            let verified = verify_answer(self.geometry, &roots, slot.rows, &slot.combined);
+            slot.shares[operator_index].add_fragment(&self.layout.fragments, header.fragment_index.into(), fragment);
+            let verified =
+                slot.verify_shares(self.layout.slot, &request.version.manifest().roots.map(|root| root.0))?;
             *match verified {
                 Ok(_) if now - request.send_time <= self.deadline => &mut self.counters.on_time,
                 Ok(_) => &mut self.counters.late,
                 Err(_) => &mut self.counters.invalid,
             } += 1;
-            verified.map(|rows| rows.find_record(&slot.hash).map(Box::new)).map_err(|_| Refusal::VerificationFailed)
+            verified.map_err(|_| Refusal::VerificationFailed)
         };
         self.outcomes.extend(entry.take()?.lookup.map(|lookup| (lookup, outcome)));
         Some(())
@@ -208,8 +214,9 @@ impl SlotTracker {
 
     /// Gives up lost slots, so that their lookups take new ones. `serving_masks` is indexed by operator.
     ///
-    /// Frontends answer in order, so a request is lost once every serving one has moved on, or half a deadline overdue.
+    /// Frontends answer in order, so a request is lost once every serving one has moved on, or at its timeout.
     pub fn expire_requests(&mut self, now: Time, serving_masks: [u8; 2]) {
+        let timeout = self.get_timeout();
         let is_overtaken = |sequence: u32| {
             serving_masks.iter().zip(&self.answered_sequences).all(|(&mask, sequences)| {
                 let has_moved_on =
@@ -220,7 +227,7 @@ impl SlotTracker {
         let is_over = |request: &mut SentRequest| {
             request.slots.iter().all(Option::is_none)
                 || is_overtaken(request.sequence)
-                || now - request.send_time > self.deadline * 3 / 2
+                || now - request.send_time > timeout
         };
         while let Some(request) = self.requests.pop_front_if(is_over) {
             for slot in request.slots.into_iter().flatten() {
@@ -229,24 +236,54 @@ impl SlotTracker {
             }
         }
     }
+
+    /// Returns how long a slot's response counts: until the next tick, and for half a deadline after it was due.
+    ///
+    /// With a short tick, a client on a path that is too slow for the deadline waits for that path.
+    fn get_timeout(&self) -> Duration {
+        let timeout = (self.deadline * 3 / 2).max(self.request_interval.saturating_sub(MAX_SEND_DELAY));
+        let [first, second] = self.round_trip_times;
+        if self.request_interval < self.deadline { timeout.max(self.deadline + first.max(second)) } else { timeout }
+    }
 }
 
 impl SentSlot {
-    /// XORs a new, well-formed fragment into the slot. Returns `Some` if it was the last one of both shares.
-    fn add_fragment(
-        &mut self,
-        layout: &ClientLayout,
-        operator_index: usize,
-        index: usize,
-        fragment: &[u8],
-    ) -> Option<()> {
-        self.combined.resize(layout.answer_size, 0);
-        let destination = self.combined.chunks_mut(layout.fragment_size).nth(index)?;
-        if destination.len() != fragment.len() || self.fragment_masks[operator_index] >> index & 1 == 1 {
-            return None;
+    /// Returns the candidate row in the target's sub-table, without a branch or an index that depends on it.
+    fn get_located_row(&self) -> u32 {
+        u32::conditional_select(&self.rows[0], &self.rows[1], self.target.subtable.into())
+    }
+
+    /// Writes the keys for both operators to `keys`.
+    fn generate_keys(&self, format: SlotFormat, prg: &Prg, seeds: &[[[u8; 16]; 2]], mut keys: [&mut [u8]; 2]) {
+        let row_count = format.geometry.row_count();
+        if format.kind == SlotKind::Located {
+            return generate_combined_keys(
+                prg,
+                row_count,
+                self.target.subtable,
+                self.get_located_row(),
+                &seeds[0],
+                keys,
+            );
         }
-        self.fragment_masks[operator_index] |= 1 << index;
-        destination.iter_mut().zip(fragment).for_each(|(byte, share)| *byte ^= share);
-        self.fragment_masks.iter().all(|mask| mask.count_ones() as usize == layout.fragment_count).then_some(())
+        for (subtable, (&row, seeds)) in self.rows.iter().zip(seeds).enumerate() {
+            let range = format.get_key_range(subtable..subtable + 1);
+            generate_keys(prg, row_count, row, seeds, keys.each_mut().map(|keys| &mut keys[range.clone()]));
+        }
+    }
+
+    /// Combines and verifies both shares, or returns `None` while one is incomplete.
+    fn verify_shares(&self, format: SlotFormat, roots: &Roots) -> Option<Result<Answer, VerifyError>> {
+        let pairs = self.shares[0].get_share()?.iter().zip(self.shares[1].get_share()?);
+        let answer: Vec<_> = pairs.map(|(first, second)| first ^ second).collect();
+        let LookupTarget { hash, subtable } = &self.target;
+        let record = match format.kind {
+            SlotKind::Paired => {
+                verify_answer(format.geometry, roots, self.rows, &answer).map(|rows| rows.find_record(hash))
+            }
+            SlotKind::Located => verify_row(format.geometry, roots, *subtable, self.get_located_row(), &answer)
+                .map(|row| row.find_record(hash)),
+        };
+        Some(record.map(|record| record.map(Box::new)))
     }
 }

@@ -228,6 +228,7 @@ mod tests {
     #[test]
     fn only_frontend_of_a_group_needs_free_leases_in_listed_groups() {
         let mut checker = create_checker(Profile::Fleet);
+        checker.spec.generation.frontends_per_client = 1;
         assert!(checker.is_safe("a-frontend-0 a-frontend-1"));
         checker.get_frontend("a-frontend-2").directory.has_own_group = false;
         assert!(checker.is_safe("a-frontend-0") && !checker.is_safe("a-frontend-0 a-frontend-1"));

@@ -38,6 +38,8 @@ pub struct ClientLink {
     previous_channel: Option<Box<ClientChannel>>,
     hello: Option<Box<Hello>>,
     has_new_cookie: bool,
+    /// Whether the server may have lost the session, so that the hello may get an unsealed reply.
+    is_probing: bool,
     counters: LinkCounters,
 }
 
@@ -66,6 +68,7 @@ impl ClientLink {
             previous_channel: None,
             hello: None,
             has_new_cookie: false,
+            is_probing: false,
             counters: LinkCounters::default(),
         }
     }
@@ -82,7 +85,15 @@ impl ClientLink {
 
     /// Drops the session and starts a new handshake in the next tick.
     pub fn reconnect(&mut self) {
-        (self.channel, self.previous_channel, self.hello) = (None, None, None);
+        (self.channel, self.previous_channel, self.hello, self.is_probing) = (None, None, None, false);
+    }
+
+    /// Adds a hello to the following ticks, whose frames still use the session, until the server is heard again.
+    ///
+    /// A server that has the session takes the hello as a rekey, and one that has restarted as a new handshake. So
+    /// mere packet loss costs no further tick.
+    pub fn start_probing(&mut self) {
+        self.is_probing = self.channel.is_some();
     }
 
     /// Returns whether the server has answered a hello with a cookie since the last call.
@@ -125,14 +136,15 @@ impl ClientLink {
                 self.previous_channel = None;
             }
         }
-        let needs_handshake =
-            self.channel.as_ref().is_none_or(|channel| channel.needs_rekey(now.time, &self.rekey_policy));
+        let needs_handshake = self.is_probing
+            || self.channel.as_ref().is_none_or(|channel| channel.needs_rekey(now.time, &self.rekey_policy));
         if needs_handshake && self.hello.is_none() {
             self.hello = Some(self.create_hello(random));
         }
         let trailer = self.hello.as_mut().map_or(Trailer::NONE, |hello| {
             hello.response_budget = RESPONSES_PER_TICK;
-            Trailer { kind: TrailerKind::ClientHello, bytes: &hello.trailer }
+            let kind = if self.is_probing { TrailerKind::ClientProbe } else { TrailerKind::ClientHello };
+            Trailer { kind, bytes: &hello.trailer }
         });
         let buffer =
             output.allocate_datagrams(socket, self.address, self.shape.datagram_size, self.shape.datagram_count);
@@ -169,6 +181,7 @@ impl ClientLink {
             let mut channels = self.channel.iter_mut().chain(self.previous_channel.as_deref_mut());
             let channel = channels.find(|channel| channel.key_phase == header.key_phase);
             channel.ok_or(DropCause::UnknownSession)?.open_datagram(&header, datagram)?;
+            self.is_probing = false;
         }
         Ok(header)
     }
@@ -180,8 +193,9 @@ impl ClientLink {
             _ => return Err(DropCause::Malformed),
         }
         // A rekey is answered inside the session, so nobody else can replace a working session.
+        let is_new_session = self.channel.is_none() || self.is_probing;
         let is_expected = |hello: &&mut Box<Hello>| {
-            header.is_sealed == self.channel.is_some() && is_reply_to(trailer, &hello.trailer[COOKIE_SIZE..])
+            header.is_sealed != is_new_session && is_reply_to(trailer, &hello.trailer[COOKIE_SIZE..])
         };
         let Some(hello) = self.hello.as_mut().filter(is_expected) else {
             return if header.is_sealed { Ok(()) } else { Err(DropCause::UnknownSession) };
@@ -197,6 +211,9 @@ impl ClientLink {
         let expected = ExpectedPeer { id: self.expected, authorizer: &*self.authorizer, now };
         let established = Handshake { prologue: &self.prologue, identity: None, ephemeral: &hello.ephemeral, payload }
             .read_response::<{ HELLO_SIZE - COOKIE_SIZE }>(trailer, &expected)?;
+        if is_new_session {
+            (self.channel, self.is_probing) = (None, false);
+        }
         let channel = match &self.channel {
             Some(channel) => channel.create_successor(established.keys, now.time),
             None => ClientChannel::new(established.keys, established.remote_id, now.time),

@@ -41,18 +41,27 @@ pub(crate) enum TrailerKind {
     Response,
     /// Echo and cookie.
     Cookie,
+    /// A client hello in a sealed datagram, which starts a new session if the listener no longer has that one.
+    ClientProbe,
 }
 
 impl TrailerKind {
-    const ALL: [Self; 6] =
-        [Self::None, Self::PeerHello, Self::PeerInvitation, Self::ClientHello, Self::Response, Self::Cookie];
+    const ALL: [Self; 7] = [
+        Self::None,
+        Self::PeerHello,
+        Self::PeerInvitation,
+        Self::ClientHello,
+        Self::Response,
+        Self::Cookie,
+        Self::ClientProbe,
+    ];
 
     pub(crate) const fn get_size(self) -> usize {
         match self {
             Self::None => 0,
             Self::PeerHello => 8 + 2 * KEY_SIZE + PAYLOAD_SIZE,
             Self::PeerInvitation => 16,
-            Self::ClientHello => COOKIE_SIZE + KEY_SIZE + 4,
+            Self::ClientHello | Self::ClientProbe => COOKIE_SIZE + KEY_SIZE + 4,
             Self::Response => ECHO_SIZE + 4 + 2 * KEY_SIZE + PAYLOAD_SIZE + 2 * TAG_SIZE,
             Self::Cookie => ECHO_SIZE + COOKIE_SIZE,
         }

@@ -49,11 +49,21 @@ impl<'a> FrameWriter<'a> {
     ///
     /// Panics if `kind` is 0, which marks padding.
     pub fn push(&mut self, kind: u8, size: usize) -> Option<&mut [u8]> {
+        self.datagram_index = self.find_datagram(size)?;
+        Some(self.push_into(self.datagram_index, kind, size))
+    }
+
+    /// Returns whether the tick carries a handshake message and has no room left for a frame body of `size` bytes.
+    pub fn is_displaced_by_handshake(&self, size: usize) -> bool {
+        self.trailer_size > 0 && self.find_datagram(size).is_none()
+    }
+
+    /// Returns the index of the datagram that takes the next frame body of `size` bytes.
+    fn find_datagram(&self, size: usize) -> Option<usize> {
         let frame_size = size.checked_add(FRAME_HEADER_SIZE)?;
         // Every datagram after the current one has the same capacity, unless the lane has filled it.
         let end = self.shape.datagram_count.min(self.datagram_index + 2);
-        self.datagram_index = (self.datagram_index..end).find(|&index| self.get_free_size(index) >= frame_size)?;
-        Some(self.push_into(self.datagram_index, kind, size))
+        (self.datagram_index..end).find(|&index| self.get_free_size(index) >= frame_size)
     }
 
     /// Like [`push`](Self::push), for a frame that the shape reserves room for. Lack of room is a frame overflow.

@@ -68,6 +68,18 @@ impl Shape {
             .find_shape(max_datagram_size)
     }
 
+    /// Like [`fit_frames`](Self::fit_frames), for frames that are redundant: only the first one fits beside every
+    /// handshake message, which may [displace](crate::FrameWriter::is_displaced_by_handshake) the last ones.
+    pub fn fit_displaceable_frames(
+        max_datagram_size: usize,
+        frames: &[(usize, usize)],
+        lane_bytes: usize,
+    ) -> Result<Self, ShapeError> {
+        let shape = Contents { frames, lane_bytes, trailer_size: 0 }.find_shape(max_datagram_size)?;
+        let min_size = Self::fit_frames(max_datagram_size, &frames[..1], 0)?.datagram_size;
+        Ok(Self { datagram_size: shape.datagram_size.max(min_size), ..shape })
+    }
+
     /// Returns the UDP payload bytes of one tick.
     pub fn get_total_size(&self) -> usize {
         self.datagram_size * self.datagram_count

@@ -6,7 +6,7 @@ use blindlist_table::{CELLS_PER_ROW, Geometry, PrefilterFormat};
 use serde::{Deserialize, Serialize};
 
 use crate::config::check_range;
-use crate::{ConfigError, Signable};
+use crate::{ConfigError, Signable, SlotFormat, SlotKind};
 
 /// The largest UDP payload on a client link.
 pub const CLIENT_DATAGRAM_SIZE: usize = 1200;
@@ -17,7 +17,7 @@ pub const CLIENT_DATAGRAM_SIZE: usize = 1200;
 pub struct Generation {
     /// Counts the generations of one publisher from 1.
     pub number: u32,
-    /// Identifies the row width, DPF variant and message layouts. See [`Generation::SUITE`].
+    /// Identifies the row width and the kind of slot: [`Generation::PAIRED_SUITE`] or [`Generation::LOCATED_SUITE`].
     pub suite: u8,
     /// Fixes the table geometry, and so every message size.
     pub max_records: u64,
@@ -46,9 +46,31 @@ impl Signable for Generation {
 }
 
 impl Generation {
-    /// The only suite of this build. Suite 1 has rows of four 256-byte records and DPF leaves of 1,024 rows; suites 2
-    /// and 8 have that many records per row.
-    pub const SUITE: u8 = if CELLS_PER_ROW == 4 { 1 } else { CELLS_PER_ROW as u8 };
+    /// The suite of [`SlotKind::Paired`]. Suite 1 has rows of four 256-byte records and DPF leaves of 1,024 rows; a build
+    /// with 2 or 8 records per row has that number.
+    pub const PAIRED_SUITE: u8 = if CELLS_PER_ROW == 4 { 1 } else { CELLS_PER_ROW as u8 };
+    /// The suite of [`SlotKind::Located`], with the same table.
+    pub const LOCATED_SUITE: u8 = 16 + Self::PAIRED_SUITE;
+
+    /// Returns what a slot asks for.
+    pub fn get_slot_kind(&self) -> SlotKind {
+        if self.suite == Self::LOCATED_SUITE { SlotKind::Located } else { SlotKind::Paired }
+    }
+
+    /// Checks every value and returns the layout of a slot.
+    pub fn get_slot_format(&self) -> Result<SlotFormat, ConfigError> {
+        Ok(SlotFormat { kind: self.get_slot_kind(), geometry: self.validate()? })
+    }
+
+    /// Returns how long after the first member of each group a client sends to the second.
+    ///
+    /// One burst of loss would otherwise take all four requests, or all responses.
+    pub fn get_member_stagger(&self) -> Duration {
+        match self.get_slot_kind() {
+            SlotKind::Paired => Duration::ZERO,
+            SlotKind::Located => (self.deadline() / 20).min(self.request_interval() / 8),
+        }
+    }
 
     /// Returns `request_interval_ms` as a duration.
     pub fn request_interval(&self) -> Duration {
@@ -89,17 +111,18 @@ impl Generation {
     /// another quarter for the listing, the manifest and lost datagrams before the next scheduled version.
     pub fn get_max_lane_delta_size(&self) -> u64 {
         let tick_count = (self.freshness_ms / 4 / self.request_interval_ms).max(1);
-        (2 * u64::from(self.client_lane_bytes) * u64::from(tick_count)).min(1 << 20)
+        (2 * self.count_lanes_per_operator() * u64::from(self.client_lane_bytes) * u64::from(tick_count)).min(1 << 20)
     }
 
     /// Returns the format of the prefilter, or `None` if the generation has no prefilter.
     pub fn get_prefilter_format(&self) -> Option<PrefilterFormat> {
-        self.prefilter_bits.map(|prefix_bits| PrefilterFormat { prefix_bits, is_located: false })
+        self.prefilter_bits
+            .map(|prefix_bits| PrefilterFormat { prefix_bits, is_located: self.get_slot_kind() == SlotKind::Located })
     }
 
     /// Checks every value and returns the table geometry.
     pub fn validate(&self) -> Result<Geometry, ConfigError> {
-        check_range("suite", self.suite, Self::SUITE..=Self::SUITE)?;
+        self.check_suite()?;
         check_range("request_interval_ms", self.request_interval_ms, 1..=600_000)?;
         check_range("slots_per_request", self.slots_per_request, 1..=4096)?;
         check_range("deadline_ms", self.deadline_ms, 1..=600_000)?;
@@ -109,5 +132,23 @@ impl Generation {
         check_range("freshness_ms", self.freshness_ms, 2 * self.request_interval_ms + self.deadline_ms..=u32::MAX)?;
         check_range("publish_interval_ms", self.publish_interval_ms, self.min_version_interval_ms.max(1)..=u32::MAX)?;
         Geometry::new(self.max_records).map_err(ConfigError::from_cause)
+    }
+
+    /// Returns the lanes of one operator that a delta can count on. Only located slots have lanes as small as that needs.
+    fn count_lanes_per_operator(&self) -> u64 {
+        if self.get_slot_kind() == SlotKind::Located { self.frontends_per_client.into() } else { 1 }
+    }
+
+    fn check_suite(&self) -> Result<(), ConfigError> {
+        let (suite, paired, located) = (self.suite, Self::PAIRED_SUITE, Self::LOCATED_SUITE);
+        if suite != paired && suite != located {
+            return Err(ConfigError::Invalid(format!("suite is {suite}; expected {paired} or {located}")));
+        }
+        if suite == located && (self.prefilter_bits.is_none() || self.frontends_per_client != 2) {
+            let message =
+                format!("suite {located} needs prefilter_bits and frontends_per_client = 2; suite {paired} does not");
+            return Err(ConfigError::Invalid(message));
+        }
+        Ok(())
     }
 }

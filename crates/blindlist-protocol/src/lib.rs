@@ -2,6 +2,7 @@
 //!
 //! `docs/protocol.md` describes the formats.
 
+mod assignment;
 mod config;
 mod deployment;
 mod encoding;
@@ -11,10 +12,12 @@ pub mod messages;
 mod node_id;
 mod profile;
 mod signed;
+mod slot_format;
 mod topology;
 mod trust;
 mod version;
 
+pub use assignment::WorkerAssignment;
 pub use config::{ClientConfig, ConfigError, NodeConfig, Replication};
 pub use deployment::{Deployment, SocketPurpose, create_topology};
 pub use encoding::{ByteArray, DecodeError, Digest, decode, decode_prefix, encode};
@@ -23,6 +26,7 @@ pub use keys::{Delegation, NodeSecret, PublicKey, SecretKey};
 pub use node_id::{NodeId, Operator, Party, Role};
 pub use profile::{DEFAULT_PREFILTER_BITS, DeploymentSpec, Profile};
 pub use signed::{Signable, Signed};
+pub use slot_format::{SlotFormat, SlotKind};
 pub use topology::{Cell, Directory, DirectoryGroup, FrontendAddresses, OperatorSettings, Topology};
 pub use trust::{Roots, Trust, TrustAnchors, TrustError};
 pub use version::{

@@ -10,7 +10,7 @@ use crate::config::get_default_max_version_age_seconds;
 use crate::{ConfigError, Generation, OperatorSettings, Replication, STORE_COUNT};
 
 /// The width of a prefilter's prefixes unless the spec sets another.
-pub const DEFAULT_PREFILTER_BITS: u8 = 40;
+pub const DEFAULT_PREFILTER_BITS: u8 = 45;
 
 /// A named set of parameters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub enum Profile {
     Small,
     /// A 200 ms tick of 4,096 slots over 32 shards per operator.
     Reference,
-    /// A 30 s tick with one slot per client, and a prefilter.
+    /// A 30 s tick with one located slot per client, and a prefilter.
     Fleet,
 }
 
@@ -55,18 +55,17 @@ impl Profile {
         let (data_shards, parity_shards, reply_delay_ms, reply_timeout_ms) = match self {
             Self::Small => (2, 1, 150, 700),
             Self::Reference => (13, 3, 100, 250),
-            Self::Fleet => (8, 2, 700, 700),
+            Self::Fleet => (8, 2, 2400, 2400),
         };
         let (group_count, leases_per_group) = match self {
-            Self::Small => (1, client_count),
+            Self::Small | Self::Fleet => (1, client_count),
             Self::Reference => {
                 let group_count = find_divisor(client_count, 4, |_| true);
                 (group_count, client_count / group_count)
             }
-            // A client moves to another group when its only frontend dies, so there must be another, with room.
-            Self::Fleet => (2, client_count),
         };
         OperatorSettings {
+            pool_workers: 0,
             data_shards,
             parity_shards,
             row_ranges: 1,
@@ -134,14 +133,18 @@ impl DeploymentSpec {
         let is_fleet = profile == Profile::Fleet;
         let generation = Generation {
             number: 1,
-            suite: Generation::SUITE,
+            suite: if is_fleet { Generation::LOCATED_SUITE } else { Generation::PAIRED_SUITE },
             max_records,
             request_interval_ms,
             slots_per_request: (slots_per_client / request_count) as u16,
-            deadline_ms: if profile == Profile::Reference { 400 } else { 1000 },
-            frontends_per_client: if is_fleet { 1 } else { 2 },
-            // 400 bytes from each operator carry a manifest in two ticks. See journal/client-bytes.md.
-            client_lane_bytes: if is_fleet { 400 } else { 2000 },
+            deadline_ms: match profile {
+                Profile::Small => 1000,
+                Profile::Reference => 400,
+                Profile::Fleet => 3000,
+            },
+            frontends_per_client: 2,
+            // The most that keeps a client within 1.35 MB an hour.
+            client_lane_bytes: if is_fleet { 200 } else { 2000 },
             prefilter_bits: is_fleet.then_some(DEFAULT_PREFILTER_BITS),
             freshness_ms: 600_000,
             publish_interval_ms: 300_000,

@@ -4,18 +4,22 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use blindlist_table::SUBTABLE_COUNT;
 use serde::{Deserialize, Serialize};
 
 use crate::config::check_range;
-use crate::{ConfigError, Digest, Generation, STORE_COUNT, Signable};
+use crate::{ConfigError, Digest, Generation, STORE_COUNT, Signable, WorkerAssignment};
 
 /// The settings that all nodes of one operator share. Operators choose them independently.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct OperatorSettings {
-    /// `k`: the workers of a partition whose answers suffice.
+    /// The whole-table workers of a cell, or 0 for an erasure-coded cell. See [`WorkerAssignment`].
+    #[serde(default)]
+    pub pool_workers: usize,
+    /// `k`: the workers of a partition whose answers suffice. It is 1 in a pool.
     pub data_shards: usize,
-    /// `m`: the workers of a partition that may be slow or dead.
+    /// `m`: the workers of a partition, or of the pool, that may be slow or dead.
     pub parity_shards: usize,
     /// The row ranges of each sub-table. A cell has `2 * row_ranges` partitions.
     pub row_ranges: usize,
@@ -40,9 +44,22 @@ pub struct OperatorSettings {
 }
 
 impl OperatorSettings {
+    /// Returns the division of a cell's work among its workers.
+    pub fn get_assignment(&self) -> WorkerAssignment {
+        let partition_count = SUBTABLE_COUNT * self.row_ranges;
+        match self.pool_workers {
+            0 => WorkerAssignment::Coded {
+                partition_count,
+                data_shard_count: self.data_shards,
+                parity_shard_count: self.parity_shards,
+            },
+            worker_count => WorkerAssignment::Pool { partition_count, worker_count, spare_count: self.parity_shards },
+        }
+    }
+
     /// Returns the workers of one cell.
     pub fn get_worker_count(&self) -> usize {
-        2 * self.row_ranges * (self.data_shards + self.parity_shards)
+        self.get_assignment().get_worker_count()
     }
 
     /// Returns the frontends of one cell.
@@ -87,21 +104,39 @@ impl OperatorSettings {
         (self.leases_per_group as usize).div_ceil(self.get_phase_count(generation))
     }
 
-    /// Returns the slots that a link between a frontend and a worker carries in each tick.
+    /// Returns the slots that a frontend forwards in each tick, at most.
     ///
     /// It is a quarter more than the leased slots, so that the backlog after a late tick drains. Clients choose their
     /// batch at random, so a small batch has room for 2.5 standard deviations above the mean instead.
-    pub fn get_link_slot_count(&self, generation: &Generation) -> usize {
+    pub fn get_batch_slot_count(&self, generation: &Generation) -> usize {
         let (mean_count, slot_count) =
             (self.get_leases_per_batch(generation), usize::from(generation.slots_per_request));
         let peak_count = (mean_count + (mean_count * 25 / 4).isqrt()).min(self.leases_per_group as usize);
         (mean_count * slot_count * 5).div_ceil(4).max(peak_count * slot_count)
     }
 
+    /// Returns the slots that a link between a frontend and a worker carries in each tick.
+    ///
+    /// In a pool that is 1.6 times the mean share of the required workers, since their speeds differ and their answers
+    /// come in bursts, plus room for a probe and for the variance of small counts.
+    pub fn get_link_slot_count(&self, generation: &Generation) -> usize {
+        let (assignment, batch_slot_count) = (self.get_assignment(), self.get_batch_slot_count(generation));
+        if !assignment.is_pool() {
+            return batch_slot_count;
+        }
+        (batch_slot_count * 32).div_ceil(25 * assignment.get_required_count()) + 3
+    }
+
     /// Checks every value, also against `generation`.
     pub fn validate(&self, generation: &Generation) -> Result<(), ConfigError> {
-        check_range("data_shards", self.data_shards, 1..=32)?;
-        check_range("parity_shards", self.parity_shards, 0..=16)?;
+        check_range("pool_workers", self.pool_workers, 0..=1024)?;
+        if self.pool_workers == 0 {
+            check_range("data_shards", self.data_shards, 1..=32)?;
+            check_range("parity_shards", self.parity_shards, 0..=16)?;
+        } else {
+            check_range("data_shards of a pool", self.data_shards, 1..=1)?;
+            check_range("parity_shards of a pool", self.parity_shards, 0..=self.pool_workers - 1)?;
+        }
         check_range("row_ranges", self.row_ranges, 1..=64)?;
         check_range("groups_per_cell", self.groups_per_cell, 1..=256)?;
         check_range("leases_per_group", self.leases_per_group, 1..=1 << 24)?;
@@ -132,13 +167,13 @@ pub struct FrontendAddresses {
     pub public: SocketAddr,
 }
 
-/// One erasure-coded copy of the table and the frontends that use it.
+/// The workers of one [`WorkerAssignment`], and the frontends that use them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cell {
     /// Stays the same when other cells are added or removed. Node and group indices derive from it.
     pub index: usize,
-    /// Ordered by partition, then by shard.
+    /// In a coded cell, ordered by partition and then by shard.
     pub workers: Vec<SocketAddr>,
     /// Ordered by group, then by member.
     pub frontends: Vec<FrontendAddresses>,

@@ -34,7 +34,7 @@ fn largest_messages_fill_their_reserved_size() {
         patch_bases: vec![[0; 8]; SliceAssignment::MAX_PATCH_BASE_COUNT],
         slice_floor: u64::MAX,
     });
-    assert_fills_reserved_size(WorkerStatus { held: vec![[0; 8]; MAX_LIVE_VERSIONS + 1] });
+    assert_fills_reserved_size(WorkerStatus { held: vec![[0; 8]; MAX_LIVE_VERSIONS + 1], speed: u32::MAX });
     assert_fills_reserved_size(request);
     assert_fills_reserved_size(FreshnessGrant {
         request,
@@ -60,16 +60,17 @@ fn lane_requests_keep_the_sizes_that_link_shapes_depend_on() {
 }
 
 #[test]
-fn fleet_client_uses_at_most_1_25_megabytes_per_hour() {
+fn fleet_client_uses_at_most_1_35_megabytes_per_hour() {
     const IPV4_UDP_HEADER_SIZE: usize = 28;
     let spec = DeploymentSpec::new(Profile::Fleet, 16_000_000).unwrap();
     let layout = ClientLayout::new(&spec.generation).unwrap();
+    assert_eq!([layout.request_shape.datagram_count, layout.response_shape.datagram_count], [1, 2]);
     let tick_bytes: usize = [layout.request_shape, layout.response_shape]
         .iter()
         .map(|shape| shape.datagram_count * (shape.datagram_size + IPV4_UDP_HEADER_SIZE))
         .sum();
-    let hourly_bytes = 2 * tick_bytes * (3_600_000 / spec.generation.request_interval_ms as usize);
-    assert!(hourly_bytes <= 1_250_000, "{hourly_bytes} bytes per hour: {layout:?}");
+    let hourly_bytes = 4 * tick_bytes * (3_600_000 / spec.generation.request_interval_ms as usize);
+    assert!(hourly_bytes <= 1_350_000, "{hourly_bytes} bytes per hour: {layout:?}");
 }
 
 #[test]

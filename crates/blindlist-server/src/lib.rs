@@ -23,6 +23,6 @@ pub use replica::{
     HistoryError, PeerStatus, ReplicaStatus, SEED_FILE_NAME, SavedContents, export_seed_file, list_saved_versions,
     read_saved_contents, read_saved_version,
 };
-pub use resources::{Resources, StartError, create_coding};
+pub use resources::{Resources, StartError, create_coding, list_slice_specs};
 pub use store::{Store, StoreStatus};
 pub use worker::{EvaluatorCounters, Worker, WorkerOptions, WorkerReport};

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use blindlist_protocol::{ConfigError, OperatorSettings, Trust};
+use blindlist_protocol::{ConfigError, OperatorSettings, Trust, WorkerAssignment};
 use blindlist_runtime::{Disk, Executor, Random};
-use blindlist_scan::Coding;
+use blindlist_scan::{Coding, SliceSpec};
 
 /// A role's access to the outside, other than its sockets.
 pub struct Resources {
@@ -29,8 +29,14 @@ pub enum StartError {
     Disk(#[from] std::io::Error),
 }
 
-/// Returns the erasure coding of an operator's cells.
+/// Returns how an operator's cells cut the table into slices. Those of a pool have whole rows and no parity.
 pub fn create_coding(trust: &Trust, settings: &OperatorSettings) -> Result<Coding, ConfigError> {
-    Coding::new(trust.geometry(), settings.data_shards, settings.parity_shards, settings.row_ranges)
+    let parity_shard_count = if settings.get_assignment().is_pool() { 0 } else { settings.parity_shards };
+    Coding::new(trust.geometry(), settings.data_shards, parity_shard_count, settings.row_ranges)
         .map_err(ConfigError::from_cause)
+}
+
+/// Returns the slices that the worker at `worker_index` within its cell holds.
+pub fn list_slice_specs(coding: Coding, assignment: WorkerAssignment, worker_index: usize) -> Vec<SliceSpec> {
+    assignment.get_slice_indices(worker_index).map(|index| coding.get_slice_spec(index)).collect()
 }

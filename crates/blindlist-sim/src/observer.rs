@@ -30,6 +30,12 @@ impl CleartextHeader {
         self.0[0] & 1 == 1
     }
 
+    /// Returns whether the datagram has a hello that may start a new session, although it is sealed.
+    pub fn is_probe(self) -> bool {
+        const PROBE_TRAILER_KIND: u8 = 6;
+        self.0[0] >> 2 & 7 == PROBE_TRAILER_KIND
+    }
+
     pub fn get_connection_id(self) -> u32 {
         u32::from_le_bytes(std::array::from_fn(|index| self.0[1 + index]))
     }
@@ -116,9 +122,10 @@ impl Node for ObservedFrontend {
         }
         let header = CleartextHeader::read(datagram);
         let frames = observe_frames(datagram, |datagram| self.frontend.handle_datagram(now, socket, source, datagram));
-        if !header.is_sealed() {
+        if !header.is_sealed() || header.is_probe() {
             self.record_event(now, PublicEvent::Hello(source));
-        } else if let Some(frames) = frames {
+        }
+        if let Some(frames) = frames.filter(|_| header.is_sealed()) {
             let count = self.frontend.get_status(now).client_links.unauthenticated;
             if std::mem::replace(&mut self.unauthenticated_count, count) == count {
                 let request = PublicRequest { source, header, request_header: find_message(frames) };

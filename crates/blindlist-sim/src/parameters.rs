@@ -29,7 +29,7 @@ impl Default for Parameters {
     fn default() -> Self {
         let generation = Generation {
             number: 1,
-            suite: Generation::SUITE,
+            suite: Generation::PAIRED_SUITE,
             max_records: 4000,
             request_interval_ms: 250,
             slots_per_request: 3,
@@ -42,6 +42,7 @@ impl Default for Parameters {
             min_version_interval_ms: 2000,
         };
         let settings = OperatorSettings {
+            pool_workers: 0,
             data_shards: 2,
             parity_shards: 1,
             row_ranges: 1,
@@ -74,8 +75,14 @@ impl Parameters {
     /// Varies the coding, the frontend groups, the tick, the prefilter, the datagram size and the standby publisher.
     pub(crate) fn draw(random: &mut dyn Random) -> Self {
         let mut parameters = Self { client_count: choose(random, &[1, 2, 2]), ..Self::default() };
-        if random.next_below(4) == 0 {
-            parameters.use_long_tick();
+        match random.next_below(8) {
+            0 => parameters.use_long_tick(),
+            1 | 2 => {
+                parameters.use_long_tick();
+                parameters.use_located_slots();
+            }
+            3 => parameters.use_located_slots(),
+            _ => {}
         }
         let DeploymentSpec { generation, settings, cell_count, .. } = &mut parameters.spec;
         (settings.data_shards, settings.parity_shards) =
@@ -92,7 +99,15 @@ impl Parameters {
         parameters
     }
 
-    /// Switches to the form of profile `fleet`: a tick of several batches, one frontend per client and a prefilter.
+    /// Switches to the slots of profile `fleet`: one key, a located prefilter and coded fragments from two frontends.
+    pub fn use_located_slots(&mut self) {
+        let DeploymentSpec { generation, settings, .. } = &mut self.spec;
+        (generation.suite, generation.frontends_per_client) = (Generation::LOCATED_SUITE, 2);
+        generation.prefilter_bits = Some(45);
+        settings.groups_per_cell = 1;
+    }
+
+    /// Switches to a tick of several batches, one frontend per client and a prefilter.
     pub fn use_long_tick(&mut self) {
         let DeploymentSpec { generation, settings, .. } = &mut self.spec;
         generation.request_interval_ms = 1000;

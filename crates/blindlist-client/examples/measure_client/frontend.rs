@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use blindlist_link::{FRAME_LANE_REQUEST, LaneSender, Listener, ListenerLimits, Object, Schedule, SessionId};
 use blindlist_protocol::messages::client::*;
-use blindlist_protocol::messages::{Message, ObjectName, push_frame};
+use blindlist_protocol::messages::fragments::FragmentHeader;
+use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::*;
 use blindlist_runtime::{Driver, Node, Now, OsRandom, Random, SocketIndex, Time, Transmit, read_clock};
 use zerocopy::FromBytes;
@@ -130,14 +131,12 @@ impl MockFrontend {
             versions: listed.collect(),
         };
         let shape = if request.header.intent == Intent::Query { layout.response_shape } else { layout.status_shape };
-        let (share, sequence) = (vec![0; layout.answer_size], request.header.sequence.into());
+        let (share, sequence) = (vec![0; layout.slot.get_share_size()], request.header.sequence.into());
         self.listener.send_tick(now, request.session, shape, output, |writer| {
             status.write_frame(writer);
             for &slot_index in &request.slot_indices {
-                for (fragment_index, fragment) in (0..).zip(share.chunks(layout.fragment_size)) {
-                    let header = FragmentHeader { sequence, slot_index: slot_index.into(), fragment_index };
-                    push_frame(writer, FragmentHeader::KIND, &header, fragment);
-                }
+                let header = FragmentHeader { sequence, slot_index: slot_index.into(), fragment_index: 0 };
+                layout.fragments.write_share(writer, header, 0, Some(&share));
             }
             request.lane.write_chunks(writer, |name| match decode(name).ok()? {
                 ObjectName::CertifiedManifest(number) => Some(Object::new(Arc::new(encode(&find_version(number)?.0)))),

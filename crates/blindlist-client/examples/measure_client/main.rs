@@ -40,14 +40,15 @@ fn main() -> Result {
 fn print_link_bytes(max_records: u64) -> Result {
     let mut generation = DeploymentSpec::with_load(Profile::Fleet, max_records, 30_000, 1, 1)?.generation;
     let get_size = |shape: Shape| shape.datagram_count * (shape.datagram_size + UDP_AND_IPV4_HEADER_SIZE);
-    for lane_bytes in [generation.client_lane_bytes, 128, 300, 400, 800, 1000, 2000] {
+    for lane_bytes in [generation.client_lane_bytes, 128, 300, 400, 800] {
         generation.client_lane_bytes = lane_bytes;
-        let ClientLayout { request_shape, response_shape, answer_size, fragment_count, .. } =
-            ClientLayout::new(&generation)?;
-        let tick_size = 2 * (get_size(request_shape) + get_size(response_shape));
+        let ClientLayout { request_shape, response_shape, slot, fragments, .. } = ClientLayout::new(&generation)?;
+        let (share_size, fragment_count) = (slot.get_share_size(), fragments.get_fragment_count());
+        let link_count = 2 * usize::from(generation.frontends_per_client);
+        let tick_size = link_count * (get_size(request_shape) + get_size(response_shape));
         let [at_30, at_45, at_60] = [30.0, 45.0, 60.0].map(|seconds| tick_size as f64 * 3600.0 / seconds / 1e6);
         println!(
-            "lane {lane_bytes}: request {} x {}, response {} x {} (share of {answer_size} in {fragment_count}); \
+            "lane {lane_bytes}: request {} x {}, response {} x {} (share of {share_size} in {fragment_count}); \
              MB/hour at a 30, 45, 60 s tick: {at_30:.3}, {at_45:.3}, {at_60:.3}",
             request_shape.datagram_count,
             request_shape.datagram_size,

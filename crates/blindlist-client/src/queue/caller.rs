@@ -11,10 +11,12 @@ pub(crate) type Hash = [u8; 32];
 /// A verified answer: the record, or `None` if the expression is not listed.
 pub(crate) type Answer = Option<Box<Record>>;
 
-/// What a slot needs to know about one expression. It is planned again for each version.
-#[derive(Clone, Copy)]
+/// What one slot looks for. It is planned again for each version, since records move between sub-tables.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct LookupTarget {
     pub hash: Hash,
+    /// The only sub-table that a located slot reads. A paired slot reads both, and has 0.
+    pub subtable: u8,
 }
 
 /// A check that waits for a lookup.
@@ -29,27 +31,27 @@ pub(crate) struct Waiter {
 pub(crate) struct Caller {
     /// The lookups of the current version that wait for a slot.
     pub queue: VecDeque<LookupTarget>,
-    /// The waiters of each queued or sent lookup, by version number and hash.
-    pub waiters: HashMap<(u64, Hash), Vec<Waiter>>,
+    /// The waiters of each queued or sent lookup, by version number and target.
+    pub waiters: HashMap<(u64, LookupTarget), Vec<Waiter>>,
     /// The total weight of the caller's unfinished checks.
     pub check_weight: usize,
     pub last_used: Time,
     /// Answers of the current version. When the first map is full it replaces the second.
-    cache: [HashMap<Hash, Answer>; 2],
+    cache: [HashMap<LookupTarget, Answer>; 2],
 }
 
 impl Caller {
-    pub fn get_cached_answer(&self, hash: &Hash) -> Option<&Answer> {
-        self.cache.iter().find_map(|answers| answers.get(hash))
+    pub fn get_cached_answer(&self, target: &LookupTarget) -> Option<&Answer> {
+        self.cache.iter().find_map(|answers| answers.get(target))
     }
 
-    pub fn cache_answer(&mut self, hash: Hash, answer: Answer, capacity: usize) {
+    pub fn cache_answer(&mut self, target: LookupTarget, answer: Answer, capacity: usize) {
         if self.cache[0].len() >= capacity / 2 {
             self.cache.swap(0, 1);
             self.cache[0].clear();
         }
         if capacity > 1 {
-            self.cache[0].insert(hash, answer);
+            self.cache[0].insert(target, answer);
         }
     }
 
@@ -59,7 +61,7 @@ impl Caller {
 
     /// Adds `waiter` to the lookup of `target`, which is queued unless it is already queued or sent.
     pub fn add_waiter(&mut self, version: u64, target: LookupTarget, waiter: Waiter) {
-        let waiters = self.waiters.entry((version, target.hash)).or_insert_with(|| {
+        let waiters = self.waiters.entry((version, target)).or_insert_with(|| {
             self.queue.push_back(target);
             Vec::new()
         });
@@ -68,15 +70,15 @@ impl Caller {
 
     /// Forgets the waiters that `is_waiting` rejects, and the queued lookups that nobody else waits for.
     pub fn prune_queue(&mut self, version: u64, is_waiting: impl Fn(&Waiter) -> bool) {
-        self.queue.retain(|&LookupTarget { hash, .. }| {
-            let waiters = self.waiters.entry((version, hash)).or_default();
+        self.queue.retain(|&target| {
+            let waiters = self.waiters.entry((version, target)).or_default();
             waiters.retain(&is_waiting);
-            !waiters.is_empty() || self.waiters.remove(&(version, hash)).is_none()
+            !waiters.is_empty() || self.waiters.remove(&(version, target)).is_none()
         });
     }
 
     /// Empties the queue and returns the waiters of its lookups.
     pub fn drain_queue(&mut self, version: u64) -> Vec<Waiter> {
-        self.queue.drain(..).filter_map(|target| self.waiters.remove(&(version, target.hash))).flatten().collect()
+        self.queue.drain(..).filter_map(|target| self.waiters.remove(&(version, target))).flatten().collect()
     }
 }

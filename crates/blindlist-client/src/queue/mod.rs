@@ -85,8 +85,8 @@ impl CheckQueue {
         let version = self.version.number;
         if let (Some(targets), Some(caller)) = (&mut targets, self.callers.get_mut(&check.caller)) {
             caller.last_used = now;
-            targets.retain(|LookupTarget { hash, .. }| {
-                caller.get_cached_answer(hash).map(|answer| check.record_answer(hash, answer)).is_none()
+            targets.retain(|target| {
+                caller.get_cached_answer(target).map(|answer| check.record_answer(&target.hash, answer)).is_none()
             });
             if targets.is_empty() {
                 return check.send_answer(now, version);
@@ -165,13 +165,13 @@ impl CheckQueue {
     /// Delivers the verified answer of a slot, or queues the lookup again.
     pub fn complete_lookup(&mut self, now: Time, lookup: Lookup, outcome: Result<Answer, Refusal>) {
         let Some(caller) = self.callers.get_mut(&lookup.caller) else { return };
-        let Some(mut waiters) = caller.waiters.remove(&(lookup.version, lookup.target.hash)) else { return };
+        let Some(mut waiters) = caller.waiters.remove(&(lookup.version, lookup.target)) else { return };
         waiters.retain(|waiter| is_waiting(&self.checks, waiter));
         let is_current = lookup.version == self.version.number;
         match outcome {
             Ok(answer) => {
                 if is_current {
-                    caller.cache_answer(lookup.target.hash, answer.clone(), self.cache_capacity);
+                    caller.cache_answer(lookup.target, answer.clone(), self.cache_capacity);
                 }
                 waiters.into_iter().for_each(|waiter| self.deliver_answer(now, waiter, &lookup, &answer));
             }
@@ -182,7 +182,7 @@ impl CheckQueue {
                 if !is_current {
                     self.unplanned.extend(waiters);
                 } else if !waiters.is_empty() {
-                    caller.waiters.insert((lookup.version, lookup.target.hash), waiters);
+                    caller.waiters.insert((lookup.version, lookup.target), waiters);
                     caller.queue.push_front(lookup.target);
                 }
             }
@@ -229,7 +229,7 @@ impl CheckQueue {
         // An idle caller may exceed its share with one check. A larger share for all would outlast the timeout.
         let share = if caller.queue.is_empty() { self.capacity } else { self.capacity / (other_count + 1) };
         let new_count =
-            targets.iter().filter(|target| !caller.waiters.contains_key(&(self.version.number, target.hash))).count();
+            targets.iter().filter(|target| !caller.waiters.contains_key(&(self.version.number, **target))).count();
         let is_full = new_count > 0 && caller.queue.len() + new_count > share
             || caller.check_weight > 0 && caller.check_weight + check.get_weight() > 2 * self.capacity + SPARE_WEIGHT;
         if is_full { Err(Refusal::QueueFull) } else { Ok(()) }

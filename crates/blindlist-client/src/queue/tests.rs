@@ -44,7 +44,7 @@ impl Fixture {
 
     /// Submits `check` as a client without a prefilter does.
     fn plan_check(&mut self, check: Check) {
-        let list_targets = |_| check.get_hashes().iter().map(|&hash| LookupTarget { hash }).collect();
+        let list_targets = |_| check.get_hashes().iter().map(|&hash| LookupTarget { hash, subtable: 0 }).collect();
         let targets = self.queue.get_fresh_version(self.now).map(list_targets);
         self.queue.submit_check(self.now, check, targets);
     }

@@ -3,11 +3,12 @@
 
 use std::time::Duration;
 
-use blindlist_protocol::VersionId;
+use blindlist_protocol::{SlotKind, VersionId};
 use blindlist_runtime::{Now, Time};
+use blindlist_table::Location;
 
 use crate::filter::VersionedFilter;
-use crate::queue::{Check, FreshVersion, LookupTarget};
+use crate::queue::{Check, FreshVersion, Hash, LookupTarget};
 
 /// What a check needs under one revision of the [`ListView`].
 pub(crate) enum CheckPlan {
@@ -22,6 +23,7 @@ pub(crate) enum CheckPlan {
 /// Its lock is held only to clone or assign it. A writer holds the queue's lock too, and takes that first.
 #[derive(Clone, Default)]
 pub(crate) struct ListView {
+    slot_kind: SlotKind,
     /// Incremented by every change. The queue accepts only plans of the current revision.
     revision: u64,
     /// The version that the links name.
@@ -36,6 +38,10 @@ pub(crate) struct ListView {
 }
 
 impl ListView {
+    pub fn new(slot_kind: SlotKind) -> Self {
+        Self { slot_kind, ..Self::default() }
+    }
+
     pub fn get_revision(&self) -> u64 {
         self.revision
     }
@@ -82,12 +88,13 @@ impl ListView {
     ///
     /// The link thread must not call this: a cache miss or a page fault would delay it according to the URL.
     pub fn plan_check(&self, now: Now, check: &mut Check) -> CheckPlan {
-        let (mut targets, unmatched): (Vec<_>, Vec<_>) = (check.get_hashes().iter().map(|&hash| LookupTarget { hash }))
-            .partition(|target| self.filter.as_ref().is_some_and(|filter| filter.contents.contains(&target.hash)));
+        let locate = |hash| self.filter.as_ref().map_or(Location::Absent, |filter| filter.contents.locate(hash));
+        let (matches, unmatched): (Vec<_>, Vec<_>) = (check.get_hashes().iter().map(|hash| (*hash, locate(hash))))
+            .partition(|(_, location)| *location != Location::Absent);
         if let Some(filter) = &self.filter {
             check.set_filter_age(now.time, Duration::from_secs(now.unix_seconds.saturating_sub(filter.issue_time)));
         }
-        if !targets.is_empty() {
+        if !matches.is_empty() {
             check.report_suspected(now.time);
         } else if let Some(version) = self.get_fresh_filter_number(now.time) {
             return CheckPlan::NotListed { version };
@@ -95,15 +102,30 @@ impl ListView {
         if now.time >= self.version.valid_until || self.is_filter_updating && !self.is_filter_current() {
             return CheckPlan::Wait;
         }
-        if !self.is_filter_current() {
-            // The matches of another version's prefilter stay first, since they are the likely records.
-            targets.extend(unmatched);
+        let mut targets = Vec::new();
+        // The matches of another version's prefilter stay first, since they are the likely records.
+        for (hash, location) in matches.into_iter().chain(unmatched) {
+            self.add_targets(&mut targets, hash, location);
         }
         if targets.is_empty() {
             CheckPlan::NotListed { version: self.version.number }
         } else {
             CheckPlan::Lookups(targets)
         }
+    }
+
+    /// Adds the lookups that decide whether `hash`, which the prefilter has at `location`, is listed.
+    ///
+    /// One row proves absence only if the prefilter of this very version has exactly one pair for the prefix.
+    fn add_targets(&self, targets: &mut Vec<LookupTarget>, hash: Hash, location: Location) {
+        let subtables: &[u8] = match (self.slot_kind, location, self.is_filter_current()) {
+            (_, Location::Absent, true) => &[],
+            (SlotKind::Paired, ..) => &[0],
+            (_, Location::Subtable(subtable), true) => &[subtable],
+            (_, Location::Subtable(subtable), false) => &[subtable, 1 - subtable],
+            (_, Location::Absent | Location::Unknown, _) => &[0, 1],
+        };
+        targets.extend(subtables.iter().map(|&subtable| LookupTarget { hash, subtable }));
     }
 
     fn get_fresh_filter_number(&self, now: Time) -> Option<u64> {

@@ -110,7 +110,7 @@ impl Listener {
         datagram: &'a mut [u8],
     ) -> Option<(SessionId, Frames<'a>)> {
         let header = self.counters.record_drop(Header::parse(datagram).ok_or(DropCause::Malformed))?;
-        let has_hello = header.trailer_kind == TrailerKind::ClientHello;
+        let has_hello = matches!(header.trailer_kind, TrailerKind::ClientHello | TrailerKind::ClientProbe);
         if !header.is_sealed {
             if has_hello {
                 let handled = self.handle_hello(now.time, source, &header, datagram);
@@ -119,6 +119,15 @@ impl Listener {
             return None;
         }
         let opened = self.open_datagram(now.time, source, &header, datagram);
+        // The client probes a session that ended with a restart, or with a change of its address.
+        let has_ended = match opened {
+            Err(DropCause::UnknownSession) => !self.session_indices.contains_key(&header.connection_id),
+            ref opened => matches!(opened, Err(DropCause::WrongAddress)),
+        };
+        if header.trailer_kind == TrailerKind::ClientProbe && has_ended {
+            let handled = self.handle_hello(now.time, source, &header, datagram);
+            self.counters.record_drop(handled);
+        }
         let id = self.counters.record_drop(opened)?;
         if has_hello {
             let handled = self.handle_rekey(now.time, id, &header, &header.get_trailer(datagram)[COOKIE_SIZE..]);

@@ -219,6 +219,23 @@ fn client_reconnects_to_restarted_listener() {
 }
 
 #[test]
+fn probe_keeps_a_live_session_and_replaces_one_that_has_ended() {
+    let mut connection = Connection::new(1);
+    connection.run_ticks(3);
+    let session = connection.session;
+    connection.client.start_probing();
+    connection.assert_lossless(5);
+    assert_eq!((connection.session, connection.listener.get_session_count()), (session, 1));
+    (connection.listener, connection.session) = (create_listener(2, LIMITS), None);
+    for address in [connection.client_address, get_address(2)] {
+        connection.client_address = address;
+        connection.client.start_probing();
+        assert_eq!(connection.run_tick(), [address].into());
+        connection.assert_lossless(5);
+    }
+}
+
+#[test]
 fn session_follows_port_change_of_newest_datagram_only() {
     let mut connection = Connection::new(1);
     connection.run_ticks(3);

@@ -1,14 +1,13 @@
 //! Frames between a client and a frontend.
 
-use blindlist_dpf::get_key_size;
 use blindlist_link::Shape;
-use blindlist_table::SUBTABLE_COUNT;
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+use super::fragments::FragmentLayout;
 use super::{Message, ObjectName};
-use crate::{ByteArray, CLIENT_DATAGRAM_SIZE, ConfigError, Generation, VersionId};
+use crate::{ByteArray, CLIENT_DATAGRAM_SIZE, ConfigError, Generation, SlotFormat, SlotKind, VersionId};
 
 /// A frontend group's statement that a client holds a slot lease. Only frontends can check it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +51,7 @@ impl Message for RequestHeader {
     const MAX_SIZE: usize = 47;
 }
 
-/// The start of a slot frame. One DPF key for each sub-table follows.
+/// The start of a slot frame. The slot's keys follow.
 #[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
 #[repr(C)]
 pub struct SlotHeader {
@@ -62,6 +61,8 @@ pub struct SlotHeader {
     pub slot_index: U16,
     /// The number of the version to answer from, or 0 while the client knows none.
     pub version: U64,
+    /// Random, and the same for both operators, which drop the slots of the lowest priority when they are overloaded.
+    pub priority: u8,
 }
 
 impl SlotHeader {
@@ -135,37 +136,16 @@ impl Message for ResponseStatus {
     const MAX_SIZE: usize = 115;
 }
 
-/// The start of an answer frame. One fragment of the operator's share follows, or nothing if the slot is refused.
-#[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
-#[repr(C)]
-pub struct FragmentHeader {
-    /// The request's sequence number.
-    pub sequence: U32,
-    /// The slot's index within the request.
-    pub slot_index: U16,
-    /// The fragment's index within the share.
-    pub fragment_index: u8,
-}
-
-impl FragmentHeader {
-    /// The frame kind.
-    pub const KIND: u8 = 19;
-}
-
 /// The size and count of the status in a response.
 const STATUS_FRAME: (usize, usize) = (ResponseStatus::MAX_SIZE, 1);
 
 /// The sizes on a client link, which follow from the generation alone.
 #[derive(Clone, Copy, Debug)]
 pub struct ClientLayout {
-    /// The size of one DPF key.
-    pub key_size: usize,
-    /// The size of one operator's share of a slot's answer.
-    pub answer_size: usize,
-    /// The size of every fragment of a share but the last, which may be shorter.
-    pub fragment_size: usize,
-    /// The fragments of a share.
-    pub fragment_count: usize,
+    /// The keys and the share of a slot.
+    pub slot: SlotFormat,
+    /// How a share is cut.
+    pub fragments: FragmentLayout,
     /// What a client sends in every tick.
     pub request_shape: Shape,
     /// What a frontend sends to an admitted client in every tick.
@@ -177,26 +157,19 @@ pub struct ClientLayout {
 impl ClientLayout {
     /// The lane room in a reply to a joining client.
     pub const JOIN_LANE_BYTES: usize = 900;
-    /// The largest `fragment_count`. A client tracks the fragments of a share in one byte.
-    pub const MAX_FRAGMENT_COUNT: usize = u8::BITS as usize;
 
     /// Computes the sizes for `generation`.
     pub fn new(generation: &Generation) -> Result<Self, ConfigError> {
-        let geometry = generation.validate()?;
-        let slot_count = usize::from(generation.slots_per_request);
-        let key_size = get_key_size(geometry.row_count());
-        let answer_size = geometry.answer_size();
-        let (fragment_count, response_shape) = choose_fragment_count(generation, answer_size)?;
+        let slot = generation.get_slot_format()?;
+        let (fragments, response_shape) = choose_fragment_layout(generation, slot)?;
         let request_frames = [
             (RequestHeader::MAX_SIZE, 1),
-            (size_of::<SlotHeader>() + SUBTABLE_COUNT * key_size, slot_count),
+            (size_of::<SlotHeader>() + slot.get_keys_size(), generation.slots_per_request.into()),
             (ObjectName::get_short_request_size(), 1),
         ];
         Ok(Self {
-            key_size,
-            answer_size,
-            fragment_size: answer_size.div_ceil(fragment_count),
-            fragment_count,
+            slot,
+            fragments,
             request_shape: Shape::fit_client_frames(CLIENT_DATAGRAM_SIZE, &request_frames)
                 .map_err(ConfigError::from_cause)?,
             response_shape,
@@ -206,17 +179,24 @@ impl ClientLayout {
     }
 }
 
-/// Returns the number of fragments per share that gives the smallest response, and that response's shape.
+/// Returns the division of a share that gives the smallest response, and that response's shape.
 ///
-/// Full-size fragments suit many slots. With one slot, smaller ones also fill the first datagram.
-fn choose_fragment_count(generation: &Generation, answer_size: usize) -> Result<(usize, Shape), ConfigError> {
-    let fit_response = |fragment_count: usize| {
-        let body_size = size_of::<FragmentHeader>() + answer_size.div_ceil(fragment_count);
-        let frames = [STATUS_FRAME, (body_size, fragment_count * generation.get_response_slot_count())];
-        let shape = Shape::fit_frames(CLIENT_DATAGRAM_SIZE, &frames, generation.client_lane_bytes as usize);
-        Some((fragment_count, shape.ok()?))
+/// Full-size fragments suit many paired slots. With one slot, smaller ones also fill the first datagram.
+fn choose_fragment_layout(generation: &Generation, slot: SlotFormat) -> Result<(FragmentLayout, Shape), ConfigError> {
+    let (share_size, lane_bytes) = (slot.get_share_size(), generation.client_lane_bytes as usize);
+    let list_frames = |layout: &FragmentLayout| {
+        [STATUS_FRAME, (layout.get_body_size(), layout.get_fragment_count() * generation.get_response_slot_count())]
     };
-    let best =
-        (1..=ClientLayout::MAX_FRAGMENT_COUNT).filter_map(fit_response).min_by_key(|(_, shape)| shape.get_cost());
-    best.ok_or_else(|| ConfigError::Invalid(format!("no response shape holds shares of answer_size={answer_size}")))
+    if slot.kind == SlotKind::Located {
+        let layout = FragmentLayout::new_coded(share_size);
+        let shape = Shape::fit_displaceable_frames(CLIENT_DATAGRAM_SIZE, &list_frames(&layout), lane_bytes);
+        return Ok((layout, shape.map_err(ConfigError::from_cause)?));
+    }
+    let layouts = (1..=FragmentLayout::MAX_FRAGMENT_COUNT).map(|count| FragmentLayout::new_plain(share_size, count));
+    let best = layouts
+        .filter_map(|layout| {
+            Some((layout, Shape::fit_frames(CLIENT_DATAGRAM_SIZE, &list_frames(&layout), lane_bytes).ok()?))
+        })
+        .min_by_key(|(_, shape)| shape.get_cost());
+    best.ok_or_else(|| ConfigError::Invalid(format!("no response shape holds shares of share_size={share_size}")))
 }

@@ -35,11 +35,13 @@ impl Message for SliceAssignment {
 pub struct WorkerStatus {
     /// At most one more than [`MAX_LIVE_VERSIONS`](crate::MAX_LIVE_VERSIONS).
     pub held: Vec<VersionKey>,
+    /// The slots per second that the worker can evaluate, by which frontends weight the workers of a pool.
+    pub speed: u32,
 }
 
 impl Message for WorkerStatus {
     const KIND: u8 = 49;
-    const MAX_SIZE: usize = 33;
+    const MAX_SIZE: usize = 38;
 }
 
 /// A frontend's request for a freshness lease.

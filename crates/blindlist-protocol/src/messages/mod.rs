@@ -7,6 +7,7 @@ pub mod batch;
 pub mod client;
 pub mod control;
 mod fetcher;
+pub mod fragments;
 pub mod replication;
 
 pub use fetcher::Fetcher;

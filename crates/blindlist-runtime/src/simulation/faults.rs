@@ -104,6 +104,11 @@ impl World {
         self.network.conditions = conditions;
     }
 
+    /// Gives the host `id` an access network of its own, whose `conditions` apply to all that it sends and receives.
+    pub fn set_host_conditions(&mut self, id: HostId, conditions: NetworkConditions) {
+        self.network.host_conditions.insert(id, conditions);
+    }
+
     /// Drops everything that one of `senders` sends to one of `receivers`, in addition to earlier partitions.
     pub fn partition_one_way(&mut self, senders: &[HostId], receivers: &[HostId]) {
         for &sender in senders {

@@ -62,6 +62,8 @@ pub(super) struct Datagram {
 
 pub(super) struct Network {
     pub conditions: NetworkConditions,
+    /// Replaces `conditions` for what these hosts send and receive.
+    pub host_conditions: BTreeMap<HostId, NetworkConditions>,
     pub sockets: BTreeMap<SocketAddr, (HostId, SocketIndex)>,
     /// Pairs of sender and receiver.
     pub blocked_directions: BTreeSet<(HostId, HostId)>,
@@ -69,20 +71,26 @@ pub(super) struct Network {
 }
 
 impl Network {
-    /// Returns how many copies of a datagram arrive.
-    pub fn draw_copy_count(&mut self) -> usize {
-        if draw_bool(&mut *self.random, self.conditions.loss_probability) {
+    /// Returns how many copies of a datagram between `hosts` arrive.
+    pub fn draw_copy_count(&mut self, hosts: &[HostId]) -> usize {
+        let NetworkConditions { loss_probability, duplication_probability, .. } = *self.get_conditions(hosts);
+        if draw_bool(&mut *self.random, loss_probability) {
             return 0;
         }
-        1 + usize::from(draw_bool(&mut *self.random, self.conditions.duplication_probability))
+        1 + usize::from(draw_bool(&mut *self.random, duplication_probability))
     }
 
-    pub fn draw_delay(&mut self) -> Duration {
-        let mut delay = draw_duration(&mut *self.random, &self.conditions.delay);
-        if draw_bool(&mut *self.random, self.conditions.reordering_probability) {
-            delay += draw_duration(&mut *self.random, &self.conditions.reordering_delay);
+    pub fn draw_delay(&mut self, hosts: &[HostId]) -> Duration {
+        let conditions = self.get_conditions(hosts).clone();
+        let mut delay = draw_duration(&mut *self.random, &conditions.delay);
+        if draw_bool(&mut *self.random, conditions.reordering_probability) {
+            delay += draw_duration(&mut *self.random, &conditions.reordering_delay);
         }
         delay
+    }
+
+    fn get_conditions(&self, hosts: &[HostId]) -> &NetworkConditions {
+        hosts.iter().find_map(|host| self.host_conditions.get(host)).unwrap_or(&self.conditions)
     }
 }
 

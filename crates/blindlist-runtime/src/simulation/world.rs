@@ -78,6 +78,7 @@ impl World {
             network: Network {
                 conditions: NetworkConditions::default(),
                 sockets: Default::default(),
+                host_conditions: Default::default(),
                 blocked_directions: Default::default(),
                 random: random.fork(),
             },
@@ -195,11 +196,15 @@ impl World {
 
     /// Delivers `bytes` after the network's delay, regardless of loss and partitions.
     pub fn inject_datagram(&mut self, source: SocketAddr, destination: SocketAddr, bytes: &[u8]) {
+        self.schedule_arrival(None, source, destination, bytes);
+    }
+
+    fn schedule_arrival(&mut self, sender: Option<HostId>, source: SocketAddr, destination: SocketAddr, bytes: &[u8]) {
         if let Some(&(receiver, socket)) = self.network.sockets.get(&destination) {
             let mut buffer = self.spare_buffers.pop().unwrap_or_default();
             buffer.clear();
             buffer.extend_from_slice(bytes);
-            let arrival_time = self.time + self.network.draw_delay();
+            let arrival_time = self.time + self.network.draw_delay(&[sender.unwrap_or(receiver), receiver]);
             self.events.push(arrival_time, receiver, Event::Arrival(Datagram { socket, source, bytes: buffer }));
         }
     }
@@ -296,8 +301,8 @@ impl World {
             return;
         }
         for datagram in sent.bytes.chunks(sent.datagram_size) {
-            for _ in 0..self.network.draw_copy_count() {
-                self.inject_datagram(sent.source, sent.destination, datagram);
+            for _ in 0..self.network.draw_copy_count(&[sent.host, receiver]) {
+                self.schedule_arrival(Some(sent.host), sent.source, sent.destination, datagram);
             }
         }
     }

@@ -7,14 +7,14 @@ use blindlist_link::{AddressGroup, SessionId};
 use blindlist_protocol::messages::batch::{KeyHeader, SlotAddress};
 use blindlist_protocol::messages::client::{Intent, RequestHeader, SlotHeader};
 use blindlist_protocol::messages::is_sequence_after;
-use blindlist_protocol::{Generation, OperatorSettings, SecretKey, VersionKey};
+use blindlist_protocol::{Generation, OperatorSettings, VersionKey};
 use blindlist_runtime::{Now, Time};
-use zerocopy::IntoBytes;
 
 use super::leases::{Claimant, LeaseTable};
 use super::phases::PhaseTable;
 use super::session::{ReplyTiming, Session, Slot};
-use super::workers::SliceAnswers;
+use super::tags::SlotTagger;
+use super::workers::{SlotAnswers, SlotKeys};
 
 /// A session without a lease outlives its last datagram by one client tick and this time.
 const UNADMITTED_TIMEOUT: Duration = Duration::from_secs(3);
@@ -22,9 +22,6 @@ const UNADMITTED_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_MISSED_BATCHES: u8 = 3;
 /// The time in which every session is checked for silence once.
 const SWEEP_PERIOD_MS: u32 = 1000;
-
-/// The header and both keys of each slot of one batch.
-pub(super) type Batch = Vec<(KeyHeader, Box<[u8]>)>;
 
 pub(super) struct ClientSet {
     /// Indexed by the index of the [`SessionId`].
@@ -36,10 +33,10 @@ pub(super) struct ClientSet {
     forward_queue: VecDeque<(u32, u32)>,
     /// The sessions that get a lone status in the next tick.
     pub status_queue: Vec<u32>,
-    /// Keys the slot tags, so that a client cannot search for two requests with the same tag.
-    tag_key: [u8; 32],
+    tagger: SlotTagger,
+    timeout_ms: u16,
     slot_count: usize,
-    link_slot_count: usize,
+    batch_slot_count: usize,
     lease_timeout: Duration,
     unadmitted_timeout: Duration,
     sweep_tick_count: usize,
@@ -50,24 +47,20 @@ pub(super) struct ClientSet {
 }
 
 impl ClientSet {
-    pub fn new(
-        generation: &Generation,
-        settings: &OperatorSettings,
-        leases: LeaseTable,
-        ticket_key: &SecretKey,
-    ) -> Self {
-        let (slot_count, link_slot_count) =
-            (generation.slots_per_request.into(), settings.get_link_slot_count(generation));
+    pub fn new(generation: &Generation, settings: &OperatorSettings, leases: LeaseTable, tagger: SlotTagger) -> Self {
+        let (slot_count, batch_slot_count) =
+            (generation.slots_per_request.into(), settings.get_batch_slot_count(generation));
         let delay = u64::from(settings.reply_delay_ms / settings.batch_interval_ms);
         let slack = u64::from(settings.reply_timeout_ms / settings.batch_interval_ms) - delay;
         let period = settings.get_phase_count(generation) as u64;
         // With a tick longer than the slack a response has one chance to leave, so it takes the latest time.
         let (delay, slack) = if period > slack { (delay + slack, 0) } else { (delay, slack) };
         // One batch interval passes before the first batch leaves, and one is left for the network.
-        let max_wait_ticks = u64::from(generation.deadline_ms / settings.batch_interval_ms).saturating_sub(delay + 2);
+        let deadline = generation.deadline() - generation.get_member_stagger();
+        let max_wait_ticks = (deadline.div_duration_f64(settings.batch_interval()) as u64).saturating_sub(delay + 2);
         // A phase may fill its batch, so that a full group still has a near phase for each client. The average over the
         // phases leaves the same room for a backlog.
-        let phases = PhaseTable::new(period as usize, link_slot_count / slot_count, max_wait_ticks as usize);
+        let phases = PhaseTable::new(period as usize, batch_slot_count / slot_count, max_wait_ticks as usize);
         let timing = ReplyTiming { delay, slack, period, slot_count: generation.get_response_slot_count() };
         Self {
             sessions: Vec::new(),
@@ -76,9 +69,10 @@ impl ClientSet {
             timing,
             forward_queue: VecDeque::new(),
             status_queue: Vec::new(),
-            tag_key: blake3::derive_key("blindlist slot tag v1", ticket_key.expose_bytes()),
+            tagger,
+            timeout_ms: settings.reply_timeout_ms.try_into().unwrap_or(u16::MAX),
             slot_count,
-            link_slot_count,
+            batch_slot_count,
             lease_timeout: generation.get_lease_timeout(),
             unadmitted_timeout: generation.request_interval() + UNADMITTED_TIMEOUT,
             sweep_tick_count: SWEEP_PERIOD_MS.div_ceil(settings.batch_interval_ms) as usize,
@@ -151,7 +145,7 @@ impl ClientSet {
     pub fn handle_slot(&mut self, session_index: u32, header: &SlotHeader, version: Option<VersionKey>, keys: &[u8]) {
         let Some(session) = self.sessions[session_index as usize].as_mut() else { return };
         let holder = session.lease_index.and_then(|lease_index| self.leases.get_holder(lease_index));
-        let Some(holder) = holder.filter(|_| session.phase.is_some()) else { return };
+        let (Some(holder), Some(lease_index), Some(_)) = (holder, session.lease_index, session.phase) else { return };
         let sequence = header.sequence.get();
         let max_requests = ((self.timing.delay + self.timing.slack) / self.timing.period) as usize + 4;
         if session.open_request(sequence, self.slot_count, max_requests) {
@@ -161,34 +155,46 @@ impl ClientSet {
                 session.requests.retain(|request| request.due_tick.is_some() || request.sequence == sequence);
             }
         }
+        let address = self.tagger.create_address(holder.ticket_id, lease_index, header, keys);
+        let answers = session.take_adopted_answers(&address);
         let Some(request) = session.find_request(sequence) else { return };
         let slot_index = usize::from(header.slot_index.get());
         let entry = request.slots.get_mut(slot_index).filter(|_| slot_index >= request.next_slot_index);
         let Some(slot @ None) = entry else { return };
-        let mut hasher = blake3::Hasher::new_keyed(&self.tag_key);
-        let hash = hasher.update(&holder.ticket_id).update(header.as_bytes()).update(keys).finalize();
-        *slot = Some(Slot {
-            tag: std::array::from_fn(|index| hash.as_bytes()[index]),
-            version,
-            keys: version.map(|_| keys.into()),
-            answers: SliceAnswers::default(),
+        let keys = version.map(|version| SlotKeys {
+            header: KeyHeader { address, version, timeout_ms: self.timeout_ms.into(), priority: header.priority },
+            keys: keys.into(),
         });
+        *slot = Some(Slot { address, is_served: version.is_some(), keys, answers });
         // The rest of a request whose first datagrams left with the previous batch.
         if request.due_tick.is_some() && !std::mem::replace(&mut request.is_in_forward_queue, true) {
             self.forward_queue.push_back((session_index, sequence));
         }
     }
 
-    /// Returns the answers of the slot at `address`, if the session that holds its lease sent exactly that slot.
-    pub fn find_answers(&mut self, address: &SlotAddress) -> Option<&mut SliceAnswers> {
-        let session_index = self.leases.get_holder(address.lease_index.get())?.claimant.session_index;
-        let request = self.get_session(session_index)?.find_request(address.sequence.get())?;
-        let slot = request.slots.get_mut(usize::from(address.slot_index.get()))?.as_mut()?;
-        (slot.tag == address.tag).then_some(&mut slot.answers)
+    /// Returns where the answers for `address` go, if the slot is that of the session that holds its lease.
+    ///
+    /// A lease index alone could name another client by now, which may be the other operator. So the address must be
+    /// that of a received slot, or carry the MAC of a ticket that the session has presented.
+    pub fn find_answers(&mut self, address: &SlotAddress) -> Option<&mut SlotAnswers> {
+        let holder = self.leases.get_holder(address.lease_index.get())?;
+        let session = self.sessions.get_mut(holder.claimant.session_index as usize)?.as_mut()?;
+        if session.find_slot(address).is_some() {
+            return session.find_slot(address).map(|slot| &mut slot.answers);
+        }
+        let is_owner = holder.has_presented_ticket() && self.tagger.is_owner(holder.ticket_id, address);
+        is_owner.then(|| session.find_or_adopt_slot(address, self.slot_count))?
     }
 
-    /// Returns the slots to forward in `tick`, at most one link's worth.
-    pub fn take_batch(&mut self, tick: u64) -> Batch {
+    /// Returns whether a session waits for the answer to its slot at `address`.
+    pub fn is_answer_awaited(&mut self, address: &SlotAddress) -> bool {
+        let holder = self.leases.get_holder(address.lease_index.get());
+        let slot = holder.and_then(|holder| self.get_session(holder.claimant.session_index)?.find_slot(address));
+        slot.is_some_and(|slot| slot.answers.decodable_time.is_none())
+    }
+
+    /// Returns the slots to forward in `tick`, at most `batch_slot_count`.
+    pub fn take_batch(&mut self, tick: u64) -> Vec<SlotKeys> {
         // After skipped ticks, the requests of their phases still go out if they can be on time.
         let first_tick = self.next_tick.max(tick.saturating_sub(self.timing.delay / 2 + self.timing.slack));
         self.next_tick = tick + 1;
@@ -196,8 +202,8 @@ impl ClientSet {
             self.schedule_requests(batch_tick, usize::MAX);
         }
         // A second request of a session uses spare room only, so a client that sends too fast delays nobody.
-        self.schedule_requests(tick, self.link_slot_count.div_ceil(self.slot_count));
-        let mut batch = Batch::new();
+        self.schedule_requests(tick, self.batch_slot_count.div_ceil(self.slot_count));
+        let mut batch = Vec::new();
         while let Some(&(session_index, sequence)) = self.forward_queue.front() {
             if self.forward_request(session_index, sequence, &mut batch) == Some(false) {
                 break;
@@ -247,18 +253,14 @@ impl ClientSet {
     }
 
     /// Moves a request's keys to `batch`. Returns whether all had room, or `None` if the request is gone.
-    fn forward_request(&mut self, session_index: u32, sequence: u32, batch: &mut Batch) -> Option<bool> {
+    fn forward_request(&mut self, session_index: u32, sequence: u32, batch: &mut Vec<SlotKeys>) -> Option<bool> {
         let session = self.sessions[session_index as usize].as_mut()?;
-        let lease_index = session.lease_index?.into();
         let request = session.find_request(sequence)?;
-        for (slot_index, slot) in (0u16..).zip(&mut request.slots) {
-            let Some(Slot { tag, version: Some(version), keys: keys @ Some(_), .. }) = slot else { continue };
-            if batch.len() == self.link_slot_count {
+        for slot in request.slots.iter_mut().flatten().filter(|slot| slot.keys.is_some()) {
+            if batch.len() == self.batch_slot_count {
                 return Some(false);
             }
-            let address =
-                SlotAddress { tag: *tag, lease_index, sequence: sequence.into(), slot_index: slot_index.into() };
-            batch.push((KeyHeader { address, version: *version }, keys.take()?));
+            batch.extend(slot.keys.take());
         }
         request.is_in_forward_queue = false;
         Some(true)
@@ -286,7 +288,7 @@ impl ClientSet {
     fn revoke_lease(&mut self, session_index: u32) -> Option<u32> {
         let session = self.sessions[session_index as usize].as_mut()?;
         self.phases.remove_session(session_index, session.phase.take());
-        (session.requests, session.missed_batch_count) = (VecDeque::new(), 0);
+        (session.requests, session.adopted_slots, session.missed_batch_count) = (VecDeque::new(), VecDeque::new(), 0);
         session.lease_index.take()
     }
 

@@ -40,6 +40,12 @@ pub(super) struct Holder {
     rank: Rank,
 }
 
+impl Holder {
+    pub fn has_presented_ticket(&self) -> bool {
+        self.rank > Rank::Offered
+    }
+}
+
 /// The result of a request for a lease.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(super) struct Grant {

@@ -8,6 +8,7 @@ mod phases;
 mod report;
 mod responses;
 mod session;
+mod tags;
 mod versions;
 mod workers;
 
@@ -16,13 +17,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, Listener, ListenerLimits, Object, SessionId};
-use blindlist_protocol::messages::batch::{KeyHeader, SlotAddress, get_key_shape};
+use blindlist_protocol::messages::Message;
+use blindlist_protocol::messages::batch::AnswerHeader;
 use blindlist_protocol::messages::client::{ClientLayout, RequestHeader, SlotHeader};
 use blindlist_protocol::messages::control::{ControlShapes, FreshnessGrant, FreshnessRequest, WorkerStatus};
-use blindlist_protocol::messages::{Message, push_frame};
 use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT, Trust, encode};
 use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
-use blindlist_table::SUBTABLE_COUNT;
 use zerocopy::FromBytes;
 
 use self::address_limit::is_public_address;
@@ -30,10 +30,11 @@ use self::clients::ClientSet;
 use self::leases::LeaseTable;
 pub use self::margin::MarginHistogram;
 pub use self::report::{DirectorySummary, FrontendCounters, FrontendReport, ServedVersion};
+use self::tags::SlotTagger;
 use self::versions::VersionSet;
-use self::workers::WorkerPool;
+use self::workers::Workers;
 use crate::operator_links::OperatorLinks;
-use crate::{Resources, StartError, create_coding};
+use crate::{Resources, StartError};
 
 const PUBLIC_SOCKET: SocketIndex = 1;
 /// Room for sessions that hold no lease: clients that are refused, and the old sessions of clients that reconnect.
@@ -47,13 +48,14 @@ pub struct Frontend {
     listener: Listener,
     clients: ClientSet,
     versions: VersionSet,
-    workers: WorkerPool,
+    workers: Workers,
     /// The operator's signed directory and its encoding.
     directory: (DirectorySummary, Object),
     lease_capacity: u32,
     reply_timeout: Duration,
     deadline_margin: MarginHistogram,
-    share_buffer: Vec<u8>,
+    /// The frontend's index within its group.
+    member_index: usize,
     counters: FrontendCounters,
 }
 
@@ -78,19 +80,19 @@ impl Frontend {
             Listener::new(secret.create_identity(), trust.get_prologue(), random.fork(), PUBLIC_SOCKET, limits);
         listener.set_executor(resources.compute_executor);
         let control_shape = ControlShapes::new(settings)?.frontend_to_store;
-        let key_shape = get_key_shape(generation, settings, layout.key_size)?;
+        let workers = Workers::new(&trust, settings, ticket_key, position.0, random.fork())?;
         Ok(Self {
             layout,
             listener,
-            links: OperatorLinks::new(config, &secret, &trust, control_shape, key_shape, random, now)?,
-            clients: ClientSet::new(generation, settings, leases, ticket_key),
+            links: OperatorLinks::new(config, &secret, &trust, control_shape, workers.layout.key_shape, random, now)?,
+            clients: ClientSet::new(generation, settings, leases, SlotTagger::new(ticket_key, position.0)),
             versions: VersionSet::new(Arc::clone(&trust), settings),
-            workers: WorkerPool::new(create_coding(&trust, settings)?, trust.geometry(), settings),
+            workers,
             directory: load_directory(config, &trust, now)?,
             lease_capacity: settings.leases_per_group,
             reply_timeout: settings.reply_timeout(),
             deadline_margin: MarginHistogram::default(),
-            share_buffer: vec![0; layout.answer_size],
+            member_index: position.1,
             counters: FrontendCounters::default(),
             trust,
         })
@@ -125,7 +127,7 @@ impl Frontend {
         match kind {
             RequestHeader::KIND => self.handle_request_header(now, id, &RequestHeader::decode_frame(body).ok()?),
             SlotHeader::KIND => {
-                let keys_size = SUBTABLE_COUNT * self.layout.key_size;
+                let keys_size = self.layout.slot.get_keys_size();
                 let (header, keys) =
                     SlotHeader::ref_from_prefix(body).ok().filter(|(_, keys)| keys.len() == keys_size)?;
                 let version = self.versions.find_served_key(now.time, header.version.get());
@@ -154,16 +156,12 @@ impl Frontend {
     /// Returns `None` if the frame is malformed.
     fn handle_peer_frame(&mut self, now: Time, peer_index: usize, kind: u8, body: &[u8]) -> Option<()> {
         match (peer_index.checked_sub(STORE_COUNT), kind) {
-            (Some(worker_index), SlotAddress::KIND) => {
-                let answer_size = self.workers.get_slice_answer_size();
-                let (address, answer) =
-                    SlotAddress::ref_from_prefix(body).ok().filter(|(_, answer)| answer.len() == answer_size)?;
-                if let Some(answers) = self.clients.find_answers(address) {
-                    self.workers.store_answer(now, answers, worker_index, answer);
-                }
+            (Some(worker_index), AnswerHeader::KIND) => {
+                let (header, part) = self.workers.layout.parse_answer(body)?;
+                self.workers.store_answer(now, self.clients.find_answers(&header.address), worker_index, header, part);
             }
             (Some(worker_index), WorkerStatus::KIND) => {
-                self.workers.handle_status(worker_index, WorkerStatus::decode_frame(body).ok()?);
+                self.workers.health.handle_status(worker_index, WorkerStatus::decode_frame(body).ok()?);
             }
             (None, FreshnessGrant::KIND) => {
                 let grant = FreshnessGrant::decode_frame(body).ok()?;
@@ -179,13 +177,10 @@ impl Frontend {
 
     fn send_keys(&mut self, now: Now, tick: u64, output: &mut dyn Transmit) {
         let batch = self.clients.take_batch(tick);
-        let key_size = self.layout.key_size;
-        for worker_index in 0..self.workers.get_worker_count() {
-            let key_offset = self.workers.get_subtable(worker_index) * key_size;
+        self.workers.dispatch_keys(now.time, batch, |address| self.clients.is_answer_awaited(address));
+        for worker_index in 0..self.workers.health.get_worker_count() {
             self.links.links.send_tick(now, STORE_COUNT + worker_index, output, |writer| {
-                for (header, keys) in &batch {
-                    push_frame(writer, KeyHeader::KIND, header, &keys[key_offset..key_offset + key_size]);
-                }
+                self.workers.write_keys(now.time, worker_index, writer);
             });
         }
     }
@@ -215,7 +210,6 @@ impl Node for Frontend {
 
     fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
         if let Some(tick) = self.links.batch_schedule.poll_tick(now.time) {
-            self.workers.update_usable_workers(now.time);
             let first_skipped_tick = self.clients.get_next_tick();
             self.send_keys(now, tick, output);
             self.send_responses(now, first_skipped_tick, tick, output);
@@ -225,7 +219,7 @@ impl Node for Frontend {
             }
         }
         if self.links.control_schedule.poll_tick(now.time).is_some() {
-            self.versions.advance_rollouts(now, &self.workers);
+            self.versions.advance_rollouts(now, &self.workers.health);
             let request = FreshnessRequest { incarnation: self.links.links.local_incarnation(), send_time: now.time.0 };
             for store_index in 0..STORE_COUNT {
                 self.links.links.send_tick(now, store_index, output, |writer| {

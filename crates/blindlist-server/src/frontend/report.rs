@@ -12,6 +12,8 @@ use super::{Frontend, MarginHistogram};
 pub struct FrontendCounters {
     /// Slots that got a share.
     pub answered: u64,
+    /// Those of `answered` whose request reached only the other member.
+    pub adopted: u64,
     /// Slots that got a refusal.
     pub refused: u64,
     /// Authenticated frames that could not be decoded.
@@ -57,7 +59,8 @@ pub struct FrontendReport {
     pub lease_count: usize,
     /// The most clients that the group admits.
     pub lease_capacity: u32,
-    /// The usable workers beyond `k` in the weakest partition.
+    /// The usable workers beyond `k` in the weakest partition, or beyond those that a full pool needs. It is negative if
+    /// every slot is refused.
     pub spare_shard_count: i64,
     /// The indices within the cell of the workers that are left out for wrong data.
     pub excluded_workers: Vec<usize>,
@@ -67,8 +70,10 @@ pub struct FrontendReport {
     pub deadline_margin: MarginHistogram,
     /// The bytes of the current download that have not arrived.
     pub lane_backlog_bytes: u64,
-    /// Slots whose slice answers disagreed, with too few spares to name the wrong one.
+    /// Slots or probes whose answers disagreed, with too few spares to name the wrong one.
     pub inconsistent_slot_count: u64,
+    /// Keys that went to a second worker of the pool because the first had become unusable.
+    pub repeated_key_count: u64,
     /// The stores that were heard recently.
     pub responsive_store_count: usize,
     /// Slots and frames.
@@ -90,12 +95,13 @@ impl Frontend {
             directory: self.directory.0,
             lease_count: self.clients.leases.count_leases(),
             lease_capacity: self.lease_capacity,
-            spare_shard_count: self.workers.count_spare_shards(),
-            excluded_workers: self.workers.get_excluded_workers(),
-            unusable_workers: self.workers.get_unusable_workers(),
+            spare_shard_count: self.workers.health.count_spare_workers(),
+            excluded_workers: self.workers.health.get_excluded_workers(),
+            unusable_workers: self.workers.health.get_unusable_workers(),
             deadline_margin: self.deadline_margin,
             lane_backlog_bytes: self.versions.get_missing_size(),
-            inconsistent_slot_count: self.workers.inconsistent_slot_count,
+            inconsistent_slot_count: self.workers.health.inconsistency_count,
+            repeated_key_count: self.workers.get_repeated_key_count(),
             responsive_store_count: self.links.count_responsive_stores(now),
             counters: self.counters,
             skipped_tick_count: self.links.batch_schedule.get_skipped_tick_count(),

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use blindlist_link::FrameWriter;
 use blindlist_protocol::decode;
-use blindlist_protocol::messages::client::{Admission, FragmentHeader, ListedVersion, ResponseStatus};
+use blindlist_protocol::messages::batch::SlotAddress;
+use blindlist_protocol::messages::client::{Admission, ListedVersion, ResponseStatus};
 use blindlist_protocol::messages::control::VersionValidity;
-use blindlist_protocol::messages::{Message, ObjectName, push_frame};
+use blindlist_protocol::messages::fragments::FragmentHeader;
+use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_runtime::{Now, Transmit};
 
 use super::Frontend;
@@ -25,7 +26,7 @@ impl Frontend {
                 if reply_tick >= session.next_reply_tick {
                     session.next_reply_tick = reply_tick + timing.period.div_ceil(2);
                     let slots = session.take_due_slots(reply_tick, timing, &self.workers);
-                    slots.iter().filter(|due| due.slot.version.is_some()).for_each(|due| self.record_margin(due));
+                    slots.iter().filter(|due| due.slot.is_served).for_each(|due| self.record_margin(due));
                     self.send_to_client(now, session_index, &versions, &slots, output);
                 }
             }
@@ -39,7 +40,8 @@ impl Frontend {
     }
 
     fn record_margin(&mut self, due: &DueSlot) {
-        let timeout_time = self.links.batch_schedule.get_deadline(due.due_tick + self.clients.timing.slack);
+        let Some(due_tick) = due.due_tick else { return };
+        let timeout_time = self.links.batch_schedule.get_deadline(due_tick + self.clients.timing.slack);
         let margin = due.slot.answers.decodable_time.map_or(Duration::ZERO, |time| timeout_time - time);
         self.deadline_margin.record_margin(margin, self.reply_timeout);
     }
@@ -69,31 +71,18 @@ impl Frontend {
         let shape = if session.phase.is_some() { self.layout.response_shape } else { self.layout.status_shape };
         self.listener.send_tick(now, session.id, shape, output, |writer| {
             status.write_frame(writer);
-            for &DueSlot { sequence, slot_index, ref slot, .. } in slots {
-                let is_decoded = self.workers.decode_share(&slot.answers, &mut self.share_buffer);
-                *if is_decoded { &mut self.counters.answered } else { &mut self.counters.refused } += 1;
-                let share = is_decoded.then_some(self.share_buffer.as_slice());
-                write_share(writer, sequence, slot_index, share, self.layout.fragment_size);
+            for DueSlot { slot, due_tick } in slots {
+                let share = self.workers.decode_share(&slot.answers);
+                *if share.is_some() { &mut self.counters.answered } else { &mut self.counters.refused } += 1;
+                self.counters.adopted += u64::from(due_tick.is_none());
+                let SlotAddress { sequence, slot_index, .. } = slot.address;
+                let header = FragmentHeader { sequence, slot_index, fragment_index: 0 };
+                self.layout.fragments.write_share(writer, header, self.member_index, share);
             }
             session.lane.write_chunks(writer, |name| match decode(name).ok()? {
                 ObjectName::Directory(serial) => (serial == self.directory.0.serial).then(|| self.directory.1.clone()),
                 name => self.versions.find_object(name),
             });
         });
-    }
-}
-
-/// Writes the fragments of `share`, or one empty fragment as the refusal if there is none.
-fn write_share(
-    writer: &mut FrameWriter<'_>,
-    sequence: u32,
-    slot_index: u16,
-    share: Option<&[u8]>,
-    fragment_size: usize,
-) {
-    let fragments = share.into_iter().flat_map(|share| share.chunks(fragment_size));
-    for (fragment_index, fragment) in (0..).zip(fragments.chain(share.is_none().then_some([].as_slice()))) {
-        let header = FragmentHeader { sequence: sequence.into(), slot_index: slot_index.into(), fragment_index };
-        push_frame(writer, FragmentHeader::KIND, &header, fragment);
     }
 }

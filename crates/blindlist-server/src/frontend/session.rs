@@ -3,20 +3,23 @@
 use std::collections::VecDeque;
 
 use blindlist_link::{AddressGroup, LaneSender, SessionId};
-use blindlist_protocol::VersionKey;
+use blindlist_protocol::messages::batch::SlotAddress;
 use blindlist_protocol::messages::is_sequence_after;
 use blindlist_runtime::Time;
 
-use super::workers::{SliceAnswers, WorkerPool};
+use super::workers::{SlotAnswers, SlotKeys, Workers};
 
-/// A slot that the frontend has received.
+/// A member accepts the share of a request that it has not received up to this far past its newest one.
+const MAX_ADOPTION_DISTANCE: u32 = 4;
+
+/// A slot that the frontend has received, or that it knows from the workers' answers to the other member.
 pub(super) struct Slot {
-    pub tag: [u8; 16],
-    /// `None` if the frontend does not serve the named version, so the slot is refused.
-    pub version: Option<VersionKey>,
-    /// Both keys, until they are forwarded.
-    pub keys: Option<Box<[u8]>>,
-    pub answers: SliceAnswers,
+    pub address: SlotAddress,
+    /// Whether answers are expected. They are not if the frontend does not serve the named version.
+    pub is_served: bool,
+    /// Present until the keys are forwarded.
+    pub keys: Option<SlotKeys>,
+    pub answers: SlotAnswers,
 }
 
 pub(super) struct Request {
@@ -32,9 +35,8 @@ pub(super) struct Request {
 
 /// A slot on its way into a response.
 pub(super) struct DueSlot {
-    pub sequence: u32,
-    pub slot_index: u16,
-    pub due_tick: u64,
+    /// `None` for an adopted slot.
+    pub due_tick: Option<u64>,
     pub slot: Slot,
 }
 
@@ -72,6 +74,8 @@ pub(super) struct Session {
     /// Oldest first.
     pub requests: VecDeque<Request>,
     newest_request: Option<u32>,
+    /// The slots of requests that have reached only the other member so far, oldest first.
+    pub adopted_slots: VecDeque<Slot>,
 }
 
 impl Session {
@@ -90,6 +94,7 @@ impl Session {
             lane: LaneSender::default(),
             requests: VecDeque::new(),
             newest_request: None,
+            adopted_slots: VecDeque::new(),
         }
     }
 
@@ -117,6 +122,45 @@ impl Session {
         true
     }
 
+    /// Returns the answers of the slot at `address`, which belongs to this session's client.
+    ///
+    /// A slot of a request that has not arrived is adopted, so that a lost request costs no fragment. That renews no
+    /// lease and acknowledges nothing.
+    pub fn find_or_adopt_slot(&mut self, address: &SlotAddress, slot_count: usize) -> Option<&mut SlotAnswers> {
+        let (sequence, slot_index) = (address.sequence.get(), usize::from(address.slot_index.get()));
+        let distance = sequence.wrapping_sub(self.acknowledged_sequence?);
+        if !(1..=MAX_ADOPTION_DISTANCE).contains(&distance) || slot_index >= slot_count || self.phase.is_none() {
+            return None;
+        }
+        // Answers to different keys must not mix, since the decoder would blame a worker.
+        let is_same_slot =
+            |slot: &Slot| (slot.address.sequence, slot.address.slot_index) == (address.sequence, address.slot_index);
+        let index = self.adopted_slots.iter().rposition(is_same_slot).unwrap_or_else(|| {
+            self.adopted_slots.drain(..(self.adopted_slots.len() + 1).saturating_sub(2 * slot_count));
+            self.adopted_slots.push_back(Slot {
+                address: *address,
+                is_served: true,
+                keys: None,
+                answers: SlotAnswers::default(),
+            });
+            self.adopted_slots.len() - 1
+        });
+        let slot = &mut self.adopted_slots[index];
+        (slot.address == *address).then_some(&mut slot.answers)
+    }
+
+    /// Removes and returns the answers that arrived for the slot at `address` before its request did.
+    pub fn take_adopted_answers(&mut self, address: &SlotAddress) -> SlotAnswers {
+        let index = self.adopted_slots.iter().position(|slot| slot.address == *address);
+        index.and_then(|index| self.adopted_slots.remove(index)).map(|slot| slot.answers).unwrap_or_default()
+    }
+
+    /// Returns the received slot at `address`, if this session sent exactly that slot.
+    pub fn find_slot(&mut self, address: &SlotAddress) -> Option<&mut Slot> {
+        let slots = &mut self.find_request(address.sequence.get())?.slots;
+        slots.get_mut(usize::from(address.slot_index.get()))?.as_mut().filter(|slot| slot.address == *address)
+    }
+
     /// Gives the oldest request that waits for a batch its `due_tick`, and returns its sequence number.
     pub fn schedule_request(&mut self, due_tick: u64) -> Option<u32> {
         let request = self.requests.iter_mut().find(|request| request.due_tick.is_none())?;
@@ -124,11 +168,25 @@ impl Session {
         Some(request.sequence)
     }
 
-    /// Removes and returns the slots that the response of `tick` answers, oldest first.
+    /// Removes and returns the slots that the response of `tick` answers. Adopted ones take the room that is left.
+    pub fn take_due_slots(&mut self, tick: u64, timing: ReplyTiming, workers: &Workers) -> Vec<DueSlot> {
+        let mut due_slots = self.take_received_slots(tick, timing, workers);
+        for slot in std::mem::take(&mut self.adopted_slots) {
+            if due_slots.len() < timing.slot_count && workers.is_complete(&slot.answers) {
+                due_slots.push(DueSlot { due_tick: None, slot });
+            } else if timing.period <= timing.delay + timing.slack {
+                // With a longer tick, the client has given the slot up before the next response.
+                self.adopted_slots.push_back(slot);
+            }
+        }
+        due_slots
+    }
+
+    /// Removes and returns the received slots that are due in `tick`, oldest first.
     ///
     /// A slot that cannot be decoded yet holds up its successors for as long as its timeout allows. The spare room in
     /// later responses drains that backlog, and requests that are past their timeout are dropped to bound it.
-    pub fn take_due_slots(&mut self, tick: u64, timing: ReplyTiming, workers: &WorkerPool) -> Vec<DueSlot> {
+    fn take_received_slots(&mut self, tick: u64, timing: ReplyTiming, workers: &Workers) -> Vec<DueSlot> {
         let get_lateness = |request: Option<&Request>| tick.checked_sub(request?.due_tick?);
         while get_lateness(self.requests.front()) > Some(timing.slack) && get_lateness(self.requests.get(1)).is_some() {
             self.requests.pop_front();
@@ -137,17 +195,11 @@ impl Session {
         while let Some(lateness) = get_lateness(self.requests.front()) {
             let (request, can_wait) = (&mut self.requests[0], lateness + timing.period <= timing.slack);
             while let Some(entry) = request.slots.get_mut(request.next_slot_index) {
-                let is_pending = |slot: &Slot| slot.version.is_some() && workers.is_pending(&slot.answers);
+                let is_pending = |slot: &Slot| slot.is_served && workers.is_pending(&slot.answers);
                 if due_slots.len() == timing.slot_count || can_wait && entry.as_ref().is_some_and(is_pending) {
                     return due_slots;
                 }
-                let (sequence, slot_index) = (request.sequence, request.next_slot_index as u16);
-                due_slots.extend(entry.take().map(|slot| DueSlot {
-                    sequence,
-                    slot_index,
-                    due_tick: tick - lateness,
-                    slot,
-                }));
+                due_slots.extend(entry.take().map(|slot| DueSlot { due_tick: Some(tick - lateness), slot }));
                 request.next_slot_index += 1;
             }
             self.requests.pop_front();

@@ -13,7 +13,7 @@ use blindlist_protocol::{
 };
 use blindlist_runtime::{Now, Time};
 
-use super::workers::{Coverage, WorkerPool};
+use super::workers::{Coverage, WorkerHealth};
 
 /// More than the live versions, so that a client whose prefilter lags can still fetch the deltas in between.
 const MAX_KNOWN_VERSIONS: usize = 8;
@@ -104,7 +104,7 @@ impl VersionSet {
     }
 
     /// Completes and starts downloads, and lists versions that have reached the workers. Runs in every control tick.
-    pub fn advance_rollouts(&mut self, now: Now, workers: &WorkerPool) {
+    pub fn advance_rollouts(&mut self, now: Now, workers: &WorkerHealth) {
         if let Some((name, object)) = self.fetcher.take_complete()
             && object.verify().ok().and_then(|bytes| self.accept_object(now, name, bytes)).is_none()
         {

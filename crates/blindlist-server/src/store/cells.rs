@@ -165,18 +165,20 @@ impl Cells {
         self.iter_responsive(role, now).count()
     }
 
-    /// Returns whether every partition that can be decoded for the version `parent` can be decoded for `staged` too.
+    /// Returns whether every set of workers that can serve the version `parent` can serve `staged` too.
     pub fn can_serve_successor(&self, parent: VersionId, staged: VersionId, now: Now) -> bool {
-        let shard_count = self.settings.data_shards + self.settings.parity_shards;
+        let assignment = self.settings.get_assignment();
         let mut holder_counts: BTreeMap<usize, [usize; 2]> = BTreeMap::new();
         for (node, member) in self.iter_responsive(Role::Worker, now) {
-            let counts = holder_counts.entry(node.index as usize / shard_count).or_default();
+            let counts = holder_counts.entry(node.index as usize / assignment.get_set_size()).or_default();
             for (count, version) in counts.iter_mut().zip([parent, staged]) {
                 *count += usize::from(member.status.held.contains(&version.get_key()));
             }
         }
-        let required = self.settings.data_shards;
-        holder_counts.values().all(|&[parent_count, staged_count]| parent_count < required || staged_count >= required)
+        holder_counts.values().all(|&[parent_count, staged_count]| {
+            !assignment.can_serve_version(parent_count, parent_count)
+                || assignment.can_serve_version(staged_count, parent_count)
+        })
     }
 
     pub fn get_counters(&self) -> LinkCounters {

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use blindlist_link::Object;
 use blindlist_protocol::messages::ObjectName;
-use blindlist_protocol::{NodeId, OperatorSettings, Role, encode};
+use blindlist_protocol::{NodeId, OperatorSettings, Role, WorkerAssignment, encode};
 use blindlist_runtime::Time;
 use blindlist_scan::{Coding, SliceSpec, encode_slice, encode_slice_patch, patch_encoded_slice};
 use blindlist_table::SUBTABLE_COUNT;
 
+use crate::list_slice_specs;
 use crate::replica::Replica;
 use crate::replica::list::List;
 use crate::replica::objects::{ObjectCache, create_object};
@@ -16,19 +17,20 @@ use crate::replica::objects::{ObjectCache, create_object};
 /// Patches and prefilter deltas are small, so several may be queued ahead of the next version.
 const MAX_CONCURRENT_PATCH_BUILDS: usize = 16;
 
-/// An object's name and the index in its cell of the worker that it is for. All cells share the objects.
+/// An object's name and the index in its cell of the first worker that holds those slices. All cells share the objects.
 type ObjectKey = (ObjectName, usize);
 
 pub(super) struct SliceServer {
     coding: Coding,
+    assignment: WorkerAssignment,
     /// Built one at a time, since each reads half of the table.
     slices: ObjectCache<ObjectKey, ()>,
     patches: ObjectCache<ObjectKey, ()>,
 }
 
 impl SliceServer {
-    pub fn new(coding: Coding) -> Self {
-        Self { coding, slices: ObjectCache::new(1), patches: ObjectCache::new(MAX_CONCURRENT_PATCH_BUILDS) }
+    pub fn new(coding: Coding, assignment: WorkerAssignment) -> Self {
+        Self { coding, assignment, slices: ObjectCache::new(1), patches: ObjectCache::new(MAX_CONCURRENT_PATCH_BUILDS) }
     }
 
     /// Returns the object `name` for `node` if it is built, and otherwise queues its build.
@@ -40,7 +42,8 @@ impl SliceServer {
         link_index: usize,
         name: ObjectName,
     ) -> Option<Object> {
-        let worker_index = node.index as usize % self.coding.worker_count();
+        let worker_index =
+            self.assignment.get_slice_indices(node.index as usize % self.assignment.get_worker_count()).start;
         let (cache, key) = match (node.role, name) {
             (Role::Worker, ObjectName::Slice(_)) => (&mut self.slices, (name, worker_index)),
             (Role::Worker, ObjectName::SlicePatches { .. }) => (&mut self.patches, (name, worker_index)),
@@ -56,11 +59,12 @@ impl SliceServer {
     pub fn advance_builds(&mut self, replica: &Replica, now: Time) {
         for cache in [&mut self.patches, &mut self.slices] {
             cache.advance_builds(&replica.jobs, now, |(name, worker_index)| {
-                let (list, spec) = (replica.pipeline.list.clone(), self.coding.get_slice_spec(worker_index));
+                let (list, specs) =
+                    (replica.pipeline.list.clone(), list_slice_specs(self.coding, self.assignment, worker_index));
                 Some(replica.jobs.spawn_compute(move || {
                     list.lock_list()
                         .as_ref()
-                        .and_then(|list| encode_object(list, &spec, name))
+                        .and_then(|list| encode_object(list, &specs, name))
                         .map(create_object)
                         .ok_or(())
                 }))
@@ -77,24 +81,30 @@ impl SliceServer {
         let spec = self.coding.get_slice_spec(0);
         let total_row_count = spec.coding().geometry().row_count() as usize * SUBTABLE_COUNT;
         // Indices and Merkle nodes can double the size of a patch.
-        let size = row_count.map_or(spec.encoded_size(), |count| 2 * count * (spec.encoded_size() / total_row_count));
+        let whole_size = spec.encoded_size() * self.assignment.get_slice_indices(0).len();
+        let size = row_count.map_or(whole_size, |count| 2 * count * (whole_size / total_row_count));
         settings.control_interval() * size.div_ceil(settings.worker_lane_bytes) as u32
     }
 }
 
-fn encode_object(list: &List, spec: &SliceSpec, name: ObjectName) -> Option<Vec<u8>> {
+fn encode_object(list: &List, specs: &[SliceSpec], name: ObjectName) -> Option<Vec<u8>> {
     match name {
         ObjectName::Slice(version) => {
             let (table, diffs) = list.reconstruct_table(version)?;
-            let mut slice = encode_slice(table, spec);
-            for diff in diffs {
-                patch_encoded_slice(spec, &mut slice, &encode_slice_patch(diff, spec)).ok()?;
+            let mut slices = Vec::new();
+            for spec in specs {
+                let mut slice = encode_slice(table, spec);
+                for diff in &diffs {
+                    patch_encoded_slice(spec, &mut slice, &encode_slice_patch(diff, spec)).ok()?;
+                }
+                slices.append(&mut slice);
             }
-            Some(slice)
+            Some(slices)
         }
         ObjectName::SlicePatches { base, target } => {
+            let diffs = list.get_diffs(base, target)?;
             let patches: Vec<_> =
-                list.get_diffs(base, target)?.iter().map(|diff| encode_slice_patch(diff, spec)).collect();
+                diffs.iter().flat_map(|diff| specs.iter().map(|spec| encode_slice_patch(diff, spec))).collect();
             Some(encode(&patches))
         }
         ObjectName::FilterDelta(number) => list.get_filter_delta(number).map(<[u8]>::to_vec),

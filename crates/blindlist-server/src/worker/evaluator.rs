@@ -1,18 +1,21 @@
-//! The path of a key through a worker: admission, batching, the scan job and the answer queue.
+//! The path of a key through a worker: the per-lease limit, the hand-over to the scan job and the answer queues.
 
 use std::collections::{HashSet, VecDeque};
 use std::mem;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use blindlist_protocol::messages::batch::SlotAddress;
+use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader, SlotAddress};
 use blindlist_protocol::{Generation, OperatorSettings};
 use blindlist_runtime::{Executor, Time};
-use blindlist_scan::Scanner;
 use serde::{Deserialize, Serialize};
-use zerocopy::IntoBytes;
 
-use super::slices::VersionSlice;
+use super::rotation::{AdmissionLimits, Answer, Destination, Query, Rotation, StepResult};
+use super::slices::VersionSlices;
+use super::speed::SpeedEstimate;
+
+/// A smaller rotation would not end much sooner, since it mostly waits for memory.
+const MIN_ACTIVE_LIMIT: usize = 512;
 
 /// What became of the keys that a worker received.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -27,50 +30,77 @@ pub struct EvaluatorCounters {
     pub expired: u64,
 }
 
-/// Keys for one version.
-struct Batch {
-    version: Arc<VersionSlice>,
-    /// The arrival time, group index and address of each key, in arrival order.
-    slots: Vec<(Time, usize, SlotAddress)>,
-    keys: Vec<u8>,
+/// What the link thread and the scan job exchange.
+///
+/// It is not a channel, whose receiver spins while a send is in progress: at real-time priority that stalls both threads.
+#[derive(Default)]
+struct Exchange {
+    arrivals: Vec<Query>,
+    limits: AdmissionLimits,
+    results: Vec<StepResult>,
+    has_job: bool,
 }
 
-/// A batch and its answers.
-type FinishedScan = (Batch, Vec<u8>);
+/// Scans one slice, and submits itself again while there are queries.
+struct ScanJob {
+    executor: Arc<dyn Executor>,
+    exchange: Mutex<Exchange>,
+    rotation: Mutex<Rotation>,
+}
 
-/// The batches that wait for the scan job.
-#[derive(Default)]
-struct ScanQueue {
-    batches: VecDeque<Batch>,
-    has_job: bool,
+impl ScanJob {
+    fn submit_step(self: Arc<Self>) {
+        Arc::clone(&self.executor).submit_job(Box::new(move || self.run_step()));
+    }
+
+    fn run_step(self: Arc<Self>) {
+        let mut exchange = lock(&self.exchange);
+        let (arrivals, limits) = (mem::take(&mut exchange.arrivals), exchange.limits);
+        drop(exchange);
+        let mut rotation = lock(&self.rotation);
+        let result = rotation.run_step(arrivals, limits);
+        let mut exchange = lock(&self.exchange);
+        exchange.results.push(result);
+        exchange.has_job = !rotation.is_idle() || !exchange.arrivals.is_empty();
+        if exchange.has_job {
+            drop((exchange, rotation));
+            self.submit_step();
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic in a scan job aborts the process")
 }
 
 /// The state of one frontend group.
 struct Group {
-    /// For each lease, the time up to which its slots are paid for (the generic cell rate algorithm).
-    paid_until: Vec<Time>,
-    /// The arrival time of each answer's key, oldest first.
-    arrival_times: VecDeque<Time>,
-    /// The answers' frame bodies, in the same order.
-    frames: VecDeque<u8>,
+    /// For each lease, the theoretical arrival time of the generic cell rate algorithm.
+    theoretical_arrival_times: Vec<Time>,
+    /// Oldest first.
+    answers: VecDeque<Answer>,
 }
 
 pub(super) struct Evaluator {
-    executor: Arc<dyn Executor>,
-    scanner: Arc<Scanner>,
-    open_batches: Vec<Batch>,
-    queue: Arc<Mutex<ScanQueue>>,
-    /// Not a channel: its receiver spins while a send is in progress, which at real-time priority stalls both threads.
-    finished_scans: Arc<Mutex<Vec<FinishedScan>>>,
+    job: Arc<ScanJob>,
+    /// The queries that have not been handed to the job.
+    arrivals: Vec<Query>,
+    /// Whether the job ran after the last tick.
+    is_busy: bool,
+    /// The queries in the job's last step.
+    active_count: usize,
+    speed: SpeedEstimate,
     groups: Vec<Group>,
     /// The tags of the current and the previous `reply_timeout`, so that a key from both members is evaluated once.
-    seen_tags: [HashSet<[u8; 16]>; 2],
+    seen_tags: [HashSet<[[u8; 8]; 2]>; 2],
     next_tag_rotation: Time,
-    answer_size: usize,
     link_slot_count: usize,
     max_backlog: usize,
+    min_active_limit: usize,
+    max_rotation_time: Duration,
     slot_cost: Duration,
     burst_tolerance: Duration,
+    batch_interval: Duration,
     reply_timeout: Duration,
     pub counters: EvaluatorCounters,
 }
@@ -79,67 +109,97 @@ impl Evaluator {
     pub fn new(
         generation: &Generation,
         settings: &OperatorSettings,
-        answer_size: usize,
-        scanner: Scanner,
+        layout: &BatchLayout,
+        rotation: Rotation,
         executor: Arc<dyn Executor>,
     ) -> Self {
         let create_group = |_| Group {
-            paid_until: vec![Time::default(); settings.leases_per_group as usize],
-            arrival_times: VecDeque::new(),
-            frames: VecDeque::new(),
+            theoretical_arrival_times: vec![Time::default(); settings.leases_per_group as usize],
+            answers: VecDeque::new(),
         };
-        let link_slot_count = settings.get_link_slot_count(generation);
+        let assignment = settings.get_assignment();
+        let slice_count = assignment.get_slice_indices(0).len();
+        // A key waits for a step, takes a rotation, and its link drains the answers of a step in 0.6 steps.
+        let transit_time = (2 * settings.batch_interval()).min(settings.reply_timeout() / 2);
+        let max_rotation_time = (settings.reply_timeout() - transit_time).div_f64(1.0 + 1.6 / slice_count as f64);
+        // A coded worker gets every key of its cell, and must not drop any of them after a short delay.
+        let cell_backlog = if assignment.is_pool() { 0 } else { 4 * settings.groups_per_cell * layout.slot_count };
         Self {
-            executor,
-            scanner: Arc::new(scanner),
-            open_batches: Vec::new(),
-            queue: Arc::default(),
-            finished_scans: Arc::default(),
+            job: Arc::new(ScanJob { executor, exchange: Mutex::default(), rotation: Mutex::new(rotation) }),
+            arrivals: Vec::new(),
+            is_busy: false,
+            active_count: 0,
+            speed: SpeedEstimate::new(settings.batch_interval(), slice_count),
             groups: (0..settings.groups_per_cell).map(create_group).collect(),
             seen_tags: Default::default(),
             next_tag_rotation: Time::default(),
-            answer_size,
-            link_slot_count,
-            max_backlog: link_slot_count * (settings.reply_timeout_ms / settings.batch_interval_ms / 2).max(2) as usize,
+            link_slot_count: layout.slot_count,
+            max_backlog: layout.slot_count
+                * (settings.reply_timeout_ms / settings.batch_interval_ms / 2).max(2) as usize,
+            min_active_limit: cell_backlog.max(MIN_ACTIVE_LIMIT),
+            max_rotation_time,
             // A sixteenth below the true cost, so that a client with a fast clock is never limited.
             slot_cost: generation.request_interval() * 15 / 16 / generation.slots_per_request.into(),
             burst_tolerance: settings.reply_timeout() + 3 * generation.request_interval(),
+            batch_interval: settings.batch_interval(),
             reply_timeout: settings.reply_timeout(),
             counters: EvaluatorCounters::default(),
         }
     }
 
-    /// Returns the size of the body of an answer frame.
-    pub fn get_frame_size(&self) -> usize {
-        size_of::<SlotAddress>() + self.answer_size
+    /// Returns the slots per second that the worker can evaluate.
+    pub fn get_speed(&self) -> u32 {
+        self.speed.get_published_speed()
     }
 
     pub fn handle_key(
         &mut self,
         now: Time,
         group_index: usize,
-        version: Option<&Arc<VersionSlice>>,
-        address: SlotAddress,
-        key: &[u8],
+        version: Option<&Arc<VersionSlices>>,
+        header: &KeyHeader,
+        keys: &[u8],
     ) {
         let Some(version) = version else {
             self.counters.unknown_version += 1;
             return;
         };
-        if self.seen_tags.iter().any(|tags| tags.contains(&address.tag)) {
+        let (address, tags) = (header.address, [header.address.owner_tag, header.address.key_tag]);
+        if self.seen_tags.iter().any(|seen_tags| seen_tags.contains(&tags)) {
             return;
         }
-        // A client that sends different keys to the two members of its group uses up only its own lease.
-        let paid_until = self.groups[group_index].paid_until.get_mut(address.lease_index.get() as usize);
-        let Some(paid_until) = paid_until.filter(|paid_until| **paid_until - now <= self.burst_tolerance) else {
-            self.counters.over_rate += 1;
-            return;
-        };
-        *paid_until = now.max(*paid_until) + self.slot_cost;
-        self.seen_tags[0].insert(address.tag);
-        let batch = find_batch(&mut self.open_batches, version);
-        batch.slots.push((now, group_index, address));
-        batch.keys.extend_from_slice(key);
+        if address.lease_index != SlotAddress::PROBE_LEASE_INDEX {
+            // A client that sends different keys to the two members of its group uses up only its own lease.
+            let time = self.groups[group_index].theoretical_arrival_times.get_mut(address.lease_index.get() as usize);
+            let Some(time) = time.filter(|time| **time - now <= self.burst_tolerance) else {
+                self.counters.over_rate += 1;
+                return;
+            };
+            *time = now.max(*time) + self.slot_cost;
+        }
+        self.seen_tags[0].insert(tags);
+        let deadline = now + Duration::from_millis(header.timeout_ms.get().into());
+        self.arrivals.push(Query {
+            destination: Destination { group_index, address, deadline },
+            priority: header.priority,
+            version: Arc::clone(version),
+            keys: keys.into(),
+        });
+    }
+
+    /// Moves the results of the scan job to the groups' answer queues. Runs at the start of every batch tick.
+    pub fn collect_answers(&mut self, now: Time) {
+        self.speed.record_tick(now, self.is_busy);
+        let results = self.job.exchange.try_lock().map(|mut exchange| mem::take(&mut exchange.results));
+        for result in results.unwrap_or_default() {
+            self.speed.record_step(result.scanned_count);
+            self.active_count = result.scanned_count;
+            self.counters.expired += result.expired_count as u64;
+            self.counters.evaluated += result.answers.len() as u64;
+            for answer in result.answers {
+                self.groups[answer.destination.group_index].answers.push_back(answer);
+            }
+        }
     }
 
     /// Hands the keys of this tick to the scan job.
@@ -150,76 +210,33 @@ impl Evaluator {
             self.next_tag_rotation = now + self.reply_timeout;
         }
         // The sender never waits for the low-priority scan thread. If that holds the lock, the keys go a tick later.
-        let Ok(mut queue) = self.queue.try_lock() else { return };
-        while let Some(batch) = queue.batches.pop_front_if(|batch| now - batch.slots[0].0 > self.reply_timeout / 2) {
-            self.counters.expired += batch.slots.len() as u64;
-        }
-        queue.batches.extend(self.open_batches.drain(..));
-        if queue.batches.is_empty() || mem::replace(&mut queue.has_job, true) {
-            return;
-        }
-        drop(queue);
-        let (queue, scanner) = (Arc::clone(&self.queue), Arc::clone(&self.scanner));
-        let (finished_scans, answer_size) = (Arc::clone(&self.finished_scans), self.answer_size);
-        self.executor.submit_job(Box::new(move || {
-            let batches = mem::take(&mut *queue.lock().expect("no code panics while it holds the queue")).batches;
-            for batch in merge_batches(batches) {
-                let mut answers = vec![0; batch.slots.len() * answer_size];
-                scanner.scan(&batch.version.slice, &batch.version.prg, &batch.keys, &mut answers);
-                finished_scans.lock().expect("no code panics while it holds the scans").push((batch, answers));
-            }
-        }));
-    }
-
-    /// Moves the results of finished scans to the groups' answer queues.
-    pub fn collect_answers(&mut self) {
-        let finished_scans = self.finished_scans.try_lock().map(|mut scans| mem::take(&mut *scans));
-        for (batch, answers) in finished_scans.unwrap_or_default() {
-            self.counters.evaluated += batch.slots.len() as u64;
-            for (&(arrival_time, group_index, address), answer) in
-                batch.slots.iter().zip(answers.chunks(self.answer_size))
-            {
-                let group = &mut self.groups[group_index];
-                group.arrival_times.push_back(arrival_time);
-                group.frames.extend(address.as_bytes());
-                group.frames.extend(answer);
-            }
+        let Ok(mut exchange) = self.job.exchange.try_lock() else { return };
+        let rotation_time = self.speed.estimate_duration(self.active_count).min(self.max_rotation_time);
+        exchange.limits = AdmissionLimits {
+            max_active_count: self.speed.estimate_key_count(self.max_rotation_time).max(self.min_active_limit),
+            completion_time: now + rotation_time + self.batch_interval.min(self.reply_timeout / 4),
+        };
+        // This bounds the queue while the job does not run.
+        let expired_count = exchange.arrivals.iter().take_while(|query| query.destination.deadline < now).count();
+        self.counters.expired += exchange.arrivals.drain(..expired_count).len() as u64;
+        exchange.arrivals.append(&mut self.arrivals);
+        self.is_busy = exchange.has_job || !exchange.arrivals.is_empty();
+        if self.is_busy && !mem::replace(&mut exchange.has_job, true) {
+            drop(exchange);
+            Arc::clone(&self.job).submit_step();
         }
     }
 
-    /// Returns the frame bodies for one tick of a group's links.
+    /// Returns the answers for one tick of a group's links.
     ///
     /// Old answers are dropped first, so that a worker is useful again soon after a pause.
-    pub fn take_frames(&mut self, now: Time, group_index: usize) -> Vec<u8> {
-        let frame_size = self.get_frame_size();
-        let group = &mut self.groups[group_index];
-        let late_count = group.arrival_times.iter().take_while(|&&time| now - time > self.reply_timeout).count();
-        let drop_count = late_count.max(group.arrival_times.len().saturating_sub(self.max_backlog));
-        let end = group.arrival_times.len().min(drop_count + self.link_slot_count);
-        let frames = group.frames.make_contiguous()[drop_count * frame_size..end * frame_size].to_vec();
-        group.arrival_times.drain(..end);
-        group.frames.drain(..end * frame_size);
-        self.counters.expired += drop_count as u64;
-        frames
+    pub fn take_answers(&mut self, now: Time, group_index: usize) -> Vec<Answer> {
+        let answers = &mut self.groups[group_index].answers;
+        let count = answers.len();
+        // The second member of a group gets a request, and answers it, a little later than the first.
+        answers.retain(|answer| now - answer.destination.deadline <= self.batch_interval);
+        answers.drain(..answers.len().saturating_sub(self.max_backlog));
+        self.counters.expired += (count - answers.len()) as u64;
+        answers.drain(..answers.len().min(self.link_slot_count)).collect()
     }
-}
-
-/// Returns the batch for `version`, which is added if there is none.
-fn find_batch<'a>(batches: &'a mut Vec<Batch>, version: &Arc<VersionSlice>) -> &'a mut Batch {
-    let index = batches.iter().position(|batch| Arc::ptr_eq(&batch.version, version)).unwrap_or_else(|| {
-        batches.push(Batch { version: Arc::clone(version), slots: Vec::new(), keys: Vec::new() });
-        batches.len() - 1
-    });
-    &mut batches[index]
-}
-
-/// Joins the batches of each version, because one pass over a slice serves any number of keys.
-fn merge_batches(batches: VecDeque<Batch>) -> Vec<Batch> {
-    let mut merged = Vec::new();
-    for batch in batches {
-        let destination = find_batch(&mut merged, &batch.version);
-        destination.slots.extend(batch.slots);
-        destination.keys.extend(batch.keys);
-    }
-    merged
 }

@@ -1,16 +1,17 @@
-//! The worker: holds one erasure-coded slice of each live version and evaluates every key against it.
+//! The worker: holds its part of the table in each live version, and evaluates keys against it.
 
 mod evaluator;
+mod rotation;
 mod slice_file;
 mod slices;
+mod speed;
 
 use std::net::SocketAddr;
 
-use blindlist_dpf::get_key_size;
 use blindlist_link::{FRAME_LANE_CHUNK, LinkCounters};
-use blindlist_protocol::messages::batch::{KeyHeader, SlotAddress, get_answer_shape};
-use blindlist_protocol::messages::control::{ControlShapes, SliceAssignment};
-use blindlist_protocol::messages::{Message, push_frame};
+use blindlist_protocol::messages::Message;
+use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader};
+use blindlist_protocol::messages::control::{ControlShapes, SliceAssignment, WorkerStatus};
 use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT};
 use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
 use blindlist_scan::{Backend, Scanner};
@@ -19,10 +20,11 @@ use zerocopy::FromBytes;
 
 use self::evaluator::Evaluator;
 pub use self::evaluator::EvaluatorCounters;
+use self::rotation::Rotation;
 use self::slice_file::SliceFile;
 use self::slices::SliceSet;
 use crate::operator_links::OperatorLinks;
-use crate::{Resources, StartError, create_coding};
+use crate::{Resources, StartError, create_coding, list_slice_specs};
 
 /// How a worker scans.
 pub struct WorkerOptions {
@@ -45,6 +47,8 @@ pub struct WorkerReport {
     pub lane_backlog_bytes: u64,
     /// Failed reads and writes of the slice file.
     pub disk_error_count: u64,
+    /// The slots per second that the worker estimates it can evaluate. It is too low while the worker is mostly idle.
+    pub speed: u32,
     /// What became of the keys.
     pub keys: EvaluatorCounters,
     /// Batch ticks that were skipped because the process ran late.
@@ -60,7 +64,7 @@ pub struct Worker {
     links: OperatorLinks,
     slices: SliceSet,
     evaluator: Evaluator,
-    key_size: usize,
+    layout: BatchLayout,
     frontends_per_group: usize,
     group_count: usize,
     malformed_frame_count: u64,
@@ -81,20 +85,30 @@ impl Worker {
         let (_, worker_index) = config.get_cell()?;
         let coding = create_coding(&trust, settings)?;
         let control_shape = ControlShapes::new(settings)?.worker_to_store;
-        let answer_shape = get_answer_shape(generation, settings, coding.slice_answer_size())?;
+        let layout = BatchLayout::new(generation, settings, coding.slice_answer_size())?;
         let file = SliceFile::new(resources.disk, &config.trust, settings, worker_index);
-        let spec = coding.get_slice_spec(worker_index);
+        let specs = list_slice_specs(coding, settings.get_assignment(), worker_index);
+        let rotation = Rotation::new(options.scanner, generation.get_slot_format()?, specs.clone(), layout.answer_size);
         Ok(Self {
-            links: OperatorLinks::new(config, &secret, &trust, control_shape, answer_shape, resources.random, now)?,
-            slices: SliceSet::new(file, resources.disk_executor, options.backend, spec, generation, settings),
-            evaluator: Evaluator::new(
+            links: OperatorLinks::new(
+                config,
+                &secret,
+                &trust,
+                control_shape,
+                layout.answer_shape,
+                resources.random,
+                now,
+            )?,
+            slices: SliceSet::new(
+                file,
+                resources.disk_executor,
+                options.backend,
+                (worker_index, specs),
                 generation,
                 settings,
-                coding.slice_answer_size(),
-                options.scanner,
-                resources.compute_executor,
             ),
-            key_size: get_key_size(trust.geometry().row_count()),
+            evaluator: Evaluator::new(generation, settings, &layout, rotation, resources.compute_executor),
+            layout,
             frontends_per_group: generation.frontends_per_client.into(),
             group_count: settings.groups_per_cell,
             malformed_frame_count: 0,
@@ -114,6 +128,7 @@ impl Worker {
             responsive_store_count: self.links.count_responsive_stores(now),
             lane_backlog_bytes: self.slices.get_missing_size(),
             disk_error_count: self.slices.disk_error_count,
+            speed: self.evaluator.get_speed(),
             keys: self.evaluator.counters,
             skipped_tick_count: self.links.batch_schedule.get_skipped_tick_count(),
             malformed_frame_count: self.malformed_frame_count,
@@ -130,28 +145,31 @@ impl Worker {
             (None, FRAME_LANE_CHUNK) => self.slices.handle_chunk(now, peer_index, body),
             (Some(frontend_index), KeyHeader::KIND) => {
                 let (header, key) =
-                    KeyHeader::ref_from_prefix(body).ok().filter(|(_, key)| key.len() == self.key_size)?;
+                    KeyHeader::ref_from_prefix(body).ok().filter(|(_, key)| key.len() == self.layout.keys_size)?;
                 let version = self.slices.find_version(header.version);
-                self.evaluator.handle_key(now, frontend_index / self.frontends_per_group, version, header.address, key);
+                self.evaluator.handle_key(now, frontend_index / self.frontends_per_group, version, header, key);
             }
             _ => return None,
         }
         Some(())
     }
 
+    fn create_status_frame(&self) -> WorkerStatus {
+        WorkerStatus { held: self.slices.get_held_keys(), speed: self.evaluator.get_speed() }
+    }
+
     fn send_answers(&mut self, now: Now, output: &mut dyn Transmit) {
-        self.evaluator.collect_answers();
-        let status = self.slices.get_status();
-        let frame_size = self.evaluator.get_frame_size();
+        self.evaluator.collect_answers(now.time);
+        let status = self.create_status_frame();
         for group_index in 0..self.group_count {
             // Every member gets every answer, so a key that reached the worker through one of them serves both.
-            let frames = self.evaluator.take_frames(now.time, group_index);
+            let answers = self.evaluator.take_answers(now.time, group_index);
             for member_index in 0..self.frontends_per_group {
                 let peer_index = STORE_COUNT + group_index * self.frontends_per_group + member_index;
                 self.links.links.send_tick(now, peer_index, output, |writer| {
                     status.write_frame(writer);
-                    for frame in frames.chunks_exact(frame_size) {
-                        push_frame(writer, SlotAddress::KIND, &(), frame);
+                    for answer in &answers {
+                        self.layout.write_answer(writer, answer.destination.address, &answer.bytes);
                     }
                 });
             }
@@ -176,9 +194,10 @@ impl Node for Worker {
         }
         if self.links.control_schedule.poll_tick(now.time).is_some() {
             self.slices.advance_transfers(now.time);
+            let status = self.create_status_frame();
             for store_index in 0..STORE_COUNT {
                 self.links.links.send_tick(now, store_index, output, |writer| {
-                    self.slices.get_status().write_frame(writer);
+                    status.write_frame(writer);
                     self.slices.write_request(writer, store_index);
                 });
             }

@@ -20,7 +20,10 @@ pub(super) struct SliceFile {
 impl SliceFile {
     pub fn new(disk: Arc<dyn Disk>, anchors: &TrustAnchors, settings: &OperatorSettings, worker_index: usize) -> Self {
         let scope = (anchors, settings.data_shards, settings.parity_shards, settings.row_ranges, worker_index);
-        Self { disk, scope: Digest::compute(&encode(&scope)) }
+        // Every worker of a pool holds the same slices.
+        let scope =
+            if settings.get_assignment().is_pool() { encode(&(anchors, settings.row_ranges)) } else { encode(&scope) };
+        Self { disk, scope: Digest::compute(&scope) }
     }
 
     pub fn save(&self, version: VersionId, slice: &[u8]) -> io::Result<()> {

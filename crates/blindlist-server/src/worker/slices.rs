@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use blindlist_dpf::Prg;
 use blindlist_link::{FrameWriter, UnverifiedObject};
-use blindlist_protocol::messages::control::{SliceAssignment, WorkerStatus};
+use blindlist_protocol::messages::control::SliceAssignment;
 use blindlist_protocol::messages::{Fetcher, ObjectName};
 use blindlist_protocol::{Generation, MAX_LIVE_VERSIONS, OperatorSettings, STORE_COUNT, VersionId, VersionKey, decode};
 use blindlist_runtime::{Executor, Task, Time};
-use blindlist_scan::{Backend, Slice, SliceSpec};
+use blindlist_scan::{Backend, Scanner, Slice, SliceSpec};
 
 use super::slice_file::SliceFile;
 
@@ -24,16 +24,37 @@ const SAVE_WINDOW: Duration = Duration::from_secs(60);
 /// The control ticks after which a silent store's assignment, or a download without chunks, is given up.
 const TIMEOUT_TICKS: u32 = 10;
 
-/// The worker's slice of one version.
-pub(super) struct VersionSlice {
+/// The worker's slices of one version: one in a coded cell, and every partition in a pool.
+pub(super) struct VersionSlices {
     pub id: VersionId,
-    pub slice: Slice,
+    slices: Vec<Slice>,
     pub prg: Prg,
 }
 
-impl VersionSlice {
-    fn new(id: VersionId, slice: Slice) -> Self {
-        Self { id, slice, prg: Prg::derive(&id.digest.0) }
+impl VersionSlices {
+    fn new(id: VersionId, slices: Vec<Slice>) -> Self {
+        Self { id, slices, prg: Prg::derive(&id.digest.0) }
+    }
+
+    /// Parses the concatenated slices of `specs`.
+    fn load(id: VersionId, backend: Backend, specs: &[SliceSpec], mut encoded: &[u8]) -> Option<Self> {
+        let load_slice = |&spec: &SliceSpec| Slice::load(backend, spec, encoded.split_off(..spec.encoded_size())?).ok();
+        let slices = specs.iter().map(load_slice).collect::<Option<_>>()?;
+        encoded.is_empty().then(|| Self::new(id, slices))
+    }
+}
+
+/// Keys for one version, and the room for their answers.
+pub(super) struct KeyRun<'a> {
+    pub version: &'a VersionSlices,
+    pub keys: &'a [u8],
+    pub answers: &'a mut [u8],
+}
+
+/// Answers the keys of all `runs` from the worker's slice at `slice_index`.
+pub(super) fn scan_slice(scanner: &Scanner, slice_index: usize, runs: Vec<KeyRun<'_>>) {
+    for KeyRun { version, keys, answers } in runs {
+        scanner.scan(&version.slices[slice_index], &version.prg, keys, answers);
     }
 }
 
@@ -41,7 +62,9 @@ pub(super) struct SliceSet {
     file: SliceFile,
     executor: Arc<dyn Executor>,
     backend: Backend,
-    spec: SliceSpec,
+    specs: Vec<SliceSpec>,
+    /// The fraction of [`SAVE_WINDOW`] after which this worker writes its file.
+    save_position: f64,
     lane_bytes: usize,
     timeout: Duration,
     rollout_timeout: Duration,
@@ -49,12 +72,12 @@ pub(super) struct SliceSet {
     /// every older live version that a store can supply, which clients may still use.
     up_to_date_time: Option<Time>,
     /// In ascending order of ID.
-    held: Vec<Arc<VersionSlice>>,
+    held: Vec<Arc<VersionSlices>>,
     assignments: [Option<(Time, SliceAssignment)>; STORE_COUNT],
     fetcher: Fetcher,
     last_progress: Time,
-    load_task: Option<Task<io::Result<Option<VersionSlice>>>>,
-    build_task: Option<Task<Option<VersionSlice>>>,
+    load_task: Option<Task<io::Result<Option<VersionSlices>>>>,
+    build_task: Option<Task<Option<VersionSlices>>>,
     save_task: Option<Task<io::Result<VersionId>>>,
     stored_version: Option<VersionId>,
     /// When to write the slice file, if it is out of date.
@@ -67,19 +90,20 @@ impl SliceSet {
         file: SliceFile,
         executor: Arc<dyn Executor>,
         backend: Backend,
-        spec: SliceSpec,
+        (worker_index, specs): (usize, Vec<SliceSpec>),
         generation: &Generation,
         settings: &OperatorSettings,
     ) -> Self {
-        let source = file.clone();
+        let (source, source_specs) = (file.clone(), specs.clone());
         let load_task = Task::spawn(&*executor, move || {
-            source.load(|id, bytes| Some(VersionSlice::new(id, Slice::load(backend, spec, bytes).ok()?)))
+            source.load(|id, bytes| VersionSlices::load(id, backend, &source_specs, bytes))
         });
         Self {
             file,
             executor,
             backend,
-            spec,
+            specs,
+            save_position: (worker_index + 1) as f64 / settings.get_worker_count() as f64,
             lane_bytes: settings.worker_lane_bytes,
             timeout: TIMEOUT_TICKS * settings.control_interval(),
             rollout_timeout: settings.get_rollout_timeout(generation),
@@ -97,12 +121,12 @@ impl SliceSet {
         }
     }
 
-    pub fn find_version(&self, key: VersionKey) -> Option<&Arc<VersionSlice>> {
+    pub fn find_version(&self, key: VersionKey) -> Option<&Arc<VersionSlices>> {
         self.held.iter().find(|held| held.id.get_key() == key)
     }
 
-    pub fn get_status(&self) -> WorkerStatus {
-        WorkerStatus { held: self.held.iter().map(|held| held.id.get_key()).collect() }
+    pub fn get_held_keys(&self) -> Vec<VersionKey> {
+        self.held.iter().map(|held| held.id.get_key()).collect()
     }
 
     pub fn get_held_numbers(&self) -> Vec<u64> {
@@ -156,7 +180,7 @@ impl SliceSet {
                 self.start_build(name, object);
             } else if self.fetcher.get_name().is_none() || now - self.last_progress > self.timeout {
                 // A download that progresses is finished even if its version retires, since it is a base for patches.
-                let max_size = MAX_PATCH_COUNT * self.spec.max_patch_size();
+                let max_size = MAX_PATCH_COUNT * self.specs.iter().map(SliceSpec::max_patch_size).sum::<usize>();
                 self.fetcher.set_target(self.select_object(&assigned).map(|name| (name, max_size)));
                 self.last_progress = now;
             }
@@ -164,7 +188,7 @@ impl SliceSet {
         self.start_save(now);
     }
 
-    fn find_held(&self, id: VersionId) -> Option<&Arc<VersionSlice>> {
+    fn find_held(&self, id: VersionId) -> Option<&Arc<VersionSlices>> {
         self.held.iter().find(|held| held.id == id)
     }
 
@@ -238,15 +262,15 @@ impl SliceSet {
     }
 
     fn start_build(&mut self, name: ObjectName, object: UnverifiedObject) {
-        let (backend, spec) = (self.backend, self.spec);
+        let (backend, specs) = (self.backend, self.specs.clone());
         self.build_task = match name {
             ObjectName::SlicePatches { base, target } => self.find_held(base).cloned().map(|base| {
                 Task::spawn(&*self.executor, move || {
-                    Some(VersionSlice::new(target, apply_patches(&base.slice, &object.verify().ok()?)?))
+                    Some(VersionSlices::new(target, apply_patches(&base.slices, &object.verify().ok()?)?))
                 })
             }),
             ObjectName::Slice(target) => Some(Task::spawn(&*self.executor, move || {
-                Some(VersionSlice::new(target, Slice::load(backend, spec, &object.verify().ok()?).ok()?))
+                VersionSlices::load(target, backend, &specs, &object.verify().ok()?)
             })),
             _ => None,
         };
@@ -263,13 +287,14 @@ impl SliceSet {
             return;
         }
         let is_first_attempt = self.stored_version.is_none() && self.disk_error_count == 0;
-        let position = (self.spec.worker_index() + 1) as f64 / self.spec.coding().worker_count() as f64;
-        if now < *self.save_time.get_or_insert(now + SAVE_WINDOW.mul_f64(position)) && !is_first_attempt {
+        if now < *self.save_time.get_or_insert(now + SAVE_WINDOW.mul_f64(self.save_position)) && !is_first_attempt {
             return;
         }
         self.save_time = None;
         let file = self.file.clone();
-        let job = move || file.save(newest.id, &newest.slice.encode()).map(|()| newest.id);
+        let job = move || {
+            file.save(newest.id, &newest.slices.iter().flat_map(Slice::encode).collect::<Vec<_>>()).map(|()| newest.id)
+        };
         self.save_task = Some(Task::spawn(&*self.executor, job));
     }
 
@@ -300,7 +325,7 @@ impl SliceSet {
         }
     }
 
-    fn insert_version(&mut self, data: VersionSlice) {
+    fn insert_version(&mut self, data: VersionSlices) {
         tracing::info!(version = data.id.number, "holding the slice");
         let index = self.held.partition_point(|held| held.id < data.id);
         self.held.insert(index, Arc::new(data));
@@ -313,7 +338,12 @@ impl SliceSet {
 }
 
 /// Returns `base` with the encoded list of `patches` applied, or `None` if that is malformed.
-fn apply_patches(base: &Slice, patches: &[u8]) -> Option<Slice> {
+///
+/// The list has one patch for each slice in turn, for each version in between.
+fn apply_patches(base: &[Slice], patches: &[u8]) -> Option<Vec<Slice>> {
     let patches: Vec<&[u8]> = decode(patches).ok()?;
-    base.with_patches(&patches).ok()
+    let patch_slice = |(index, slice): (usize, &Slice)| {
+        slice.with_patches(&patches.iter().copied().skip(index).step_by(base.len()).collect::<Vec<_>>()).ok()
+    };
+    base.iter().enumerate().map(patch_slice).collect()
 }

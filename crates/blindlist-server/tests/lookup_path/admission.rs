@@ -5,7 +5,7 @@ use blindlist_protocol::messages::client::Intent;
 use blindlist_protocol::{Operator, Profile, Role};
 use blindlist_runtime::simulation::Crash;
 
-use crate::cluster::{Cluster, SECOND, create_spec};
+use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec, create_spec};
 use crate::scripted_client::start_scripted_client;
 use crate::{TICK, count_failed_slots, start_reference};
 
@@ -102,7 +102,7 @@ fn one_public_address_leaves_half_of_the_leases_to_others() {
 #[test]
 fn full_groups_with_a_long_tick_keep_their_slots_on_time() {
     const CLIENT_COUNT: u32 = 240;
-    let mut spec = create_spec(Profile::Fleet, 1500, CLIENT_COUNT, 1);
+    let mut spec = create_paired_fleet_spec(1500, CLIENT_COUNT);
     (spec.settings.groups_per_cell, spec.generation.prefilter_bits) = (1, None);
     let mut cluster = Cluster::start(&spec, 16);
     cluster.add_clients(CLIENT_COUNT as usize);

@@ -46,7 +46,18 @@ pub struct Results {
 pub fn create_spec(profile: Profile, tick_ms: u32, client_count: u32, slots_per_client: u32) -> DeploymentSpec {
     let mut spec =
         DeploymentSpec::with_load(profile, 2000, tick_ms, client_count, client_count * slots_per_client).unwrap();
+    (spec.settings.pool_workers, spec.settings.row_ranges) = (0, 1);
     (spec.settings.data_shards, spec.settings.parity_shards, spec.settings.datagram_size) = (2, 2, 30_000);
+    spec
+}
+
+/// Returns profile `fleet` as generations of suite 1 have it: paired slots, and two groups of one frontend.
+pub fn create_paired_fleet_spec(tick_ms: u32, client_count: u32) -> DeploymentSpec {
+    let mut spec = create_spec(Profile::Fleet, tick_ms, client_count, 1);
+    let DeploymentSpec { generation, settings, .. } = &mut spec;
+    (generation.suite, generation.frontends_per_client) = (Generation::PAIRED_SUITE, 1);
+    (generation.deadline_ms, generation.client_lane_bytes, generation.prefilter_bits) = (1000, 400, Some(40));
+    (settings.groups_per_cell, settings.reply_delay_ms, settings.reply_timeout_ms) = (2, 700, 700);
     spec
 }
 

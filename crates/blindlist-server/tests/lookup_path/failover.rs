@@ -8,7 +8,7 @@ use blindlist_runtime::Time;
 use blindlist_runtime::simulation::{Crash, HostId};
 use blindlist_server::Frontend;
 
-use crate::cluster::{Cluster, SECOND, create_spec};
+use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec, create_spec};
 use crate::{TICK, start_fleet, start_reference};
 
 /// Returns a cluster whose one client has another group to move to, and the index of its group's first frontend at A.
@@ -98,7 +98,7 @@ fn assert_constant(responses: &Receiver<(Time, usize, usize)>, tick: Duration, m
 fn client_that_returns_from_a_full_group_gets_one_response_in_each_tick() {
     const TICK: Duration = Duration::from_secs(1);
     for seed in 0..4 {
-        let mut spec = create_spec(Profile::Fleet, 1000, 1, 1);
+        let mut spec = create_paired_fleet_spec(1000, 1);
         spec.generation.prefilter_bits = None;
         let mut cluster = Cluster::start(&spec, seed);
         for client_count in 1..=2 {

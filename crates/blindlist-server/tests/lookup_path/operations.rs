@@ -6,13 +6,12 @@ use blindlist_protocol::{Operator, Profile, Role, Signed};
 use blindlist_runtime::simulation::Crash;
 use blindlist_server::Worker;
 
-use crate::cluster::{Cluster, SECOND, create_spec};
+use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec, create_spec};
 use crate::{TICK, start_reference};
 
 #[test]
 fn refused_client_fetches_the_directory_that_lists_a_free_group() {
-    for (profile, tick_ms, slots_per_client) in [(Profile::Small, 200, 8), (Profile::Fleet, 30_000, 1)] {
-        let mut spec = create_spec(profile, tick_ms, 1, slots_per_client);
+    for mut spec in [create_spec(Profile::Small, 200, 1, 8), create_paired_fleet_spec(30_000, 1)] {
         (spec.cell_count, spec.generation.prefilter_bits) = (2, None);
         (spec.settings.control_interval_ms, spec.settings.worker_lane_bytes) = (200, 30_000);
         let mut cluster = Cluster::start(&spec, 21);

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{ClientLink, MIN_DATAGRAM_SIZE, Schedule, Shape};
-use blindlist_protocol::{MAX_LIVE_VERSIONS, NodeId, Operator, Profile, Role, Trust};
+use blindlist_protocol::{MAX_LIVE_VERSIONS, NodeId, Operator, Role, Trust};
 use blindlist_runtime::simulation::Crash;
 use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
 
-use crate::cluster::{Cluster, SECOND, create_spec};
+use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec};
 
 /// Sends 1,500 new hellos a second and ignores the replies.
 struct HelloFlood {
@@ -49,7 +49,7 @@ fn start_hello_flood(cluster: &mut Cluster, frontend_index: usize) {
 
 /// Returns a cluster with two groups of one frontend at each operator, whose clients all send slots.
 fn start_cluster(client_count: u32, leases_per_group: u32, tick: Duration) -> Cluster {
-    let mut spec = create_spec(Profile::Fleet, tick.as_millis() as u32, client_count, 1);
+    let mut spec = create_paired_fleet_spec(tick.as_millis() as u32, client_count);
     (spec.settings.leases_per_group, spec.generation.prefilter_bits) = (leases_per_group, None);
     let mut cluster = Cluster::start(&spec, 1);
     cluster.add_clients(client_count as usize);

@@ -4,7 +4,7 @@ use blindlist_protocol::{Operator, Profile, Role};
 use blindlist_runtime::simulation::Crash;
 use blindlist_table::Change;
 
-use crate::cluster::{Cluster, SECOND, create_record, create_spec};
+use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec, create_record, create_spec};
 use crate::store::History;
 
 /// Gives the client the prefilter of an empty list that has the number 1 too.
@@ -19,7 +19,7 @@ fn install_rival_snapshot(cluster: &Cluster) {
 #[test]
 fn prefilter_of_a_rival_manifest_gives_no_answer_whenever_it_arrives() {
     for is_rival_first in [true, false] {
-        let mut cluster = Cluster::start(&create_spec(Profile::Fleet, 1000, 1, 1), 14);
+        let mut cluster = Cluster::start(&create_paired_fleet_spec(1000, 1), 14);
         cluster.add_clients(1);
         if !is_rival_first {
             cluster.wait_until_ready(1, 10 * SECOND);

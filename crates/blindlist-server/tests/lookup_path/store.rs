@@ -41,11 +41,14 @@ pub struct History {
 impl History {
     pub fn publish(&mut self, deployment: &Deployment, changes: Vec<Change>) {
         let trust = Trust::new(&deployment.trust).unwrap();
+        let format =
+            trust.generation().get_prefilter_format().unwrap_or(PrefilterFormat { prefix_bits: 40, is_located: false });
         let parent = self.versions.last();
         let mut table = parent.map_or_else(|| Table::new(trust.geometry(), [0; 32]), |parent| parent.table.clone());
-        let (delta, diff, mut filter, mut filter_delta) = apply_changes(&mut table, changes);
+        let (delta, diff, mut filter, mut filter_delta) = apply_changes(format, &mut table, changes);
         if let Some(filter_table) = &mut self.filter_table {
-            (_, _, filter, filter_delta) = apply_changes(filter_table, std::mem::take(&mut self.filter_changes));
+            (_, _, filter, filter_delta) =
+                apply_changes(format, filter_table, std::mem::take(&mut self.filter_changes));
         }
         let manifest = Manifest {
             generation: trust.generation_digest(),
@@ -103,8 +106,11 @@ impl History {
 }
 
 /// Returns the table's delta and diff, the new prefilter and its encoded delta.
-fn apply_changes(table: &mut Table, changes: Vec<Change>) -> (Delta, Option<TableDiff>, PrefilterState, Vec<u8>) {
-    let format = blindlist_table::PrefilterFormat { prefix_bits: 40, is_located: false };
+fn apply_changes(
+    format: PrefilterFormat,
+    table: &mut Table,
+    changes: Vec<Change>,
+) -> (Delta, Option<TableDiff>, PrefilterState, Vec<u8>) {
     let mut filter = PrefilterState::from_table(format, table, &PopularSites::default()).unwrap();
     let (delta, _) = table.compute_delta(changes, false).unwrap();
     let applied = table.apply_delta(&delta, &[0; 32]).unwrap();

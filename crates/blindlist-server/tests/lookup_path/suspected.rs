@@ -6,7 +6,7 @@ use blindlist_client::{CallerId, Refusal};
 use blindlist_protocol::{Operator, Profile, Role};
 use blindlist_runtime::simulation::Crash;
 
-use crate::cluster::{Cluster, SECOND, create_spec};
+use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec, create_spec};
 use crate::start_fleet;
 
 const LISTED_HOST: u64 = 5;
@@ -76,7 +76,7 @@ fn client_that_never_connects_suspects_from_its_snapshot() {
 
 #[test]
 fn retired_prefilter_suspects_but_proves_nothing() {
-    let mut cluster = Cluster::start(&create_spec(Profile::Fleet, 1000, 1, 1), 32);
+    let mut cluster = Cluster::start(&create_paired_fleet_spec(1000, 1), 32);
     cluster.add_clients(1);
     cluster.install_snapshot(0);
     cluster.wait_until_ready(1, 10 * SECOND);

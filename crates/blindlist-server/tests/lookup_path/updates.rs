@@ -78,8 +78,8 @@ impl Fleet {
 #[test]
 fn update_of_any_size_reaches_clients_within_five_minutes() {
     let mut fleet = Fleet::start(400_000, 20);
-    // 1,000 additions are about the most that the lane carries.
-    for (change_count, uses_lane) in [(300, true), (1000, true), (10_000, false), (300_000, false)] {
+    // 600 additions are about the most that the lane carries.
+    for (change_count, uses_lane) in [(300, true), (600, true), (10_000, false), (300_000, false)] {
         fleet.publish_additions(change_count);
         let seconds = (1..=300).find(|_| fleet.run_one_second());
         println!("{change_count} changes: {seconds:?} s, static download of {} bytes", fleet.download_size);
@@ -93,7 +93,7 @@ fn prefilter_stays_usable_when_versions_outpace_the_lane() {
     let mut fleet = Fleet::start(10_000, 21);
     let interval_seconds = fleet.cluster.deployment.trust.generation.get_unverified().min_version_interval_ms / 1000;
     for _ in 0..6 {
-        fleet.publish_additions(1000);
+        fleet.publish_additions(600);
         (0..interval_seconds).for_each(|_| _ = fleet.run_one_second());
     }
     assert!((0..300).any(|_| fleet.run_one_second()));

@@ -31,7 +31,7 @@ fn read_slice(cluster: &Cluster, worker_index: usize, number: u64) -> (VersionId
 }
 
 fn report_versions(cluster: &mut Cluster, worker: HostId, versions: &[VersionId]) {
-    let status = WorkerStatus { held: versions.iter().map(VersionId::get_key).collect() };
+    let status = WorkerStatus { held: versions.iter().map(VersionId::get_key).collect(), speed: 0 };
     cluster.with_probe(worker, |probe| probe.frame = Some((WorkerStatus::KIND, encode(&status))));
 }
 

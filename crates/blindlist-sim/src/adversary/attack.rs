@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use blindlist_link::{FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, FrameWriter, LaneSender, Object, SessionId};
-use blindlist_protocol::messages::client::{FragmentHeader, ListedVersion, ResponseStatus, SlotHeader};
+use blindlist_protocol::messages::client::{ListedVersion, ResponseStatus, SlotHeader};
+use blindlist_protocol::messages::fragments::FragmentHeader;
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::{
     ByteArray, CertifiedManifest, Delegated, MAX_LIVE_VERSIONS, Manifest, NodeSecret, Receipt, VersionId, decode,

@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use blindlist_link::{PeerConfig, PeerLinks, Schedule};
-use blindlist_protocol::messages::batch::{KeyHeader, SlotAddress, get_answer_shape};
+use blindlist_protocol::messages::Message;
+use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader, SlotAddress};
 use blindlist_protocol::messages::control::{ControlShapes, SliceAssignment, WorkerStatus};
-use blindlist_protocol::messages::{Message, push_frame};
 use blindlist_protocol::{ConfigError, NodeConfig, NodeId, NodeSecret, Role, STORE_COUNT, Trust, VersionId};
 use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
 use blindlist_server::create_coding;
@@ -20,8 +20,7 @@ pub(crate) struct FaultyWorker {
     status: WorkerStatus,
     /// The slots to answer in the next tick, for each frontend.
     pending_slots: Vec<Vec<SlotAddress>>,
-    /// The answers that fit into one tick. Delayed batches can arrive together, and the excess is dropped.
-    max_slot_count: usize,
+    layout: BatchLayout,
     answer: Vec<u8>,
     random: Box<dyn Random>,
 }
@@ -36,10 +35,10 @@ impl FaultyWorker {
         let trust = Trust::new(&config.trust)?;
         let (operator, topology, (cell, _)) = (config.get_operator()?, config.get_topology()?, config.get_cell()?);
         let settings = &topology.settings;
-        let answer_size = create_coding(&trust, settings)?.slice_answer_size();
+        let layout =
+            BatchLayout::new(trust.generation(), settings, create_coding(&trust, settings)?.slice_answer_size())?;
         let control = (Role::Store, ControlShapes::new(settings)?.worker_to_store, settings.control_interval());
-        let batch =
-            (Role::Frontend, get_answer_shape(trust.generation(), settings, answer_size)?, settings.batch_interval());
+        let batch = (Role::Frontend, layout.answer_shape, settings.batch_interval());
         let stores = topology.stores.into_iter().enumerate().map(|(index, address)| (control, index, address));
         let frontends = cell.iter_frontends().map(|(index, addresses)| (batch, index, addresses.internal));
         let peers = stores.chain(frontends).map(|((role, shape, interval), index, address)| PeerConfig {
@@ -48,7 +47,6 @@ impl FaultyWorker {
             shape,
             interval,
         });
-        let max_slot_count = settings.get_link_slot_count(trust.generation());
         let (identity, prologue) = (secret.create_identity(), trust.get_prologue());
         Ok(Self {
             links: PeerLinks::new(
@@ -62,10 +60,10 @@ impl FaultyWorker {
             ),
             control_schedule: Schedule::new(now.time, settings.control_interval()),
             batch_schedule: Schedule::new(now.time, settings.batch_interval()),
-            status: WorkerStatus::default(),
+            status: WorkerStatus { held: Vec::new(), speed: 1000 },
             pending_slots: vec![Vec::new(); cell.frontends.len()],
-            max_slot_count,
-            answer: vec![0; answer_size],
+            layout,
+            answer: vec![0; layout.answer_size],
             random,
         })
     }
@@ -89,9 +87,10 @@ impl Node for FaultyWorker {
                 let slots = std::mem::take(slots);
                 self.links.send_tick(now, STORE_COUNT + index, output, |writer| {
                     self.status.write_frame(writer);
-                    for address in slots.iter().take(self.max_slot_count) {
+                    // Delayed batches can arrive together, and the excess is dropped.
+                    for &address in slots.iter().take(self.layout.slot_count) {
                         self.random.fill_bytes(&mut self.answer);
-                        push_frame(writer, SlotAddress::KIND, address, &self.answer);
+                        self.layout.write_answer(writer, address, &self.answer);
                     }
                 });
             }

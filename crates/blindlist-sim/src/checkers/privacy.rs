@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::SocketAddr;
 
-use blindlist_dpf::{KeyView, Prg, evaluate_key};
+use blindlist_dpf::{KeyView, Prg, evaluate_key, get_key_size};
 use blindlist_protocol::messages::client::SlotHeader;
-use blindlist_protocol::{Operator, SavedVersion};
+use blindlist_protocol::{Operator, SavedVersion, SlotFormat, SlotKind};
 use blindlist_runtime::Time;
-use blindlist_table::{Geometry, SUBTABLE_COUNT, get_candidate_rows};
+use blindlist_table::{LEAF_ROWS, get_candidate_rows};
 use zerocopy::FromBytes;
 
 use crate::adversary::ObservedFrame;
@@ -73,15 +73,21 @@ impl Agreement {
 type SlotName = (SocketAddr, Vec<u8>);
 
 pub(crate) struct PrivacyChecker {
-    geometry: Geometry,
+    format: SlotFormat,
+    /// The points that one key chooses from. A located key has both sub-tables, each padded to a power of two of leaves.
+    domain_size: u32,
     pub trace: Trace,
     /// The keys of each slot, for each operator. A restarted client reuses slot names, so each name has a list.
     slots: BTreeMap<SlotName, [Vec<Vec<u8>>; 2]>,
 }
 
 impl PrivacyChecker {
-    pub fn new(geometry: Geometry) -> Self {
-        Self { geometry, trace: Trace::default(), slots: BTreeMap::new() }
+    pub fn new(format: SlotFormat) -> Self {
+        let domain_size = match format.kind {
+            SlotKind::Paired => format.geometry.row_count(),
+            SlotKind::Located => 2 * LEAF_ROWS as u32 * format.geometry.leaf_count().next_power_of_two(),
+        };
+        Self { format, domain_size, trace: Trace::default(), slots: BTreeMap::new() }
     }
 
     pub fn record_send(&mut self, send: &SendRecord) {
@@ -120,8 +126,11 @@ impl PrivacyChecker {
             let number = SlotHeader::ref_from_bytes(header).map_or(0, |header| header.version.get());
             let ([first], [second], Some(version)) = (&first[..], &second[..], find_version(number)) else { continue };
             let (prg, real_rows) = versions.entry(number).or_insert_with(|| {
-                let get_rows = |hash| get_candidate_rows(self.geometry, &version.manifest().seed.0, hash);
-                (Prg::derive(&version.id().digest.0), workload_hashes.iter().map(get_rows).collect::<BTreeSet<_>>())
+                let get_rows = |hash| self.list_real_points(version, hash);
+                (
+                    Prg::derive(&version.id().digest.0),
+                    workload_hashes.iter().flat_map(get_rows).collect::<BTreeSet<_>>(),
+                )
             });
             if let Some(is_real) = self.add_slot(&mut agreements, prg, [first, second], real_rows) {
                 slot_counts[usize::from(!is_real)] += 1;
@@ -139,14 +148,23 @@ impl PrivacyChecker {
         Ok(slot_counts)
     }
 
-    fn iter_keys(slot_keys: &[u8]) -> impl Iterator<Item = &[u8]> {
-        slot_keys.chunks(slot_keys.len() / SUBTABLE_COUNT)
+    /// Returns the points of the keys of each slot that a lookup of `hash` may take.
+    fn list_real_points(&self, version: &SavedVersion, hash: &[u8; 32]) -> Vec<Vec<u32>> {
+        let [first, second] = get_candidate_rows(self.format.geometry, &version.manifest().seed.0, hash);
+        match self.format.kind {
+            SlotKind::Paired => vec![vec![first, second]],
+            SlotKind::Located => vec![vec![first], vec![self.domain_size / 2 + second]],
+        }
+    }
+
+    fn iter_keys<'a>(&self, slot_keys: &'a [u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        slot_keys.chunks(get_key_size(self.domain_size))
     }
 
     fn check_seeds(&self) -> Result<(), String> {
         let mut seeds = BTreeSet::new();
-        for key in self.slots.values().flatten().flatten().flat_map(|keys| Self::iter_keys(keys)) {
-            if !seeds.insert(KeyView::new(self.geometry.row_count(), key).root) {
+        for key in self.slots.values().flatten().flatten().flat_map(|keys| self.iter_keys(keys)) {
+            if !seeds.insert(KeyView::new(self.domain_size, key).root) {
                 return Err(format!("a root seed repeats after {} distinct ones", seeds.len()));
             }
         }
@@ -159,13 +177,13 @@ impl PrivacyChecker {
         agreements: &mut [Agreement; 2],
         prg: &Prg,
         slot_keys: [&[u8]; 2],
-        real_rows: &BTreeSet<[u32; SUBTABLE_COUNT]>,
+        real_rows: &BTreeSet<Vec<u32>>,
     ) -> Option<bool> {
-        let row_count = self.geometry.row_count();
-        let mut rows = [0; SUBTABLE_COUNT];
+        let row_count = self.domain_size;
+        let mut rows = vec![0; self.iter_keys(slot_keys[0]).count()];
         let mut views = Vec::new();
         for (row, (first, second)) in
-            rows.iter_mut().zip(Self::iter_keys(slot_keys[0]).zip(Self::iter_keys(slot_keys[1])))
+            rows.iter_mut().zip(self.iter_keys(slot_keys[0]).zip(self.iter_keys(slot_keys[1])))
         {
             let evaluations = [first, second].map(|key| evaluate_key(prg, row_count, key));
             let differences = evaluations[0].iter().zip(&evaluations[1]).map(|(left, right)| left ^ right);
@@ -181,7 +199,7 @@ impl PrivacyChecker {
         let is_real = real_rows.contains(&rows);
         for (row, views) in rows.into_iter().zip(views) {
             let mut labels = vec![true, is_real];
-            labels.extend((0..self.geometry.depth()).map(|bit| row >> bit & 1 == 1));
+            labels.extend((0..row_count.next_power_of_two().ilog2()).map(|bit| row >> bit & 1 == 1));
             agreements.iter_mut().zip(views).for_each(|(agreement, view)| agreement.add_sample(&view, &labels));
         }
         Some(is_real)

@@ -57,7 +57,7 @@ impl Simulation {
             publications: Publications::new(random.fork()),
             ledger: Ledger::default(),
             traffic: TrafficChecker::new(&cluster),
-            privacy: PrivacyChecker::new(cluster.environment.trust.geometry()),
+            privacy: PrivacyChecker::new(cluster.generation().get_slot_format().expect("the generation is valid")),
             random: random.fork(),
             step_count: 0,
             strict_since: None,

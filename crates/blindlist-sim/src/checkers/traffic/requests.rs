@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use blindlist_link::Shape;
-use blindlist_protocol::{Party, SocketPurpose};
+use blindlist_protocol::{Generation, Party, SocketPurpose};
 use blindlist_runtime::Time;
 use blindlist_runtime::simulation::HostId;
 
@@ -20,6 +20,8 @@ const JOIN_TIMEOUT: Duration = Duration::from_millis(15_500);
 const BACKOFF_TIME: Duration = Duration::from_secs(2);
 /// From a refusal to the backoff: a client waits for a newer directory, for a silent member and for a lease conflict.
 const MAX_BACKOFF_DELAY: Duration = Duration::from_secs(8);
+/// The rounding of a drifting clock.
+const MAX_STAGGER_ERROR: Duration = Duration::from_micros(1);
 
 #[derive(Default)]
 struct RequestLink {
@@ -28,6 +30,25 @@ struct RequestLink {
     copy_count: u8,
     /// When the client began to ask for admission, until it sends at its normal pace.
     join_start: Option<Time>,
+}
+
+impl RequestLink {
+    /// Checks that the second member of a group gets each request once, the generation's stagger after the first.
+    fn check_second_copy(&mut self, generation: &Generation, tick: Tick) -> Result<(), String> {
+        self.copy_count += 1;
+        let first = self.previous.filter(|_| self.copy_count == 2).ok_or("the second member got a surplus request")?;
+        let (delay, stagger) = (tick.local_time - first.local_time, generation.get_member_stagger());
+        let is_joining = self.join_start.is_some() && generation.request_interval() > JOIN_INTERVAL;
+        // Both send times are drawn together, so a wake makes a copy that is overdue leave at once.
+        let has_woken = first.running_since != tick.running_since || first.time == first.running_since;
+        if delay.abs_diff(stagger) <= MAX_STAGGER_ERROR
+            || is_joining && delay.is_zero()
+            || has_woken && !stagger.is_zero()
+        {
+            return Ok(());
+        }
+        Err(format!("the second member got the request after {delay:?}; expected {stagger:?}"))
+    }
 }
 
 pub(super) struct RequestChecker {
@@ -66,12 +87,17 @@ impl RequestChecker {
         let frontend = receiver.and_then(|&(host, _)| cluster.get_node_id(host)).ok_or("that is no public address")?;
         check_shape(send.shape, self.shape)?;
         let link = self.links.entry((send.host, frontend.party)).or_default();
-        if link.previous.is_some_and(|previous| previous.time == tick.time) {
-            link.copy_count += 1;
-            return Ok(());
+        let generation = cluster.generation();
+        if !frontend.index.is_multiple_of(generation.frontends_per_client.into()) {
+            return link.check_second_copy(generation, tick);
         }
-        let (copy_count, generation) = (std::mem::replace(&mut link.copy_count, 1), cluster.generation());
-        if link.previous.is_some() && copy_count != generation.frontends_per_client {
+        let copy_count = std::mem::replace(&mut link.copy_count, 1);
+        // A process that is killed between two staggered copies sends only the first.
+        let was_interrupted =
+            |previous: Tick| previous.running_since != tick.running_since && !generation.get_member_stagger().is_zero();
+        if link.previous.is_some_and(|previous| !was_interrupted(previous))
+            && copy_count != generation.frontends_per_client
+        {
             return Err(format!("the previous tick went to {copy_count} frontends"));
         }
         let interval = generation.request_interval();

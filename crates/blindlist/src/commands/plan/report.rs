@@ -6,7 +6,7 @@ use std::fmt;
 use anyhow::Result;
 use blindlist_cluster::Placement;
 use blindlist_link::Shape;
-use blindlist_protocol::messages::batch::{get_answer_shape, get_key_shape};
+use blindlist_protocol::messages::batch::BatchLayout;
 use blindlist_protocol::messages::client::ClientLayout;
 use blindlist_protocol::messages::control::ControlShapes;
 use blindlist_protocol::{DeploymentSpec, MAX_LIVE_VERSIONS, OperatorSettings};
@@ -65,9 +65,9 @@ impl Report {
         };
         let requests = get_rate(client.request_shape, generation.request_interval_ms);
         let responses = get_rate(client.response_shape, generation.request_interval_ms);
-        let keys = get_rate(get_key_shape(generation, settings, client.key_size)?, settings.batch_interval_ms);
-        let answers =
-            get_rate(get_answer_shape(generation, settings, coding.slice_answer_size())?, settings.batch_interval_ms);
+        let batch = BatchLayout::new(generation, settings, coding.slice_answer_size())?;
+        let [keys, answers] =
+            [batch.key_shape, batch.answer_shape].map(|shape| get_rate(shape, settings.batch_interval_ms));
         let replication = per_second(layout.spec.replication_lane_bytes, layout.spec.replication_interval_ms);
         let frontend_bytes =
             coding.worker_count() as f64 * (keys + answers) + f64::from(settings.leases_per_group) * responses;

@@ -1,0 +1,126 @@
+//! Which workers of a cell respond, which versions they hold, and which have returned wrong data.
+
+use std::time::Duration;
+
+use blindlist_protocol::messages::control::WorkerStatus;
+use blindlist_protocol::{VersionKey, WorkerAssignment};
+use blindlist_runtime::Time;
+
+/// How long a worker that returned wrong data is left out before its answers are tried again.
+const EXCLUSION_TIME: Duration = Duration::from_secs(60);
+/// The batch ticks without a status after which a worker is silent. Only ticks that ran count, so that a frontend that
+/// stalls does not take its own pause for that of every worker.
+const MAX_SILENT_TICKS: u32 = 3;
+
+#[derive(Clone, Default)]
+struct WorkerState {
+    status: WorkerStatus,
+    silent_tick_count: u32,
+    excluded_until: Time,
+}
+
+/// How far a version has spread among the responsive workers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::frontend) enum Coverage {
+    /// Some set of workers cannot serve it.
+    Insufficient,
+    /// Every set can serve it.
+    Decodable,
+    /// Every responsive worker holds it, other than those that are still empty.
+    Complete,
+}
+
+pub(in crate::frontend) struct WorkerHealth {
+    assignment: WorkerAssignment,
+    workers: Vec<WorkerState>,
+    /// The usable workers of the weakest set, as of the last tick.
+    min_usable_count: usize,
+    now: Time,
+    /// How often answers disagreed with too few others to name the wrong one.
+    pub inconsistency_count: u64,
+}
+
+impl WorkerHealth {
+    pub fn new(assignment: WorkerAssignment) -> Self {
+        let workers = vec![WorkerState::default(); assignment.get_worker_count()];
+        Self { assignment, workers, min_usable_count: 0, now: Time::default(), inconsistency_count: 0 }
+    }
+
+    pub fn get_worker_count(&self) -> usize {
+        self.workers.len()
+    }
+
+    pub fn handle_status(&mut self, worker_index: usize, status: WorkerStatus) {
+        let worker = &mut self.workers[worker_index];
+        (worker.status, worker.silent_tick_count) = (status, 0);
+    }
+
+    /// Runs once in every batch tick.
+    pub(super) fn advance_tick(&mut self, now: Time) {
+        self.now = now;
+        for worker in &mut self.workers {
+            worker.silent_tick_count = worker.silent_tick_count.saturating_add(1);
+        }
+        self.min_usable_count = self.iter_sets().map(Iterator::count).min().unwrap_or(0);
+    }
+
+    pub fn get_coverage(&self, version: VersionKey) -> Coverage {
+        let mut coverage = Coverage::Complete;
+        for set in self.iter_sets() {
+            let usable_count = set.clone().count();
+            let holder_count = set.filter(|status| status.held.contains(&version)).count();
+            if !self.assignment.can_serve_version(holder_count, usable_count) {
+                return Coverage::Insufficient;
+            }
+            if holder_count < usable_count {
+                coverage = Coverage::Decodable;
+            }
+        }
+        coverage
+    }
+
+    /// Returns the usable workers beyond the required ones in the weakest set. It is negative if every slot is refused.
+    pub fn count_spare_workers(&self) -> i64 {
+        let spare_count = self.min_usable_count as i64 - self.assignment.get_required_count() as i64;
+        if self.assignment.is_pool() && self.min_usable_count > 0 { spare_count.max(0) } else { spare_count }
+    }
+
+    /// Returns the indices within the cell of the workers that are left out for wrong data.
+    pub fn get_excluded_workers(&self) -> Vec<usize> {
+        (0..self.workers.len()).filter(|&index| self.is_excluded(index)).collect()
+    }
+
+    /// Returns the indices within the cell of the workers that are silent, empty or left out.
+    pub fn get_unusable_workers(&self) -> Vec<usize> {
+        (0..self.workers.len()).filter(|&index| self.get_usable_status(index).is_none()).collect()
+    }
+
+    /// Returns the status of a worker that is neither silent nor empty, even if it is left out.
+    pub(super) fn get_responsive_status(&self, worker_index: usize) -> Option<&WorkerStatus> {
+        let worker = &self.workers[worker_index];
+        (worker.silent_tick_count <= MAX_SILENT_TICKS && !worker.status.held.is_empty()).then_some(&worker.status)
+    }
+
+    /// Returns the status of a worker that is neither silent, empty nor left out.
+    pub(super) fn get_usable_status(&self, worker_index: usize) -> Option<&WorkerStatus> {
+        self.get_responsive_status(worker_index).filter(|_| !self.is_excluded(worker_index))
+    }
+
+    pub(super) fn is_excluded(&self, worker_index: usize) -> bool {
+        self.now < self.workers[worker_index].excluded_until
+    }
+
+    pub(super) fn exclude_worker(&mut self, worker_index: usize) {
+        if !self.is_excluded(worker_index) {
+            tracing::error!(worker_index, "a worker of this cell returned wrong data and is left out");
+        }
+        self.workers[worker_index].excluded_until = self.now + EXCLUSION_TIME;
+    }
+
+    /// Returns the statuses of the usable workers of each set.
+    fn iter_sets(&self) -> impl Iterator<Item = impl Iterator<Item = &WorkerStatus> + Clone> {
+        let set_size = self.assignment.get_set_size();
+        let starts = (0..self.workers.len()).step_by(set_size);
+        starts.map(move |start| (start..start + set_size).filter_map(|index| self.get_usable_status(index)))
+    }
+}

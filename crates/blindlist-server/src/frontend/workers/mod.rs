@@ -1,0 +1,143 @@
+//! A frontend's side of its links to the workers: where keys go, and how answers become a share.
+
+mod coded;
+mod health;
+mod pool;
+mod probes;
+
+use blindlist_link::FrameWriter;
+use blindlist_protocol::messages::batch::{AnswerHeader, BatchLayout, KeyHeader, SlotAddress};
+use blindlist_protocol::messages::push_frame;
+use blindlist_protocol::{ConfigError, OperatorSettings, SecretKey, Trust};
+use blindlist_runtime::{Random, Time};
+
+use self::coded::CodedCell;
+pub(super) use self::health::{Coverage, WorkerHealth};
+use self::pool::Pool;
+use crate::create_coding;
+
+/// The keys of one slot on their way to the workers.
+pub(super) struct SlotKeys {
+    pub header: KeyHeader,
+    pub keys: Box<[u8]>,
+}
+
+/// What the workers have answered for one slot. It allocates with the first answer.
+#[derive(Default)]
+pub(super) struct SlotAnswers {
+    /// One slice answer for each worker of a coded cell, or the parts of one share from a pool.
+    bytes: Vec<u8>,
+    /// For each partition of a coded cell, a bit for each shard that has answered. For a pool, a bit for each part.
+    present: Vec<u64>,
+    /// When the answers first sufficed for a share.
+    pub decodable_time: Option<Time>,
+}
+
+impl SlotAnswers {
+    /// Stores `part` of a worker's whole answer.
+    fn store_part(&mut self, now: Time, layout: &BatchLayout, part_index: u8, part: &[u8]) {
+        self.bytes.resize(layout.answer_size, 0);
+        self.present.resize(1, 0);
+        self.bytes[usize::from(part_index) * layout.part_size..][..part.len()].copy_from_slice(part);
+        self.present[0] |= 1 << part_index;
+        if self.present[0].count_ones() as usize == layout.get_part_count() {
+            self.decodable_time.get_or_insert(now);
+        }
+    }
+}
+
+enum Dispatcher {
+    Coded(CodedCell),
+    Pool(Pool),
+}
+
+pub(super) struct Workers {
+    pub layout: BatchLayout,
+    pub health: WorkerHealth,
+    dispatcher: Dispatcher,
+}
+
+impl Workers {
+    pub fn new(
+        trust: &Trust,
+        settings: &OperatorSettings,
+        ticket_key: &SecretKey,
+        group_index: usize,
+        random: Box<dyn Random>,
+    ) -> Result<Self, ConfigError> {
+        let (coding, assignment) = (create_coding(trust, settings)?, settings.get_assignment());
+        let layout = BatchLayout::new(trust.generation(), settings, coding.slice_answer_size())?;
+        let dispatcher = if assignment.is_pool() {
+            Dispatcher::Pool(Pool::new(settings, layout, ticket_key, group_index, random))
+        } else {
+            Dispatcher::Coded(CodedCell::new(coding, trust.generation().get_slot_format()?, assignment))
+        };
+        Ok(Self { layout, health: WorkerHealth::new(assignment), dispatcher })
+    }
+
+    /// Decides which workers get the slots of this tick. `is_awaited` tells whether an earlier slot still lacks its answer.
+    pub fn dispatch_keys(&mut self, now: Time, batch: Vec<SlotKeys>, is_awaited: impl FnMut(&SlotAddress) -> bool) {
+        self.health.advance_tick(now);
+        match &mut self.dispatcher {
+            Dispatcher::Coded(cell) => cell.batch = batch,
+            Dispatcher::Pool(pool) => pool.dispatch_keys(now, &mut self.health, batch, is_awaited),
+        }
+    }
+
+    /// Writes the keys of this tick for the worker `worker_index`.
+    pub fn write_keys(&mut self, now: Time, worker_index: usize, writer: &mut FrameWriter<'_>) {
+        let push_keys = |header: &KeyHeader, keys: &[u8]| push_frame(writer, KeyHeader::KIND, header, keys);
+        match &mut self.dispatcher {
+            Dispatcher::Coded(cell) => cell.write_keys(worker_index, push_keys),
+            Dispatcher::Pool(pool) => pool.write_keys(now, worker_index, push_keys),
+        }
+    }
+
+    /// Stores `part` of an answer. `answers` is `None` if no client waits for the slot.
+    pub fn store_answer(
+        &mut self,
+        now: Time,
+        answers: Option<&mut SlotAnswers>,
+        worker_index: usize,
+        header: &AnswerHeader,
+        part: &[u8],
+    ) {
+        match (&mut self.dispatcher, answers) {
+            (Dispatcher::Coded(cell), Some(answers)) => cell.store_answer(now, answers, worker_index, part),
+            (Dispatcher::Coded(_), None) => {}
+            (Dispatcher::Pool(_), Some(answers)) if !self.health.is_excluded(worker_index) => {
+                answers.store_part(now, &self.layout, header.part_index, part);
+            }
+            (Dispatcher::Pool(pool), _) => pool.probes.store_answer(now, worker_index, header, part),
+        }
+    }
+
+    /// Returns whether `answers` suffice for a share.
+    pub fn is_complete(&self, answers: &SlotAnswers) -> bool {
+        match &self.dispatcher {
+            Dispatcher::Coded(cell) => cell.is_complete(&self.health, answers),
+            Dispatcher::Pool(_) => answers.decodable_time.is_some(),
+        }
+    }
+
+    /// Returns whether the slot has no share yet although enough workers are usable.
+    pub fn is_pending(&self, answers: &SlotAnswers) -> bool {
+        !self.is_complete(answers) && self.health.count_spare_workers() >= 0
+    }
+
+    /// Returns the operator's share of a slot, or `None` if the slot must be refused.
+    pub fn decode_share<'a>(&'a mut self, answers: &'a SlotAnswers) -> Option<&'a [u8]> {
+        match &mut self.dispatcher {
+            Dispatcher::Coded(cell) => cell.decode_share(&mut self.health, answers),
+            Dispatcher::Pool(_) => answers.decodable_time.map(|_| answers.bytes.as_slice()),
+        }
+    }
+
+    /// Returns how many keys went to a second worker because the first had become unusable.
+    pub fn get_repeated_key_count(&self) -> u64 {
+        match &self.dispatcher {
+            Dispatcher::Coded(_) => 0,
+            Dispatcher::Pool(pool) => pool.repeated_key_count,
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Profile `fleet` under packet loss and failing frontends: located slots, coded fragments and adopted shares.
+
+use std::time::Duration;
+
+use blindlist_client::SlotCounters;
+use blindlist_protocol::{Operator, Profile, Role};
+use blindlist_runtime::simulation::{Crash, HostId, NetworkConditions};
+
+use crate::cluster::{Cluster, SECOND, create_spec};
+use crate::count_failed_slots;
+
+const TICK: Duration = Duration::from_secs(5);
+
+fn start_cluster(client_count: u32, seed: u64) -> Cluster {
+    let mut cluster = Cluster::start(&create_spec(Profile::Fleet, TICK.as_millis() as u32, client_count, 1), seed);
+    cluster.add_clients(client_count as usize);
+    (0..client_count as usize).for_each(|index| cluster.install_snapshot(index));
+    cluster.wait_until_ready(client_count as usize, 14 * SECOND);
+    cluster.world.run_for(2 * TICK);
+    cluster
+}
+
+fn sum_counters(cluster: &Cluster, select: fn(SlotCounters) -> u64) -> u64 {
+    (0..cluster.clients.len()).map(|index| select(cluster.get_client_status(index).slots)).sum()
+}
+
+fn list_clients(cluster: &Cluster) -> Vec<HostId> {
+    cluster.clients.iter().map(|client| client.0).collect()
+}
+
+/// Runs `tick_count` ticks with a check from every client, and asserts that no slot fails and that all are answered.
+fn assert_no_slot_fails(cluster: &mut Cluster, tick_count: u32) {
+    let (client_count, on_time_count) = (cluster.clients.len(), sum_counters(cluster, |slots| slots.on_time));
+    (0..client_count).for_each(|index| cluster.submit_check(index, 1 + index as u64 % 15));
+    let results = cluster.collect_results(tick_count * TICK);
+    assert_eq!((results.answer_count, count_failed_slots(cluster)), (client_count, 0), "{results:?}");
+    let expected = on_time_count + u64::from(tick_count - 1) * client_count as u64;
+    assert!(sum_counters(cluster, |slots| slots.on_time) >= expected);
+}
+
+#[test]
+fn each_member_can_crash_and_return_without_a_failed_slot() {
+    let mut cluster = start_cluster(20, 1);
+    for member_index in [0, 1, 0] {
+        let hosts = Operator::BOTH.map(|operator| cluster.get_host(operator, Role::Frontend, member_index));
+        hosts.iter().for_each(|&host| cluster.world.crash_host(host, Crash::Kill));
+        assert_no_slot_fails(&mut cluster, 2 + 4 * member_index as u32);
+        hosts.iter().for_each(|&host| cluster.world.start_host(host));
+        assert_no_slot_fails(&mut cluster, 4);
+        assert_eq!(cluster.get_frontend_report(Operator::A, member_index).lease_count, 20);
+    }
+}
+
+#[test]
+fn member_that_is_cut_off_from_its_workers_costs_no_slot() {
+    for member_index in 0..2 {
+        let mut cluster = start_cluster(20, 2);
+        let workers: Vec<_> = (0..8).map(|index| cluster.get_host(Operator::A, Role::Worker, index)).collect();
+        let frontend = cluster.get_host(Operator::A, Role::Frontend, member_index);
+        cluster.world.partition_both_ways(&[frontend], &workers);
+        assert_no_slot_fails(&mut cluster, 8);
+        assert!(cluster.get_frontend_report(Operator::A, member_index).counters.refused > 100);
+    }
+}
+
+#[test]
+fn member_answers_the_slots_that_reached_only_its_partner_and_renews_no_lease_for_them() {
+    for member_index in 0..2 {
+        let mut cluster = start_cluster(20, 3);
+        let [member, partner] =
+            [member_index, 1 - member_index].map(|index| cluster.get_host(Operator::A, Role::Frontend, index));
+        let clients = list_clients(&cluster);
+        cluster.world.partition_one_way(&clients, &[member]);
+        cluster.world.partition_one_way(&[partner], &clients);
+        assert_no_slot_fails(&mut cluster, 3);
+        assert!(cluster.get_frontend_report(Operator::A, member_index).counters.adopted >= 40);
+        cluster.world.run_for(3 * TICK);
+        assert_eq!(cluster.get_frontend_report(Operator::A, member_index).lease_count, 0);
+    }
+}
+
+#[test]
+fn three_percent_loss_on_client_links_fails_under_one_slot_in_two_hundred() {
+    let mut cluster = start_cluster(200, 4);
+    let delay = Duration::from_millis(30)..=Duration::from_millis(40);
+    let conditions = NetworkConditions { delay, loss_probability: 0.03, ..NetworkConditions::default() };
+    list_clients(&cluster).into_iter().for_each(|host| cluster.world.set_host_conditions(host, conditions.clone()));
+    let sent_count = sum_counters(&cluster, |slots| slots.sent);
+    cluster.world.run_for(60 * TICK);
+    let (sent_count, failed_count) =
+        (sum_counters(&cluster, |slots| slots.sent) - sent_count, count_failed_slots(&cluster));
+    assert!(
+        sent_count.abs_diff(12_000) < 20 && (1..60).contains(&failed_count),
+        "{failed_count} of {sent_count} slots failed"
+    );
+}
+
+#[test]
+fn records_arrive_over_a_round_trip_of_900_ms_in_every_profile() {
+    for (profile, tick_ms, slot_count) in
+        [(Profile::Fleet, 30_000, 1), (Profile::Small, 200, 8), (Profile::Reference, 200, 8)]
+    {
+        let mut cluster = Cluster::start(&create_spec(profile, tick_ms, 1, slot_count), 5);
+        cluster.add_clients(1);
+        let delay = Duration::from_millis(450)..=Duration::from_millis(450);
+        cluster
+            .world
+            .set_host_conditions(cluster.clients[0].0, NetworkConditions { delay, ..NetworkConditions::default() });
+        if profile == Profile::Fleet {
+            cluster.install_snapshot(0);
+        }
+        cluster.wait_until_ready(1, 14 * SECOND);
+        cluster.submit_check(0, 5);
+        let results = cluster.collect_results(Duration::from_millis(tick_ms.into()) + 5 * SECOND);
+        assert_eq!(results.answer_count, 1, "{profile:?}: {results:?}");
+    }
+}
