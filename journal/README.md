@@ -52,6 +52,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 
 - [Agreement between two operators](versions-agreement.md)
 - [Old disks, false reports and stolen keys](versions-recovery.md)
+- [Freshness without trusting a disk](versions-freshness.md)
 - [Storing and moving the history](versions-history.md)
 
 ## Tools

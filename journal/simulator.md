@@ -108,5 +108,6 @@ they have caught up until they hear of the newer version.
   used twice. The schedule is meant to lose data at one operator only, but it took B to be repaired once B had caught up. It now waits until the
   disk has the version that it had before. No checker changed.
 - **Seed 1083404** did so at A while B inflated its validities. A client used version 1 for 15.03 s of a 15 s bound. Neither operator then
-  knew and told the truth, which is the second limit in [versions.md](../docs/versions.md#limits). Waiting for B does not help against a B that hides
-  the version, and waiting for the publisher would let its outage stop lookups. The seed still fails: the violation is real, so no checker excuses it.
+  knew and told the truth, which was a documented limit. Waiting for B does not help against a B that hides
+  the version, and waiting for the publisher would let its outage stop lookups. The violation was real, and led to the [vouching rule](versions-freshness.md).
+  These three seeds are now scripted in `tests/simulation/backups.rs`, and the exemptions above are gone.

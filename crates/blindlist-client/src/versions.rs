@@ -32,6 +32,8 @@ pub(crate) struct VersionTracker {
     /// A manifest that was fetched as `prefetch_number`. It moves to `manifests` once both operators serve it.
     prefetched: Option<Arc<SavedVersion>>,
     current: Option<Arc<SavedVersion>>,
+    /// When `current` last changed.
+    switch_time: Time,
     /// The current version and the ones before it, which slots in flight may name.
     chosen: BTreeMap<u64, VersionId>,
     /// Whether the current version has moved to a number that is not higher, after a restore from a backup.
@@ -64,6 +66,7 @@ impl VersionTracker {
             prefetch_number: None,
             prefetched: None,
             current: None,
+            switch_time: Time(0),
             chosen: BTreeMap::new(),
             has_history_change: false,
             filter_version: None,
@@ -135,7 +138,7 @@ impl VersionTracker {
         let on_filter = usable.clone().find(|(version, _)| Some(version.id()) == self.get_filter_id());
         let choice = on_filter.or_else(|| usable.rfind(|&(_, ready_time)| now >= ready_time || !is_current_served));
         if let Some(version) = choice.map(|(version, _)| Arc::clone(version)) {
-            self.set_current(version);
+            self.set_current(version, now);
         }
     }
 
@@ -145,11 +148,13 @@ impl VersionTracker {
             version.id() == current.id()
                 || version.id().number > current.id().number
                 || version.manifest().replaces(current.manifest())
-                || now >= self.get_version_expiry(current.id())
+                // No ancestor of the current version is valid any more. The restored publisher's clock was behind.
+                || now - self.switch_time > self.trust.generation().freshness()
+                    && now >= self.get_version_expiry(current.id())
         })
     }
 
-    fn set_current(&mut self, version: Arc<SavedVersion>) {
+    fn set_current(&mut self, version: Arc<SavedVersion>, now: Time) {
         let id = version.id();
         let has_history_change =
             self.current.as_ref().is_some_and(|current| current.id() != id && current.id().number >= id.number);
@@ -162,7 +167,9 @@ impl VersionTracker {
         if self.chosen.len() > MAX_LIVE_VERSIONS {
             self.chosen.pop_first();
         }
-        self.current = Some(version);
+        if self.current.replace(version).is_none_or(|previous| previous.id() != id) {
+            self.switch_time = now;
+        }
     }
 
     /// Returns the most urgent object to pull from both operators, and its largest size.

@@ -43,7 +43,7 @@ check_planted_bug ignored-lease blindlist-client/src/view/mod.rs \
     'now < self.filter_valid_until' 'now.0 > 0 && self.is_filter_current()' \
     prefilter_of_an_isolated_client_expires 'promise: Freshness'
 check_planted_bug longer-lease-wins blindlist-client/src/versions.rs \
-    '.min()' '.max()' \
+    'get_expiry(version)).min()' 'get_expiry(version)).max()' \
     inflated_validity 'promise: Freshness'
 check_planted_bug unbounded-queue blindlist-client/src/queue/mod.rs \
     'if is_full {' 'if is_full && false {' \
@@ -81,5 +81,8 @@ check_planted_bug ignored-incarnation blindlist-server/src/replica/agreement.rs 
 check_planted_bug receipt-starts-no-expiry blindlist-server/src/store/acceptor.rs \
     'self.freshness.record_newer_version(version.number, now.time);' '' \
     stores_that_never_hear 'promise: Freshness'
+check_planted_bug vouching-from-disk blindlist-server/src/store/freshness.rs \
+    'self.rule.allows_number(version.number)' 'true' \
+    three_old_disks_and_an_operator 'promise: Freshness'
 
 exit $((failure_count > 0))

@@ -82,6 +82,26 @@ fn service_heals_when_the_stores_return_to_an_earlier_history() {
 }
 
 #[test]
+fn client_follows_a_restored_history_with_a_lower_epoch_once_its_version_has_expired() {
+    let mut spec = create_spec(Profile::Fleet, 1000, 1, 1);
+    spec.generation.freshness_ms = 20_000;
+    let mut cluster = Cluster::start(&spec, 17);
+    cluster.add_clients(1);
+    cluster.history.borrow_mut().epoch = 1;
+    (0..2).for_each(|_| cluster.publish_version());
+    cluster.world.run_for(5 * SECOND);
+    cluster.history.borrow_mut().versions.truncate(1);
+    cluster.history.borrow_mut().epoch = 0;
+    cluster.publish_version();
+    cluster.world.run_for(10 * SECOND);
+    assert_eq!(cluster.get_client_status(0).version, Some(3), "an operator could show an ancestor in this way");
+    cluster.world.run_for(20 * SECOND);
+    cluster.submit_check(0, 25);
+    let results = cluster.collect_results(4 * SECOND);
+    assert_eq!((results.answer_count, results.newest_version), (1, 2));
+}
+
+#[test]
 fn status_shows_the_age_of_the_list() {
     let mut cluster = Cluster::start(&create_spec(Profile::Fleet, 1000, 1, 1), 16);
     cluster.add_clients(1);

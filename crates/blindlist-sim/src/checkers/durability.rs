@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use blindlist_protocol::{Operator, Role, STORE_QUORUM, SavedVersion};
+use blindlist_protocol::{Digest, Operator, Role, STORE_QUORUM, SavedVersion};
 use blindlist_runtime::simulation::{HostId, SimulatedDisk};
 use blindlist_server::{list_saved_versions, read_saved_version};
 
@@ -10,25 +10,38 @@ use super::Ledger;
 use super::ledger::copy_list;
 use crate::Cluster;
 
-/// Checks that a power loss right now would leave the data of `version` at a quorum of the stores of `operator`.
+/// Returns the delta and snapshot files that have a valid checksum and would survive a power loss right now.
+pub(crate) fn list_durable_copies(disk: &SimulatedDisk) -> BTreeSet<String> {
+    let has_valid_checksum = |contents: &[u8]| {
+        contents.split_last_chunk().is_some_and(|(body, checksum)| Digest::compute(body).0 == *checksum)
+    };
+    let (mut durable, written) = (disk.get_durable_image(), disk.get_image());
+    durable.retain(|name, contents| {
+        (name.ends_with(".delta") || name.ends_with(".snapshot"))
+            && written.get(name) == Some(contents)
+            && has_valid_checksum(contents)
+    });
+    durable.into_keys().collect()
+}
+
+/// Checks that a quorum of the stores of `operator` made `version` durable before it was saved.
 ///
-/// A store for which `is_damaged` holds counts as a copy: it may have confirmed the version before the damage.
+/// A receipt can complete a certificate elsewhere after its signer's disk is lost. So a store without a copy counts
+/// only if `was_destroyed` holds: an injected fault destroyed its durable, intact file of this version.
 pub(crate) fn check_durable_copies(
     cluster: &Cluster,
     operator: Operator,
     version: &SavedVersion,
-    is_damaged: impl Fn(HostId) -> bool,
+    was_destroyed: impl Fn(HostId, &str) -> bool,
 ) -> Result<(), String> {
     // The file names of docs/versions.md.
     let stem = format!("{:010}-{:016x}", version.id().number, u64::from_be_bytes(version.id().get_key()));
     let names = [format!("{stem}.delta"), format!("{stem}.snapshot")];
-    let has_durable_copy = |host: HostId| {
-        let disk = cluster.world.get_disk(host);
-        let (written, durable) = (disk.get_image(), disk.get_durable_image());
-        names.iter().any(|name| written.get(name).is_some_and(|contents| durable.get(name) == Some(contents)))
+    let has_stored_copy = |&host: &HostId| {
+        let copies = list_durable_copies(cluster.world.get_disk(host));
+        names.iter().any(|name| copies.contains(name) || was_destroyed(host, name))
     };
-    let stores = cluster.list_nodes(operator, Role::Store);
-    let copy_count = stores.into_iter().filter(|&host| is_damaged(host) || has_durable_copy(host)).count();
+    let copy_count = cluster.list_nodes(operator, Role::Store).into_iter().filter(has_stored_copy).count();
     if copy_count < STORE_QUORUM {
         let number = version.id().number;
         return Err(format!("version {number} is saved, but durable at {copy_count} stores of operator {operator}"));

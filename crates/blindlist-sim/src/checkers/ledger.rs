@@ -24,8 +24,6 @@ pub(crate) struct Ledger {
     versions: Vec<(SavedVersion, List)>,
     /// When both operators had confirmed each version, which may be before any node knows it.
     save_times: Vec<Time>,
-    /// For each operator, when a quorum of its stores had first signed receipts for each version.
-    confirmation_times: [Vec<Time>; 2],
 }
 
 impl Ledger {
@@ -46,11 +44,6 @@ impl Ledger {
         self.save_times.get(number.checked_sub(1)? as usize).copied()
     }
 
-    /// Returns whether `operator` had confirmed the version `number` by `time`.
-    pub fn is_confirmed_by(&self, operator: Operator, number: u64, time: Time) -> bool {
-        self.confirmation_times[operator.index()].get(number as usize - 1).is_some_and(|&confirmed| confirmed < time)
-    }
-
     /// Records the versions that were saved since the last call, and checks that each is what was published.
     pub fn record_saved_versions(&mut self, cluster: &Cluster, publications: &Publications) -> Result<(), String> {
         let mut saved_numbers = Vec::new();
@@ -64,9 +57,6 @@ impl Ledger {
             receipts.sort_unstable();
             receipts[receipts.len() - STORE_QUORUM]
         });
-        for (times, &number) in self.confirmation_times.iter_mut().zip(&confirmed_numbers) {
-            times.resize(times.len().max(number as usize), cluster.get_time());
-        }
         for host in cluster.list_role(Role::Publisher) {
             saved_numbers.extend(cluster.get_publisher_status(host).map(|status| (host, status.saved_version)));
         }

@@ -14,7 +14,7 @@ use std::fmt;
 use blindlist_runtime::Time;
 
 pub(crate) use self::answers::{check_answer, check_freshness, check_listed_validity};
-pub(crate) use self::durability::{check_durable_copies, check_stored_history};
+pub(crate) use self::durability::{check_durable_copies, check_stored_history, list_durable_copies};
 pub(crate) use self::ledger::{Ledger, List};
 pub(crate) use self::liveness::{check_no_refusal, list_unrecovered_hosts};
 pub(crate) use self::overload::check_queues;

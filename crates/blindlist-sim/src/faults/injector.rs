@@ -1,6 +1,6 @@
 //! Applies the active faults to the cluster, and restarts processes as a service manager does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindlist_protocol::Role;
@@ -10,6 +10,7 @@ use blindlist_runtime::{Random, Time};
 use super::flood::Flood;
 use super::{DiskFault, Fault, HostFault};
 use crate::Cluster;
+use crate::checkers::list_durable_copies;
 use crate::cluster::get_client_address;
 use crate::parameters::choose;
 
@@ -31,6 +32,9 @@ pub(crate) struct Injector {
     /// Earlier contents of each host's disk.
     images: BTreeMap<HostId, Vec<DiskImage>>,
     next_image_time: Time,
+    backups: BTreeMap<HostId, DiskImage>,
+    /// For each host, the version files that were durable and intact until a fault destroyed them.
+    destroyed_copies: BTreeMap<HostId, BTreeSet<String>>,
     /// The hosts that have lost data, each with the file that was damaged, until they have restored it.
     damage: BTreeMap<HostId, DiskImage>,
     /// For each host that has ever lost data, the newest saved version that its disk held before.
@@ -49,6 +53,8 @@ impl Injector {
             restart_times: cluster.list_hosts().into_iter().map(|host| (host, Time(0))).collect(),
             images: cluster.list_hosts().into_iter().map(|host| (host, vec![DiskImage::new()])).collect(),
             next_image_time: Time(0) + IMAGE_INTERVAL,
+            backups: BTreeMap::new(),
+            destroyed_copies: BTreeMap::new(),
             damage: BTreeMap::new(),
             numbers_before_damage: BTreeMap::new(),
             primary_publisher: cluster.list_role(Role::Publisher)[0],
@@ -102,6 +108,16 @@ impl Injector {
             Fault::Hosts(hosts, fault) if hosts.contains(&host) => Some(*fault),
             _ => None,
         })
+    }
+
+    pub fn back_up_disks(&mut self, cluster: &Cluster) {
+        let copy_disk = |host| (host, cluster.world.get_disk(host).get_durable_image());
+        self.backups = cluster.list_hosts().into_iter().map(copy_disk).collect();
+    }
+
+    /// Returns whether a fault destroyed the file `name` on `host` while it was durable and intact.
+    pub fn has_destroyed_copy(&self, host: HostId, name: &str) -> bool {
+        self.destroyed_copies.get(&host).is_some_and(|names| names.contains(name))
     }
 
     /// Returns whether the store on `host` has lost data and has not restored all of it.
@@ -169,8 +185,10 @@ impl Injector {
     fn damage_disk(&mut self, cluster: &Cluster, host: HostId, fault: DiskFault) {
         let disk = cluster.world.get_disk(host);
         let (mut damaged_files, held_number) = (DiskImage::new(), find_newest_certificate(cluster, host));
+        let previous_copies = list_durable_copies(disk);
         match fault {
             DiskFault::Current => return,
+            DiskFault::Backup => disk.restore_image(&self.backups[&host]),
             DiskFault::Empty => disk.wipe(),
             DiskFault::Old => disk.restore_image(&choose(&mut *self.random, &self.images[&host])),
             DiskFault::Corrupt => {
@@ -181,6 +199,7 @@ impl Injector {
         }
         if cluster.get_node_id(host).is_some_and(|node| node.role == Role::Store) {
             self.damage.entry(host).or_default().extend(damaged_files);
+            self.destroyed_copies.entry(host).or_default().extend(&previous_copies - &list_durable_copies(disk));
             let number = self.numbers_before_damage.entry(host).or_default();
             *number = held_number.max(*number);
         }

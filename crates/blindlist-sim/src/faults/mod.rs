@@ -25,6 +25,8 @@ pub enum DiskFault {
     Empty,
     /// A copy from earlier in the run.
     Old,
+    /// The copy of the last [`Simulation::back_up_disks`](crate::Simulation::back_up_disks).
+    Backup,
     /// One file has a flipped bit or is truncated.
     Corrupt,
 }

@@ -36,8 +36,6 @@ pub struct Simulation {
     strict_since: Option<Time>,
     /// The results of the checks that [`Self::check_url`] waits for.
     awaited_results: BTreeMap<u64, Option<CheckResult>>,
-    /// The last time at which two stores of each operator had lost data.
-    disk_loss_times: [Time; 2],
     /// The last time at which the clients were overloaded.
     overload_time: Option<Time>,
     reflected_byte_count: u64,
@@ -62,7 +60,6 @@ impl Simulation {
             step_count: 0,
             strict_since: None,
             awaited_results: BTreeMap::new(),
-            disk_loss_times: [Time(0); 2],
             overload_time: None,
             reflected_byte_count: 0,
             statistics: Statistics::default(),
@@ -110,6 +107,11 @@ impl Simulation {
     /// Submits a list update as soon as a publisher accepts one, with `extra_record_count` further records.
     pub fn request_update(&mut self, extra_record_count: usize) {
         self.publications.request_update(extra_record_count);
+    }
+
+    /// Copies the durable contents of every disk, for [`DiskFault::Backup`](crate::DiskFault::Backup).
+    pub fn back_up_disks(&mut self) {
+        self.injector.back_up_disks(&self.cluster);
     }
 
     /// Starts `fault`.

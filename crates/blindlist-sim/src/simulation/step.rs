@@ -1,7 +1,7 @@
 //! One step of a simulation, and the checks after it.
 
 use blindlist_client::CheckResult;
-use blindlist_protocol::{Operator, Role, STORE_QUORUM};
+use blindlist_protocol::Operator;
 use blindlist_runtime::Time;
 
 use super::{STEP, Simulation};
@@ -88,13 +88,8 @@ impl Simulation {
         for version in (known_number + 1..).map_while(|number| self.ledger.get_version(number)) {
             tracing::info!("version {} is saved", version.id().number);
             for operator in Operator::BOTH {
-                // Receipts that are in flight outlive the loss of two disks, and their receiver cannot know of it. The
-                // operator must still hold the version at the end of the run.
-                if self.ledger.is_confirmed_by(operator, version.id().number, self.disk_loss_times[operator.index()]) {
-                    continue;
-                }
-                let is_damaged = |host| self.injector.is_damaged(host);
-                let result = checkers::check_durable_copies(&self.cluster, operator, version, is_damaged);
+                let was_destroyed = |host, name: &str| self.injector.has_destroyed_copy(host, name);
+                let result = checkers::check_durable_copies(&self.cluster, operator, version, was_destroyed);
                 self.require_promise(Promise::Durability, result)?;
             }
         }
@@ -104,10 +99,6 @@ impl Simulation {
 
     fn check_leases(&mut self) -> Result<(), Violation> {
         for operator in Operator::BOTH {
-            let stores = self.cluster.list_nodes(operator, Role::Store);
-            if stores.into_iter().filter(|&host| self.injector.is_damaged(host)).count() >= STORE_QUORUM {
-                self.disk_loss_times[operator.index()] = self.cluster.get_time();
-            }
             self.require_promise(
                 Promise::Freshness,
                 checkers::check_listed_validity(&self.cluster, &self.ledger, operator),

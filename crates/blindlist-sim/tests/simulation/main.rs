@@ -1,6 +1,7 @@
 //! Whole deployments in the deterministic simulator. Every checker runs throughout every test.
 
 mod availability;
+mod backups;
 mod freshness;
 mod malicious;
 mod planted;

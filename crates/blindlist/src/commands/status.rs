@@ -169,6 +169,7 @@ fn describe_details(report: &StatusReport) -> Vec<String> {
         get_number("/directory/serial").map(|serial| format!("directory {serial}")),
         is_draining.then(|| "not in the directory".to_owned()),
         (!report.is_voter()).then(|| "does not vote yet".to_owned()),
+        (report.details["is_vouching"] == false).then(|| "does not vouch".to_owned()),
         get_number("/issue_time").map(|time| format!("list age {} s", now.saturating_sub(time))),
         get_number("/lane_backlog_bytes").filter(|&size| size > 0).map(|size| format!("lane backlog {size} bytes")),
         get_number("/delegation_not_after")

@@ -1,6 +1,7 @@
 //! Tests of the `blindlist` executable, with real processes, sockets and files.
 
 mod agent_memory;
+mod backups;
 mod bad_input;
 mod faults;
 mod feeds;

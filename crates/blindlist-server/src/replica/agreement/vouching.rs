@@ -4,6 +4,9 @@
 //! every receipt that its store has signed for a successor. No disk can prove that. A process therefore vouches only for
 //! versions whose successors no earlier process of its store can have signed.
 
+#[cfg(test)]
+mod model;
+
 use std::collections::BTreeMap;
 
 use blindlist_protocol::{STORE_COUNT, VersionId};

@@ -1,0 +1,294 @@
+//! Exhaustive exploration of the vouching rule over a sequence of versions, for the three stores of operator A.
+//!
+//! Any stores restart, each with any older disk. Operator B is malicious: it confirms whatever A confirms, and shows or
+//! hides any certificate. A standby may fence the first publisher, which never learns of it and keeps reporting. The
+//! model of the agreement shows that a number has one version, so there is one here.
+
+use std::collections::BTreeSet;
+
+use blindlist_protocol::{Operator, STORE_QUORUM};
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use super::*;
+use crate::replica::agreement::{Proposal, Report, View};
+
+const SAFETY: &str = "a process vouches for no version whose successor an earlier process of its store has signed";
+
+/// A weaker rule, which the model applies by falsifying the input of the production rule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Defect {
+    /// One peer's report counts for both.
+    OnePeerSuffices,
+    /// A store reports a version as current although it has staged a successor.
+    IgnoresStaged,
+    /// A store reports a version as current although it does not vouch itself.
+    PeerNeedNotVouch,
+    /// Votes from before a restart still form quorums.
+    NoIncarnations,
+    /// A publisher's word that a version is its newest suffices.
+    NewestSuffices,
+    /// A publisher's report counts for the manifests of other epochs.
+    AnyEpoch,
+    /// The version that a publisher has already proposed counts as new.
+    IgnoresProposal,
+}
+
+#[derive(Clone, Copy)]
+struct Vouching {
+    version_count: u64,
+    restart_count: u64,
+    /// The stores with an index below this may restart.
+    restarting_store_count: usize,
+    /// Whether stores hear the publishers.
+    has_publisher_reports: bool,
+    defect: Option<Defect>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Store {
+    /// A staged version is also a vote.
+    state: State,
+    rule: VouchingRule,
+    /// The process of each store, as this one knows it.
+    incarnations: [u64; STORE_COUNT],
+    /// The number that each peer has reported as current, or 0. It may be arbitrarily out of date.
+    peer_numbers: [u64; STORE_COUNT],
+    /// The highest number that any process of the store has signed.
+    signed: u64,
+    /// The highest number that an earlier process has signed.
+    forgotten: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct System {
+    stores: [Store; STORE_COUNT],
+    /// The epoch of each proposed version, from version 1.
+    epochs: Vec<u64>,
+    /// Each store's votes for the version after `chosen`. Any of them may still arrive.
+    votes: [BTreeSet<Report>; STORE_COUNT],
+    /// The highest number with a quorum of votes, which allows any store to sign it.
+    chosen: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Propose { epoch: u64 },
+    Vote { index: usize },
+    Sign { index: usize },
+    Save { index: usize },
+    Restart { index: usize, saved: u64 },
+    HearPeer { index: usize, peer: usize },
+    HearPublisher { index: usize, epoch: u64 },
+}
+
+fn create_id(number: u64) -> VersionId {
+    VersionId { number, ..VersionId::default() }
+}
+
+impl System {
+    fn get_certified_number(&self) -> u64 {
+        let mut numbers = self.stores.each_ref().map(|store| store.signed);
+        numbers.sort_unstable();
+        numbers[STORE_COUNT - STORE_QUORUM]
+    }
+
+    fn get_incarnations(&self) -> [u64; STORE_COUNT] {
+        std::array::from_fn(|index| self.stores[index].incarnations[index])
+    }
+
+    fn has_vote_quorum(&self) -> bool {
+        [[0, 1], [0, 2], [1, 2]].into_iter().any(|[first_index, second_index]| {
+            self.votes[first_index].iter().any(|&first| {
+                self.votes[second_index].iter().any(|&second| {
+                    let mut view = View::default();
+                    (view.stores[0][first_index], view.stores[0][second_index]) = (Some(first), Some(second));
+                    view.has_chosen(Operator::A, create_id(self.chosen + 1))
+                })
+            })
+        })
+    }
+}
+
+impl Vouching {
+    fn hear_peer(&self, system: &mut System, index: usize, peer: usize) {
+        // A report is sent in a session between the two present processes.
+        let incarnations = system.get_incarnations();
+        system.stores[peer].incarnations[index] = incarnations[index];
+        system.stores[index].incarnations[peer] = incarnations[peer];
+        let Store { mut state, mut rule, .. } = system.stores[peer].clone();
+        state.staged.take_if(|_| self.defect == Some(Defect::IgnoresStaged));
+        if self.defect == Some(Defect::PeerNeedNotVouch) {
+            rule.start_vouching(create_id(0));
+        }
+        system.stores[index].peer_numbers[peer] = if rule.is_current(&state, true) { state.saved } else { 0 };
+    }
+
+    fn hear_publisher(&self, system: &mut System, index: usize, epoch: u64) {
+        // The first publisher stops at its last proposal, and never learns whether that was saved.
+        let proposed = system.epochs.iter().filter(|&&other| other <= epoch).count() as u64;
+        let has_proposal = self.defect != Some(Defect::IgnoresProposal);
+        let store = &mut system.stores[index];
+        store.rule.record_publisher_report(epoch, proposed - 1, has_proposal);
+        match self.defect {
+            Some(Defect::AnyEpoch) => store.rule.record_publisher_report(3 - epoch, proposed - 1, has_proposal),
+            Some(Defect::NewestSuffices) if store.state.saved == proposed => {
+                store.rule.start_vouching(create_id(proposed));
+            }
+            _ => {}
+        }
+    }
+
+    /// Applies the rule at every store, and sends the votes.
+    fn advance_stores(&self, system: &mut System) {
+        let incarnations = system.get_incarnations();
+        for (store, votes) in system.stores.iter_mut().zip(&mut system.votes) {
+            let saved = create_id(store.state.saved);
+            store.rule.accept_new_version(saved, system.epochs[saved.number as usize - 1]);
+            let mut current: Vec<_> = store.peer_numbers.into_iter().map(create_id).collect();
+            if self.defect == Some(Defect::OnePeerSuffices) {
+                current = current.repeat(2);
+            }
+            store.rule.accept_peer_versions(saved, current.into_iter());
+            if store.rule.first_number.is_some() {
+                store.peer_numbers = Default::default();
+            }
+            if store.state.staged.is_some_and(|proposal| proposal.version.number == system.chosen + 1) {
+                // The store may hear of a peer's restart at any time.
+                let known = if self.defect == Some(Defect::NoIncarnations) {
+                    [[0; STORE_COUNT]; 2]
+                } else {
+                    [store.incarnations, incarnations]
+                };
+                let state = State { staged: store.state.staged, is_vote: true, ..State::default() };
+                votes.extend(known.map(|incarnations| Report { state, incarnations, ..Report::default() }));
+            }
+        }
+        if system.has_vote_quorum() {
+            (system.chosen, system.votes) = (system.chosen + 1, Default::default());
+        }
+    }
+}
+
+impl Model for Vouching {
+    type State = System;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<System> {
+        let mut store = Store { state: State { saved: 1, ..State::default() }, signed: 1, ..Store::default() };
+        store.rule.start_vouching(create_id(1));
+        vec![System {
+            stores: [(); STORE_COUNT].map(|()| store.clone()),
+            epochs: vec![1],
+            chosen: 1,
+            ..System::default()
+        }]
+    }
+
+    fn actions(&self, system: &System, actions: &mut Vec<Action>) {
+        let (proposed, certified) = (system.epochs.len() as u64, system.get_certified_number());
+        let last_epoch = if self.has_publisher_reports { 2 } else { 1 };
+        if proposed == certified && proposed < self.version_count {
+            actions.extend((system.epochs[proposed as usize - 1]..=last_epoch).map(|epoch| Action::Propose { epoch }));
+        }
+        let may_restart = system.get_incarnations().iter().sum::<u64>() < self.restart_count;
+        for (index, Store { state, rule, signed, .. }) in system.stores.iter().enumerate() {
+            actions.extend((state.staged.is_none() && state.saved < proposed).then_some(Action::Vote { index }));
+            let may_sign = state.staged.is_some() && (*signed..system.chosen).contains(&state.saved);
+            actions.extend(may_sign.then_some(Action::Sign { index }));
+            actions.extend((state.saved < certified).then_some(Action::Save { index }));
+            if may_restart && index < self.restarting_store_count {
+                actions.extend((1..=state.saved).map(|saved| Action::Restart { index, saved }));
+            }
+            if rule.first_number.is_none() {
+                let peers = (0..STORE_COUNT).filter(|&peer| peer != index);
+                actions.extend(peers.map(|peer| Action::HearPeer { index, peer }));
+                let epochs = (1..=last_epoch).filter(|_| self.has_publisher_reports);
+                actions.extend(epochs.map(|epoch| Action::HearPublisher { index, epoch }));
+            }
+        }
+    }
+
+    fn next_state(&self, previous: &System, action: Action) -> Option<System> {
+        let mut system = previous.clone();
+        match action {
+            Action::Propose { epoch } => system.epochs.push(epoch),
+            Action::Vote { index } => {
+                let state = &mut system.stores[index].state;
+                state.staged = Some(Proposal { epoch: 1, version: create_id(state.saved + 1) });
+            }
+            Action::Sign { index } => system.stores[index].signed = system.stores[index].state.saved + 1,
+            Action::Save { index } => {
+                let state = &mut system.stores[index].state;
+                (state.saved, state.staged) = (state.saved + 1, None);
+            }
+            Action::Restart { index, saved } => {
+                let (mut incarnations, signed) = (system.get_incarnations(), system.stores[index].signed);
+                incarnations[index] += 1;
+                let state = State { saved, ..State::default() };
+                system.stores[index] = Store { state, incarnations, signed, forgotten: signed, ..Store::default() };
+            }
+            Action::HearPeer { index, peer } => self.hear_peer(&mut system, index, peer),
+            Action::HearPublisher { index, epoch } => self.hear_publisher(&mut system, index, epoch),
+        }
+        self.advance_stores(&mut system);
+        (system != *previous).then_some(system)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(SAFETY, |_, system: &System| {
+                system.stores.iter().all(|store| (1..store.forgotten).all(|number| !store.rule.allows_number(number)))
+            }),
+            Property::sometimes("after all restarts every store vouches again", |model: &Self, system: &System| {
+                system.get_incarnations().iter().sum::<u64>() == model.restart_count
+                    && system.stores.iter().all(|store| store.rule.allows_number(model.version_count))
+                    && system.stores[0].forgotten > 1
+            }),
+        ]
+    }
+}
+
+const PEER_REPORTS: Vouching = Vouching {
+    version_count: 2,
+    restart_count: 3,
+    restarting_store_count: STORE_COUNT,
+    has_publisher_reports: false,
+    defect: None,
+};
+const PUBLISHER_REPORTS: Vouching = Vouching {
+    version_count: 3,
+    restart_count: 2,
+    restarting_store_count: 1,
+    has_publisher_reports: true,
+    defect: None,
+};
+
+fn check_model(model: Vouching) {
+    let checker = model.checker().threads(2).spawn_dfs().join();
+    println!("{} distinct states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn any_restarts_with_old_disks_renew_no_version() {
+    check_model(PEER_REPORTS);
+}
+
+#[test]
+fn fenced_publisher_and_replayed_certificates_renew_no_version() {
+    check_model(PUBLISHER_REPORTS);
+}
+
+#[test]
+fn each_weaker_rule_has_a_counterexample() {
+    use Defect::*;
+    let peer_models =
+        [OnePeerSuffices, IgnoresStaged, PeerNeedNotVouch, NoIncarnations].map(|defect| (PEER_REPORTS, defect));
+    let publisher_models = [NewestSuffices, AnyEpoch, IgnoresProposal].map(|defect| (PUBLISHER_REPORTS, defect));
+    for (model, defect) in peer_models.into_iter().chain(publisher_models) {
+        let checker = Vouching { defect: Some(defect), ..model }.checker();
+        let path = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join().discovery(SAFETY);
+        let path = path.unwrap_or_else(|| panic!("the model has no counterexample for {defect:?}"));
+        println!("{defect:?}: {:?}", path.into_actions());
+    }
+}
