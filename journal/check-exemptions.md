@@ -18,6 +18,7 @@ frontend needed no change, and the same wrapper sits behind the malicious operat
 | Failure of the new checker | Cause |
 |---|---|
 | Seeds 55 and 97: a 350-byte datagram beside a response | The product. A hello arrived before the client's first request within one batch, so its reply was already queued. The listener now drops it |
+| Seed 4207: two responses 250 ms apart at a 1 s tick | The product. A client's new session did not inherit the time of its old session's last response |
 | Seed 161: a response without a request | The checker bound a session to the forged address of a copied datagram |
 | Seeds 877 and 1095: a frontend stopped responding | The checker took a presented ticket for a held lease. The session held an offered lease, which another client's ticket may take |
 

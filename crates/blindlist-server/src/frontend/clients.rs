@@ -292,6 +292,15 @@ impl ClientSet {
         session.lease_index.take()
     }
 
+    /// Removes a session whose client has a new one. Both are one link, so the least time between responses carries over.
+    pub fn replace_session(&mut self, old_index: u32, new_index: u32) {
+        let next_reply_tick = self.get_session(old_index).map_or(0, |session| session.next_reply_tick);
+        self.remove_session(old_index);
+        if let Some(session) = self.get_session(new_index) {
+            session.next_reply_tick = session.next_reply_tick.max(next_reply_tick);
+        }
+    }
+
     /// Ends the session's lease and forgets it.
     pub fn remove_session(&mut self, session_index: u32) {
         self.release_lease(session_index);

@@ -142,7 +142,7 @@ impl Frontend {
     fn handle_request_header(&mut self, now: Now, id: SessionId, header: &RequestHeader) {
         // A client may return without its ticket. Its old session ends here, so that the link never has two responses.
         if let Some(predecessor) = self.listener.find_predecessor(id) {
-            self.clients.remove_session(predecessor.index);
+            self.clients.replace_session(predecessor.index, id.index);
             self.listener.close_session(predecessor);
         }
         let displaced_index = self.clients.handle_header(now, id.index, header);

@@ -3,12 +3,14 @@
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
+use blindlist_protocol::messages::client::Intent;
 use blindlist_protocol::{Operator, Profile, Role, Signed};
 use blindlist_runtime::Time;
 use blindlist_runtime::simulation::{Crash, HostId};
 use blindlist_server::Frontend;
 
 use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec, create_spec};
+use crate::scripted_client::{reconnect_scripted_client, start_scripted_client};
 use crate::{TICK, start_fleet, start_reference};
 
 /// Returns a cluster whose one client has another group to move to, and the index of its group's first frontend at A.
@@ -117,6 +119,26 @@ fn client_that_returns_from_a_full_group_gets_one_response_in_each_tick() {
         assert!(handshake_counts.iter().sum::<u64>() >= 4, "the client has left and returned: {handshake_counts:?}");
         assert!(cluster.get_client_status(0).is_connected);
         assert_constant(&responses, TICK, 19);
+    }
+}
+
+#[test]
+fn new_session_of_a_client_gets_no_response_within_half_a_tick_of_the_last() {
+    // When the new session's first response is due depends on the reply delay modulo the tick.
+    for tick_ms in [500, 600, 700, 800, 900, 1000] {
+        let mut cluster = Cluster::start(&create_spec(Profile::Fleet, tick_ms, 1, 1), 0);
+        let tick = Duration::from_millis(tick_ms.into());
+        let client = start_scripted_client(&mut cluster, [10, 1, 0, 0], 1, vec![Intent::Query]);
+        cluster.world.run_for(3 * SECOND);
+        let frontend = cluster.get_host(Operator::A, Role::Frontend, 0);
+        let responses = observe_responses(&mut cluster, frontend);
+        for _ in 0..10 {
+            reconnect_scripted_client(&mut cluster, client);
+            cluster.world.run_for(3 * SECOND);
+        }
+        let times: Vec<_> = responses.try_iter().map(|response| response.0).collect();
+        let min_gap = times.array_windows().map(|[previous, next]| *next - *previous).min();
+        assert!(min_gap >= Some(tick / 2 - Duration::from_millis(1)), "tick={tick:?} min_gap={min_gap:?}");
     }
 }
 

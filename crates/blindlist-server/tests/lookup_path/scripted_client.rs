@@ -47,6 +47,13 @@ pub fn start_scripted_client(
     host
 }
 
+/// Makes the client on `host` abandon its sessions for new handshakes.
+pub fn reconnect_scripted_client(cluster: &mut Cluster, host: HostId) {
+    cluster
+        .world
+        .with_node(host, |client: &mut ScriptedClient, _| client.links.iter_mut().for_each(ClientLink::reconnect));
+}
+
 impl Node for ScriptedClient {
     fn handle_datagram(&mut self, now: Now, _: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
         self.links[get_route(datagram).unwrap() as usize].handle_datagram(now, source, datagram);
