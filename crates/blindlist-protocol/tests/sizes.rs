@@ -74,6 +74,20 @@ fn fleet_client_uses_at_most_1_35_megabytes_per_hour() {
 }
 
 #[test]
+fn settings_without_an_age_limit_get_one_day() {
+    fn remove_age_limit<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T) -> T {
+        let mut table = toml::Table::try_from(value).unwrap();
+        table.remove("max_version_age_seconds").unwrap();
+        table.try_into().unwrap()
+    }
+    let spec = DeploymentSpec { max_version_age_seconds: 1, ..DeploymentSpec::new(Profile::Small, 2000).unwrap() };
+    let address = std::net::SocketAddr::from(([127, 0, 0, 1], 1));
+    let replication = spec.create_replication(vec![address], [[address; STORE_COUNT]; 2]);
+    assert_eq!(remove_age_limit(&spec).max_version_age_seconds, 86_400);
+    assert_eq!(remove_age_limit(&replication).max_version_age_seconds, 86_400);
+}
+
+#[test]
 fn reference_profile_has_32_shards_and_4096_slots_per_200_ms() {
     let DeploymentSpec { generation, settings, .. } = DeploymentSpec::new(Profile::Reference, 1_000_000).unwrap();
     assert_eq!(settings.get_worker_count(), 32);
