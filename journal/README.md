@@ -32,6 +32,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Prefilter encoding](prefilter-encoding.md)
 - [A prefilter that names the sub-table](prefilter-located.md)
 - [Feed import](feed-import.md)
+- [Where the state of the feeds lives](feed-state.md)
 - [URLs as Chromium reads them, and text that is not a URL](url-parsing.md)
 
 ## Links and the lookup path

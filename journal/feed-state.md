@@ -1,0 +1,54 @@
+# Where the state of the feeds lives
+
+## Problem
+
+The publisher replaced the list with the union of a directory. A feed that was cut to 60%, deleted or replaced by error text lost its
+entries with an INFO line. One HTML page stopped all feeds while health looked normal. Any change to a feed relisted a deleted false
+positive and undid a rollback. The fix needs state: which feed lists each entry, and what a person has decided. A standby on another
+host must have that state, and by default it shares nothing with its predecessor but the stores.
+
+## Options
+
+Only the last was built; the others failed on paper.
+
+| Option | Why not |
+|---|---|
+| Files in the publisher's data directory | A standby relists every false positive, and cannot tell which entries belong to a missing feed. |
+| The same, and a publisher without them only adds | Adding is what relists. One that neither adds nor removes is no failover. |
+| A shared directory, or replication between publishers | The first is not a default. The second needs the standby to run, and a running publisher fences the other. |
+| Feed bits in a record's 22 bytes of padding | Clients receive records. It also holds neither absent entries nor a second feed's threat type. |
+| Reserved records in the table | They count against `max_records`, and enter the prefilter and `export`. |
+| **A key-value map in each version's files** | Chosen. It is saved by the same certificate, so no crash separates it from the list. |
+
+The map must be bound to the manifest, or the other operator could serve a snapshot without it and make a standby relist. A new manifest
+field would have changed a format that clients verify and stores hold. Instead `delta`, which only stores interpret, starts with a marker
+and commits to the map with its other 24 bytes. A deployment without feeds or an allowlist writes the same bytes as before.
+
+The map has 4,096 immutable shards with cached digests, so a version rehashes only the shards that it changes and undoing one is free.
+
+## Rules that changed during the design
+
+- Treating every entry that predates the feeds as manual would pin a whole seed file, which is usually a copy of the feeds. Such entries
+  are unattributed instead: a feed adopts them, and nothing else drops them.
+- Making a rollback's removals permanent would blind the list to those URLs for ever. They last until the feeds agree.
+- "The highest count of the last day" alone accepts a cut feed after a day. The peak is frozen while the feed is shrunk.
+- A standby's old copy of a feed has a plausible size, yet relists and drops a day of changes. It is outdated until its
+  modification time reaches the published one. The check ends once the process has seen a current file, so restoring a backup still works.
+- A feed can list the parent of an allowlisted URL later. That entry is held, or the allowlist would not outrank the feed.
+
+## Numbers
+
+Dev profile, on 32 shared vCPUs at a load average above 50. [feeds.md](../docs/feeds.md#storage) has the times at 16 million entries.
+
+Six stores and a publisher, profile `fleet`, `max_records` 4 million, feeds of 3,990,000 and 1,000 domains, one run:
+
+| Step | Result |
+|---|---|
+| First import, until saved | 305 s for a delta file of 291 MB, of which 152 MB is the map |
+| 400 additions and 400 removals | 1.2 s after parsing; 57 KB |
+| `allow`; `feeds which`; `feeds status` | 0.3 s; 0.03 s; 1.4 s |
+| A standby with an empty disk, until it answers with the allowlist | 56 s |
+| Peak memory of a store; of the publisher | 2.0 GB; 3.7 GB |
+
+The cost is that a feed's entry crosses the fixed-rate lanes twice, once in the table and once in the map. Keying the map by an entry's
+position in the same delta, and omitting a listing that equals the record, would remove most of that. Neither was tried.
