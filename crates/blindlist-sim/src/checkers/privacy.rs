@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::net::SocketAddr;
+use std::net::IpAddr;
 
 use blindlist_dpf::{KeyView, Prg, evaluate_key, get_key_size};
 use blindlist_protocol::messages::client::SlotHeader;
@@ -69,8 +69,8 @@ impl Agreement {
     }
 }
 
-/// A client's address and a slot header.
-type SlotName = (SocketAddr, Vec<u8>);
+/// A client's IP address and a slot header. Its NAT may change the port between the copies of one request.
+type SlotName = (IpAddr, Vec<u8>);
 
 pub(crate) struct PrivacyChecker {
     format: SlotFormat,
@@ -100,8 +100,8 @@ impl PrivacyChecker {
         let (visible, keys) = frame.body.split_at(if is_slot { size_of::<SlotHeader>() } else { frame.body.len() });
         self.trace.add_event(time, (frame.operator, frame.client_address, frame.kind, visible, keys.len()));
         if is_slot {
-            let copies =
-                &mut self.slots.entry((frame.client_address, visible.to_vec())).or_default()[frame.operator.index()];
+            let copies = &mut self.slots.entry((frame.client_address.ip(), visible.to_vec())).or_default()
+                [frame.operator.index()];
             // Both frontends of a group receive the same keys.
             if !copies.iter().any(|copy| copy == keys) {
                 copies.push(keys.to_vec());
