@@ -204,7 +204,6 @@ impl Cluster {
     }
 
     /// Returns the status of the worker on `host`, unless it is down or answers with random bytes.
-    /// Returns the status of the worker on `host`, if it is running.
     pub fn get_worker_status(&self, host: HostId) -> Option<WorkerReport> {
         let Process::Worker(worker) = self.world.get_node(host)? else { return None };
         Some(worker.get_status(self.world.read_clock(host)))

@@ -6,6 +6,7 @@
 mod adversary;
 mod checkers;
 mod cluster;
+mod collisions;
 mod faults;
 mod observer;
 mod parameters;

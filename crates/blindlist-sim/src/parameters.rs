@@ -1,7 +1,8 @@
 //! Deployments that are cheap to simulate: the smallest table, long ticks and a short freshness bound.
 
-use blindlist_protocol::{DeploymentSpec, Generation, OperatorSettings};
+use blindlist_protocol::{DeploymentSpec, Generation, OperatorSettings, SlotKind};
 use blindlist_runtime::Random;
+use blindlist_runtime::simulation::draw_bool;
 
 use crate::PlantedBug;
 
@@ -14,6 +15,8 @@ pub struct Parameters {
     pub client_count: usize,
     /// The share of each client's slots that its checks need. At 0 the clients are idle.
     pub load: f64,
+    /// The probability that an update has records that do not fit the table, so that the publisher reseeds it.
+    pub reseed_probability: f64,
     /// Whether both operators decrypt their client links, which the key tests and the attacks need.
     pub is_intercepted: bool,
     /// A bug to plant, so that a test can show that a checker finds it.
@@ -67,12 +70,12 @@ impl Default for Parameters {
             retention_seconds: 7 * 24 * 3600,
             max_version_age_seconds: 24 * 3600,
         };
-        Self { spec, client_count: 2, load: 0.2, is_intercepted: false, planted_bug: None }
+        Self { spec, client_count: 2, load: 0.2, reseed_probability: 0.0, is_intercepted: false, planted_bug: None }
     }
 }
 
 impl Parameters {
-    /// Varies the coding, the frontend groups, the tick, the prefilter, the datagram size and the standby publisher.
+    /// Varies the slots, the coding or pool, the frontend groups, the tick, the prefilter, the datagram size and the standby publisher.
     pub(crate) fn draw(random: &mut dyn Random) -> Self {
         let mut parameters = Self { client_count: choose(random, &[1, 2, 2]), ..Self::default() };
         match random.next_below(8) {
@@ -95,6 +98,18 @@ impl Parameters {
             5 | 6 => settings.groups_per_cell = 2,
             _ => {}
         }
+        // Pools go with located slots, as in profile `fleet`, more often than with paired ones.
+        if draw_bool(random, if generation.get_slot_kind() == SlotKind::Located { 0.7 } else { 0.2 }) {
+            settings.row_ranges = choose(random, &[1, 1, 1, 2]);
+            generation.max_records = generation.max_records.max(if settings.row_ranges > 1 { 12_000 } else { 0 });
+            let (worker_count, spare_count) = choose(random, &[(1, 0), (2, 1), (3, 1), (3, 2), (4, 1), (5, 2), (7, 2)]);
+            // An answer spans several small datagrams. They make refills slow to simulate, so few seeds have them.
+            if random.next_below(6) == 0 {
+                settings.datagram_size = choose(random, &[1200, 1472]);
+            }
+            parameters.use_pool(worker_count, spare_count);
+        }
+        parameters.reseed_probability = choose(random, &[0.0, 0.0, 0.0, 0.15]);
         parameters.spec.publisher_count = choose(random, &[1, 2, 2]);
         parameters
     }
@@ -105,6 +120,14 @@ impl Parameters {
         (generation.suite, generation.frontends_per_client) = (Generation::LOCATED_SUITE, 2);
         generation.prefilter_bits = Some(45);
         settings.groups_per_cell = 1;
+    }
+
+    /// Switches to a pool of `worker_count` whole-table workers, of which `spare_count` may fail.
+    pub fn use_pool(&mut self, worker_count: usize, spare_count: usize) {
+        let settings = &mut self.spec.settings;
+        (settings.pool_workers, settings.data_shards, settings.parity_shards) = (worker_count, 1, spare_count);
+        // The table is four slices of the default coding.
+        settings.worker_lane_bytes *= 4;
     }
 
     /// Switches to a tick of several batches, one frontend per client and a prefilter.

@@ -3,17 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindlist_protocol::Role;
-use blindlist_runtime::simulation::{HostId, draw_duration};
+use blindlist_protocol::{Role, SlotFormat, SlotKind};
+use blindlist_runtime::simulation::{HostId, draw_bool, draw_duration};
 use blindlist_runtime::{Random, Time};
 use blindlist_server::{Publication, PublicationId};
 use blindlist_table::{Change, Record, ThreatType};
 use blindlist_url::hash_expression;
 
-use crate::Cluster;
 use crate::checkers::{Ledger, List};
+use crate::collisions::CollisionFinder;
 use crate::parameters::choose;
 use crate::process::Process;
+use crate::{Cluster, Parameters};
 
 pub(crate) const SITE_COUNT: u64 = 8;
 /// Every update lists this expression. As in each of its records, the detail is the index of the update.
@@ -35,6 +36,8 @@ fn find_update_index(list: &List) -> Option<usize> {
 pub(crate) struct Publications {
     random: Box<dyn Random>,
     updates: Vec<Publication>,
+    format: SlotFormat,
+    reseed_probability: f64,
     /// The index of the update that each publisher process has accepted and not finished.
     pending: BTreeMap<HostId, (PublicationId, usize)>,
     start_counts: BTreeMap<HostId, u64>,
@@ -47,10 +50,12 @@ pub(crate) struct Publications {
 
 impl Publications {
     /// The first version is requested from the start.
-    pub fn new(random: Box<dyn Random>) -> Self {
+    pub fn new(parameters: &Parameters, random: Box<dyn Random>) -> Self {
         Self {
             random,
             updates: Vec::new(),
+            format: parameters.spec.generation.get_slot_format().expect("the generation is valid"),
+            reseed_probability: parameters.reseed_probability,
             pending: BTreeMap::new(),
             start_counts: BTreeMap::new(),
             interval: None,
@@ -127,12 +132,32 @@ impl Publications {
             self.requested = None;
         }
         if let Some(extra_record_count) = self.requested.filter(|_| !self.pending.contains_key(&host)) {
-            let update = self.draw_update(extra_record_count);
+            let mut update = self.draw_update(extra_record_count);
+            if let Some(version) = ledger.get_version(ledger.get_newest_number()) {
+                self.add_collisions(&mut update, version.manifest().seed.0);
+            }
             tracing::info!("submitting update {} to host {host}", self.updates.len());
             self.pending.insert(host, (publisher.submit_publication(update.clone()), self.updates.len()));
             self.updates.push(update);
         }
         Ok(())
+    }
+
+    /// Adds the records that a nearly empty table with `seed` needs to use both sub-tables, or to be reseeded.
+    fn add_collisions(&mut self, update: &mut Publication, seed: [u8; 32]) {
+        let (random, mut hashes) = (&mut *self.random, Vec::new());
+        let finder = CollisionFinder { geometry: self.format.geometry, seed };
+        if self.format.kind == SlotKind::Located {
+            for expression in (0..3).map(|_| choose(random, &list_expressions())).collect::<Vec<_>>() {
+                let has_same_prefix = draw_bool(random, 0.5);
+                hashes.extend(finder.find_row_collisions(random, hash_expression(&expression), has_same_prefix));
+            }
+        }
+        if draw_bool(random, self.reseed_probability) {
+            hashes.extend(finder.find_overflowing_hashes(random));
+        }
+        let create_record = |hash| Record::new(hash, ThreatType::Other, "").expect("the detail is empty");
+        update.changes.extend(hashes.into_iter().map(create_record).map(Change::Upsert));
     }
 
     /// Changes about half of the expressions, so that a mix of two versions is a wrong answer.

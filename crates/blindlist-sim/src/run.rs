@@ -46,11 +46,14 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
     let mut parameters = Parameters::draw(&mut random);
     parameters.is_intercepted = schedule == Schedule::Malicious || (has_idle_run && random.next_below(2) == 0);
     tracing::info!("{schedule:?} schedule with {parameters:?}");
+    let slot_kind = parameters.spec.generation.get_slot_kind();
+    let cell_kind = if parameters.spec.settings.get_assignment().is_pool() { "pool" } else { "coded cell" };
     let run_seed = random.next_u64();
     let run = |parameters| run_schedule(run_seed, parameters, schedule);
     let simulation = if has_idle_run { compare_with_idle_run(parameters, run) } else { run(parameters) }?;
     let mut statistics = simulation.statistics().clone();
     statistics.add_count(&format!("seeds {schedule:?}"), 1);
+    statistics.add_count(&format!("seeds with {slot_kind:?} slots and a {cell_kind}"), 1);
     statistics.add_count("seeds compared with idle clients", has_idle_run.into());
     Ok(statistics)
 }

@@ -40,6 +40,10 @@ impl Ledger {
         Some(&self.versions.get(number.checked_sub(1)? as usize)?.1)
     }
 
+    pub fn count_reseeds(&self) -> u64 {
+        self.versions.windows(2).filter(|pair| pair[0].0.manifest().seed != pair[1].0.manifest().seed).count() as u64
+    }
+
     pub fn get_save_time(&self, number: u64) -> Option<Time> {
         self.save_times.get(number.checked_sub(1)? as usize).copied()
     }

@@ -19,8 +19,8 @@ const MAX_CLOCK_STEP_SECONDS: i64 = 3 * 24 * 3600;
 /// A family of fault schedules.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Schedule {
-    /// At most `m` workers per partition, one frontend per group and one store per operator are impaired at a time,
-    /// beside the publisher. No check may be refused.
+    /// At most `m` workers per partition or pool, one frontend per group and one store per operator are impaired at a
+    /// time, beside the publisher. No check may be refused.
     Tolerated,
     /// Any fault on any host, also on whole roles and operators.
     Unrestricted,
@@ -93,10 +93,16 @@ impl Scheduler {
             let is_frontend = cluster.get_node_id(host).is_some_and(|node| node.role == Role::Frontend);
             let has_fault =
                 simulation.injector.iter_host_faults(host).any(|fault| !matches!(fault, HostFault::ClockStep(_)));
+            let is_partitioned = simulation.injector.iter_active().any(|(_, fault)| match fault {
+                Fault::Partition(first, second) | Fault::OneWayPartition(first, second) => {
+                    first.contains(&host) || second.contains(&host)
+                }
+                _ => false,
+            });
             if has_fault
                 || !cluster.is_serving(host)
                 || simulation.injector.is_damaged(host)
-                || (is_frontend && !are_clients_connected)
+                || (is_frontend && (is_partitioned || !are_clients_connected))
             {
                 self.impaired_times.insert(host, cluster.get_time());
             }
@@ -147,7 +153,7 @@ impl Scheduler {
         let (set_size, spare_count) = match role {
             Role::Publisher => (usize::MAX, usize::MAX),
             Role::Store => (usize::MAX, 1),
-            Role::Worker => (spec.settings.data_shards + spec.settings.parity_shards, spec.settings.parity_shards),
+            Role::Worker => (spec.settings.get_assignment().get_set_size(), spec.settings.parity_shards),
             Role::Frontend => {
                 (spec.generation.frontends_per_client.into(), usize::from(spec.generation.frontends_per_client) - 1)
             }
@@ -160,7 +166,21 @@ impl Scheduler {
             self.impaired_times.get(peer).is_some_and(|&time| cluster.get_time() < time + SETTLING_TIME)
         };
         let impaired_count = peers.into_iter().filter(|peer| *peer == host || is_impaired(peer)).count();
-        (impaired_count <= spare_count).then(|| Fault::Hosts(vec![host], self.draw_host_fault()))
+        if impaired_count > spare_count {
+            return None;
+        }
+        if role != Role::Frontend || self.random.next_below(3) != 0 {
+            return Some(Fault::Hosts(vec![host], self.draw_host_fault()));
+        }
+        let mut workers = cluster.find_servers(|peer| (peer.party, peer.role) == (node.party, Role::Worker));
+        if self.random.next_below(2) == 0 {
+            workers.retain(|_| self.random.next_below(2) == 0);
+        }
+        Some(match self.random.next_below(3) {
+            0 => Fault::Partition(vec![host], workers),
+            1 => Fault::OneWayPartition(vec![host], workers),
+            _ => Fault::OneWayPartition(workers, vec![host]),
+        })
     }
 
     /// Returns one host, one role of one operator, one role, one party, or a random subset.

@@ -52,7 +52,7 @@ impl Simulation {
         Self {
             injector: Injector::new(&mut cluster, random.fork()),
             workload: Workload::new(random.fork()),
-            publications: Publications::new(random.fork()),
+            publications: Publications::new(cluster.parameters(), random.fork()),
             ledger: Ledger::default(),
             traffic: TrafficChecker::new(&cluster),
             privacy: PrivacyChecker::new(cluster.generation().get_slot_format().expect("the generation is valid")),
@@ -247,6 +247,7 @@ impl Simulation {
             ("dummy slots with tested keys", dummy_count),
             ("frames rewritten by an operator", rewritten_frame_count),
             ("saved versions", number),
+            ("reseeds", self.ledger.count_reseeds()),
             ("simulated seconds", (self.cluster.get_time() - Time(0)).as_secs()),
         ] {
             self.statistics.add_count(name, count);
