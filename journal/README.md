@@ -44,6 +44,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Clients keep their own schedule, and frontends place them](schedules.md)
 - [Admission without agreement between frontends](admission.md)
 - [A group that responds but does not serve](failing-groups.md)
+- [A slot that survives the network](located-slots.md)
+- [The pool of whole-table workers](worker-pool.md)
 - [A fleet client's bytes](client-bytes.md)
 - [The client's CPU time and memory](client-cpu.md)
 - [Keeping demand away from the sending thread](client-queue.md)

@@ -219,6 +219,7 @@ impl ClientNode {
                 .map(|(operator, serial)| (operator, (ObjectName::Directory(serial), Directory::MAX_SIZE)))
                 .unzip(),
         };
+        let target = target.or_else(|| self.versions.select_filter_update());
         if std::mem::replace(&mut self.directory_source, source) != source {
             self.fetcher.set_target(None);
         }

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use blindlist_protocol::messages::ObjectName;
 use blindlist_protocol::messages::client::{ListedVersion, ResponseStatus};
-use blindlist_protocol::{CertifiedManifest, MAX_LIVE_VERSIONS, Operator, SavedVersion, Trust, VersionId, decode};
+use blindlist_protocol::{
+    CertifiedManifest, IssuedVersion, MAX_LIVE_VERSIONS, Operator, SavedVersion, Trust, VersionId, decode_prefix,
+};
 use blindlist_runtime::{Now, Time};
 
 use crate::VerifiedFilterFile;
@@ -30,7 +32,7 @@ pub(crate) struct VersionTracker {
     /// While `common` is empty, the newest number that one operator serves. The other will serve it after its outage.
     prefetch_number: Option<u64>,
     /// A manifest that was fetched as `prefetch_number`. It moves to `manifests` once both operators serve it.
-    prefetched: Option<Arc<SavedVersion>>,
+    prefetched: Option<IssuedVersion>,
     current: Option<Arc<SavedVersion>>,
     /// When `current` last changed.
     switch_time: Time,
@@ -123,8 +125,8 @@ impl VersionTracker {
     /// Moves to the newest version that both operators serve, or to the prefilter's while they serve that.
     pub fn choose_version(&mut self, now: Time, links: &[OperatorLink; 2]) {
         self.update_common(now, links);
-        if let Some(version) = self.prefetched.take_if(|version| is_served(&self.listings, version.id(), now)) {
-            self.manifests.insert(version.id().number, version);
+        if self.prefetched.clone().is_some_and(|version| self.insert_if_served(&version, now).is_some()) {
+            self.prefetched = None;
         }
         self.advance_filter(now);
         let kept_numbers = [self.get_filter_number(), Some(self.get_current_number())];
@@ -181,35 +183,55 @@ impl VersionTracker {
         let prefetched_number = self.prefetched.as_ref().map(|version| version.id().number);
         let select_manifest = |number: Option<u64>| {
             let missing = number.filter(|number| !self.manifests.contains_key(number))?;
-            Some((ObjectName::CertifiedManifest(missing), CertifiedManifest::MAX_SIZE))
+            Some((ObjectName::Manifest(missing), CertifiedManifest::MAX_SIZE))
         };
         select_manifest(newest.filter(|_| !is_on_filter))
+            .or_else(|| successor.and_then(|_| self.select_filter_update()))
             .or_else(|| select_manifest(successor))
-            .or_else(|| Some((ObjectName::FilterDelta(successor?), self.get_lane_delta_size()?)))
             // The manifest is at hand when the prefilter's version retires before a static file arrives.
             .or_else(|| select_manifest(newest))
             .or_else(|| select_manifest(self.prefetch_number.filter(|&number| Some(number) != prefetched_number)))
     }
 
-    /// Keeps a downloaded object, or returns `None` if it is not the named one.
+    /// Returns the prefilter's next update and its largest size, unless the lanes are known not to carry it.
+    ///
+    /// A client with nothing else to fetch asks for it before it exists, and so gets the first part with the listing.
+    pub fn select_filter_update(&self) -> Option<(ObjectName, usize)> {
+        let number = self.get_filter_number()?.checked_add(1)?;
+        let is_next = self.find_filter_successor().is_none_or(|successor| successor == number);
+        let is_in_lane = !self.manifests.contains_key(&number) || self.get_lane_delta_size().is_some();
+        let is_fetched = self
+            .early_files
+            .iter()
+            .any(|file| file.get_version_number() == number && file.can_follow(self.get_filter_id()));
+        let max_size = CertifiedManifest::MAX_SIZE + self.trust.generation().get_max_lane_delta_size() as usize;
+        (is_next && is_in_lane && !is_fetched).then_some((ObjectName::FilterUpdate(number), max_size))
+    }
+
+    /// Keeps a downloaded object, or returns `None` if it is not the named one or not of a served version.
     pub fn accept_object(&mut self, now: Now, name: ObjectName, bytes: &[u8]) -> Option<()> {
-        match name {
-            ObjectName::CertifiedManifest(number) => {
-                let saved = decode::<CertifiedManifest>(bytes).ok()?.verify(&self.trust, now.unix_seconds).ok()?;
-                let saved = (saved.id().number == number).then(|| Arc::new(saved))?;
-                if self.prefetch_number == Some(number) {
-                    self.prefetched = Some(saved);
-                } else {
-                    is_served(&self.listings, saved.id(), now.time).then(|| self.manifests.insert(number, saved))?;
-                }
-            }
-            ObjectName::FilterDelta(number) => {
-                let file = VerifiedFilterFile::from_delta(Arc::clone(self.manifests.get(&number)?), bytes).ok()?;
-                self.add_filter_files(std::iter::once(file));
-            }
-            _ => return None,
+        let (ObjectName::Manifest(number) | ObjectName::FilterUpdate(number)) = name else { return None };
+        let (signed, delta) = decode_prefix(bytes).ok()?;
+        let issued = IssuedVersion::verify(&signed, &self.trust, now.unix_seconds).ok()?;
+        if issued.id().number != number {
+            return None;
+        }
+        if name == ObjectName::Manifest(number) && self.prefetch_number == Some(number) {
+            self.prefetched = Some(issued);
+            return Some(());
+        }
+        let saved = self.insert_if_served(&issued, now.time)?;
+        let max_size = self.trust.generation().get_max_lane_delta_size();
+        if name == ObjectName::FilterUpdate(number) && saved.manifest().filter?.delta_size <= max_size {
+            self.add_filter_files(std::iter::once(VerifiedFilterFile::from_delta(saved, delta).ok()?));
         }
         Some(())
+    }
+
+    fn insert_if_served(&mut self, issued: &IssuedVersion, now: Time) -> Option<Arc<SavedVersion>> {
+        let saved = Arc::new(issued.confirm(|operator, id| self.listings[operator.index()].is_served(id, now))?);
+        self.manifests.insert(saved.id().number, Arc::clone(&saved));
+        Some(saved)
     }
 
     /// Returns whether the lane cannot bring the prefilter up to date, or not before its version retires.

@@ -30,6 +30,6 @@ pub use slot_format::{SlotFormat, SlotKind};
 pub use topology::{Cell, Directory, DirectoryGroup, FrontendAddresses, OperatorSettings, Topology};
 pub use trust::{Roots, Trust, TrustAnchors, TrustError};
 pub use version::{
-    Certificate, CertifiedManifest, Delegated, FilterDigests, FilterFile, FilterFileKind, MAX_LIVE_VERSIONS, Manifest,
-    Receipt, STORE_COUNT, STORE_QUORUM, SavedVersion, VersionId, VersionKey,
+    Certificate, CertifiedManifest, Delegated, FilterDigests, FilterFile, FilterFileKind, IssuedVersion,
+    MAX_LIVE_VERSIONS, Manifest, Receipt, STORE_COUNT, STORE_QUORUM, SavedVersion, VersionId, VersionKey,
 };

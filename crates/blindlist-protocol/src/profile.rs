@@ -144,7 +144,7 @@ impl DeploymentSpec {
             },
             frontends_per_client: 2,
             // The most that keeps a client within 1.35 MB an hour.
-            client_lane_bytes: if is_fleet { 200 } else { 2000 },
+            client_lane_bytes: if is_fleet { 224 } else { 2000 },
             prefilter_bits: is_fleet.then_some(DEFAULT_PREFILTER_BITS),
             freshness_ms: 600_000,
             publish_interval_ms: 300_000,

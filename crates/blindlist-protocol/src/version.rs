@@ -187,7 +187,32 @@ impl CertifiedManifest {
     }
 }
 
-/// A version that both operators have confirmed. Only [`CertifiedManifest::verify`] constructs it.
+/// A version that the publisher has signed. It may never be saved.
+#[derive(Clone, Debug)]
+pub struct IssuedVersion(SavedVersion);
+
+impl IssuedVersion {
+    /// Checks the publisher's signature, with a delegation that is valid at `unix_seconds`.
+    pub fn verify(signed: &Delegated<Manifest>, trust: &Trust, unix_seconds: u64) -> Result<Self, TrustError> {
+        let manifest = signed.verify_manifest(trust, unix_seconds)?;
+        Ok(Self(SavedVersion { id: manifest.compute_id(), manifest: manifest.clone() }))
+    }
+
+    /// Returns the name of the version.
+    pub fn id(&self) -> VersionId {
+        self.0.id
+    }
+
+    /// Returns the version if each operator lists it, digest included, on an authenticated link.
+    ///
+    /// That proves as much as a certificate: a correct operator lists a version only after it has verified one.
+    pub fn confirm(&self, is_listed_by: impl Fn(Operator, VersionId) -> bool) -> Option<SavedVersion> {
+        Operator::BOTH.into_iter().all(|operator| is_listed_by(operator, self.id())).then(|| self.0.clone())
+    }
+}
+
+/// A version that both operators have confirmed. Only [`CertifiedManifest::verify`] and [`IssuedVersion::confirm`]
+/// construct it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SavedVersion {
     id: VersionId,

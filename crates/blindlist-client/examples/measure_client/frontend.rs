@@ -52,6 +52,7 @@ impl MockService {
                 listener: Listener::new(identity, trust.get_prologue(), Box::new(OsRandom), 0, limits),
                 schedule: Schedule::new(read_clock().time + phase, interval),
                 layout: ClientLayout::new(trust.generation())?,
+                max_delta_size: trust.generation().get_max_lane_delta_size(),
                 versions: Arc::clone(&versions),
                 requests: Vec::new(),
             };
@@ -110,6 +111,7 @@ struct MockFrontend {
     listener: Listener,
     schedule: Schedule,
     layout: ClientLayout,
+    max_delta_size: u64,
     versions: Versions,
     requests: Vec<Request>,
 }
@@ -139,8 +141,12 @@ impl MockFrontend {
                 layout.fragments.write_share(writer, header, 0, Some(&share));
             }
             request.lane.write_chunks(writer, |name| match decode(name).ok()? {
-                ObjectName::CertifiedManifest(number) => Some(Object::new(Arc::new(encode(&find_version(number)?.0)))),
-                ObjectName::FilterDelta(number) => Some(Object::new(find_version(number)?.1.clone())),
+                ObjectName::Manifest(number) => Some(Object::new(Arc::new(encode(&find_version(number)?.0.manifest)))),
+                ObjectName::FilterUpdate(number) => {
+                    let (certified, delta) = find_version(number)?;
+                    let delta = if delta.len() as u64 <= self.max_delta_size { &delta[..] } else { &[] };
+                    Some(Object::new(Arc::new([&encode(&certified.manifest), delta].concat())))
+                }
                 _ => None,
             });
         });

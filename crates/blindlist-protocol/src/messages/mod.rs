@@ -74,6 +74,12 @@ pub enum ObjectName {
         /// A saved or staged version.
         target: VersionId,
     },
+    /// The encoded, signed manifest of the saved version with this number.
+    ///
+    /// Clients fetch no certificates: those differ between nodes, so that one lane would have to carry the whole object.
+    Manifest(u64),
+    /// [`Self::Manifest`], followed by the prefilter delta that leads to the version if that fits a client's lanes.
+    FilterUpdate(u64),
 }
 
 impl ObjectName {

@@ -9,7 +9,7 @@ use blindlist_protocol::messages::control::{FreshnessGrant, VersionValidity};
 use blindlist_protocol::messages::{Fetcher, ObjectName};
 use blindlist_protocol::{
     CertifiedManifest, Digest, MAX_LIVE_VERSIONS, Manifest, OperatorSettings, STORE_COUNT, STORE_QUORUM, Trust,
-    VersionId, VersionKey, decode,
+    VersionId, VersionKey, decode, encode,
 };
 use blindlist_runtime::{Now, Time};
 
@@ -25,9 +25,10 @@ struct KnownVersion {
     expiries: [Time; STORE_COUNT],
     /// When the most recent grant of any store was requested.
     grant_time: Time,
-    certified_manifest: Option<Object>,
+    signed_manifest: Option<Object>,
     manifest: Option<Manifest>,
-    filter_delta: Option<Object>,
+    /// The signed manifest and the prefilter delta, or the manifest alone if the delta is too large for the lanes.
+    filter_update: Option<Object>,
     decodable_since: Option<Time>,
     is_rolled_out: bool,
 }
@@ -73,9 +74,9 @@ impl VersionSet {
                 id: validity.version,
                 expiries: Default::default(),
                 grant_time: request_time,
-                certified_manifest: None,
+                signed_manifest: None,
                 manifest: None,
-                filter_delta: None,
+                filter_update: None,
                 decodable_since: None,
                 is_rolled_out: false,
             });
@@ -116,7 +117,7 @@ impl VersionSet {
         let newest_number = self.known.keys().next_back().map(|version| version.number);
         for version in self.known.values_mut().filter(|version| !version.is_rolled_out) {
             let coverage = workers.get_coverage(version.id.get_key());
-            if coverage != Coverage::Insufficient && version.certified_manifest.is_some() {
+            if coverage != Coverage::Insufficient && version.signed_manifest.is_some() {
                 let waited = now.time - *version.decodable_since.get_or_insert(now.time);
                 // With frequent versions, the workers would retire each one before its timeout.
                 let has_successor = Some(version.id.number) < newest_number;
@@ -169,8 +170,8 @@ impl VersionSet {
 
     pub fn find_object(&self, name: ObjectName) -> Option<Object> {
         match name {
-            ObjectName::CertifiedManifest(number) => self.find_version(number)?.certified_manifest.clone(),
-            ObjectName::FilterDelta(number) => self.find_version(number)?.filter_delta.clone(),
+            ObjectName::Manifest(number) => self.find_version(number)?.signed_manifest.clone(),
+            ObjectName::FilterUpdate(number) => self.find_version(number)?.filter_update.clone(),
             _ => None,
         }
     }
@@ -183,12 +184,12 @@ impl VersionSet {
     fn select_object(&self, now: Time) -> Option<(ObjectName, usize)> {
         let iter_vouched = || self.known.values().rev().filter(|version| version.has_grant(now));
         // Stores keep no manifest of a version that a restore has lost, so the latest grant decides the order.
-        let incomplete = iter_vouched().filter(|version| version.certified_manifest.is_none());
+        let incomplete = iter_vouched().filter(|version| version.signed_manifest.is_none());
         if let Some(version) = incomplete.max_by_key(|version| (version.grant_time, version.id)) {
             return Some((ObjectName::CertifiedManifest(version.id.number), CertifiedManifest::MAX_SIZE));
         }
         let max_size = self.trust.generation().get_max_lane_delta_size();
-        iter_vouched().filter(|version| version.filter_delta.is_none()).find_map(|version| {
+        iter_vouched().filter(|version| version.filter_update.is_none()).find_map(|version| {
             let size = version.manifest.as_ref()?.filter?.delta_size;
             (size <= max_size).then_some((ObjectName::FilterDelta(version.id.number), size as usize))
         })
@@ -198,16 +199,22 @@ impl VersionSet {
     fn accept_object(&mut self, now: Now, name: ObjectName, bytes: Vec<u8>) -> Option<()> {
         match name {
             ObjectName::CertifiedManifest(number) => {
-                let saved = decode::<CertifiedManifest>(&bytes).ok()?.verify(&self.trust, now.unix_seconds).ok()?;
+                let certified = decode::<CertifiedManifest>(&bytes).ok()?;
+                let saved = certified.verify(&self.trust, now.unix_seconds).ok()?;
                 let version = self.known.get_mut(&saved.id()).filter(|version| version.id.number == number)?;
                 version.manifest = Some(saved.manifest().clone());
-                version.certified_manifest = Some(Object::new(Arc::new(bytes)));
+                version.signed_manifest = Some(Object::new(Arc::new(encode(&certified.manifest))));
+                let max_size = self.trust.generation().get_max_lane_delta_size();
+                if saved.manifest().filter.is_some_and(|filter| filter.delta_size > max_size) {
+                    version.filter_update = version.signed_manifest.clone();
+                }
             }
             ObjectName::FilterDelta(number) => {
                 let id = self.find_version(number)?.id;
                 let version = self.known.get_mut(&id)?;
                 version.manifest.as_ref()?.filter.filter(|filter| filter.delta == Digest::compute(&bytes))?;
-                version.filter_delta = Some(Object::new(Arc::new(bytes)));
+                let update = [version.signed_manifest.as_ref()?.get_bytes(), &bytes].concat();
+                version.filter_update = Some(Object::new(Arc::new(update)));
             }
             _ => return None,
         }

@@ -108,6 +108,6 @@ fn encode_object(list: &List, specs: &[SliceSpec], name: ObjectName) -> Option<V
             Some(encode(&patches))
         }
         ObjectName::FilterDelta(number) => list.get_filter_delta(number).map(<[u8]>::to_vec),
-        ObjectName::CertifiedManifest(_) | ObjectName::Directory(_) => None,
+        _ => None,
     }
 }

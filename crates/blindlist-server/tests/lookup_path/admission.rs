@@ -22,7 +22,10 @@ fn clients_fill_every_lease_and_a_further_one_is_refused_unnoticed() {
         cluster.run_checks(1, SECOND);
         let results = cluster.collect_results(SECOND);
         assert_eq!((results.answer_count, results.refusals), (16, vec![Refusal::ServiceFull; 2]), "seed {seed}");
-        assert_eq!(count_failed_slots(&cluster), failed_before, "seed {seed}");
+        // The refused client learns the version from its refusals, and loses the slots that it then sends.
+        let refused_slots = cluster.get_client_status(8).slots;
+        assert_eq!(refused_slots.on_time, 0, "seed {seed}");
+        assert_eq!(count_failed_slots(&cluster) - refused_slots.lost, failed_before, "seed {seed}");
         cluster.world.crash_host(cluster.clients[0].0, Crash::Kill);
         cluster.world.run_for(18 * SECOND);
         assert!(cluster.get_client_status(8).is_connected, "seed {seed}");

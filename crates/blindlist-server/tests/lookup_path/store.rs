@@ -100,7 +100,7 @@ impl History {
                     versions.iter().map(|version| encode_slice_patch(version.diff.as_ref().unwrap(), &spec()));
                 encode(&patches.collect::<Vec<_>>())
             }
-            ObjectName::Directory(_) => return None,
+            _ => return None,
         })
     }
 }

@@ -78,12 +78,13 @@ impl Fleet {
 #[test]
 fn update_of_any_size_reaches_clients_within_five_minutes() {
     let mut fleet = Fleet::start(400_000, 20);
-    // 600 additions are about the most that the lane carries.
-    for (change_count, uses_lane) in [(300, true), (600, true), (10_000, false), (300_000, false)] {
+    // In this sparse table, 500 additions have the 2.3 KB of 300 in a full one, and 900 are about the most for the lanes.
+    for (change_count, uses_lane) in [(500, true), (900, true), (10_000, false), (300_000, false)] {
         fleet.publish_additions(change_count);
         let seconds = (1..=300).find(|_| fleet.run_one_second());
         println!("{change_count} changes: {seconds:?} s, static download of {} bytes", fleet.download_size);
         assert!(seconds.is_some(), "change_count={change_count} took over 300 s");
+        assert!(change_count > 500 || seconds <= Some(125), "a delta of 2.3 KB took {seconds:?} s");
         assert_eq!(fleet.download_size == 0, uses_lane, "change_count={change_count}");
     }
 }
@@ -93,7 +94,7 @@ fn prefilter_stays_usable_when_versions_outpace_the_lane() {
     let mut fleet = Fleet::start(10_000, 21);
     let interval_seconds = fleet.cluster.deployment.trust.generation.get_unverified().min_version_interval_ms / 1000;
     for _ in 0..6 {
-        fleet.publish_additions(600);
+        fleet.publish_additions(900);
         (0..interval_seconds).for_each(|_| _ = fleet.run_one_second());
     }
     assert!((0..300).any(|_| fleet.run_one_second()));
@@ -101,8 +102,10 @@ fn prefilter_stays_usable_when_versions_outpace_the_lane() {
 
 #[test]
 fn failed_snapshot_reload_keeps_a_prefilter_of_any_age() {
-    let mut cluster = start_fleet(1, 22);
-    cluster.publish_version();
+    let mut fleet = Fleet::start(10_000, 22);
+    // Too large for the lanes, which would replace the prefilter.
+    fleet.publish_additions(2000);
+    let mut cluster = fleet.cluster;
     let version = cluster.history.borrow().versions[1].certified.clone();
     let truncated_snapshot = FilterFile { kind: FilterFileKind::Snapshot, version, payload: &[] }.encode();
     for suspend_time in [SECOND, 601 * SECOND] {
@@ -116,10 +119,9 @@ fn failed_snapshot_reload_keeps_a_prefilter_of_any_age() {
         cluster.submit_check(0, 5);
         assert_eq!(cluster.collect_results(Duration::ZERO).suspected_count, 1, "suspend_time={suspend_time:?}");
     }
-    // A client that does not ask for a file looks for one every 10 s.
-    assert!(!cluster.get_client_status(0).needs_filter_file);
+    assert!(cluster.get_client_status(0).needs_filter_file);
     cluster.install_snapshot(0);
-    cluster.world.run_for(10 * SECOND);
+    cluster.world.run_for(2 * SECOND);
     assert_eq!(cluster.get_client_status(0).filter_version, Some(2));
 }
 

@@ -7,10 +7,7 @@ use blindlist_link::{FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, FrameWriter, LaneSend
 use blindlist_protocol::messages::client::{ListedVersion, ResponseStatus, SlotHeader};
 use blindlist_protocol::messages::fragments::FragmentHeader;
 use blindlist_protocol::messages::{Message, ObjectName};
-use blindlist_protocol::{
-    ByteArray, CertifiedManifest, Delegated, MAX_LIVE_VERSIONS, Manifest, NodeSecret, Receipt, VersionId, decode,
-    encode,
-};
+use blindlist_protocol::{ByteArray, Delegated, MAX_LIVE_VERSIONS, Manifest, NodeSecret, VersionId, decode, encode};
 use blindlist_runtime::Random;
 use blindlist_table::RECORD_SIZE;
 use zerocopy::FromBytes;
@@ -110,7 +107,7 @@ impl Attacker {
     pub fn write_forged_chunks(&mut self, attack: Option<Attack>, session: SessionId, writer: &mut FrameWriter<'_>) {
         if let Some(lane) = self.lanes.get_mut(&session).filter(|_| attack == Some(Attack::ForgeManifest)) {
             lane.write_chunks(writer, |name| match decode(name).ok()? {
-                ObjectName::CertifiedManifest(number) => {
+                ObjectName::Manifest(number) | ObjectName::FilterUpdate(number) => {
                     Some(Object::new(Arc::new(encode(&forge_manifest(number, &self.secret)))))
                 }
                 _ => None,
@@ -176,8 +173,8 @@ impl Attacker {
     }
 }
 
-/// Returns the manifest of an empty list, with the manifest and all receipts signed by `secret`.
-fn forge_manifest(number: u64, secret: &NodeSecret) -> CertifiedManifest {
+/// Returns the manifest of an empty list, signed by `secret`.
+fn forge_manifest(number: u64, secret: &NodeSecret) -> Delegated<Manifest> {
     let zero = ByteArray::default();
     let manifest = Manifest {
         generation: zero,
@@ -191,7 +188,5 @@ fn forge_manifest(number: u64, secret: &NodeSecret) -> CertifiedManifest {
         delta: zero,
         filter: None,
     };
-    let receipt = Delegated::sign(Receipt { version: manifest.compute_id(), incarnation: 1 }, secret);
-    let certificate = [(); 2].map(|()| [(); 2].map(|()| receipt.clone()));
-    CertifiedManifest { manifest: Delegated::sign(manifest, secret), certificate }
+    Delegated::sign(manifest, secret)
 }
