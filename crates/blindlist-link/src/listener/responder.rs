@@ -16,8 +16,8 @@ use crate::handshake::{Ephemeral, Handshake, Payload, Prologue, Response};
 
 /// About a sixth of one core.
 const INLINE_HANDSHAKES_PER_SECOND: u32 = 2000;
-/// A batch gets one thread for each this many jobs, which take about 60 ms.
-const JOBS_PER_THREAD: usize = 1000;
+/// A batch gets one thread for each this many jobs, about 20 ms of work, so that it ends before the next is submitted.
+const JOBS_PER_THREAD: usize = 250;
 const MAX_THREAD_COUNT: usize = 8;
 
 /// What the result of a handshake is for.
