@@ -25,7 +25,7 @@ groups:
         for: 3m
         labels: {severity: warning}
         annotations:
-          summary: One more slow or dead worker makes the cell refuse slots.
+          summary: After one more slow or dead worker the cell cannot answer its full load.
       - alert: BlindlistSlotsRefused
         expr: >-
           rate(blindlist_refused_slots_total[5m])
@@ -51,7 +51,7 @@ groups:
         expr: increase(blindlist_inconsistent_slots_total[10m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: A worker returned wrong data, with too few spare shards to name it.
+          summary: A worker returned wrong data, with too few spare workers to name it.
       - alert: BlindlistFreshnessLeaseLow
         expr: blindlist_freshness_lease_remaining_seconds < 420
         for: 1m

@@ -7,7 +7,7 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use blindlist_protocol::{NodeConfig, NodeSecret};
+use blindlist_protocol::{NodeConfig, NodeSecret, WorkerLayout};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -227,4 +227,19 @@ fn save_toml(
 ) -> Result<(), ClusterError> {
     let text = Zeroizing::new(toml::to_string_pretty(value).map_err(|error| report_invalid_file(path, error))?);
     write(path, text.as_bytes(), mode).map_err(wrap_file_error("write", path))
+}
+
+/// Makes `data_shards` and `pool_workers` among the `fields` of a `settings` table select the kind of cell.
+pub fn override_worker_layout(layout: WorkerLayout, fields: &toml::Table) -> WorkerLayout {
+    let get_count = |name| usize::try_from(fields.get(name)?.as_integer()?).ok();
+    let parity_shards = get_count("parity_shards").or(layout.parity_shards);
+    match (get_count("pool_workers"), get_count("data_shards")) {
+        (None, None) => WorkerLayout { parity_shards, ..layout },
+        (Some(0) | None, data_shards) => WorkerLayout {
+            pool_workers: None,
+            data_shards: data_shards.or(layout.data_shards).or(Some(1)),
+            parity_shards,
+        },
+        (pool_workers, _) => WorkerLayout { pool_workers, data_shards: None, parity_shards },
+    }
 }

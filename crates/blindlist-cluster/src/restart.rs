@@ -92,7 +92,7 @@ impl RestartChecker {
 
     fn check_worker(&self, node: NodeId, stopping: &BTreeSet<NodeId>) -> Option<String> {
         let (settings, index) = (&self.spec.settings, node.index as usize);
-        let (worker_count, shard_count) = (settings.get_worker_count(), settings.data_shards + settings.parity_shards);
+        let (worker_count, shard_count) = (settings.get_worker_count(), settings.get_assignment().get_set_size());
         let cell = (index / worker_count, settings.get_frontend_count(&self.spec.generation));
         let frontends = || self.iter_remaining((node, Role::Frontend), cell, stopping).map(|(_, view)| view);
         if frontends().all(NodeView::is_drained) {
@@ -110,9 +110,9 @@ impl RestartChecker {
                 view.health.version >= Some(served_version) && !unusable.contains(&(index % worker_count))
             })
             .count();
-        let data_shards = settings.data_shards;
-        (count < data_shards).then(|| {
-            format!("{node} would leave {count} usable workers in its partition; data_shards is {data_shards}")
+        let required_count = settings.get_assignment().get_required_count();
+        (count < required_count).then(|| {
+            format!("{node} would leave {count} usable workers in its partition or pool, which needs {required_count}")
         })
     }
 

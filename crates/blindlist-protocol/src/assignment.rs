@@ -93,6 +93,11 @@ impl WorkerAssignment {
         if self.is_pool() { 1.0 } else { self.get_copy_count() }
     }
 
+    /// Returns the bytes that one worker holds, in units of the table.
+    pub fn get_table_share(self) -> f64 {
+        self.get_copy_count() / self.get_worker_count() as f64
+    }
+
     /// Returns the bytes that all workers of a cell hold, in units of the table.
     pub fn get_copy_count(self) -> f64 {
         self.get_set_size() as f64 / if self.is_pool() { 1.0 } else { self.get_required_count() as f64 }

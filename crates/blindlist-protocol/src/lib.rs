@@ -24,7 +24,7 @@ pub use encoding::{ByteArray, DecodeError, Digest, decode, decode_prefix, encode
 pub use generation::{CLIENT_DATAGRAM_SIZE, Generation};
 pub use keys::{Delegation, NodeSecret, PublicKey, SecretKey};
 pub use node_id::{NodeId, Operator, Party, Role};
-pub use profile::{DEFAULT_PREFILTER_BITS, DeploymentSpec, Profile};
+pub use profile::{DEFAULT_PREFILTER_BITS, DeploymentSpec, Profile, WorkerLayout, add_spare_leases};
 pub use signed::{Signable, Signed};
 pub use slot_format::{SlotFormat, SlotKind};
 pub use topology::{Cell, Directory, DirectoryGroup, FrontendAddresses, OperatorSettings, Topology};

@@ -12,6 +12,20 @@ use crate::{ConfigError, Generation, OperatorSettings, Replication, STORE_COUNT}
 /// The width of a prefilter's prefixes unless the spec sets another.
 pub const DEFAULT_PREFILTER_BITS: u8 = 45;
 
+/// The workers that a pool has besides its spare ones, unless its size is given.
+const DEFAULT_REQUIRED_POOL_WORKERS: usize = 2;
+
+/// The workers of a cell. A value that is `None` is the profile's.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WorkerLayout {
+    /// Selects a pool of this many whole-table workers.
+    pub pool_workers: Option<usize>,
+    /// Selects an erasure-coded cell with this `k`, unless `pool_workers` is set.
+    pub data_shards: Option<usize>,
+    /// The spare workers of the pool, or `m`.
+    pub parity_shards: Option<usize>,
+}
+
 /// A named set of parameters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -21,7 +35,7 @@ pub enum Profile {
     Small,
     /// A 200 ms tick of 4,096 slots over 32 shards per operator.
     Reference,
-    /// A 30 s tick with one located slot per client, and a prefilter.
+    /// A 30 s tick with one located slot per client, a prefilter, and a pool of whole-table workers.
     Fleet,
 }
 
@@ -50,15 +64,16 @@ impl Profile {
         }
     }
 
-    /// Returns the operator settings for `client_count` clients, without the workers' lane.
+    /// Returns the operator settings for `client_count` clients, without the workers and their lane.
     fn create_settings(self, request_interval_ms: u32, client_count: u32) -> OperatorSettings {
-        let (data_shards, parity_shards, reply_delay_ms, reply_timeout_ms) = match self {
-            Self::Small => (2, 1, 150, 700),
-            Self::Reference => (13, 3, 100, 250),
-            Self::Fleet => (8, 2, 2400, 2400),
+        let (reply_delay_ms, reply_timeout_ms) = match self {
+            Self::Small => (150, 700),
+            Self::Reference => (100, 250),
+            Self::Fleet => (2400, 2400),
         };
         let (group_count, leases_per_group) = match self {
-            Self::Small | Self::Fleet => (1, client_count),
+            Self::Small => (1, client_count),
+            Self::Fleet => (1, add_spare_leases(client_count)),
             Self::Reference => {
                 let group_count = find_divisor(client_count, 4, |_| true);
                 (group_count, client_count / group_count)
@@ -66,8 +81,8 @@ impl Profile {
         };
         OperatorSettings {
             pool_workers: 0,
-            data_shards,
-            parity_shards,
+            data_shards: 1,
+            parity_shards: 0,
             row_ranges: 1,
             groups_per_cell: group_count as usize,
             leases_per_group,
@@ -160,23 +175,51 @@ impl DeploymentSpec {
             retention_seconds: 7 * 24 * 3600,
             max_version_age_seconds: get_default_max_version_age_seconds(),
         };
+        spec.set_worker_layout(profile, WorkerLayout::default()).map(|()| spec)
+    }
+
+    /// Sets the workers of a cell, sizes the lanes for them, and checks every value.
+    pub fn set_worker_layout(&mut self, profile: Profile, layout: WorkerLayout) -> Result<(), ConfigError> {
+        let settings = &mut self.settings;
+        if layout.pool_workers.is_some() || (profile == Profile::Fleet && layout.data_shards.is_none()) {
+            settings.parity_shards = layout.parity_shards.unwrap_or(usize::from(layout.pool_workers != Some(1)));
+            settings.pool_workers =
+                layout.pool_workers.unwrap_or(settings.parity_shards.saturating_add(DEFAULT_REQUIRED_POOL_WORKERS));
+            // A key joins a worker's scan at the start of any partition, so more partitions shorten its wait.
+            (settings.data_shards, settings.row_ranges) = (1, self.generation.validate()?.leaf_count().min(2) as usize);
+        } else {
+            let (data_shards, parity_shards) = match profile {
+                Profile::Small => (2, 1),
+                Profile::Reference => (13, 3),
+                Profile::Fleet => (8, 2),
+            };
+            (settings.pool_workers, settings.row_ranges) = (0, 1);
+            settings.data_shards = layout.data_shards.unwrap_or(data_shards);
+            settings.parity_shards = layout.parity_shards.unwrap_or(parity_shards);
+        }
+        self.size_lanes(profile);
+        self.validate()
+    }
+
+    fn size_lanes(&mut self, profile: Profile) {
         match profile {
-            Profile::Small => spec.set_recovery_targets(30, 120),
+            Profile::Small => self.set_recovery_targets(30, 120),
             Profile::Reference | Profile::Fleet => {
-                spec.set_recovery_targets(120, 900);
+                // A lane's rate is paid all the time, and a pool covers for a worker that refills a long list.
+                let pool_seconds = (self.generation.max_records * 900 / 16_000_000).clamp(10, 900);
+                self.set_recovery_targets(if self.settings.pool_workers > 0 { pool_seconds } else { 120 }, 900);
                 // 1 MB/s carries 10,000 changes of the largest size in under 3 s, also for a short list.
-                spec.replication_lane_bytes =
-                    spec.replication_lane_bytes.max(1000 * spec.replication_interval_ms as usize);
+                self.replication_lane_bytes =
+                    self.replication_lane_bytes.max(1000 * self.replication_interval_ms as usize);
             }
         }
-        spec.validate().map(|()| spec)
     }
 
     /// Sizes the lanes so that an empty worker and an empty store recover in the given times at `max_records`.
     pub fn set_recovery_targets(&mut self, worker_seconds: u64, store_seconds: u64) {
         let table_bytes = self.generation.max_records.saturating_mul(RECORD_SIZE as u64);
-        // A slice is 1/k of a sub-table; empty cells, Merkle nodes and rounded columns add about an eighth.
-        let slice_bytes = table_bytes / (2 * self.settings.row_ranges * self.settings.data_shards) as u64 / 8 * 9;
+        // Empty cells, Merkle nodes and rounded columns add about an eighth.
+        let slice_bytes = (table_bytes as f64 * self.settings.get_assignment().get_table_share() * 1.125) as u64;
         self.settings.worker_lane_bytes =
             compute_lane_bytes(slice_bytes, worker_seconds, self.settings.control_interval_ms);
         self.replication_lane_bytes = compute_lane_bytes(table_bytes, store_seconds, self.replication_interval_ms);
@@ -206,6 +249,14 @@ impl DeploymentSpec {
         check_range("publisher_count", self.publisher_count, 1..=4)?;
         self.settings.validate(&self.generation)
     }
+}
+
+/// Returns the leases that admit `client_count` clients.
+///
+/// A client that restarts keeps its old lease for four ticks, and the members of a nearly full group offer the same
+/// leases to different clients.
+pub fn add_spare_leases(client_count: u32) -> u32 {
+    client_count.saturating_add(client_count / 50 + 2)
 }
 
 /// Returns the largest divisor of `value` up to `limit` that `is_suitable` accepts, or 1.

@@ -67,12 +67,6 @@ impl OperatorSettings {
         self.groups_per_cell * usize::from(generation.frontends_per_client)
     }
 
-    /// Sets `k`, and scales the workers' lane with the slice size so that the recovery time stays the same.
-    pub fn set_data_shards(&mut self, data_shards: usize) {
-        self.worker_lane_bytes = self.worker_lane_bytes * self.data_shards / data_shards.max(1);
-        self.data_shards = data_shards;
-    }
-
     /// Returns `batch_interval_ms` as a duration.
     pub fn batch_interval(&self) -> Duration {
         Duration::from_millis(self.batch_interval_ms.into())

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use blindlist_protocol::{ConfigError, OperatorSettings, Trust, WorkerAssignment};
+use blindlist_protocol::{ConfigError, OperatorSettings, WorkerAssignment};
 use blindlist_runtime::{Disk, Executor, Random};
 use blindlist_scan::{Coding, SliceSpec};
+use blindlist_table::Geometry;
 
 /// A role's access to the outside, other than its sockets.
 pub struct Resources {
@@ -30,9 +31,9 @@ pub enum StartError {
 }
 
 /// Returns how an operator's cells cut the table into slices. Those of a pool have whole rows and no parity.
-pub fn create_coding(trust: &Trust, settings: &OperatorSettings) -> Result<Coding, ConfigError> {
+pub fn create_coding(geometry: Geometry, settings: &OperatorSettings) -> Result<Coding, ConfigError> {
     let parity_shard_count = if settings.get_assignment().is_pool() { 0 } else { settings.parity_shards };
-    Coding::new(trust.geometry(), settings.data_shards, parity_shard_count, settings.row_ranges)
+    Coding::new(geometry, settings.data_shards, parity_shard_count, settings.row_ranges)
         .map_err(ConfigError::from_cause)
 }
 

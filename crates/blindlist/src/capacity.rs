@@ -1,59 +1,30 @@
-//! The CPU cost of a slot, and whether a machine can hold a configuration's deadline.
+//! This machine's scan rate, and whether it can hold a configuration's deadline.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use blindlist_protocol::{DeploymentSpec, Generation, OperatorSettings};
 use blindlist_scan::{Backend, BenchmarkOptions, BenchmarkReport, run_benchmark};
-use blindlist_table::{ROW_SIZE, SUBTABLE_COUNT};
 
-/// CPU seconds per slot on a client link with one slot per request; `docs/scaling.md` has the measurement.
-const FRONTEND_SECONDS_PER_SLOT: f64 = 50e-6;
-/// CPU seconds per slot on each end of a link between a frontend and a worker.
-const LINK_SECONDS_PER_SLOT: f64 = 1.6e-6;
+use crate::cost_model::{PASS_SHARE_OF_TIMEOUT, get_cell_slot_rate, get_link_cpus, get_scanned_bytes};
+
 /// Large enough that each thread's part of a slice outweighs the cost of starting a scan.
 const PLAN_RECORDS_PER_THREAD: u64 = 250_000;
-const PLAN_BATCH_SIZE: usize = 2048;
+/// The batch of a worker of an erasure-coded cell, which gets every key.
+const CODED_BATCH_SIZE: usize = 2048;
+/// A larger batch takes longer to measure and is no faster.
+const MAX_POOL_BATCH_SIZE: usize = 8192;
 /// Takes about 0.2 s. A smaller table understates the rate, because the set-up of a scan weighs more.
 const QUICK_RECORD_COUNT: u64 = 125_000;
 const QUICK_BATCH_SIZE: usize = 512;
-
-/// The CPU seconds of one operator for one slot.
-#[derive(Clone, Copy)]
-pub struct SlotCost {
-    /// The scans of all workers of a cell, parity included.
-    pub scan: f64,
-    /// All frontends of a group.
-    pub frontend: f64,
-    /// The workers' ends of their links.
-    pub worker_links: f64,
-}
-
-impl SlotCost {
-    /// `scan_rate` is the result of [`measure_scan_rate`].
-    pub fn new(spec: &DeploymentSpec, scan_rate: f64) -> Result<Self> {
-        let member_count = f64::from(spec.generation.frontends_per_client);
-        let links = get_link_seconds_per_slot(spec);
-        Ok(Self {
-            scan: get_scanned_bytes(&spec.generation, &spec.settings)? / scan_rate,
-            frontend: member_count * FRONTEND_SECONDS_PER_SLOT + links,
-            worker_links: links,
-        })
-    }
-
-    pub fn get_total(&self) -> f64 {
-        self.scan + self.frontend + self.worker_links
-    }
-}
 
 /// Refuses a loopback cluster whose links between frontends and workers alone need over twice `cpu_count` CPUs.
 ///
 /// These links run at their full rate whatever the load and the list, so such a cluster never becomes ready.
 pub fn check_link_cpus(spec: &DeploymentSpec, cpu_count: usize) -> Result<()> {
-    let batch_size = get_batch_size(&spec.generation, &spec.settings);
-    let slots_per_second = (spec.cell_count * batch_size) as f64 * 1000.0 / f64::from(spec.settings.batch_interval_ms);
+    let slots_per_second = spec.cell_count as f64 * get_cell_slot_rate(&spec.generation, &spec.settings);
     // Two operators, and two ends of each link.
-    let required = 4.0 * slots_per_second * get_link_seconds_per_slot(spec);
+    let required = 4.0 * spec.cell_count as f64 * get_link_cpus(spec)?;
     ensure!(
         required <= 2.0 * cpu_count as f64,
         "{slots_per_second:.0} slots/s over {} workers per cell need about {:.0} CPUs for both operators' links, \
@@ -64,20 +35,9 @@ pub fn check_link_cpus(spec: &DeploymentSpec, cpu_count: usize) -> Result<()> {
     Ok(())
 }
 
-/// Returns the CPU seconds for one slot on one end of all links between a group and the workers of its cell.
-fn get_link_seconds_per_slot(spec: &DeploymentSpec) -> f64 {
-    f64::from(spec.generation.frontends_per_client) * spec.settings.get_worker_count() as f64 * LINK_SECONDS_PER_SLOT
-}
-
 /// Returns the slots in a full batch of one cell.
 fn get_batch_size(generation: &Generation, settings: &OperatorSettings) -> usize {
     settings.groups_per_cell * settings.get_leases_per_batch(generation) * usize::from(generation.slots_per_request)
-}
-
-/// Returns the row bytes that a cell scans for one slot, parity included.
-fn get_scanned_bytes(generation: &Generation, settings: &OperatorSettings) -> Result<f64> {
-    let table_bytes = f64::from(generation.validate()?.row_count()) * (SUBTABLE_COUNT * ROW_SIZE) as f64;
-    Ok(table_bytes * (settings.data_shards + settings.parity_shards) as f64 / settings.data_shards as f64)
 }
 
 fn run_slice_benchmark(
@@ -86,17 +46,29 @@ fn run_slice_benchmark(
     (record_count, batch_size, thread_count): (u64, usize, usize),
     min_duration: Duration,
 ) -> Result<BenchmarkReport> {
-    let options =
-        BenchmarkOptions { data_shard_count: settings.data_shards, min_duration, ..BenchmarkOptions::default() };
+    let options = BenchmarkOptions { data_shard_count: settings.data_shards, min_duration, ..Default::default() };
     Ok(run_benchmark(record_count, batch_size, thread_count, backend, options)?)
 }
 
 /// Returns table bytes times slots per second on one of `thread_count` busy threads, with the slices of `spec`.
+///
+/// The batch of a pool is what a machine with `thread_count` CPUs collects during one pass over the full table.
 pub fn measure_scan_rate(spec: &DeploymentSpec, backend: Backend, thread_count: usize) -> Result<f64> {
-    let record_count = spec.generation.max_records.min(PLAN_RECORDS_PER_THREAD * thread_count as u64);
-    let size = (record_count, PLAN_BATCH_SIZE, thread_count);
-    let report = run_slice_benchmark(&spec.settings, backend, size, Duration::from_secs(3))?;
-    Ok(report.slots_per_second * report.table_bytes as f64 / thread_count as f64)
+    let DeploymentSpec { generation, settings, .. } = spec;
+    let record_count = generation.max_records.min(PLAN_RECORDS_PER_THREAD * thread_count as u64);
+    let measure_machine_rate = |batch_size, min_duration| -> Result<f64> {
+        let report = run_slice_benchmark(settings, backend, (record_count, batch_size, thread_count), min_duration)?;
+        Ok(report.slots_per_second * report.table_bytes as f64)
+    };
+    let batch_size = if settings.get_assignment().is_pool() {
+        let slots_per_second =
+            measure_machine_rate(QUICK_BATCH_SIZE, Duration::ZERO)? / get_scanned_bytes(generation, settings)?;
+        let pass_seconds = PASS_SHARE_OF_TIMEOUT * settings.reply_timeout().as_secs_f64();
+        ((slots_per_second * pass_seconds) as usize).clamp(1, MAX_POOL_BATCH_SIZE)
+    } else {
+        CODED_BATCH_SIZE
+    };
+    Ok(measure_machine_rate(batch_size, Duration::from_secs(3))? / thread_count as f64)
 }
 
 /// Returns a description of the shortfall if `cpu_count` CPUs cannot scan the full batches of `worker_count` workers.
@@ -125,11 +97,14 @@ pub fn find_scan_shortfall(
     ))
 }
 
-/// Logs an error if one worker with `cpu_count` CPUs is too slow in each of three measurements, seconds apart.
+/// Logs the shortfall if one worker with `cpu_count` CPUs is too slow in each of three measurements, seconds apart.
 pub fn report_scan_shortfall(generation: &Generation, settings: &OperatorSettings, backend: Backend, cpu_count: usize) {
     for remaining_count in (0..3).rev() {
         match find_scan_shortfall(generation, settings, backend, 1, cpu_count) {
             Ok(None) => return,
+            Ok(Some(shortfall)) if remaining_count == 0 && settings.get_assignment().is_pool() => {
+                tracing::warn!("unless other workers of the pool are faster, {shortfall}");
+            }
             Ok(Some(shortfall)) if remaining_count == 0 => tracing::error!("{shortfall}"),
             // Other processes that start at the same time disturb the measurement.
             Ok(Some(_)) => std::thread::sleep(Duration::from_secs(2)),
@@ -182,5 +157,13 @@ mod tests {
         let message = describe_shortfall(&generation, &settings, 5e-3, 1, 2).unwrap();
         assert!(message.contains("512 slots takes 40 ms on 2 CPUs") && message.contains("needs 4 CPUs"), "{message}");
         assert_eq!(describe_shortfall(&generation, &settings, 5e-3, 1, 4), None);
+    }
+
+    #[test]
+    fn pool_scans_the_table_once_for_a_slot_whatever_its_spare_workers() {
+        let DeploymentSpec { generation, mut settings, .. } = DeploymentSpec::new(Profile::Fleet, 1_000_000).unwrap();
+        let pool_bytes = get_scanned_bytes(&generation, &settings).unwrap();
+        (settings.pool_workers, settings.data_shards, settings.parity_shards) = (0, 8, 2);
+        assert_eq!(get_scanned_bytes(&generation, &settings).unwrap(), 1.25 * pool_bytes);
     }
 }

@@ -22,9 +22,8 @@ pub fn check_memory(spec: &DeploymentSpec) -> Result<()> {
         let text = std::fs::read_to_string("/proc/meminfo").ok()?;
         Some(text.strip_prefix("MemTotal:")?.split_whitespace().next()?.parse::<f64>().ok()? * 1024.0)
     };
-    let settings = &spec.settings;
-    let coding_factor = (settings.data_shards + settings.parity_shards) as f64 / settings.data_shards as f64;
-    let copy_count = (2 * STORE_COUNT + 1) as f64 + 2.0 * spec.cell_count as f64 * coding_factor;
+    let cell_copy_count = spec.settings.get_assignment().get_copy_count();
+    let copy_count = (2 * STORE_COUNT + 1) as f64 + 2.0 * spec.cell_count as f64 * cell_copy_count;
     let max_records = spec.generation.max_records;
     let required = copy_count * max_records as f64 * RECORD_SIZE as f64;
     if let Some(total) = read_total().filter(|&total| required > total) {

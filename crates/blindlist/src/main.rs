@@ -3,6 +3,7 @@
 mod agent;
 mod capacity;
 mod commands;
+mod cost_model;
 mod import;
 mod machine;
 mod output;

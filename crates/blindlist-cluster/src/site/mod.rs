@@ -12,13 +12,13 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
-use blindlist_protocol::{DeploymentSpec, NodeId, OperatorSettings, Party, Trust, TrustAnchors};
+use blindlist_protocol::{DeploymentSpec, NodeId, OperatorSettings, Party, Profile, Trust, TrustAnchors, WorkerLayout};
 use serde::{Deserialize, Serialize};
 
 pub use self::addresses::SitePlan;
 pub use self::node_keys::KeyMode;
 pub use self::root::RootKey;
-use crate::config::{PublisherSection, WorkerSection, read_toml, report_invalid_file};
+use crate::config::{PublisherSection, WorkerSection, override_worker_layout, read_toml, report_invalid_file};
 use crate::{ClusterError, Host};
 
 /// The contents of `site.toml`, the only file of a site that a person edits.
@@ -81,7 +81,7 @@ impl Site {
         if spec.generation != *trust.generation() {
             return Err(report_invalid_file(&self.get_public_file("spec"), "its generation is not that of trust.toml"));
         }
-        spec.settings = self.replace_fields::<OperatorSettings>(&spec.settings, &file.settings)?;
+        spec.settings = self.replace_fields(&get_default_settings(&spec, &file.settings)?, &file.settings)?;
         spec.validate()?;
         SitePlan::new(file, spec, anchors).map_err(|error| report_invalid_file(&self.get_site_file(), error))
     }
@@ -145,4 +145,14 @@ impl Site {
     fn get_file(&self, stem: &str) -> PathBuf {
         self.directory.join(format!("{stem}.toml"))
     }
+}
+
+/// Returns the settings of `spec`, or those of an erasure-coded cell if `fields` asks for one in place of a pool.
+fn get_default_settings(spec: &DeploymentSpec, fields: &toml::Table) -> Result<OperatorSettings, ClusterError> {
+    let mut spec = spec.clone();
+    let layout = override_worker_layout(WorkerLayout::default(), fields);
+    if spec.settings.get_assignment().is_pool() && layout.data_shards.is_some() {
+        spec.set_worker_layout(Profile::Fleet, layout)?;
+    }
+    Ok(spec.settings)
 }

@@ -83,7 +83,7 @@ impl Worker {
         let generation = trust.generation();
         let settings = &config.get_topology()?.settings;
         let (_, worker_index) = config.get_cell()?;
-        let coding = create_coding(&trust, settings)?;
+        let coding = create_coding(trust.geometry(), settings)?;
         let control_shape = ControlShapes::new(settings)?.worker_to_store;
         let layout = BatchLayout::new(generation, settings, coding.slice_answer_size())?;
         let file = SliceFile::new(resources.disk, &config.trust, settings, worker_index);

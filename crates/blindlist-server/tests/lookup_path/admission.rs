@@ -83,7 +83,9 @@ fn frontend_handles_one_request_header_in_each_datagram() {
 
 #[test]
 fn one_public_address_leaves_half_of_the_leases_to_others() {
-    let mut cluster = Cluster::start(&create_spec(Profile::Fleet, 30_000, 1200, 1), 15);
+    let mut spec = create_spec(Profile::Fleet, 30_000, 1200, 1);
+    spec.settings.leases_per_group = 1200;
+    let mut cluster = Cluster::start(&spec, 15);
     let mut add_sessions = |address, session_count| {
         let host = start_scripted_client(&mut cluster, address, session_count, vec![Intent::Join]);
         cluster.world.run_for(4 * SECOND);
@@ -114,4 +116,18 @@ fn full_groups_with_a_long_tick_keep_their_slots_on_time() {
     let failed_before = count_failed_slots(&cluster);
     cluster.world.run_for(3 * SECOND);
     assert_eq!(count_failed_slots(&cluster), failed_before);
+}
+
+#[test]
+fn fleet_admits_its_client_count_at_both_members() {
+    for (client_count, seed) in [(1, 1), (7, 2), (50, 3), (50, 4), (100, 5), (150, 6), (300, 7)] {
+        let mut cluster = Cluster::start(&create_spec(Profile::Fleet, 5000, client_count, 1), seed);
+        cluster.add_clients(client_count as usize);
+        (0..client_count as usize).for_each(|index| cluster.install_snapshot(index));
+        cluster.wait_until_ready(client_count as usize, 20 * SECOND);
+        cluster.world.run_for(10 * SECOND);
+        for (operator, index) in Operator::BOTH.into_iter().flat_map(|operator| [(operator, 0), (operator, 1)]) {
+            assert_eq!(cluster.get_frontend_report(operator, index).lease_count, client_count as usize, "seed {seed}");
+        }
+    }
 }

@@ -57,6 +57,7 @@ pub fn create_paired_fleet_spec(tick_ms: u32, client_count: u32) -> DeploymentSp
     let DeploymentSpec { generation, settings, .. } = &mut spec;
     (generation.suite, generation.frontends_per_client) = (Generation::PAIRED_SUITE, 1);
     (generation.deadline_ms, generation.client_lane_bytes, generation.prefilter_bits) = (1000, 400, Some(40));
+    settings.leases_per_group = client_count;
     (settings.groups_per_cell, settings.reply_delay_ms, settings.reply_timeout_ms) = (2, 700, 700);
     spec
 }

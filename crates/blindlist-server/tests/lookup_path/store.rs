@@ -166,7 +166,7 @@ impl ScriptedStore {
         Self {
             history,
             schedule: Schedule::new(now.time, interval),
-            coding: create_coding(&trust, &topology.settings).unwrap(),
+            coding: create_coding(trust.geometry(), &topology.settings).unwrap(),
             validity_ms: trust.generation().freshness_ms,
             worker_count,
             peers: peers.iter().map(|_| Peer::default()).collect(),

@@ -35,8 +35,11 @@ impl FaultyWorker {
         let trust = Trust::new(&config.trust)?;
         let (operator, topology, (cell, _)) = (config.get_operator()?, config.get_topology()?, config.get_cell()?);
         let settings = &topology.settings;
-        let layout =
-            BatchLayout::new(trust.generation(), settings, create_coding(&trust, settings)?.slice_answer_size())?;
+        let layout = BatchLayout::new(
+            trust.generation(),
+            settings,
+            create_coding(trust.geometry(), settings)?.slice_answer_size(),
+        )?;
         let control = (Role::Store, ControlShapes::new(settings)?.worker_to_store, settings.control_interval());
         let batch = (Role::Frontend, layout.answer_shape, settings.batch_interval());
         let stores = topology.stores.into_iter().enumerate().map(|(index, address)| (control, index, address));

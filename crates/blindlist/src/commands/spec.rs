@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use blindlist_cluster::LOOPBACK_DATAGRAM_SIZE;
-use blindlist_cluster::config::read_toml;
-use blindlist_protocol::{DEFAULT_PREFILTER_BITS, DeploymentSpec, Profile};
+use blindlist_cluster::config::{override_worker_layout, read_toml};
+use blindlist_protocol::{DEFAULT_PREFILTER_BITS, DeploymentSpec, Profile, WorkerLayout};
 use blindlist_scan::Backend;
 use toml::{Table, Value};
 
@@ -19,13 +19,36 @@ pub enum ProfileArgument {
     Small,
     /// A 200 ms tick of 4,096 slots over 32 shards per operator
     Reference,
-    /// A 30 s tick with one slot per client, and a prefilter
+    /// A 30 s tick with one slot per client, a prefilter and a pool of whole-table workers
     Fleet,
 }
 
 impl From<ProfileArgument> for Profile {
     fn from(argument: ProfileArgument) -> Self {
         [Self::Small, Self::Reference, Self::Fleet][argument as usize]
+    }
+}
+
+#[derive(clap::Args)]
+pub struct WorkerArguments {
+    /// Make each cell a pool of this many whole-table workers [default in profile fleet: 3, or chosen by `plan`]
+    #[arg(long, value_name = "N", conflicts_with = "data_shards")]
+    pool_workers: Option<NonZeroUsize>,
+    /// Make each cell erasure-coded, with K workers of a partition whose answers suffice [default: the profile's]
+    #[arg(long, value_name = "K")]
+    data_shards: Option<NonZeroUsize>,
+    /// The workers of the pool, or of a partition, that may be slow or dead [default: the profile's]
+    #[arg(long, value_name = "M")]
+    parity_shards: Option<usize>,
+}
+
+impl WorkerArguments {
+    pub fn get_layout(&self) -> WorkerLayout {
+        WorkerLayout {
+            pool_workers: self.pool_workers.map(NonZeroUsize::get),
+            data_shards: self.data_shards.map(NonZeroUsize::get),
+            parity_shards: self.parity_shards,
+        }
     }
 }
 
@@ -46,12 +69,8 @@ pub struct SpecArguments {
     /// The slots of one cell in a tick, shared equally among its clients [default: the profile's]
     #[arg(long, value_name = "N")]
     slots_per_tick: Option<u32>,
-    /// k: the workers of a partition whose answers suffice [default: the profile's]
-    #[arg(long, value_name = "K")]
-    data_shards: Option<NonZeroUsize>,
-    /// m: the workers of a partition that may be slow or dead [default: the profile's]
-    #[arg(long, value_name = "M")]
-    parity_shards: Option<usize>,
+    #[command(flatten)]
+    workers: WorkerArguments,
     /// The largest UDP payload on server links [default: 60000 on loopback, 1400 between machines]
     #[arg(long, value_name = "BYTES")]
     datagram_size: Option<usize>,
@@ -80,13 +99,14 @@ impl SpecArguments {
         if self.prefilter {
             spec.generation.prefilter_bits.get_or_insert(DEFAULT_PREFILTER_BITS);
         }
+        let overrides = self.read_overrides()?;
+        let settings_fields = overrides.get("settings").and_then(Value::as_table).cloned().unwrap_or_default();
+        spec.set_worker_layout(profile, override_worker_layout(self.workers.get_layout(), &settings_fields))?;
         let settings = &mut spec.settings;
-        settings.set_data_shards(self.data_shards.map_or(settings.data_shards, NonZeroUsize::get));
-        settings.parity_shards = self.parity_shards.unwrap_or(settings.parity_shards);
         let default_datagram_size =
             if loopback_backend.is_some() { LOOPBACK_DATAGRAM_SIZE } else { settings.datagram_size };
         settings.datagram_size = self.datagram_size.unwrap_or(default_datagram_size);
-        apply_overrides(&spec, self.read_overrides()?)
+        apply_overrides(&spec, overrides)
     }
 
     pub fn read_overrides(&self) -> Result<Table> {
@@ -111,6 +131,38 @@ fn merge_tables(destination: &mut Table, source: Table) {
         match (destination.get_mut(&key), value) {
             (Some(Value::Table(destination)), Value::Table(source)) => merge_tables(destination, source),
             (_, value) => drop(destination.insert(key, value)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindlist_protocol::WorkerAssignment::{self, Coded, Pool};
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    fn get_fleet_assignment(options: &str) -> WorkerAssignment {
+        let words = ["spec", "--profile", "fleet"].into_iter().chain(options.split_whitespace());
+        let matches = SpecArguments::augment_args(Command::new("spec")).get_matches_from(words);
+        let arguments = SpecArguments::from_arg_matches(&matches).unwrap();
+        arguments.create_spec(100_000, None).unwrap().settings.get_assignment()
+    }
+
+    #[test]
+    fn fleet_is_a_pool_unless_an_option_or_the_spec_sets_data_shards() {
+        for (options, worker_count, spare_count) in [
+            ("", 3, 1),
+            ("--parity-shards 3", 5, 3),
+            ("--pool-workers 1", 1, 0),
+            ("--pool-workers 30 --parity-shards 2", 30, 2),
+            ("--set settings.pool_workers=7 --set settings.data_shards=1", 7, 1),
+        ] {
+            assert_eq!(get_fleet_assignment(options), Pool { partition_count: 4, worker_count, spare_count });
+        }
+        for options in ["--data-shards 8", "--set settings.data_shards=8"] {
+            let expected = Coded { partition_count: 2, data_shard_count: 8, parity_shard_count: 2 };
+            assert_eq!(get_fleet_assignment(options), expected);
         }
     }
 }

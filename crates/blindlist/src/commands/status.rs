@@ -165,7 +165,7 @@ fn describe_details(report: &StatusReport) -> Vec<String> {
         get_number("/lease_count")
             .zip(get_number("/lease_capacity"))
             .map(|(used, all)| format!("{used}/{all} clients")),
-        get_number("/spare_shard_count").map(|count| format!("{count} spare shards")),
+        get_number("/spare_shard_count").map(|count| format!("{count} spare workers")),
         get_number("/directory/serial").map(|serial| format!("directory {serial}")),
         is_draining.then(|| "not in the directory".to_owned()),
         (!report.is_voter()).then(|| "does not vote yet".to_owned()),

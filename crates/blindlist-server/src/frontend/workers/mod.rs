@@ -65,7 +65,7 @@ impl Workers {
         group_index: usize,
         random: Box<dyn Random>,
     ) -> Result<Self, ConfigError> {
-        let (coding, assignment) = (create_coding(trust, settings)?, settings.get_assignment());
+        let (coding, assignment) = (create_coding(trust.geometry(), settings)?, settings.get_assignment());
         let layout = BatchLayout::new(trust.generation(), settings, coding.slice_answer_size())?;
         let dispatcher = if assignment.is_pool() {
             Dispatcher::Pool(Pool::new(settings, layout, ticket_key, group_index, random))

@@ -1,13 +1,15 @@
 //! The choice of cells, groups and machines.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use blindlist_cluster::{Host, Placement};
-use blindlist_protocol::{DeploymentSpec, NodeId, Operator, Role, STORE_COUNT};
+use blindlist_protocol::{
+    DeploymentSpec, NodeId, Operator, Profile, Role, STORE_COUNT, WorkerLayout, add_spare_leases,
+};
 
-use crate::capacity::SlotCost;
+use crate::cost_model::{
+    CellLoad, GROUP_SIZE_DEVIATIONS, MACHINES_PER_SPARE, MAX_FRONTEND_LOAD, MAX_POOL_SIZE, create_batch_layout,
+};
 
-/// The share of one CPU that a frontend, which has one thread, is planned to use.
-const MAX_FRONTEND_LOAD: f64 = 0.4;
 /// The most cells that a topology allows.
 const MAX_CELL_COUNT: usize = 1024;
 
@@ -19,55 +21,105 @@ pub struct Hardware {
     pub utilization: f64,
 }
 
+/// The workers of a cell, and the machines that it takes.
+pub struct CellDesign {
+    spec: DeploymentSpec,
+    machine_count: usize,
+}
+
+impl CellDesign {
+    /// Returns the cells with `workers` that survive the loss of any machine, largest first.
+    ///
+    /// A pool has one worker on each machine, with all its CPUs, since a second one would halve the batches.
+    pub fn list_designs(mut spec: DeploymentSpec, profile: Profile, workers: WorkerLayout) -> Result<Vec<Self>> {
+        ensure!(workers.parity_shards != Some(0), "--parity-shards is 0; a cell must survive the loss of a machine");
+        spec.set_worker_layout(profile, workers)?;
+        // Fails if an answer does not fit a datagram, which no number of cells changes.
+        create_batch_layout(&spec)?;
+        let assignment = spec.settings.get_assignment();
+        let worker_count = assignment.get_worker_count();
+        if !assignment.is_pool() {
+            let set_size = assignment.get_set_size();
+            let min_size = set_size.div_ceil(set_size - assignment.get_required_count()).max(STORE_COUNT);
+            let sizes = (min_size..=worker_count).rev().filter(|&size| worker_count.is_multiple_of(size));
+            return Ok(sizes.map(|machine_count| Self { spec: spec.clone(), machine_count }).collect());
+        }
+        ensure!(worker_count >= STORE_COUNT, "--pool-workers is {worker_count}; expected at least {STORE_COUNT}");
+        let max_size = workers.pool_workers.unwrap_or(MAX_POOL_SIZE.max(worker_count));
+        let create_design = |machine_count: usize| {
+            let spare_count = workers.parity_shards.unwrap_or(machine_count.div_ceil(MACHINES_PER_SPARE));
+            let workers =
+                WorkerLayout { pool_workers: Some(machine_count), parity_shards: Some(spare_count), ..workers };
+            let mut spec = spec.clone();
+            spec.set_worker_layout(profile, workers)?;
+            Ok(Self { spec, machine_count })
+        };
+        (worker_count..=max_size).rev().map(create_design).collect()
+    }
+}
+
 /// Identical cells, each on its own machines. Worker `i` of a cell is on its machine `i % machines_per_cell`.
 pub struct Layout {
     pub spec: DeploymentSpec,
     pub client_count: u32,
     pub hardware: Hardware,
     pub machines_per_cell: usize,
-    pub cost: SlotCost,
+    pub load: CellLoad,
 }
 
 impl Layout {
     /// Returns the layout with the fewest machines that serves `client_count`, or the best one on `machine_count`.
     ///
-    /// Among equals it has the largest cells, which hold the fewest copies of the table.
+    /// Among equals it has the largest cells: they hold the fewest copies of the table, or need the fewest spares.
     pub fn choose(
-        spec: DeploymentSpec,
+        designs: &[CellDesign],
         client_count: u32,
         hardware: Hardware,
         machine_count: Option<usize>,
     ) -> Result<Self> {
-        let settings = &spec.settings;
-        let (worker_count, shard_count) = (settings.get_worker_count(), settings.data_shards + settings.parity_shards);
-        let min_cell_size = shard_count.div_ceil(settings.parity_shards).max(STORE_COUNT);
-        let cell_sizes: Vec<_> =
-            (min_cell_size..=worker_count).rev().filter(|&size| worker_count.is_multiple_of(size)).collect();
-        let cost = SlotCost::new(&spec, hardware.scan_rate)?;
-        let create_layout = |machines_per_cell, cell_count| {
-            let mut layout = Self {
-                spec: DeploymentSpec { cell_count, ..spec.clone() },
-                client_count,
-                hardware,
-                machines_per_cell,
-                cost,
+        let Some(machine_count) = machine_count else {
+            let find_sufficient = |design| {
+                let layouts = (1..=MAX_CELL_COUNT).map(|count| Self::new(design, count, client_count, hardware));
+                // An error means that so few cells cannot have the frontends that the clients need.
+                layouts.flatten().find(Self::is_sufficient)
             };
-            layout.size_groups();
-            layout
+            return (designs.iter().filter_map(find_sufficient).min_by_key(Self::get_machine_count)).with_context(
+                || format!("{MAX_CELL_COUNT} cells of such machines cannot serve {client_count} clients"),
+            );
         };
-        let layout = match machine_count {
-            Some(count) => (cell_sizes.iter().find(|&&size| count.is_multiple_of(size)))
-                .map(|&size| create_layout(size, count / size))
-                .with_context(|| {
-                    format!("--machines {count} is not a multiple of a cell that survives the loss of a machine: {cell_sizes:?} machines")
-                })?,
-            None => (cell_sizes.iter())
-                .filter_map(|&size| (1..=MAX_CELL_COUNT).map(|count| create_layout(size, count)).find(Self::is_sufficient))
-                .min_by_key(Self::get_machine_count)
-                .with_context(|| format!("{MAX_CELL_COUNT} cells of such machines cannot serve {client_count} clients"))?,
-        };
-        layout.spec.validate()?;
-        Ok(layout)
+        let design = designs.iter().find(|design| machine_count.is_multiple_of(design.machine_count));
+        let design = design.with_context(|| {
+            let sizes: Vec<_> = designs.iter().map(|design| design.machine_count).collect();
+            format!("--machines {machine_count} is not a multiple of a cell that survives the loss of a machine: {sizes:?} machines")
+        })?;
+        Self::new(design, machine_count / design.machine_count, client_count, hardware)
+    }
+
+    /// Gives every machine the same number of frontends: the fewest that keeps each below `MAX_FRONTEND_LOAD`.
+    fn new(design: &CellDesign, cell_count: usize, client_count: u32, hardware: Hardware) -> Result<Self> {
+        let mut spec = DeploymentSpec { cell_count, ..design.spec.clone() };
+        let member_count = usize::from(spec.generation.frontends_per_client);
+        // More groups do not divide the load of a single client.
+        let max_group_count = (client_count as usize).div_ceil(cell_count);
+        let mut min_frontend_count = 1usize;
+        loop {
+            let group_count =
+                min_frontend_count.next_multiple_of(design.machine_count).div_ceil(member_count).min(max_group_count);
+            spec.settings.groups_per_cell = group_count;
+            spec.settings.leases_per_group = count_group_leases(&spec, client_count);
+            spec.validate()?;
+            let load = CellLoad::new(&spec, hardware.scan_rate)?;
+            min_frontend_count = (load.frontend_cpus / MAX_FRONTEND_LOAD).ceil() as usize;
+            if min_frontend_count <= group_count * member_count || group_count == max_group_count {
+                return Ok(Self { spec, client_count, hardware, machines_per_cell: design.machine_count, load });
+            }
+        }
+    }
+
+    /// Returns the machines of a cell whose CPUs the full load does not need. The parity of a coded cell is always busy.
+    pub fn get_spare_machines_per_cell(&self) -> usize {
+        let assignment = self.spec.settings.get_assignment();
+        if assignment.is_pool() { self.machines_per_cell - assignment.get_required_count() } else { 0 }
     }
 
     pub fn get_machine_count(&self) -> usize {
@@ -79,18 +131,13 @@ impl Layout {
     }
 
     pub fn get_frontends_per_cell(&self) -> usize {
-        self.spec.settings.groups_per_cell * usize::from(self.spec.generation.frontends_per_client)
+        self.spec.settings.get_frontend_count(&self.spec.generation)
     }
 
-    pub fn get_slots_per_client_second(&self) -> f64 {
-        f64::from(self.spec.generation.slots_per_request) / self.spec.generation.request_interval().as_secs_f64()
-    }
-
-    /// Returns the share of the CPUs that is busy when every lease is taken.
+    /// Returns the share of the CPUs that is busy when every lease is taken and the spare machines are down.
     pub fn get_peak_utilization(&self) -> f64 {
-        let lease_count = self.spec.settings.groups_per_cell as f64 * f64::from(self.spec.settings.leases_per_group);
-        lease_count * self.get_slots_per_client_second() * self.cost.get_total()
-            / (self.machines_per_cell * self.hardware.cpu_count) as f64
+        let machine_count = self.machines_per_cell - self.get_spare_machines_per_cell();
+        self.load.get_total_cpus() / (machine_count * self.hardware.cpu_count) as f64
     }
 
     pub fn is_sufficient(&self) -> bool {
@@ -98,6 +145,8 @@ impl Layout {
     }
 
     /// Returns the hosts `a-0`, `b-0` and so on, and `publisher`.
+    ///
+    /// The members of a group have consecutive indices, and so are on different machines.
     pub fn create_placement(&self) -> Placement {
         let mut placement = Placement::default();
         let mut assign_host = |host_name: String, node: NodeId| {
@@ -137,20 +186,15 @@ impl Layout {
         assign_host("publisher".into(), NodeId::new_publisher(0));
         placement
     }
+}
 
-    /// Gives every machine the same number of frontends, and the groups enough leases for the loss of any machine.
-    fn size_groups(&mut self) {
-        let member_count = usize::from(self.spec.generation.frontends_per_client);
-        let cell_rate = f64::from(self.client_count) * self.get_slots_per_client_second() / self.spec.cell_count as f64;
-        let min_frontend_count = (cell_rate * self.cost.frontend / MAX_FRONTEND_LOAD).ceil() as usize;
-        let frontends_per_machine = min_frontend_count.div_ceil(self.machines_per_cell).max(1);
-        let group_count = (frontends_per_machine * self.machines_per_cell).div_ceil(member_count);
-        // The clients of a lone frontend move to other groups when its machine dies. A group of two keeps its clients.
-        let lost_group_count = if member_count == 1 { frontends_per_machine } else { 0 };
-        let surviving_group_count = group_count * self.spec.cell_count - lost_group_count;
-        self.spec.settings.groups_per_cell = group_count;
-        self.spec.settings.leases_per_group = self.client_count.div_ceil(surviving_group_count as u32);
+/// Returns the leases of each group. Clients with one slot per tick are many, and fill the groups unevenly.
+fn count_group_leases(spec: &DeploymentSpec, client_count: u32) -> u32 {
+    let mean_count = client_count.div_ceil((spec.cell_count * spec.settings.groups_per_cell) as u32);
+    if spec.generation.slots_per_request > 1 {
+        return mean_count;
     }
+    add_spare_leases(mean_count).saturating_add((GROUP_SIZE_DEVIATIONS * f64::from(mean_count).sqrt()) as u32)
 }
 
 #[cfg(test)]
@@ -158,34 +202,46 @@ mod tests {
     use std::collections::BTreeMap;
 
     use blindlist_cluster::ProcessName;
-    use blindlist_protocol::Profile;
     use blindlist_runtime::{Random, SeededRandom};
 
     use super::*;
 
+    fn list_designs(profile: Profile, max_records: u64, workers: WorkerLayout) -> Vec<CellDesign> {
+        let mut spec = DeploymentSpec::new(profile, max_records).unwrap();
+        spec.settings.datagram_size = 9000;
+        CellDesign::list_designs(spec, profile, workers).unwrap()
+    }
+
     #[test]
     fn every_chosen_layout_serves_its_clients_after_the_loss_of_any_machine() {
         let mut random = SeededRandom::new(1);
-        for _ in 0..200 {
-            let (profile, max_clients) =
-                [(Profile::Fleet, 5_000_000), (Profile::Reference, 100)][random.next_below(2) as usize];
-            let mut spec = DeploymentSpec::new(profile, 1_000_000 + random.next_below(16_000_000)).unwrap();
-            spec.settings.set_data_shards(1 + random.next_below(14) as usize);
-            spec.settings.parity_shards = 1 + random.next_below(3) as usize;
+        for _ in 0..300 {
+            let coded = WorkerLayout {
+                pool_workers: None,
+                data_shards: Some(1 + random.next_below(14) as usize),
+                parity_shards: Some(1 + random.next_below(3) as usize),
+            };
+            let (profile, workers, max_clients) = [
+                (Profile::Fleet, WorkerLayout::default(), 20_000_000),
+                (Profile::Fleet, coded, 5_000_000),
+                (Profile::Reference, coded, 100),
+            ][random.next_below(3) as usize];
+            let designs = list_designs(profile, 1_000_000 + random.next_below(16_000_000), workers);
             let hardware = Hardware { cpu_count: 8 << random.next_below(4), scan_rate: 1.5e12, utilization: 0.85 };
             let client_count = 1 + random.next_below(max_clients) as u32;
-            let layout = Layout::choose(spec, client_count, hardware, None).unwrap();
+            let layout = Layout::choose(&designs, client_count, hardware, None).unwrap();
             assert!(layout.get_peak_utilization() <= 0.85);
-            let (settings, member_count) =
-                (&layout.spec.settings, usize::from(layout.spec.generation.frontends_per_client));
+            let settings = &layout.spec.settings;
+            let group_count = settings.groups_per_cell * layout.spec.cell_count;
+            assert!(group_count as u64 * u64::from(settings.leases_per_group) >= client_count.into());
             let placement = layout.create_placement();
             assert_eq!(placement.hosts.len(), 2 * layout.get_machine_count() + 1);
             for host in placement.hosts.values() {
                 let mut counts = BTreeMap::<_, usize>::new();
                 for node in host.processes.iter().map(|name| name.parse::<ProcessName>().unwrap().get_node().unwrap()) {
                     let set_size = match node.role {
-                        Role::Worker => settings.data_shards + settings.parity_shards,
-                        Role::Frontend => member_count,
+                        Role::Worker => settings.get_assignment().get_set_size(),
+                        Role::Frontend => 2,
                         Role::Store | Role::Publisher => STORE_COUNT,
                     };
                     *counts.entry((node.role, node.index as usize / set_size)).or_default() += 1;
@@ -193,19 +249,29 @@ mod tests {
                 for (&(role, _), &count) in &counts {
                     assert!(count <= if role == Role::Worker { settings.parity_shards } else { 1 }, "{host:?}");
                 }
-                let lost_count = counts.keys().filter(|(role, _)| *role == Role::Frontend && member_count == 1).count();
-                let group_count = settings.groups_per_cell * layout.spec.cell_count - lost_count;
-                assert!(group_count as u64 * u64::from(settings.leases_per_group) >= client_count.into());
             }
         }
     }
 
     #[test]
-    fn too_few_machines_are_insufficient_and_an_odd_count_is_refused() {
-        let spec = DeploymentSpec::new(Profile::Fleet, 16_000_000).unwrap();
+    fn too_few_machines_are_insufficient_and_a_count_without_equal_cells_is_refused() {
         let hardware = Hardware { cpu_count: 32, scan_rate: 2e12, utilization: 0.85 };
-        assert!(!Layout::choose(spec.clone(), 10_000_000, hardware, Some(10)).unwrap().is_sufficient());
-        assert!(Layout::choose(spec.clone(), 10_000_000, hardware, Some(40)).unwrap().is_sufficient());
-        assert!(Layout::choose(spec, 10_000_000, hardware, Some(31)).is_err());
+        let coded = WorkerLayout { data_shards: Some(8), ..WorkerLayout::default() };
+        for (workers, refused_count) in [(WorkerLayout::default(), 37), (coded, 31)] {
+            let designs = list_designs(Profile::Fleet, 16_000_000, workers);
+            let choose_layout = |count| Layout::choose(&designs, 10_000_000, hardware, Some(count));
+            assert!(!choose_layout(10).unwrap().is_sufficient());
+            assert!(choose_layout(40).unwrap().is_sufficient());
+            assert!(choose_layout(refused_count).is_err());
+        }
+    }
+
+    #[test]
+    fn thirty_machines_are_one_pool_with_two_spares_and_all_cpus_for_each_worker() {
+        let designs = list_designs(Profile::Fleet, 16_000_000, WorkerLayout::default());
+        let hardware = Hardware { cpu_count: 64, scan_rate: 2e12, utilization: 0.85 };
+        let layout = Layout::choose(&designs, 10_000_000, hardware, Some(30)).unwrap();
+        assert_eq!((layout.spec.cell_count, layout.spec.settings.pool_workers), (1, 30));
+        assert_eq!((layout.get_spare_machines_per_cell(), layout.get_worker_threads()), (2, 64));
     }
 }

@@ -12,10 +12,11 @@ use blindlist_protocol::{DeploymentSpec, Profile};
 use blindlist_runtime::count_cpus;
 use blindlist_table::MAX_RECORDS;
 
-use self::layout::{Hardware, Layout};
+use self::layout::{CellDesign, Hardware, Layout};
 use self::report::Report;
-use super::spec::ProfileArgument;
+use super::spec::{ProfileArgument, WorkerArguments};
 use crate::capacity::measure_scan_rate;
+use crate::cost_model::DEFAULT_UTILIZATION;
 use crate::machine::select_backend;
 use crate::output::{print_json, print_line, print_progress};
 
@@ -27,7 +28,7 @@ pub struct Arguments {
     /// The capacity of the table
     #[arg(long, value_name = "N", default_value_t = 16_000_000, value_parser = clap::value_parser!(u64).range(1..=MAX_RECORDS))]
     records: u64,
-    /// The coding, deadline and frontend redundancy
+    /// The workers, deadline and frontend redundancy
     #[arg(long, value_enum, default_value = "fleet")]
     profile: ProfileArgument,
     /// The tick [default: the profile's]
@@ -36,12 +37,11 @@ pub struct Arguments {
     /// The slots of each client in a tick [default: the profile's]
     #[arg(long, value_name = "N")]
     slots_per_client: Option<NonZeroU32>,
-    /// k: the workers of a partition whose answers suffice [default: the profile's]
-    #[arg(long, value_name = "K")]
-    data_shards: Option<NonZeroUsize>,
-    /// m: the workers of a partition that may be slow or dead [default: the profile's]
-    #[arg(long, value_name = "M")]
-    parity_shards: Option<NonZeroUsize>,
+    #[command(flatten)]
+    workers: WorkerArguments,
+    /// The largest UDP payload on server links [default: 1400]
+    #[arg(long, value_name = "BYTES")]
+    datagram_size: Option<usize>,
     /// The machines of each operator [default: the fewest that suffice]
     #[arg(long, value_name = "N")]
     machines: Option<NonZeroUsize>,
@@ -51,8 +51,8 @@ pub struct Arguments {
     /// The rate of one CPU in table terabytes times slots per second, parity not counted [default: measured here]
     #[arg(long, value_name = "TB_PER_S")]
     scan_rate: Option<f64>,
-    /// The largest share of a machine's CPUs to plan for
-    #[arg(long, value_name = "SHARE", default_value_t = 0.85)]
+    /// The largest share of a machine's CPUs to plan for, with the spare machines down
+    #[arg(long, value_name = "SHARE", default_value_t = DEFAULT_UTILIZATION)]
     utilization: f64,
     /// Write spec.toml and placement.toml for `cluster generate` to this directory
     #[arg(long, value_name = "DIR")]
@@ -69,10 +69,8 @@ impl Arguments {
         let slots_per_client = self.slots_per_client.map_or(default_slots / default_clients, NonZeroU32::get);
         let mut spec =
             DeploymentSpec::with_load(profile, self.records, self.tick_ms.unwrap_or(tick_ms), 1, slots_per_client)?;
-        let settings = &mut spec.settings;
-        settings.set_data_shards(self.data_shards.map_or(settings.data_shards, NonZeroUsize::get));
-        settings.parity_shards = self.parity_shards.map_or(settings.parity_shards, NonZeroUsize::get);
-        spec.validate()?;
+        spec.set_worker_layout(profile, self.workers.get_layout())?;
+        spec.settings.datagram_size = self.datagram_size.unwrap_or(spec.settings.datagram_size);
         Ok(spec)
     }
 }
@@ -82,6 +80,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let utilization = arguments.utilization;
     ensure!(utilization > 0.0 && utilization <= 1.0, "--utilization is {utilization}; expected above 0 and at most 1");
     let spec = arguments.create_spec()?;
+    let designs = CellDesign::list_designs(spec.clone(), arguments.profile.into(), arguments.workers.get_layout())?;
     let scan_rate = match arguments.scan_rate {
         Some(terabytes) => terabytes * 1e12,
         None => {
@@ -92,7 +91,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     ensure!(scan_rate.is_normal() && scan_rate > 0.0, "--scan-rate must be a positive number");
     let cpu_count = arguments.machine_cpus.map_or_else(count_cpus, NonZeroUsize::get);
     let hardware = Hardware { cpu_count, scan_rate, utilization };
-    let layout = Layout::choose(spec, arguments.clients.get(), hardware, arguments.machines.map(NonZeroUsize::get))?;
+    let layout =
+        Layout::choose(&designs, arguments.clients.get(), hardware, arguments.machines.map(NonZeroUsize::get))?;
     let report = Report::new(&layout)?;
     if let Some(directory) = &arguments.output {
         let files =

@@ -6,20 +6,20 @@ use std::fmt;
 use anyhow::Result;
 use blindlist_cluster::Placement;
 use blindlist_link::Shape;
-use blindlist_protocol::messages::batch::BatchLayout;
 use blindlist_protocol::messages::client::ClientLayout;
 use blindlist_protocol::messages::control::ControlShapes;
-use blindlist_protocol::{DeploymentSpec, MAX_LIVE_VERSIONS, OperatorSettings};
-use blindlist_scan::Coding;
+use blindlist_protocol::{DeploymentSpec, OperatorSettings, WorkerAssignment};
+use blindlist_server::{create_coding, list_slice_specs};
 use blindlist_table::RECORD_SIZE;
 use serde::Serialize;
 
 use super::layout::Layout;
+use crate::cost_model::{
+    RECOVERY_SOURCE_COUNT, SATURATION_UTILIZATION, WORKER_MEMORY_FACTOR, create_batch_layout, get_client_slot_rate,
+};
 
 const IPV4_UDP_HEADER_SIZE: usize = 28;
 const SECONDS_PER_DAY: f64 = 86_400.0;
-/// A recovering node is planned to pull from two stores, since the third may be down.
-const RECOVERY_SOURCE_COUNT: f64 = 2.0;
 
 /// A label and its text.
 type Row = (&'static str, String);
@@ -33,15 +33,18 @@ pub struct Report {
     machine_count: usize,
     machine_cpus: usize,
     machines_per_cell: usize,
+    spare_machines_per_cell: usize,
     worker_threads: usize,
     scan_terabytes_per_cpu_second: f64,
-    /// The busy share of the CPUs when every lease is taken.
+    /// The busy share of the CPUs when every lease is taken and the spare machines are down.
     peak_utilization: f64,
     /// The share of the CPU time that is not the scan.
     overhead_share: f64,
-    /// What the machines carry at the planned utilization.
+    /// What the machines carry at the planned utilization, without the spare ones.
     max_slots_per_second: f64,
     max_clients_per_cpu: f64,
+    /// The most that all machines carry with 99.9% of the slots on time.
+    saturation_slots_per_second: f64,
     link_bytes_per_second: BTreeMap<&'static str, f64>,
     machine_send_bytes_per_second: f64,
     worker_memory_bytes: usize,
@@ -56,8 +59,7 @@ pub struct Report {
 impl Report {
     pub fn new(layout: &Layout) -> Result<Self> {
         let DeploymentSpec { generation, settings, .. } = &layout.spec;
-        let coding =
-            Coding::new(generation.validate()?, settings.data_shards, settings.parity_shards, settings.row_ranges)?;
+        let coding = create_coding(generation.validate()?, settings)?;
         let (client, control) = (ClientLayout::new(generation)?, ControlShapes::new(settings)?);
         let per_second = |bytes: usize, interval_ms: u32| bytes as f64 * 1000.0 / f64::from(interval_ms);
         let get_rate = |shape: Shape, interval_ms| {
@@ -65,29 +67,35 @@ impl Report {
         };
         let requests = get_rate(client.request_shape, generation.request_interval_ms);
         let responses = get_rate(client.response_shape, generation.request_interval_ms);
-        let batch = BatchLayout::new(generation, settings, coding.slice_answer_size())?;
+        let batch = create_batch_layout(&layout.spec)?;
         let [keys, answers] =
             [batch.key_shape, batch.answer_shape].map(|shape| get_rate(shape, settings.batch_interval_ms));
         let replication = per_second(layout.spec.replication_lane_bytes, layout.spec.replication_interval_ms);
         let frontend_bytes =
-            coding.worker_count() as f64 * (keys + answers) + f64::from(settings.leases_per_group) * responses;
-        let slice_size = coding.get_slice_spec(0).encoded_size();
+            settings.get_worker_count() as f64 * (keys + answers) + f64::from(settings.leases_per_group) * responses;
+        let slices = list_slice_specs(coding, settings.get_assignment(), 0);
+        let slice_size: usize = slices.iter().map(|slice| slice.encoded_size()).sum();
         let worker_lane = per_second(settings.worker_lane_bytes, settings.control_interval_ms);
         let cpu_count = (layout.get_machine_count() * layout.hardware.cpu_count) as f64;
-        let max_slots_per_second = cpu_count * layout.hardware.utilization / layout.cost.get_total();
+        let max_slots_per_second =
+            layout.spec.cell_count as f64 * layout.load.slots_per_second * layout.hardware.utilization
+                / layout.get_peak_utilization();
+        let slots_per_cpu_second = layout.load.slots_per_second / layout.load.get_total_cpus();
         Ok(Self {
             is_sufficient: layout.is_sufficient(),
             client_count: layout.client_count,
-            slots_per_second: f64::from(layout.client_count) * layout.get_slots_per_client_second(),
+            slots_per_second: f64::from(layout.client_count) * get_client_slot_rate(generation),
             machine_count: layout.get_machine_count(),
             machine_cpus: layout.hardware.cpu_count,
             machines_per_cell: layout.machines_per_cell,
+            spare_machines_per_cell: layout.get_spare_machines_per_cell(),
             worker_threads: layout.get_worker_threads(),
             scan_terabytes_per_cpu_second: layout.hardware.scan_rate / 1e12,
             peak_utilization: layout.get_peak_utilization(),
-            overhead_share: 1.0 - layout.cost.scan / layout.cost.get_total(),
+            overhead_share: 1.0 - layout.load.scan_cpus / layout.load.get_total_cpus(),
             max_slots_per_second,
-            max_clients_per_cpu: max_slots_per_second / layout.get_slots_per_client_second() / cpu_count,
+            max_clients_per_cpu: max_slots_per_second / get_client_slot_rate(generation) / cpu_count,
+            saturation_slots_per_second: cpu_count * SATURATION_UTILIZATION * slots_per_cpu_second,
             link_bytes_per_second: BTreeMap::from([
                 ("client to frontend", requests),
                 ("frontend to client", responses),
@@ -99,7 +107,7 @@ impl Report {
             ]),
             machine_send_bytes_per_second: frontend_bytes * layout.get_frontends_per_cell() as f64
                 / layout.machines_per_cell as f64,
-            worker_memory_bytes: (MAX_LIVE_VERSIONS + 1) * slice_size,
+            worker_memory_bytes: WORKER_MEMORY_FACTOR * slice_size,
             worker_recovery_seconds: slice_size as f64 / worker_lane / RECOVERY_SOURCE_COUNT,
             store_recovery_seconds: generation.max_records as f64 * RECORD_SIZE as f64
                 / replication
@@ -113,7 +121,7 @@ impl Report {
         })
     }
 
-    fn describe_capacity(&self) -> [Row; 5] {
+    fn describe_capacity(&self) -> [Row; 6] {
         let Self { client_count, slots_per_second, machine_count, machine_cpus, .. } = self;
         let Self { max_slots_per_second, max_clients_per_cpu, .. } = self;
         let max_records = self.spec.generation.max_records;
@@ -123,21 +131,31 @@ impl Report {
             ("load", format!("{client_count} clients, {slots_per_second:.0} slots/s, {max_records} records")),
             ("machines per operator", format!("{machine_count} of {machine_cpus} CPUs: {verdict}")),
             ("scan rate", format!("{:.2} TB/s per CPU", self.scan_terabytes_per_cpu_second)),
-            ("CPU use", format!("{peak:.0}% with every lease taken; {overhead:.1}% of it is not the scan")),
+            (
+                "CPU use",
+                format!("{peak:.0}% with every lease taken and no spare; {overhead:.1}% of it is not the scan"),
+            ),
             ("capacity", format!("{max_slots_per_second:.0} slots/s, {max_clients_per_cpu:.1} clients per CPU")),
+            ("saturation", format!("{:.0} slots/s on all machines", self.saturation_slots_per_second)),
         ]
     }
 
     fn describe_topology(&self) -> [Row; 3] {
         let DeploymentSpec { generation, settings, cell_count, .. } = &self.spec;
-        let OperatorSettings { data_shards, parity_shards, row_ranges, groups_per_cell, leases_per_group, .. } =
-            settings;
-        let workers = format!("{} x ({data_shards} + {parity_shards})", 2 * row_ranges);
+        let OperatorSettings { groups_per_cell, leases_per_group, .. } = settings;
+        let workers = match settings.get_assignment() {
+            WorkerAssignment::Coded { partition_count, data_shard_count, parity_shard_count } => {
+                format!("{partition_count} x ({data_shard_count} + {parity_shard_count})")
+            }
+            WorkerAssignment::Pool { worker_count, spare_count, .. } => {
+                format!("a pool of {worker_count} with {spare_count} spare")
+            }
+        };
         let (thread_count, megabytes) = (self.worker_threads, self.worker_memory_bytes as f64 / 1e6);
         let member_count = generation.frontends_per_client;
         [
             ("cells", format!("{cell_count}, each on {} machines", self.machines_per_cell)),
-            ("workers per cell", format!("{workers}, {thread_count} threads and {megabytes:.0} MB each")),
+            ("workers per cell", format!("{workers}, {thread_count} threads and at most {megabytes:.0} MB each")),
             (
                 "frontends per cell",
                 format!("{groups_per_cell} groups of {member_count}, {leases_per_group} leases each"),
