@@ -1,21 +1,28 @@
 //! Whether nodes can stop without causing a refusal, judged by the reports of the nodes that would remain.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use blindlist_protocol::{DeploymentSpec, NodeId, Role, STORE_QUORUM};
-use blindlist_server::DirectorySummary;
+use blindlist_server::{DirectorySummary, ServedVersion};
 use serde::Deserialize;
 
 use crate::management::{Health, StatusReport};
 
-/// The share of a stopping frontend's clients that the other member must have. Their counts are sampled apart.
-const MIN_SHARED_LEASE_PERCENT: usize = 99;
+/// One in this many of a stopping frontend's clients may be missing at a member that has run for a lease timeout.
+///
+/// By then every client has had four ticks to reach it, and the leases of those that left before its start have expired.
+/// What remains are clients that join or leave between the two reports, and clients that only ever reach one member.
+const LEASES_PER_TOLERATED_LEASE: usize = 1000;
 
 /// The fields of a frontend's report that the decision needs. Other fields may differ between releases.
 #[derive(Clone, Debug, Deserialize)]
 struct FrontendView {
     directory: DirectorySummary,
+    versions: Vec<ServedVersion>,
     lease_count: usize,
+    /// Absent in release 0.1.0.
+    confirmed_lease_count: Option<usize>,
     lease_capacity: usize,
     unusable_workers: Vec<usize>,
 }
@@ -24,17 +31,34 @@ struct FrontendView {
 #[derive(Clone, Debug, Default)]
 struct NodeView {
     health: Health,
+    uptime: Duration,
     is_voter: bool,
+    /// The versions that a worker holds or a frontend serves.
+    versions: BTreeSet<u64>,
     frontend: Option<FrontendView>,
 }
 
 impl NodeView {
+    fn new(report: &StatusReport) -> Self {
+        let frontend = FrontendView::deserialize(&report.details).ok();
+        let versions = match &frontend {
+            Some(view) => view.versions.iter().map(|version| version.number).collect(),
+            None => BTreeSet::deserialize(&report.details["held_versions"]).unwrap_or_default(),
+        };
+        let uptime = Duration::from_millis(report.traffic.uptime_ms);
+        Self { health: report.health, uptime, is_voter: report.is_voter(), versions, frontend }
+    }
+
     fn is_drained(&self) -> bool {
         self.frontend.as_ref().is_some_and(|view| !view.directory.has_own_group && view.lease_count == 0)
     }
 
     fn count_leases(&self) -> usize {
         self.frontend.as_ref().map_or(0, |view| view.lease_count)
+    }
+
+    fn count_confirmed_leases(&self) -> usize {
+        self.frontend.as_ref().and_then(|view| view.confirmed_lease_count).unwrap_or(self.count_leases())
     }
 }
 
@@ -48,14 +72,9 @@ pub struct RestartChecker {
 impl RestartChecker {
     /// Takes every node, with its report if it responded.
     pub fn new<'a>(spec: DeploymentSpec, reports: impl Iterator<Item = (NodeId, Option<&'a StatusReport>)>) -> Self {
-        let create_view = |report: &StatusReport| NodeView {
-            health: report.health,
-            is_voter: report.is_voter(),
-            frontend: FrontendView::deserialize(&report.details).ok(),
-        };
         Self {
             spec,
-            nodes: reports.map(|(node, report)| (node, report.map(create_view).unwrap_or_default())).collect(),
+            nodes: reports.map(|(node, report)| (node, report.map(NodeView::new).unwrap_or_default())).collect(),
         }
     }
 
@@ -85,37 +104,42 @@ impl RestartChecker {
 
     fn check_store(&self, node: NodeId, stopping: &BTreeSet<NodeId>) -> Option<String> {
         let stores = self.iter_remaining((node, Role::Store), (0, usize::MAX), stopping);
+        // A store is ready only while it vouches for its version.
         let count = stores.filter(|(_, view)| view.health.is_ready && view.is_voter).count();
         (count < STORE_QUORUM)
-            .then(|| format!("{node} would leave {count} ready stores that vote; a quorum is {STORE_QUORUM}"))
+            .then(|| format!("{node} would leave {count} ready stores that vote and vouch; a quorum is {STORE_QUORUM}"))
     }
 
     fn check_worker(&self, node: NodeId, stopping: &BTreeSet<NodeId>) -> Option<String> {
         let (settings, index) = (&self.spec.settings, node.index as usize);
-        let (worker_count, shard_count) = (settings.get_worker_count(), settings.get_assignment().get_set_size());
+        let assignment = settings.get_assignment();
+        let (worker_count, set_size) = (assignment.get_worker_count(), assignment.get_set_size());
         let cell = (index / worker_count, settings.get_frontend_count(&self.spec.generation));
         let frontends = || self.iter_remaining((node, Role::Frontend), cell, stopping).map(|(_, view)| view);
         if frontends().all(NodeView::is_drained) {
             return None;
         }
-        let Some(served_version) = frontends().filter_map(|view| view.health.version).max() else {
+        // Clients may use any of them.
+        let served_versions: BTreeSet<_> = frontends().flat_map(|view| view.versions.iter().copied()).collect();
+        if served_versions.is_empty() {
             return Some(format!("no frontend of the cell of {node} reports a version"));
-        };
+        }
         // A frontend that has just started serves no version and has not heard every worker yet.
-        let serving =
-            frontends().filter(|view| view.health.version.is_some()).filter_map(|view| view.frontend.as_ref());
+        let serving = frontends().filter(|view| !view.versions.is_empty()).filter_map(|view| view.frontend.as_ref());
         let unusable: BTreeSet<_> = serving.flat_map(|view| &view.unusable_workers).collect();
-        let count = (self.iter_remaining((node, Role::Worker), (index / shard_count, shard_count), stopping))
+        let count = (self.iter_remaining((node, Role::Worker), (index / set_size, set_size), stopping))
             .filter(|(index, view)| {
-                view.health.version >= Some(served_version) && !unusable.contains(&(index % worker_count))
+                view.versions.is_superset(&served_versions) && !unusable.contains(&(index % worker_count))
             })
             .count();
-        let required_count = settings.get_assignment().get_required_count();
+        let (required_count, set_name) =
+            (assignment.get_required_count(), if assignment.is_pool() { "pool" } else { "partition" });
         (count < required_count).then(|| {
-            format!("{node} would leave {count} usable workers in its partition or pool, which needs {required_count}")
+            format!("{node} would leave {count} usable workers with every served version; its {set_name} needs {required_count}")
         })
     }
 
+    /// A client presents one ticket to both members, so it has that ticket at each member that has confirmed its lease.
     fn check_other_member(&self, node: NodeId, stopping: &BTreeSet<NodeId>) -> Option<String> {
         let member_count = usize::from(self.spec.generation.frontends_per_client);
         let group = (node.index as usize / member_count, member_count);
@@ -123,9 +147,16 @@ impl RestartChecker {
         let Some((_, other)) = members.find(|(_, view)| view.health.is_ready) else {
             return Some(format!("{node} would leave no ready frontend in its group"));
         };
-        let (own_count, other_count) = (self.nodes.get(&node).map_or(0, NodeView::count_leases), other.count_leases());
-        (other_count * 100 < own_count * MIN_SHARED_LEASE_PERCENT)
-            .then(|| format!("{node} has {own_count} clients and the other member of its group has {other_count}"))
+        let own = self.nodes.get(&node)?;
+        if let Some(version) = own.versions.difference(&other.versions).next() {
+            return Some(format!("{node} serves version {version} and the other member of its group does not"));
+        }
+        let (own_count, other_count) = (own.count_confirmed_leases(), other.count_confirmed_leases());
+        let is_settled = other.uptime > self.spec.generation.get_lease_timeout();
+        let tolerated_count = if is_settled { own_count / LEASES_PER_TOLERATED_LEASE } else { 0 };
+        (other_count + tolerated_count < own_count).then(|| {
+            format!("{node} has {own_count} clients and the other member of its group has admitted {other_count}")
+        })
     }
 
     fn check_other_groups(&self, node: NodeId, stopping: &BTreeSet<NodeId>) -> Option<String> {
@@ -153,16 +184,28 @@ mod tests {
         name.parse::<ProcessName>().unwrap().get_node().unwrap()
     }
 
-    /// Returns operator A with two cells, all ready at version 5, and 3 of 8 leases taken in every group.
+    /// Returns operator A with two cells, all ready with versions 4 and 5, and 3 of 8 leases taken in every group.
     fn create_checker(profile: Profile) -> RestartChecker {
         let spec = DeploymentSpec::new(profile, 1000).unwrap();
         let directory = DirectorySummary { serial: 1, not_after: 0, has_own_group: true };
-        let frontend = FrontendView { directory, lease_count: 3, lease_capacity: 8, unusable_workers: Vec::new() };
+        let frontend = FrontendView {
+            directory,
+            versions: Vec::new(),
+            lease_count: 3,
+            confirmed_lease_count: Some(3),
+            lease_capacity: 8,
+            unusable_workers: Vec::new(),
+        };
         let counts = [(Role::Store, 3), (Role::Worker, 2 * spec.settings.get_worker_count()), (Role::Frontend, 4)];
         let nodes = counts.into_iter().flat_map(|(role, count)| {
             let health = Health { is_ready: true, version: Some(5) };
-            let view =
-                NodeView { health, is_voter: true, frontend: (role == Role::Frontend).then(|| frontend.clone()) };
+            let view = NodeView {
+                health,
+                uptime: Duration::ZERO,
+                is_voter: true,
+                versions: [4, 5].into(),
+                frontend: (role == Role::Frontend).then(|| frontend.clone()),
+            };
             (0..count).map(move |index| (NodeId::new(Operator::A, role, index), view.clone()))
         });
         RestartChecker { nodes: nodes.collect(), spec }
@@ -195,13 +238,37 @@ mod tests {
     fn unresponsive_stale_and_unusable_peers_do_not_count() {
         let mut checker = create_checker(Profile::Small);
         *checker.get_view("a-store-1") = NodeView::default();
-        checker.get_view("a-worker-1").health.version = Some(4);
+        checker.get_view("a-worker-1").versions = [4].into();
         checker.get_frontend("a-frontend-3").unusable_workers = vec![4];
-        checker.get_frontend("a-frontend-1").lease_count = 2;
+        checker.get_frontend("a-frontend-1").confirmed_lease_count = Some(2);
         for name in ["a-store-0", "a-worker-0", "a-worker-9", "a-frontend-0"] {
             assert!(!checker.is_safe(name), "{name}");
         }
         assert!(checker.is_safe("a-store-1 a-worker-1 a-worker-3 a-worker-10 a-frontend-1"));
+    }
+
+    #[test]
+    fn pool_may_lose_its_spares_if_the_others_hold_every_served_version() {
+        let mut checker = create_checker(Profile::Fleet);
+        assert!(checker.is_safe("a-worker-0 a-worker-3") && !checker.is_safe("a-worker-0 a-worker-2"));
+        checker.get_view("a-worker-1").versions = [5].into();
+        assert!(checker.is_safe("a-worker-1 a-worker-3") && !checker.is_safe("a-worker-0"));
+    }
+
+    #[test]
+    fn member_may_stop_once_its_partner_has_its_versions_and_has_confirmed_its_leases() {
+        let mut checker = create_checker(Profile::Fleet);
+        checker.get_frontend("a-frontend-0").confirmed_lease_count = Some(100_000);
+        checker.get_frontend("a-frontend-1").lease_count = 100_000;
+        for (uptime_seconds, confirmed_count, expected) in
+            [(31, 0, false), (31, 99_999, false), (31, 100_000, true), (121, 99_899, false), (121, 99_900, true)]
+        {
+            checker.get_view("a-frontend-1").uptime = Duration::from_secs(uptime_seconds);
+            checker.get_frontend("a-frontend-1").confirmed_lease_count = Some(confirmed_count);
+            assert_eq!(checker.is_safe("a-frontend-0"), expected, "{confirmed_count} leases after {uptime_seconds} s");
+        }
+        checker.get_view("a-frontend-1").versions = [5].into();
+        assert!(!checker.is_safe("a-frontend-0") && checker.is_safe("a-frontend-1"));
     }
 
     #[test]

@@ -41,6 +41,9 @@ pub(super) struct ClientSet {
     unadmitted_timeout: Duration,
     sweep_tick_count: usize,
     sweep_index: usize,
+    /// The confirmed leases that the current sweep has passed, and those of the last complete sweep.
+    swept_confirmed_count: usize,
+    pub confirmed_lease_count: usize,
     eviction_index: usize,
     /// The batch tick after the last one that ran.
     next_tick: u64,
@@ -77,6 +80,8 @@ impl ClientSet {
             unadmitted_timeout: generation.request_interval() + UNADMITTED_TIMEOUT,
             sweep_tick_count: SWEEP_PERIOD_MS.div_ceil(settings.batch_interval_ms) as usize,
             sweep_index: 0,
+            swept_confirmed_count: 0,
+            confirmed_lease_count: 0,
             eviction_index: 0,
             next_tick: 0,
         }
@@ -218,7 +223,12 @@ impl ClientSet {
         let mut removed = Vec::new();
         for _ in 0..self.sessions.len().div_ceil(self.sweep_tick_count) {
             self.sweep_index = (self.sweep_index + 1) % self.sessions.len();
+            if self.sweep_index == 0 {
+                self.confirmed_lease_count = std::mem::take(&mut self.swept_confirmed_count);
+            }
             let Some(session) = &self.sessions[self.sweep_index] else { continue };
+            let holder = session.phase.and(session.lease_index).and_then(|index| self.leases.get_holder(index));
+            self.swept_confirmed_count += usize::from(holder.is_some_and(|holder| holder.has_presented_ticket()));
             let timeout = if session.lease_index.is_some() { self.lease_timeout } else { self.unadmitted_timeout };
             if now - session.last_heard > timeout {
                 removed.push(session.id);

@@ -57,6 +57,8 @@ pub struct FrontendReport {
     pub directory: DirectorySummary,
     /// The admitted clients.
     pub lease_count: usize,
+    /// Those of `lease_count` that send slots and present the ticket of their lease, counted once a second.
+    pub confirmed_lease_count: usize,
     /// The most clients that the group admits.
     pub lease_capacity: u32,
     /// The usable workers beyond `k` in the weakest partition, or beyond those that a full pool needs. It is negative if
@@ -94,6 +96,7 @@ impl Frontend {
             issue_time: self.versions.get_issue_time(now.time),
             directory: self.directory.0,
             lease_count: self.clients.leases.count_leases(),
+            confirmed_lease_count: self.clients.confirmed_lease_count,
             lease_capacity: self.lease_capacity,
             spare_shard_count: self.workers.health.count_spare_workers(),
             excluded_workers: self.workers.health.get_excluded_workers(),

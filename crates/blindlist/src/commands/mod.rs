@@ -14,9 +14,11 @@ mod init;
 mod plan;
 mod publish;
 mod publisher_client;
+mod rolling_restart;
 mod selection;
 mod spec;
 mod status;
+mod survey;
 mod workloads;
 
 use std::process::ExitCode;
@@ -72,6 +74,8 @@ pub enum Command {
     Init(init::Arguments),
     /// Show every node, and whether it is safe to restart
     Status(status::Arguments),
+    /// Restart one host after another, each as soon as it is safe to stop
+    RollingRestart(rolling_restart::Arguments),
     /// Run a server in the foreground, in the role that its secret file is delegated to
     Node(roles::NodeArguments),
     /// Run a frontend in the foreground
@@ -110,6 +114,7 @@ impl Command {
             Self::Audit(arguments) => audit::run(arguments),
             Self::Init(arguments) => init::run(arguments),
             Self::Status(arguments) => status::run(arguments),
+            Self::RollingRestart(arguments) => rolling_restart::run(arguments),
             Self::Node(arguments) => roles::run_node(arguments).map(succeed),
             Self::Frontend(arguments) => roles::run_frontend(arguments).map(succeed),
             Self::Worker(arguments) => roles::run_worker(arguments).map(succeed),

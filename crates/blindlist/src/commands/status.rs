@@ -1,23 +1,21 @@
 //! `status`: every node of a site or of a local cluster, and whether it is safe to restart.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use blindlist_cluster::management::{StatusReport, fetch_status};
+use anyhow::Result;
+use blindlist_cluster::ProcessName;
+use blindlist_cluster::management::StatusReport;
 use blindlist_cluster::publisher_api::FeedsReport;
-use blindlist_cluster::site::Site;
-use blindlist_cluster::{LocalCluster, ProcessName, RestartChecker};
-use blindlist_protocol::{DeploymentSpec, NodeId};
+use blindlist_protocol::NodeId;
 use blindlist_runtime::read_clock;
 use serde::{Deserialize, Serialize};
 
 use super::selection::NodeSelection;
+use super::survey::{NodeReport, POLL_INTERVAL, Survey};
 use crate::output::{escape_text, print_json, print_line};
-
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 #[command(after_help = "Exit codes: 0 every node is ready, 1 some node is not, 2 usage error.\n\
@@ -67,40 +65,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     Ok(u8::from(!overview.is_ok).into())
 }
 
-/// A node, its host, and its report if it responded.
-type NodeReport = (NodeId, String, Option<StatusReport>);
-
-fn query_nodes(directory: &Path) -> Result<(DeploymentSpec, Vec<NodeReport>)> {
-    if LocalCluster::is_cluster_directory(directory) {
-        let cluster = LocalCluster::open(directory)?;
-        let nodes = cluster.get_status().nodes.into_iter().filter_map(|process| {
-            Some((process.name.get_node()?, process.host.unwrap_or_else(|| "localhost".into()), process.report))
-        });
-        return Ok((cluster.read_spec()?, nodes.collect()));
-    }
-    let site = Site::new(directory);
-    ensure!(site.has_site_file(), "{} has neither site.toml nor cluster.toml", directory.display());
-    let plan = site.read_plan()?;
-    let query_node = |node: NodeId, host: &str| {
-        let report = fetch_status(plan.get_management_address(node)).ok();
-        (node, host.to_owned(), report.filter(|report| report.name == node.into()))
-    };
-    // In parallel, so that unresponsive nodes cost one request timeout in total.
-    let nodes = std::thread::scope(|scope| {
-        let threads: Vec<_> =
-            plan.iter_nodes().map(|(node, host)| scope.spawn(move || query_node(node, host))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a status query does not panic")).collect()
-    });
-    Ok((plan.spec, nodes))
-}
-
 fn create_overview(arguments: &Arguments) -> Result<Overview> {
-    let (spec, reports) = query_nodes(&arguments.dir)?;
-    let generation = spec.generation.number;
-    let checker = RestartChecker::new(spec, reports.iter().map(|(node, _, report)| (*node, report.as_ref())));
-    let hosts: Vec<_> = reports.iter().map(|(node, host, _)| (*node, host.as_str())).collect();
-    let selected = arguments.selection.resolve(&hosts)?;
-    let create_status = |(node, host, report): NodeReport| {
+    let survey = Survey::query_nodes(&arguments.dir)?;
+    let (generation, checker) = (survey.spec.generation.number, survey.create_checker());
+    let selected = arguments.selection.resolve(&survey.list_hosts())?;
+    let create_status = |NodeReport { node, host, report }| {
         let restart_obstacle = checker.find_obstacle(&BTreeSet::from([node]));
         NodeStatus {
             node,
@@ -111,7 +80,7 @@ fn create_overview(arguments: &Arguments) -> Result<Overview> {
             report,
         }
     };
-    let mut nodes: Vec<_> = reports.into_iter().map(create_status).collect();
+    let mut nodes: Vec<_> = survey.nodes.into_iter().map(create_status).collect();
     let (is_ok, summary) = match selected {
         Some(selected) => {
             nodes.retain(|status| selected.contains(&status.node));

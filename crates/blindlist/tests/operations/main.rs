@@ -7,4 +7,5 @@ mod init;
 mod load;
 mod metrics;
 mod rehearsal;
+mod rolling_restart;
 mod runbook;

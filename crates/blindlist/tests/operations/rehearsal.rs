@@ -65,7 +65,9 @@ impl Rehearsal {
         let template = create_command("");
         let binary_directory = Path::new(template.get_program()).parent().unwrap();
         let mut command = Command::new("bash");
-        command.args(["-euo", "pipefail", "-c", &format!("{}{script}", get_commands("Set up the shell"))]);
+        // The manual's loops end with `break` after a failure, so that they do not close an interactive shell.
+        let script = format!("break() {{ exit 1; }}\n{}{script}", get_commands("Set up the shell"));
+        command.args(["-euo", "pipefail", "-c", &script]);
         command.envs(template.get_envs().filter_map(|(name, value)| Some((name, value?))));
         command.env("PATH", format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap()));
         command.env("REHEARSAL", concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/rehearsal.sh"));

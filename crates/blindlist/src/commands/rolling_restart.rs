@@ -1,0 +1,121 @@
+//! `rolling-restart`: restarts one host after another, each as soon as it is safe to stop.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::process::{Command, ExitCode, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use blindlist_cluster::{LocalCluster, ProcessName};
+use blindlist_protocol::{NodeId, Role};
+
+use super::selection::NodeSelection;
+use super::survey::{LOCAL_HOST, POLL_INTERVAL, Survey};
+use crate::output::{print_line, print_progress};
+
+#[derive(clap::Args)]
+#[command(after_help = "Exit codes: 0 every host has restarted, 1 it stopped at a host, 2 usage error.")]
+pub struct Arguments {
+    /// A site directory or a cluster directory
+    #[arg(long, default_value = ".")]
+    dir: PathBuf,
+    /// A shell command that restarts the nodes $BLINDLIST_NODES on the host $BLINDLIST_HOST
+    /// [default for a loopback cluster: restart them from this executable]
+    #[arg(long)]
+    command: Option<String>,
+    /// The longest wait for a host to be safe to stop, and again for its nodes to be ready
+    #[arg(long, value_name = "SECONDS", default_value_t = 900)]
+    timeout: u32,
+    #[command(flatten)]
+    selection: NodeSelection,
+}
+
+/// Nodes of one host that restart together.
+struct Step {
+    host: String,
+    nodes: BTreeSet<NodeId>,
+}
+
+impl Step {
+    fn join_names(&self) -> String {
+        self.nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(" ")
+    }
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let survey = Survey::query_nodes(&arguments.dir)?;
+    let is_loopback_cluster =
+        LocalCluster::is_cluster_directory(&arguments.dir) && survey.nodes.iter().all(|node| node.host == LOCAL_HOST);
+    ensure!(
+        is_loopback_cluster || arguments.command.is_some(),
+        "{} is not a loopback cluster; --command must restart the nodes of a host",
+        arguments.dir.display()
+    );
+    let steps = list_steps(&survey, &arguments.selection, is_loopback_cluster)?;
+    for (index, step) in steps.iter().enumerate() {
+        let description = format!("{} on {}", step.join_names(), step.host);
+        print_progress(format_args!("step {} of {}: {description}", index + 1, steps.len()));
+        if let Err(error) = arguments.run_step(step) {
+            print_progress(format_args!("stopped at {description}: {error:#}"));
+            return Ok(ExitCode::FAILURE);
+        }
+        print_line(format_args!("restarted {description}"))?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Returns a step for each host with selected nodes, or for each such node if all share one machine.
+fn list_steps(survey: &Survey, selection: &NodeSelection, is_loopback_cluster: bool) -> Result<Vec<Step>> {
+    let hosts = survey.list_hosts();
+    let selected = selection.resolve(&hosts)?;
+    let mut steps = BTreeMap::<_, BTreeSet<_>>::new();
+    for (node, host) in hosts {
+        // A standby publisher that started would fence the active one.
+        let is_standby = node.role == Role::Publisher && survey.find_report(node).is_none();
+        if !is_standby && selected.as_ref().is_none_or(|selected| selected.contains(&node)) {
+            steps.entry((host, is_loopback_cluster.then_some(node))).or_default().insert(node);
+        }
+    }
+    Ok(steps.into_iter().map(|((host, _), nodes)| Step { host: host.to_owned(), nodes }).collect())
+}
+
+impl Arguments {
+    fn run_step(&self, step: &Step) -> Result<()> {
+        self.wait_until("not safe to stop", |survey| survey.create_checker().find_obstacle(&step.nodes))?;
+        let restart_time = Instant::now();
+        self.restart_nodes(step)?;
+        self.wait_until("not back", |survey| {
+            step.nodes.iter().find_map(|&node| match survey.find_report(node) {
+                None => Some(format!("{node} does not respond")),
+                Some(report) if u128::from(report.traffic.uptime_ms) > restart_time.elapsed().as_millis() => {
+                    Some(format!("{node} has not restarted"))
+                }
+                Some(report) => (!report.health.is_ready).then(|| format!("{node} is not ready")),
+            })
+        })
+    }
+
+    fn restart_nodes(&self, step: &Step) -> Result<()> {
+        let Some(script) = &self.command else {
+            let names: Vec<_> = step.nodes.iter().copied().map(ProcessName::from).collect();
+            let cluster = LocalCluster::open(&self.dir)?;
+            cluster.stop_processes(&names)?;
+            return Ok(cluster.start_processes(&names).map(drop)?);
+        };
+        let mut command = Command::new("sh");
+        command.arg("-c").arg(script).env("BLINDLIST_HOST", &step.host).env("BLINDLIST_NODES", step.join_names());
+        let status = command.stdout(Stdio::from(std::io::stderr())).status().context("cannot run sh")?;
+        ensure!(status.success(), "--command ended with {status}");
+        Ok(())
+    }
+
+    /// Queries the nodes until `find_obstacle` returns `None`, for at most `--timeout`.
+    fn wait_until(&self, failure: &str, find_obstacle: impl Fn(&Survey) -> Option<String>) -> Result<()> {
+        let deadline = Instant::now() + Duration::from_secs(self.timeout.into());
+        while let Some(obstacle) = find_obstacle(&Survey::query_nodes(&self.dir)?) {
+            ensure!(Instant::now() < deadline, "{failure} after {} s: {obstacle}", self.timeout);
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,67 @@
+//! The reports of all nodes of a site or of a local cluster.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use blindlist_cluster::management::{StatusReport, fetch_status};
+use blindlist_cluster::site::Site;
+use blindlist_cluster::{LocalCluster, RestartChecker};
+use blindlist_protocol::{DeploymentSpec, NodeId};
+
+pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The host of every node of a cluster directory without a placement.
+pub const LOCAL_HOST: &str = "localhost";
+
+pub struct NodeReport {
+    pub node: NodeId,
+    pub host: String,
+    /// `None` if the node did not respond.
+    pub report: Option<StatusReport>,
+}
+
+pub struct Survey {
+    pub spec: DeploymentSpec,
+    pub nodes: Vec<NodeReport>,
+}
+
+impl Survey {
+    /// Queries every node of the site or cluster in `directory`.
+    pub fn query_nodes(directory: &Path) -> Result<Self> {
+        if LocalCluster::is_cluster_directory(directory) {
+            let cluster = LocalCluster::open(directory)?;
+            let nodes = cluster.get_status().nodes.into_iter().filter_map(|process| {
+                let host = process.host.unwrap_or_else(|| LOCAL_HOST.into());
+                Some(NodeReport { node: process.name.get_node()?, host, report: process.report })
+            });
+            return Ok(Self { spec: cluster.read_spec()?, nodes: nodes.collect() });
+        }
+        let site = Site::new(directory);
+        ensure!(site.has_site_file(), "{} has neither site.toml nor cluster.toml", directory.display());
+        let plan = site.read_plan()?;
+        let query_node = |node: NodeId, host: &str| {
+            let report = fetch_status(plan.get_management_address(node)).ok();
+            NodeReport { node, host: host.to_owned(), report: report.filter(|report| report.name == node.into()) }
+        };
+        // In parallel, so that unresponsive nodes cost one request timeout in total.
+        let nodes = std::thread::scope(|scope| {
+            let threads: Vec<_> =
+                plan.iter_nodes().map(|(node, host)| scope.spawn(move || query_node(node, host))).collect();
+            threads.into_iter().map(|thread| thread.join().expect("a status query does not panic")).collect()
+        });
+        Ok(Self { spec: plan.spec, nodes })
+    }
+
+    pub fn create_checker(&self) -> RestartChecker {
+        RestartChecker::new(self.spec.clone(), self.nodes.iter().map(|node| (node.node, node.report.as_ref())))
+    }
+
+    /// Returns each node with its host.
+    pub fn list_hosts(&self) -> Vec<(NodeId, &str)> {
+        self.nodes.iter().map(|node| (node.node, node.host.as_str())).collect()
+    }
+
+    pub fn find_report(&self, node: NodeId) -> Option<&StatusReport> {
+        self.nodes.iter().find(|other| other.node == node)?.report.as_ref()
+    }
+}

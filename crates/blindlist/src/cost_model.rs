@@ -1,0 +1,102 @@
+//! What a cell costs in CPU time, and every constant of `plan`. `docs/scaling.md` has the measurements behind them.
+
+use anyhow::Result;
+use blindlist_protocol::messages::batch::BatchLayout;
+use blindlist_protocol::{DeploymentSpec, Generation, OperatorSettings};
+use blindlist_server::create_coding;
+use blindlist_table::{ROW_SIZE, SUBTABLE_COUNT};
+
+/// CPU seconds per slot in one frontend, on a client link with one slot per request.
+const FRONTEND_SECONDS_PER_SLOT: f64 = 50e-6;
+/// CPU seconds on each end of a link between a frontend and a worker, for the room of one slot, used or not.
+const LINK_SECONDS_PER_SLOT: f64 = 1.28e-6;
+/// The bytes of keys and answer at which `LINK_SECONDS_PER_SLOT` was measured. A larger slot costs in proportion.
+const LINK_SLOT_SIZE: f64 = 640.0;
+
+/// The default of `--utilization`: the busy share of the CPUs with every lease taken and the spare machines down.
+pub const DEFAULT_UTILIZATION: f64 = 0.85;
+/// The busy share of the CPUs above which fewer than 99.9% of the slots are on time.
+pub const SATURATION_UTILIZATION: f64 = 0.93;
+/// The share of one CPU that a frontend, which has one thread, is planned to use.
+pub const MAX_FRONTEND_LOAD: f64 = 0.4;
+
+/// A pool has one spare machine for every so many, rounded up.
+pub const MACHINES_PER_SPARE: usize = 16;
+/// The most machines of a pool.
+///
+/// Up to this size a larger pool needs a smaller share of spare machines. Beyond it only the costs grow: a frontend
+/// hashes every key once for each worker, and each of its links has fixed room whatever its share of the keys.
+pub const MAX_POOL_SIZE: usize = 32;
+/// The time in which a loaded worker of a pool scans its table once, as a share of `reply_timeout_ms`.
+pub const PASS_SHARE_OF_TIMEOUT: f64 = 0.5;
+/// Clients choose groups at random, so a group has leases for this many standard deviations above the mean.
+pub const GROUP_SIZE_DEVIATIONS: f64 = 4.0;
+
+/// A worker's peak memory in units of its slices: a version with a new seed needs a second copy.
+pub const WORKER_MEMORY_FACTOR: usize = 2;
+/// A recovering node is planned to pull from two stores, since the third may be down.
+pub const RECOVERY_SOURCE_COUNT: f64 = 2.0;
+
+/// The CPUs that one cell keeps busy when every lease is taken.
+#[derive(Clone, Copy)]
+pub struct CellLoad {
+    pub slots_per_second: f64,
+    /// The scans of all workers, parity included.
+    pub scan_cpus: f64,
+    /// All frontends, with their ends of the links.
+    pub frontend_cpus: f64,
+    /// The workers' ends of their links.
+    pub worker_link_cpus: f64,
+}
+
+impl CellLoad {
+    /// `scan_rate` is table bytes times slots per second on one CPU.
+    pub fn new(spec: &DeploymentSpec, scan_rate: f64) -> Result<Self> {
+        let DeploymentSpec { generation, settings, .. } = spec;
+        let slots_per_second = get_cell_slot_rate(generation, settings);
+        let link_cpus = get_link_cpus(spec)?;
+        let member_count = f64::from(generation.frontends_per_client);
+        Ok(Self {
+            slots_per_second,
+            scan_cpus: slots_per_second * get_scanned_bytes(generation, settings)? / scan_rate,
+            frontend_cpus: slots_per_second * member_count * FRONTEND_SECONDS_PER_SLOT + link_cpus,
+            worker_link_cpus: link_cpus,
+        })
+    }
+
+    pub fn get_total_cpus(&self) -> f64 {
+        self.scan_cpus + self.frontend_cpus + self.worker_link_cpus
+    }
+}
+
+/// Returns the slots per second of one client.
+pub fn get_client_slot_rate(generation: &Generation) -> f64 {
+    f64::from(generation.slots_per_request) / generation.request_interval().as_secs_f64()
+}
+
+/// Returns the slots per second of one cell when every lease is taken.
+pub fn get_cell_slot_rate(generation: &Generation, settings: &OperatorSettings) -> f64 {
+    settings.groups_per_cell as f64 * f64::from(settings.leases_per_group) * get_client_slot_rate(generation)
+}
+
+/// Returns the CPUs for one end of all links between the frontends and the workers of a cell.
+pub fn get_link_cpus(spec: &DeploymentSpec) -> Result<f64> {
+    let DeploymentSpec { generation, settings, .. } = spec;
+    let layout = create_batch_layout(spec)?;
+    let link_count = settings.get_frontend_count(generation) * settings.get_worker_count();
+    let size_factor = ((layout.keys_size + layout.answer_size) as f64 / LINK_SLOT_SIZE).max(1.0);
+    let slots_per_second = (link_count * layout.slot_count) as f64 / settings.batch_interval().as_secs_f64();
+    Ok(slots_per_second * size_factor * LINK_SECONDS_PER_SLOT)
+}
+
+/// Returns the sizes on a link between a frontend and a worker.
+pub fn create_batch_layout(spec: &DeploymentSpec) -> Result<BatchLayout> {
+    let coding = create_coding(spec.generation.validate()?, &spec.settings)?;
+    Ok(BatchLayout::new(&spec.generation, &spec.settings, coding.slice_answer_size())?)
+}
+
+/// Returns the row bytes that a cell scans for one slot, parity included.
+pub fn get_scanned_bytes(generation: &Generation, settings: &OperatorSettings) -> Result<f64> {
+    let table_bytes = f64::from(generation.validate()?.row_count()) * (SUBTABLE_COUNT * ROW_SIZE) as f64;
+    Ok(table_bytes * settings.get_assignment().get_scan_factor())
+}
