@@ -7,6 +7,9 @@ use blindlist_link::{PeerConfig, PeerLinks, Schedule, Shape};
 use blindlist_protocol::{ConfigError, NodeConfig, NodeId, NodeSecret, Role, STORE_COUNT, Trust};
 use blindlist_runtime::{Now, Random, Time};
 
+/// The batch ticks without a datagram after which a worker or a frontend takes the other to be silent.
+pub(crate) const MAX_SILENT_TICKS: u32 = 3;
+
 /// Links to the three stores, at peer indices `0..STORE_COUNT`, and then to the cell's nodes of the opposite role.
 pub(crate) struct OperatorLinks {
     pub links: PeerLinks,

@@ -36,6 +36,11 @@ impl CleartextHeader {
         self.0[0] >> 2 & 7 == PROBE_TRAILER_KIND
     }
 
+    /// Returns the bit that alternates with each rekey of a session.
+    pub fn get_key_phase(self) -> bool {
+        self.0[0] & 2 == 2
+    }
+
     pub fn get_connection_id(self) -> u32 {
         u32::from_le_bytes(std::array::from_fn(|index| self.0[1 + index]))
     }

@@ -35,7 +35,8 @@ impl Message for SliceAssignment {
 pub struct WorkerStatus {
     /// At most one more than [`MAX_LIVE_VERSIONS`](crate::MAX_LIVE_VERSIONS).
     pub held: Vec<VersionKey>,
-    /// The slots per second that the worker can evaluate, by which frontends weight the workers of a pool.
+    /// The slots per second that the worker can answer in time, by which frontends weight the workers of a pool. It is
+    /// 0 while the scan stalls, and towards a frontend that the worker does not hear.
     pub speed: u32,
 }
 

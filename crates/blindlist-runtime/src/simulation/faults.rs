@@ -1,12 +1,13 @@
 //! Fault injection.
 
+use std::any::Any;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::{HostId, HostState, NetworkConditions, SimulatedDisk, World};
+use super::{HostId, HostState, NetworkConditions, SentDatagrams, SimulatedDisk, World};
 use crate::{SocketIndex, Time};
 
 const MAX_BOOT_NANOSECONDS: u64 = 20_000_000_000;
@@ -74,7 +75,9 @@ impl World {
         host.state = state;
         host.generation += 1;
         process.timeout_time = Time::MAX;
-        process.jobs.lock_queues().iter_mut().for_each(|queue| queue.is_scheduled = false);
+        for queue in process.jobs.lock_queues().iter_mut() {
+            queue.remaining_duration = queue.end_time.take().map(|end_time| end_time - self.time);
+        }
         process.jobs.needs_scheduling.store(true, Relaxed);
     }
 
@@ -86,6 +89,15 @@ impl World {
     /// Sets how long each later job of host `id` takes (default 0.1 to 5 ms). A job takes effect at its end.
     pub fn set_job_duration(&mut self, id: HostId, duration: RangeInclusive<Duration>) {
         self.hosts[id].job_duration = duration;
+    }
+
+    /// Adds the result of `get_cost` to the duration of each later job of host `id`. Panics if its node is no `N`.
+    ///
+    /// It gets the node at the job's start, and the index of the job's executor in the order of their creation.
+    pub fn set_job_cost<N: Any>(&mut self, id: HostId, get_cost: impl Fn(&N, usize) -> Duration + 'static) {
+        self.hosts[id].job_cost = Some(Box::new(move |node, executor_index| {
+            get_cost(node.downcast_ref().expect("the host's factory returns type N"), executor_index)
+        }));
     }
 
     /// Makes the monotonic clock of host `id` run fast by `drift_ppm` parts per million, or slow if it is negative.
@@ -120,6 +132,11 @@ impl World {
     pub fn partition_both_ways(&mut self, first_side: &[HostId], second_side: &[HostId]) {
         self.partition_one_way(first_side, second_side);
         self.partition_one_way(second_side, first_side);
+    }
+
+    /// Drops each datagram for whose send, receiver and index within the send `is_dropped` returns true.
+    pub fn set_drop_filter(&mut self, is_dropped: impl FnMut(&SentDatagrams<'_>, HostId, usize) -> bool + 'static) {
+        self.network.drop_filter = Some(Box::new(is_dropped));
     }
 
     /// Ends all partitions.

@@ -55,8 +55,10 @@ impl HostContext {
 #[derive(Default)]
 pub(super) struct JobQueue {
     pub jobs: VecDeque<Job>,
-    /// Whether an event exists for the first job.
-    pub is_scheduled: bool,
+    /// When the first job ends, if an event exists for it.
+    pub end_time: Option<Time>,
+    /// What a pause has left of the first job's duration.
+    pub remaining_duration: Option<Duration>,
 }
 
 /// The queues of one process's executors.
@@ -92,6 +94,9 @@ impl<N: Node + Any> AnyNode for N {}
 
 pub(super) type Factory = Box<dyn FnMut(HostContext) -> Result<Box<dyn AnyNode>, String>>;
 
+/// Returns the additional duration of the next job of a node's executor, given by the order of their creation.
+pub(super) type JobCost = Box<dyn Fn(&dyn Any, usize) -> Duration>;
+
 pub(super) struct Process {
     pub node: Box<dyn AnyNode>,
     pub jobs: Arc<JobQueues>,
@@ -124,6 +129,7 @@ pub(super) struct Host {
     /// What happens when the disk reaches its injected failure.
     pub pending_crash: Option<Crash>,
     pub job_duration: RangeInclusive<Duration>,
+    pub job_cost: Option<JobCost>,
     pub node_random: Box<dyn Random>,
     pub job_random: Box<dyn Random>,
     pub fault_random: Box<dyn Random>,

@@ -60,6 +60,8 @@ pub(super) struct Datagram {
     pub bytes: Vec<u8>,
 }
 
+type DropFilter = Box<dyn FnMut(&SentDatagrams<'_>, HostId, usize) -> bool>;
+
 pub(super) struct Network {
     pub conditions: NetworkConditions,
     /// Replaces `conditions` for what these hosts send and receive.
@@ -67,6 +69,7 @@ pub(super) struct Network {
     pub sockets: BTreeMap<SocketAddr, (HostId, SocketIndex)>,
     /// Pairs of sender and receiver.
     pub blocked_directions: BTreeSet<(HostId, HostId)>,
+    pub drop_filter: Option<DropFilter>,
     pub random: Box<dyn Random>,
 }
 

@@ -80,6 +80,7 @@ impl World {
                 sockets: Default::default(),
                 host_conditions: Default::default(),
                 blocked_directions: Default::default(),
+                drop_filter: None,
                 random: random.fork(),
             },
             random,
@@ -114,6 +115,7 @@ impl World {
             disk: Arc::default(),
             pending_crash: None,
             job_duration: Duration::from_micros(100)..=Duration::from_millis(5),
+            job_cost: None,
             node_random: self.random.fork(),
             job_random: self.random.fork(),
             fault_random: self.random.fork(),
@@ -300,7 +302,10 @@ impl World {
         if self.network.blocked_directions.contains(&(sent.host, receiver)) {
             return;
         }
-        for datagram in sent.bytes.chunks(sent.datagram_size) {
+        for (index, datagram) in sent.bytes.chunks(sent.datagram_size).enumerate() {
+            if self.network.drop_filter.as_mut().is_some_and(|is_dropped| is_dropped(sent, receiver, index)) {
+                continue;
+            }
             for _ in 0..self.network.draw_copy_count(&[sent.host, receiver]) {
                 self.schedule_arrival(Some(sent.host), sent.source, sent.destination, datagram);
             }
@@ -311,7 +316,7 @@ impl World {
         let Some(Process { jobs, .. }) = &self.hosts[id].process else { return };
         let job = {
             let queue = &mut jobs.lock_queues()[queue_index];
-            queue.is_scheduled = false;
+            queue.end_time = None;
             queue.jobs.pop_front()
         };
         jobs.needs_scheduling.store(true, Relaxed);
@@ -336,10 +341,13 @@ impl World {
         if process.jobs.needs_scheduling.load(Relaxed) {
             process.jobs.needs_scheduling.store(false, Relaxed);
             for (queue_index, queue) in process.jobs.lock_queues().iter_mut().enumerate() {
-                if !queue.is_scheduled && !queue.jobs.is_empty() {
-                    queue.is_scheduled = true;
-                    let end = self.time + draw_duration(&mut *host.job_random, &host.job_duration);
-                    self.events.push(end, id, Event::Job { generation, queue_index });
+                if queue.end_time.is_none() && !queue.jobs.is_empty() {
+                    let cost = host.job_cost.as_ref().map(|get_cost| get_cost(&*process.node, queue_index));
+                    let duration = draw_duration(&mut *host.job_random, &host.job_duration) + cost.unwrap_or_default();
+                    // A job keeps its progress through a pause.
+                    let duration = duration.min(queue.remaining_duration.take().unwrap_or(Duration::MAX));
+                    let end_time = *queue.end_time.insert(self.time + duration);
+                    self.events.push(end_time, id, Event::Job { generation, queue_index });
                 }
             }
         }

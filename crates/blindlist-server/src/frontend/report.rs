@@ -66,7 +66,7 @@ pub struct FrontendReport {
     pub spare_shard_count: i64,
     /// The indices within the cell of the workers that are left out for wrong data.
     pub excluded_workers: Vec<usize>,
-    /// The indices within the cell of the workers that are silent, empty or left out.
+    /// The indices within the cell of the workers that are silent, empty, stalled or left out.
     pub unusable_workers: Vec<usize>,
     /// How long before `reply_timeout_ms` the slots became decodable.
     pub deadline_margin: MarginHistogram,

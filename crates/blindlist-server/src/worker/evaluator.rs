@@ -2,6 +2,8 @@
 
 use std::collections::{HashSet, VecDeque};
 use std::mem;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -14,8 +16,10 @@ use super::rotation::{AdmissionLimits, Answer, Destination, Query, Rotation, Ste
 use super::slices::VersionSlices;
 use super::speed::SpeedEstimate;
 
-/// A smaller rotation would not end much sooner, since it mostly waits for memory.
-const MIN_ACTIVE_LIMIT: usize = 512;
+/// A smaller rotation would not end sooner, since it only waits for memory.
+const MIN_ACTIVE_LIMIT: usize = 64;
+/// The least limit of a worker in a coded cell, whose keys no other worker can take.
+const MIN_CODED_ACTIVE_LIMIT: usize = 512;
 
 /// What became of the keys that a worker received.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -38,14 +42,18 @@ struct Exchange {
     arrivals: Vec<Query>,
     limits: AdmissionLimits,
     results: Vec<StepResult>,
+    /// The queries that could no longer be on time.
+    expired_count: usize,
     has_job: bool,
 }
 
-/// Scans one slice, and submits itself again while there are queries.
+/// Scans one slice, admits queries for the next, and submits itself again while there are any.
 struct ScanJob {
     executor: Arc<dyn Executor>,
     exchange: Mutex<Exchange>,
     rotation: Mutex<Rotation>,
+    /// The queries in the current step.
+    active_count: AtomicUsize,
 }
 
 impl ScanJob {
@@ -54,13 +62,16 @@ impl ScanJob {
     }
 
     fn run_step(self: Arc<Self>) {
+        let mut rotation = lock(&self.rotation);
+        let result = rotation.run_step();
         let mut exchange = lock(&self.exchange);
+        exchange.results.extend(result);
         let (arrivals, limits) = (mem::take(&mut exchange.arrivals), exchange.limits);
         drop(exchange);
-        let mut rotation = lock(&self.rotation);
-        let result = rotation.run_step(arrivals, limits);
+        let expired_count = rotation.admit_queries(arrivals, limits);
+        self.active_count.store(rotation.count_active_queries(), Relaxed);
         let mut exchange = lock(&self.exchange);
-        exchange.results.push(result);
+        exchange.expired_count += expired_count;
         exchange.has_job = !rotation.is_idle() || !exchange.arrivals.is_empty();
         if exchange.has_job {
             drop((exchange, rotation));
@@ -87,8 +98,6 @@ pub(super) struct Evaluator {
     arrivals: Vec<Query>,
     /// Whether the job ran after the last tick.
     is_busy: bool,
-    /// The queries in the job's last step.
-    active_count: usize,
     speed: SpeedEstimate,
     groups: Vec<Group>,
     /// The tags of the current and the previous `reply_timeout`, so that a key from both members is evaluated once.
@@ -123,20 +132,24 @@ impl Evaluator {
         let transit_time = (2 * settings.batch_interval()).min(settings.reply_timeout() / 2);
         let max_rotation_time = (settings.reply_timeout() - transit_time).div_f64(1.0 + 1.6 / slice_count as f64);
         // A coded worker gets every key of its cell, and must not drop any of them after a short delay.
-        let cell_backlog = if assignment.is_pool() { 0 } else { 4 * settings.groups_per_cell * layout.slot_count };
+        let coded_limit = (4 * settings.groups_per_cell * layout.slot_count).max(MIN_CODED_ACTIVE_LIMIT);
         Self {
-            job: Arc::new(ScanJob { executor, exchange: Mutex::default(), rotation: Mutex::new(rotation) }),
+            job: Arc::new(ScanJob {
+                executor,
+                exchange: Mutex::default(),
+                rotation: Mutex::new(rotation),
+                active_count: AtomicUsize::new(0),
+            }),
             arrivals: Vec::new(),
             is_busy: false,
-            active_count: 0,
-            speed: SpeedEstimate::new(settings.batch_interval(), slice_count),
+            speed: SpeedEstimate::new(settings.batch_interval(), max_rotation_time, slice_count),
             groups: (0..settings.groups_per_cell).map(create_group).collect(),
             seen_tags: Default::default(),
             next_tag_rotation: Time::default(),
             link_slot_count: layout.slot_count,
             max_backlog: layout.slot_count
                 * (settings.reply_timeout_ms / settings.batch_interval_ms / 2).max(2) as usize,
-            min_active_limit: cell_backlog.max(MIN_ACTIVE_LIMIT),
+            min_active_limit: if assignment.is_pool() { MIN_ACTIVE_LIMIT } else { coded_limit },
             max_rotation_time,
             // A sixteenth below the true cost, so that a client with a fast clock is never limited.
             slot_cost: generation.request_interval() * 15 / 16 / generation.slots_per_request.into(),
@@ -147,9 +160,14 @@ impl Evaluator {
         }
     }
 
-    /// Returns the slots per second that the worker can evaluate.
+    /// Returns the slots per second that the worker can answer in time, or 0 while its scan stalls.
     pub fn get_speed(&self) -> u32 {
-        self.speed.get_published_speed()
+        self.speed.get_published_speed(self.count_active_keys())
+    }
+
+    /// Returns the keys that the scan is evaluating.
+    pub fn count_active_keys(&self) -> usize {
+        self.job.active_count.load(Relaxed)
     }
 
     pub fn handle_key(
@@ -193,8 +211,6 @@ impl Evaluator {
         let results = self.job.exchange.try_lock().map(|mut exchange| mem::take(&mut exchange.results));
         for result in results.unwrap_or_default() {
             self.speed.record_step(result.scanned_count);
-            self.active_count = result.scanned_count;
-            self.counters.expired += result.expired_count as u64;
             self.counters.evaluated += result.answers.len() as u64;
             for answer in result.answers {
                 self.groups[answer.destination.group_index].answers.push_back(answer);
@@ -211,14 +227,15 @@ impl Evaluator {
         }
         // The sender never waits for the low-priority scan thread. If that holds the lock, the keys go a tick later.
         let Ok(mut exchange) = self.job.exchange.try_lock() else { return };
-        let rotation_time = self.speed.estimate_duration(self.active_count).min(self.max_rotation_time);
+        let rotation_time = self.speed.estimate_duration(self.count_active_keys()).min(self.max_rotation_time);
         exchange.limits = AdmissionLimits {
             max_active_count: self.speed.estimate_key_count(self.max_rotation_time).max(self.min_active_limit),
             completion_time: now + rotation_time + self.batch_interval.min(self.reply_timeout / 4),
         };
         // This bounds the queue while the job does not run.
         let expired_count = exchange.arrivals.iter().take_while(|query| query.destination.deadline < now).count();
-        self.counters.expired += exchange.arrivals.drain(..expired_count).len() as u64;
+        exchange.arrivals.drain(..expired_count);
+        self.counters.expired += (expired_count + mem::take(&mut exchange.expired_count)) as u64;
         exchange.arrivals.append(&mut self.arrivals);
         self.is_busy = exchange.has_job || !exchange.arrivals.is_empty();
         if self.is_busy && !mem::replace(&mut exchange.has_job, true) {

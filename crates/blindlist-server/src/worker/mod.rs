@@ -23,7 +23,7 @@ pub use self::evaluator::EvaluatorCounters;
 use self::rotation::Rotation;
 use self::slice_file::SliceFile;
 use self::slices::SliceSet;
-use crate::operator_links::OperatorLinks;
+use crate::operator_links::{MAX_SILENT_TICKS, OperatorLinks};
 use crate::{Resources, StartError, create_coding, list_slice_specs};
 
 /// How a worker scans.
@@ -47,7 +47,8 @@ pub struct WorkerReport {
     pub lane_backlog_bytes: u64,
     /// Failed reads and writes of the slice file.
     pub disk_error_count: u64,
-    /// The slots per second that the worker estimates it can evaluate. It is too low while the worker is mostly idle.
+    /// The slots per second that the worker estimates it can answer in time. It is inexact far below that load,
+    /// and 0 while the scan stalls.
     pub speed: u32,
     /// What became of the keys.
     pub keys: EvaluatorCounters,
@@ -136,6 +137,11 @@ impl Worker {
         }
     }
 
+    /// Returns the keys that the scan is evaluating, which determine how long its current job takes.
+    pub fn count_active_keys(&self) -> usize {
+        self.evaluator.count_active_keys()
+    }
+
     /// Returns `None` if the frame is malformed.
     fn handle_frame(&mut self, now: Time, peer_index: usize, kind: u8, body: &[u8]) -> Option<()> {
         match (peer_index.checked_sub(STORE_COUNT), kind) {
@@ -160,12 +166,15 @@ impl Worker {
 
     fn send_answers(&mut self, now: Now, output: &mut dyn Transmit) {
         self.evaluator.collect_answers(now.time);
-        let status = self.create_status_frame();
+        let mut status = self.create_status_frame();
+        let (speed, timeout) = (status.speed, MAX_SILENT_TICKS * self.links.batch_schedule.get_interval());
         for group_index in 0..self.group_count {
             // Every member gets every answer, so a key that reached the worker through one of them serves both.
             let answers = self.evaluator.take_answers(now.time, group_index);
             for member_index in 0..self.frontends_per_group {
                 let peer_index = STORE_COUNT + group_index * self.frontends_per_group + member_index;
+                // A frontend whose keys do not arrive would otherwise keep sending them here.
+                status.speed = if self.links.links.get_silence(peer_index, now) > timeout { 0 } else { speed };
                 self.links.links.send_tick(now, peer_index, output, |writer| {
                     status.write_frame(writer);
                     for answer in &answers {

@@ -45,12 +45,9 @@ pub(super) struct AdmissionLimits {
 }
 
 /// The result of scanning one slice.
-#[derive(Default)]
 pub(super) struct StepResult {
     pub answers: Vec<Answer>,
     pub scanned_count: usize,
-    /// Queries that could no longer be on time.
-    pub expired_count: usize,
 }
 
 struct ActiveQuery {
@@ -90,21 +87,24 @@ impl Rotation {
         self.waiting.is_empty() && self.active.is_empty()
     }
 
-    /// Adds `arrivals`, and scans the next slice for all queries in the rotation.
-    pub fn run_step(&mut self, arrivals: Vec<Query>, limits: AdmissionLimits) -> StepResult {
-        self.waiting.extend(arrivals);
-        let expired_count = self.admit_queries(limits);
-        let scanned_count = self.active.len();
+    pub fn count_active_queries(&self) -> usize {
+        self.active.len()
+    }
+
+    /// Scans the next slice for the queries in the rotation, unless it is empty.
+    pub fn run_step(&mut self) -> Option<StepResult> {
+        let scanned_count = Some(self.active.len()).filter(|&count| count > 0)?;
         self.scan_next_slice();
         let finished = self.active.extract_if(.., |active| active.remaining_slice_count == 0);
         let answers = finished.map(|active| Answer { destination: active.query.destination, bytes: active.answer });
-        StepResult { answers: answers.collect(), scanned_count, expired_count }
+        Some(StepResult { answers: answers.collect(), scanned_count })
     }
 
-    /// Moves the waiting queries of the highest priority into the rotation, and returns how many have expired.
+    /// Adds `arrivals`, moves the queries of the highest priority into the rotation, and returns how many have expired.
     ///
     /// The client gives both operators the same priority, so two overloaded operators drop the same slots.
-    fn admit_queries(&mut self, limits: AdmissionLimits) -> usize {
+    pub fn admit_queries(&mut self, arrivals: Vec<Query>, limits: AdmissionLimits) -> usize {
+        self.waiting.extend(arrivals);
         let waiting_count = self.waiting.len();
         self.waiting.retain(|query| query.destination.deadline >= limits.completion_time);
         let expired_count = waiting_count - self.waiting.len();

@@ -150,6 +150,10 @@ impl Cluster {
         checker.get_status(self.world.read_clock(*host))
     }
 
+    pub fn sum_slot_counters(&self, select: fn(SlotCounters) -> u64) -> u64 {
+        (0..self.clients.len()).map(|index| select(self.get_client_status(index).slots)).sum()
+    }
+
     pub fn count_ready_clients(&self) -> usize {
         let statuses = (0..self.clients.len()).map(|index| self.get_client_status(index));
         statuses.filter(|status| status.is_connected && status.version.is_some()).count()

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use blindlist_client::SlotCounters;
 use blindlist_protocol::{Operator, Profile, Role};
 use blindlist_runtime::simulation::{Crash, HostId, NetworkConditions};
 
@@ -20,22 +19,18 @@ fn start_cluster(client_count: u32, seed: u64) -> Cluster {
     cluster
 }
 
-fn sum_counters(cluster: &Cluster, select: fn(SlotCounters) -> u64) -> u64 {
-    (0..cluster.clients.len()).map(|index| select(cluster.get_client_status(index).slots)).sum()
-}
-
 fn list_clients(cluster: &Cluster) -> Vec<HostId> {
     cluster.clients.iter().map(|client| client.0).collect()
 }
 
 /// Runs `tick_count` ticks with a check from every client, and asserts that no slot fails and that all are answered.
 fn assert_no_slot_fails(cluster: &mut Cluster, tick_count: u32) {
-    let (client_count, on_time_count) = (cluster.clients.len(), sum_counters(cluster, |slots| slots.on_time));
+    let (client_count, on_time_count) = (cluster.clients.len(), cluster.sum_slot_counters(|slots| slots.on_time));
     (0..client_count).for_each(|index| cluster.submit_check(index, 1 + index as u64 % 15));
     let results = cluster.collect_results(tick_count * TICK);
     assert_eq!((results.answer_count, count_failed_slots(cluster)), (client_count, 0), "{results:?}");
     let expected = on_time_count + u64::from(tick_count - 1) * client_count as u64;
-    assert!(sum_counters(cluster, |slots| slots.on_time) >= expected);
+    assert!(cluster.sum_slot_counters(|slots| slots.on_time) >= expected);
 }
 
 #[test]
@@ -85,10 +80,10 @@ fn three_percent_loss_on_client_links_fails_under_one_slot_in_two_hundred() {
     let delay = Duration::from_millis(30)..=Duration::from_millis(40);
     let conditions = NetworkConditions { delay, loss_probability: 0.03, ..NetworkConditions::default() };
     list_clients(&cluster).into_iter().for_each(|host| cluster.world.set_host_conditions(host, conditions.clone()));
-    let sent_count = sum_counters(&cluster, |slots| slots.sent);
+    let sent_count = cluster.sum_slot_counters(|slots| slots.sent);
     cluster.world.run_for(60 * TICK);
     let (sent_count, failed_count) =
-        (sum_counters(&cluster, |slots| slots.sent) - sent_count, count_failed_slots(&cluster));
+        (cluster.sum_slot_counters(|slots| slots.sent) - sent_count, count_failed_slots(&cluster));
     assert!(
         sent_count.abs_diff(12_000) < 20 && (1..60).contains(&failed_count),
         "{failed_count} of {sent_count} slots failed"

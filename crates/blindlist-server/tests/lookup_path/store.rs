@@ -11,8 +11,8 @@ use blindlist_protocol::messages::control::*;
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::*;
 use blindlist_runtime::{Node, Now, Random, SeededRandom, SocketIndex, Time, Transmit};
-use blindlist_scan::{Coding, encode_slice, encode_slice_patch};
-use blindlist_server::create_coding;
+use blindlist_scan::{Coding, SliceSpec, encode_slice, encode_slice_patch};
+use blindlist_server::{create_coding, list_slice_specs};
 use blindlist_table::*;
 
 pub struct Version {
@@ -32,6 +32,8 @@ pub struct History {
     pub epoch: u64,
     /// The workers, by index, whose slices are served with wrong contents.
     pub corrupted_workers: BTreeSet<usize>,
+    /// The workers, by index, whose slices are served with one flipped bit.
+    pub flipped_bit_workers: BTreeSet<usize>,
     /// If set, the prefilter follows this table instead, so that its deltas can be large while the scans stay small.
     pub filter_table: Option<Table>,
     /// The changes of `filter_table` in the next version.
@@ -79,25 +81,30 @@ impl History {
         self.versions.push(Version { id, certified, table, filter, filter_delta, diff });
     }
 
-    fn build_object(&self, name: ObjectName, coding: Coding, worker_index: usize) -> Option<Vec<u8>> {
+    fn build_object(&self, name: ObjectName, specs: &[SliceSpec], worker_index: usize) -> Option<Vec<u8>> {
         let get_version = |number: u64| self.versions.get(number as usize - 1);
-        let spec = || coding.get_slice_spec(worker_index % coding.worker_count());
+        let encode_slices = |table| specs.iter().flat_map(|spec| encode_slice(table, spec)).collect::<Vec<_>>();
         Some(match name {
             ObjectName::CertifiedManifest(number) => encode(&get_version(number)?.certified),
             ObjectName::FilterDelta(number) => get_version(number)?.filter_delta.clone(),
             ObjectName::Slice(_) if self.corrupted_workers.contains(&worker_index) => {
-                let mut slice = encode_slice(&self.versions[0].table, &spec());
+                let mut slice = encode_slices(&self.versions[0].table);
                 let middle = slice.len() / 2;
                 SeededRandom::new(0).fill_bytes(&mut slice[middle..]);
                 slice
             }
-            ObjectName::Slice(version) => encode_slice(&get_version(version.number)?.table, &spec()),
+            ObjectName::Slice(version) => {
+                let mut slices = encode_slices(&get_version(version.number)?.table);
+                let middle = slices.len() / 3;
+                slices[middle] ^= u8::from(self.flipped_bit_workers.contains(&worker_index));
+                slices
+            }
             ObjectName::SlicePatches { base, target } => {
                 assert_eq!(get_version(base.number)?.id, base, "the worker holds another version with that number");
                 let base = base.number;
                 let versions = &self.versions[base.min(target.number) as usize..base.max(target.number) as usize];
-                let patches =
-                    versions.iter().map(|version| encode_slice_patch(version.diff.as_ref().unwrap(), &spec()));
+                let diffs = versions.iter().map(|version| version.diff.as_ref().unwrap());
+                let patches = diffs.flat_map(|diff| specs.iter().map(|spec| encode_slice_patch(diff, spec)));
                 encode(&patches.collect::<Vec<_>>())
             }
             _ => return None,
@@ -130,6 +137,7 @@ pub struct ScriptedStore {
     links: PeerLinks,
     schedule: Schedule,
     coding: Coding,
+    assignment: WorkerAssignment,
     validity_ms: u32,
     worker_count: usize,
     peers: Vec<Peer>,
@@ -167,6 +175,7 @@ impl ScriptedStore {
             history,
             schedule: Schedule::new(now.time, interval),
             coding: create_coding(trust.geometry(), &topology.settings).unwrap(),
+            assignment: topology.settings.get_assignment(),
             validity_ms: trust.generation().freshness_ms,
             worker_count,
             peers: peers.iter().map(|_| Peer::default()).collect(),
@@ -214,7 +223,9 @@ impl Node for ScriptedStore {
                 }
                 peer.lane.write_chunks(writer, |name| {
                     if peer.object.as_ref().is_none_or(|(cached_name, _)| cached_name != name) {
-                        let bytes = history.build_object(decode(name).ok()?, self.coding, index)?;
+                        let specs =
+                            list_slice_specs(self.coding, self.assignment, index % self.assignment.get_worker_count());
+                        let bytes = history.build_object(decode(name).ok()?, &specs, index)?;
                         peer.object = Some((name.to_vec(), Object::new(Arc::new(bytes))));
                     }
                     peer.object.as_ref().map(|(_, object)| object.clone())

@@ -6,15 +6,15 @@ use blindlist_protocol::messages::control::WorkerStatus;
 use blindlist_protocol::{VersionKey, WorkerAssignment};
 use blindlist_runtime::Time;
 
+use crate::operator_links::MAX_SILENT_TICKS;
+
 /// How long a worker that returned wrong data is left out before its answers are tried again.
 const EXCLUSION_TIME: Duration = Duration::from_secs(60);
-/// The batch ticks without a status after which a worker is silent. Only ticks that ran count, so that a frontend that
-/// stalls does not take its own pause for that of every worker.
-const MAX_SILENT_TICKS: u32 = 3;
 
 #[derive(Clone, Default)]
 struct WorkerState {
     status: WorkerStatus,
+    /// Only ticks that ran count, so that a frontend does not take its own pause for that of every worker.
     silent_tick_count: u32,
     excluded_until: Time,
 }
@@ -35,6 +35,8 @@ pub(in crate::frontend) struct WorkerHealth {
     workers: Vec<WorkerState>,
     /// The usable workers of the weakest set, as of the last tick.
     min_usable_count: usize,
+    /// The least speed of a usable worker: 1 in a pool, unless no worker reports a speed, as after the frontend's pause.
+    min_speed: u32,
     now: Time,
     /// How often answers disagreed with too few others to name the wrong one.
     pub inconsistency_count: u64,
@@ -43,7 +45,7 @@ pub(in crate::frontend) struct WorkerHealth {
 impl WorkerHealth {
     pub fn new(assignment: WorkerAssignment) -> Self {
         let workers = vec![WorkerState::default(); assignment.get_worker_count()];
-        Self { assignment, workers, min_usable_count: 0, now: Time::default(), inconsistency_count: 0 }
+        Self { assignment, workers, min_usable_count: 0, min_speed: 0, now: Time::default(), inconsistency_count: 0 }
     }
 
     pub fn get_worker_count(&self) -> usize {
@@ -61,6 +63,9 @@ impl WorkerHealth {
         for worker in &mut self.workers {
             worker.silent_tick_count = worker.silent_tick_count.saturating_add(1);
         }
+        self.min_speed = 0;
+        let has_speed = self.iter_sets().flatten().any(|status| status.speed > 0);
+        self.min_speed = u32::from(self.assignment.is_pool() && has_speed);
         self.min_usable_count = self.iter_sets().map(Iterator::count).min().unwrap_or(0);
     }
 
@@ -90,7 +95,7 @@ impl WorkerHealth {
         (0..self.workers.len()).filter(|&index| self.is_excluded(index)).collect()
     }
 
-    /// Returns the indices within the cell of the workers that are silent, empty or left out.
+    /// Returns the indices within the cell of the workers that are silent, empty, stalled or left out.
     pub fn get_unusable_workers(&self) -> Vec<usize> {
         (0..self.workers.len()).filter(|&index| self.get_usable_status(index).is_none()).collect()
     }
@@ -101,9 +106,10 @@ impl WorkerHealth {
         (worker.silent_tick_count <= MAX_SILENT_TICKS && !worker.status.held.is_empty()).then_some(&worker.status)
     }
 
-    /// Returns the status of a worker that is neither silent, empty nor left out.
+    /// Returns the status of a worker that is neither silent, empty, stalled nor left out.
     pub(super) fn get_usable_status(&self, worker_index: usize) -> Option<&WorkerStatus> {
-        self.get_responsive_status(worker_index).filter(|_| !self.is_excluded(worker_index))
+        self.get_responsive_status(worker_index)
+            .filter(|status| status.speed >= self.min_speed && !self.is_excluded(worker_index))
     }
 
     pub(super) fn is_excluded(&self, worker_index: usize) -> bool {

@@ -2,6 +2,7 @@
 //!
 //! The repetition leaks nothing. The operator cannot tell real keys from dummies, and its links have a constant size.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -14,8 +15,8 @@ use super::{SlotKeys, WorkerHealth};
 
 /// No worker gets more than this many times the mean share, which its link could not carry.
 const MAX_RELATIVE_WEIGHT: f64 = 1.6;
-/// No worker gets less than this fraction of the mean share, so that it keeps measuring its speed.
-const MIN_RELATIVE_WEIGHT: f64 = 0.02;
+/// A link whose backlog exceeds this many ticks sends the keys of the highest priority first.
+const MAX_BACKLOG_TICKS: usize = 2;
 
 struct RoutedKeys {
     slot: SlotKeys,
@@ -23,7 +24,7 @@ struct RoutedKeys {
     is_repeatable: bool,
 }
 
-/// The keys that were assigned to one worker, oldest first.
+/// The keys that were assigned to one worker.
 #[derive(Default)]
 struct WorkerQueues {
     unsent: VecDeque<RoutedKeys>,
@@ -76,11 +77,10 @@ impl Pool {
         self.update_weights(health);
         for worker_index in 0..self.queues.len() {
             let queues = &mut self.queues[worker_index];
-            for queue in [&mut queues.unsent, &mut queues.sent] {
-                while queue.pop_front_if(|routed| routed.deadline <= now).is_some() {}
-            }
+            queues.unsent.retain(|routed| routed.deadline > now);
+            while queues.sent.pop_front_if(|routed| routed.deadline <= now).is_some() {}
             if self.weights[worker_index] == 0.0 {
-                self.repeat_keys(health, worker_index, &mut is_awaited);
+                self.repeat_keys(now, health, worker_index, &mut is_awaited);
             }
         }
         for slot in batch {
@@ -92,6 +92,10 @@ impl Pool {
 
     pub fn write_keys(&mut self, now: Time, worker_index: usize, mut push_keys: impl FnMut(&KeyHeader, &[u8])) {
         let WorkerQueues { unsent, sent } = &mut self.queues[worker_index];
+        // The order of arrival would make every key of an overloaded link late. Probes and repeated keys stay first.
+        if unsent.len() > MAX_BACKLOG_TICKS * self.link_slot_count {
+            unsent.make_contiguous().sort_by_key(|routed| (routed.is_repeatable, Reverse(routed.slot.header.priority)));
+        }
         for routed in unsent.drain(..unsent.len().min(self.link_slot_count)) {
             let timeout_ms = u16::try_from((routed.deadline - now).as_millis()).unwrap_or(u16::MAX).into();
             push_keys(&KeyHeader { timeout_ms, ..routed.slot.header }, &routed.slot.keys);
@@ -108,7 +112,7 @@ impl Pool {
         let mean =
             self.weights.iter().sum::<f64>() / self.weights.iter().filter(|&&weight| weight > 0.0).count() as f64;
         for weight in self.weights.iter_mut().filter(|weight| **weight > 0.0) {
-            *weight = weight.clamp(mean * MIN_RELATIVE_WEIGHT, mean * MAX_RELATIVE_WEIGHT);
+            *weight = weight.min(mean * MAX_RELATIVE_WEIGHT);
         }
     }
 
@@ -117,6 +121,7 @@ impl Pool {
     /// A timeout for each key would repeat many keys without any fault, so only the worker's state triggers this.
     fn repeat_keys(
         &mut self,
+        now: Time,
         health: &WorkerHealth,
         worker_index: usize,
         is_awaited: &mut impl FnMut(&SlotAddress) -> bool,
@@ -127,6 +132,7 @@ impl Pool {
             if routed.slot.header.address.lease_index == SlotAddress::PROBE_LEASE_INDEX {
                 self.queues[worker_index].unsent.push_front(routed);
             } else if routed.is_repeatable
+                && routed.deadline > now
                 && is_awaited(&routed.slot.header.address)
                 && let Some(other_index) = self.select_worker(health, &routed.slot.header)
             {

@@ -40,10 +40,11 @@ impl RequestLink {
         let (delay, stagger) = (tick.local_time - first.local_time, generation.get_member_stagger());
         let is_joining = self.join_start.is_some() && generation.request_interval() > JOIN_INTERVAL;
         // Both send times are drawn together, so a wake makes a copy that is overdue leave at once.
-        let has_woken = first.running_since != tick.running_since || first.time == first.running_since;
+        let is_overdue_copy = tick.time == tick.running_since && delay > stagger;
+        let follows_overdue_copy = first.time == first.running_since && delay < stagger;
         if delay.abs_diff(stagger) <= MAX_STAGGER_ERROR
             || is_joining && delay.is_zero()
-            || has_woken && !stagger.is_zero()
+            || (is_overdue_copy || follows_overdue_copy) && !stagger.is_zero()
         {
             return Ok(());
         }

@@ -48,7 +48,8 @@ struct ResponseLink {
 
 struct Session {
     endpoint: Endpoint,
-    highest_counter: u64,
+    /// The rekeys before its newest datagram, and that datagram's counter, which each rekey resets.
+    newest_position: (u64, u64),
 }
 
 struct FrontendLinks {
@@ -79,6 +80,8 @@ pub(super) struct ResponseChecker {
     hello_routes: BTreeMap<(HostId, NodeId), u32>,
     /// The route of each connection ID at each frontend.
     session_routes: BTreeMap<(NodeId, u32), u32>,
+    /// How often the client of each connection ID at each frontend has changed its key phase.
+    rekey_counts: BTreeMap<(NodeId, u32), u64>,
     pub counts: TickCounts,
 }
 
@@ -106,16 +109,19 @@ impl FrontendLinks {
         Self { host, running_since: Time::MAX, resume_time: Time(0), links, sessions, hello_counts }
     }
 
-    fn record_request(&mut self, now: Time, request: &PublicRequest, route: u32, timing: Timing) {
-        let (source, counter) = (Endpoint { address: request.source, route }, request.header.get_counter());
+    fn record_request(&mut self, now: Time, request: &PublicRequest, route: u32, rekey_count: u64, timing: Timing) {
+        let source = Endpoint { address: request.source, route };
+        // A datagram of the other key phase is from before the last rekey.
+        let is_previous_phase = request.header.get_key_phase() != (rekey_count % 2 == 1);
+        let position = (rekey_count.saturating_sub(is_previous_phase.into()), request.header.get_counter());
         // A copy from a forged address opens no session.
         if source.address == FORGED_ADDRESS && !self.sessions.contains_key(&request.header.get_connection_id()) {
             return;
         }
         let session = (self.sessions.entry(request.header.get_connection_id()))
-            .or_insert(Session { endpoint: source, highest_counter: counter });
-        let is_newest = counter >= session.highest_counter;
-        session.highest_counter = session.highest_counter.max(counter);
+            .or_insert(Session { endpoint: source, newest_position: position });
+        let is_newest = position >= session.newest_position;
+        session.newest_position = session.newest_position.max(position);
         if source.address.ip() != session.endpoint.address.ip() {
             self.links.entry(session.endpoint).or_default().may_have_ended |= is_newest;
             return;
@@ -174,11 +180,12 @@ impl ResponseChecker {
             frontends: hosts.filter_map(|host| Some((cluster.get_node_id(host)?, FrontendLinks::new(host)))).collect(),
             hello_routes: BTreeMap::new(),
             session_routes: BTreeMap::new(),
+            rekey_counts: BTreeMap::new(),
             counts: TickCounts::default(),
         }
     }
 
-    /// Learns from a client's `send` which route its session has.
+    /// Learns from a client's `send` which route and keys its session has.
     pub fn record_route(&mut self, cluster: &Cluster, send: &SendRecord) {
         let frontend = cluster.sockets.get(&send.destination).and_then(|&(host, _)| cluster.get_node_id(host));
         let Some(node) = frontend else { return };
@@ -186,6 +193,8 @@ impl ResponseChecker {
             self.hello_routes.insert((send.host, node), send.hello_route);
         } else if let Some(&route) = self.hello_routes.get(&(send.host, node)) {
             self.session_routes.insert((node, send.header.get_connection_id()), route);
+            let rekey_count = self.rekey_counts.entry((node, send.header.get_connection_id())).or_default();
+            *rekey_count += u64::from(send.header.get_key_phase() != (*rekey_count % 2 == 1));
         }
     }
 
@@ -211,7 +220,8 @@ impl ResponseChecker {
                     } else {
                         self.session_routes[&(node, request.header.get_connection_id())]
                     };
-                    frontend.record_request(now, &request, route, self.timing);
+                    let rekey_count = self.rekey_counts.get(&(node, request.header.get_connection_id()));
+                    frontend.record_request(now, &request, route, rekey_count.copied().unwrap_or(0), self.timing);
                 }
                 PublicEvent::Send(send) => (self.check_send(node, now, &send))
                     .map_err(|error| format!("{node} to {}: {error}", send.destination))?,

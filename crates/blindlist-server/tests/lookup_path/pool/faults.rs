@@ -1,0 +1,110 @@
+//! Workers that fail, stall, lose datagrams or return wrong data.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use blindlist_protocol::{Operator, Role};
+use blindlist_runtime::simulation::Crash;
+
+use super::{Pool, PoolParameters, TICK};
+use crate::cluster::SECOND;
+
+/// Starts ten workers at 80% of their summed speeds, and asserts that 99.9% of slots are on time while `run` runs.
+fn assert_fault_is_hidden(seed: u64, run: impl FnOnce(&mut Pool)) -> Pool {
+    let mut pool = Pool::start(PoolParameters::new(&[200.0; 10], 0.8), seed);
+    pool.run_for(TICK);
+    assert_eq!(pool.count_repeated_keys(), 0);
+    let outcomes = pool.measure_outcomes(|pool| {
+        run(pool);
+        pool.run_for(2 * TICK);
+    });
+    assert!(outcomes.failed_count * 1000 <= outcomes.on_time_count, "{outcomes:?}");
+    pool
+}
+
+fn assert_is_replaced(pool: &mut Pool, worker_index: usize) {
+    assert!(pool.count_repeated_keys() > 0);
+    assert_eq!(pool.cluster.get_frontend_report(Operator::A, 0).unusable_workers, [worker_index]);
+}
+
+#[test]
+fn keys_of_a_killed_worker_go_to_others() {
+    let mut pool = assert_fault_is_hidden(1, |pool| pool.cluster.world.crash_host(pool.get_worker(0), Crash::Kill));
+    assert_is_replaced(&mut pool, 0);
+}
+
+#[test]
+fn keys_of_a_worker_that_receives_nothing_go_to_others() {
+    let mut pool = assert_fault_is_hidden(2, |pool| {
+        let frontends = [0, 1].map(|index| pool.cluster.get_host(Operator::A, Role::Frontend, index));
+        pool.cluster.world.partition_one_way(&frontends, &[pool.get_worker(1)]);
+    });
+    assert_is_replaced(&mut pool, 1);
+}
+
+#[test]
+fn keys_of_a_worker_whose_scan_hangs_go_to_others() {
+    let mut pool = assert_fault_is_hidden(3, |pool| pool.set_speed(Operator::A, 2, 0.1));
+    assert_is_replaced(&mut pool, 2);
+}
+
+#[test]
+fn worker_that_pauses_for_200_ms_in_every_second_or_for_5_s_is_hidden() {
+    let mut pool = assert_fault_is_hidden(4, |pool| {
+        for (pause, gap) in [(SECOND / 5, SECOND * 4 / 5); 10].into_iter().chain([(5 * SECOND, SECOND)]) {
+            pool.cluster.world.pause_host(pool.get_worker(3));
+            pool.run_for(pause);
+            pool.cluster.world.resume_host(pool.get_worker(3));
+            pool.run_for(gap);
+        }
+    });
+    assert_eq!(pool.cluster.get_frontend_report(Operator::A, 0).unusable_workers, []);
+}
+
+#[test]
+fn worker_with_a_flipped_bit_is_left_out_within_a_minute_and_returns_when_healed() {
+    let mut pool = Pool::start(PoolParameters::new(&[600.0; 7], 0.01), 5);
+    let list_excluded =
+        |pool: &mut Pool| [0, 1].map(|index| pool.cluster.get_frontend_report(Operator::A, index).excluded_workers);
+    let refill_worker = |pool: &mut Pool| {
+        pool.cluster.world.crash_host(pool.get_worker(4), Crash::Kill);
+        // The stores have cached the slices of the current version.
+        pool.cluster.publish_version();
+        pool.run_for(SECOND);
+        pool.cluster.world.get_disk(pool.get_worker(4)).wipe();
+        pool.cluster.world.start_host(pool.get_worker(4));
+    };
+    pool.cluster.history.borrow_mut().flipped_bit_workers.insert(4);
+    refill_worker(&mut pool);
+    pool.run_for(30 * SECOND);
+    assert_eq!(list_excluded(&mut pool), [[4], [4]]);
+    pool.run_for(TICK);
+    // Its probes keep it out for longer than one exclusion lasts.
+    assert_eq!(pool.run_for(70 * SECOND).failed_count, 0);
+    assert_eq!(list_excluded(&mut pool), [[4], [4]]);
+    pool.cluster.history.borrow_mut().flipped_bit_workers.clear();
+    refill_worker(&mut pool);
+    assert_eq!(pool.run_for(65 * SECOND).failed_count, 0);
+    assert_eq!(list_excluded(&mut pool), [[], []]);
+}
+
+#[test]
+fn lost_datagram_of_a_worker_costs_no_slot_or_one_if_a_member_is_down() {
+    const LOSS_COUNT: u64 = 10;
+    let mut pool = Pool::start(PoolParameters { datagram_size: 1200, ..PoolParameters::new(&[600.0; 3], 0.2) }, 6);
+    let [frontend, partner] = [0, 1].map(|index| pool.cluster.get_host(Operator::A, Role::Frontend, index));
+    let (worker, remaining_count) = (pool.get_worker(0), Rc::new(Cell::new(0_u64)));
+    let shared_count = Rc::clone(&remaining_count);
+    pool.cluster.world.set_drop_filter(move |sent, receiver, datagram_index| {
+        let is_dropped = (sent.host, receiver, datagram_index) == (worker, frontend, 1) && shared_count.get() > 0;
+        shared_count.set(shared_count.get() - u64::from(is_dropped));
+        is_dropped
+    });
+    pool.run_for(TICK);
+    remaining_count.set(LOSS_COUNT);
+    assert_eq!(pool.run_for(2 * TICK).failed_count, 0);
+    pool.cluster.world.crash_host(partner, Crash::Kill);
+    remaining_count.set(LOSS_COUNT);
+    let outcomes = pool.run_for(3 * TICK);
+    assert!((1..=LOSS_COUNT).contains(&outcomes.failed_count), "{outcomes:?}");
+}

@@ -1,0 +1,56 @@
+//! The division of keys among healthy workers, up to and past their capacity.
+
+use blindlist_protocol::{Operator, Role};
+use blindlist_runtime::simulation::Crash;
+
+use super::{Pool, PoolParameters, TICK};
+
+/// The fraction of its speed that a worker sustains: its longest rotation is 1.57 s, of which 0.1 s are fixed.
+const CAPACITY_FRACTION: f64 = 0.936;
+
+#[test]
+fn unequal_workers_scan_each_key_once_in_proportion_to_their_speed() {
+    const SPEEDS: [f64; 4] = [900.0, 600.0, 600.0, 450.0];
+    let mut pool = Pool::start(PoolParameters::new(&SPEEDS, 0.88), 1);
+    pool.run_for(TICK);
+    let before = pool.list_worker_reports();
+    let outcomes = pool.measure_outcomes(|pool| {
+        pool.run_for(TICK);
+        pool.cluster.publish_version();
+        pool.run_for(3 * TICK);
+    });
+    assert_eq!((outcomes.failed_count, pool.count_repeated_keys()), (0, 0));
+    for ((after, before), speed) in pool.list_worker_reports().iter().zip(before).zip(SPEEDS) {
+        let share = (after.keys.evaluated - before.keys.evaluated) as f64 / outcomes.on_time_count as f64;
+        let ratio = share * SPEEDS.iter().sum::<f64>() / speed;
+        assert!((0.93..1.07).contains(&ratio), "the worker of speed {speed} scanned {ratio} times its share");
+    }
+}
+
+/// Independent shedding at the two operators would verify 67% of the capacity.
+#[test]
+fn clients_verify_nine_tenths_of_the_capacity_at_one_and_a_half_times_that_load() {
+    const SPEEDS: [f64; 3] = [600.0; 3];
+    let mut pool = Pool::start(PoolParameters::new(&SPEEDS, 1.5 * CAPACITY_FRACTION), 2);
+    let outcomes = pool.run_for(3 * TICK);
+    let capacity = CAPACITY_FRACTION * SPEEDS.iter().sum::<f64>() * 3.0 * TICK.as_secs_f64();
+    assert!(outcomes.on_time_count as f64 >= 0.9 * capacity, "{outcomes:?} with capacity {capacity}");
+    assert_eq!((outcomes.invalid_count, pool.count_repeated_keys()), (0, 0));
+}
+
+#[test]
+fn overloaded_links_to_the_last_worker_carry_the_same_slots_at_both_operators() {
+    let mut pool = Pool::start(PoolParameters::new(&[2000.0; 5], 0.1), 3);
+    for (operator, worker_index) in Operator::BOTH.into_iter().flat_map(|side| (1..5).map(move |index| (side, index))) {
+        pool.cluster.world.crash_host(pool.cluster.get_host(operator, Role::Worker, worker_index), Crash::Kill);
+    }
+    pool.run_for(2 * TICK);
+    let deployment = &pool.cluster.deployment;
+    let (generation, settings) = (deployment.trust.generation.get_unverified(), &deployment.topologies[0].settings);
+    let capacity = (settings.get_link_slot_count(generation) * settings.get_phase_count(generation) * 3) as u64;
+    let outcomes = pool.run_for(3 * TICK);
+    assert!(
+        outcomes.failed_count > capacity / 2 && outcomes.on_time_count >= capacity * 9 / 10,
+        "{outcomes:?} of {capacity}"
+    );
+}
