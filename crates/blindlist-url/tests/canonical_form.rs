@@ -166,6 +166,10 @@ proptest! {
             let reparsed = parse_url(url.as_str());
             prop_assert_eq!((reparsed.as_str(), reparsed.host()), (url.as_str(), url.host()));
             prop_assert!(reparsed.get_expressions().iter().all(|expression| url.get_expressions().contains(expression)));
+            // Only an escape in the input adds expressions, and a canonical form has no such escape.
+            prop_assert!(reparsed == url || input.contains(&b'%'), "canonical={}", url.as_str());
+            prop_assert!(reparsed.has_ip_host() == url.has_ip_host() && parse_url(reparsed.as_str()) == reparsed);
+            prop_assert!(reparsed.get_expressions().len() <= MAX_EXPRESSION_COUNT);
             prop_assert_eq!(parse_url(url.as_entry_expression()).get_entry_expression(), url.get_entry_expression());
 
             let expressions = url.get_expressions();

@@ -31,7 +31,9 @@ pub fn run_url(input: &[u8]) -> bool {
     let reparsed = CanonicalUrl::parse(text.as_bytes());
     assert_eq!(reparsed.as_ref().map(CanonicalUrl::as_str), Ok(text), "canonicalisation is not idempotent");
     let expressions = url.get_expressions();
-    assert!(expressions.len() <= MAX_EXPRESSION_COUNT + MAX_EXTRA_EXPRESSION_COUNT);
+    let extra_count = if input.contains(&b'%') { MAX_EXTRA_EXPRESSION_COUNT } else { 0 };
+    assert!(expressions.len() <= MAX_EXPRESSION_COUNT + extra_count);
+    assert!(reparsed.is_ok_and(|reparsed| reparsed.get_expressions().len() <= MAX_EXPRESSION_COUNT));
     assert_eq!(expressions[0], url.as_entry_expression());
     for index in 0..=expressions.len() {
         assert_eq!(url.get_expression(index).as_ref(), expressions.get(index));

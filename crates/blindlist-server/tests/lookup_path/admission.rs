@@ -5,7 +5,7 @@ use blindlist_protocol::messages::client::Intent;
 use blindlist_protocol::{Operator, Profile, Role};
 use blindlist_runtime::simulation::Crash;
 
-use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec, create_spec};
+use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec, create_spec, remove_optional_prefilter};
 use crate::scripted_client::start_scripted_client;
 use crate::{TICK, count_failed_slots, start_reference};
 
@@ -107,15 +107,17 @@ fn one_public_address_leaves_half_of_the_leases_to_others() {
 #[test]
 fn full_groups_with_a_long_tick_keep_their_slots_on_time() {
     const CLIENT_COUNT: u32 = 240;
-    let mut spec = create_paired_fleet_spec(1500, CLIENT_COUNT);
-    (spec.settings.groups_per_cell, spec.generation.prefilter_bits) = (1, None);
-    let mut cluster = Cluster::start(&spec, 16);
-    cluster.add_clients(CLIENT_COUNT as usize);
-    cluster.wait_until_ready(CLIENT_COUNT as usize, 14 * SECOND);
-    cluster.world.run_for(4 * SECOND);
-    let failed_before = count_failed_slots(&cluster);
-    cluster.world.run_for(3 * SECOND);
-    assert_eq!(count_failed_slots(&cluster), failed_before);
+    for mut spec in [create_spec(Profile::Fleet, 1500, CLIENT_COUNT, 1), create_paired_fleet_spec(1500, CLIENT_COUNT)] {
+        spec.settings.groups_per_cell = 1;
+        remove_optional_prefilter(&mut spec);
+        let mut cluster = Cluster::start(&spec, 16);
+        cluster.add_clients(CLIENT_COUNT as usize);
+        cluster.wait_until_ready(CLIENT_COUNT as usize, 14 * SECOND);
+        cluster.world.run_for(4 * SECOND);
+        let failed_before = count_failed_slots(&cluster);
+        cluster.world.run_for(3 * SECOND);
+        assert_eq!(count_failed_slots(&cluster), failed_before, "suite={}", spec.generation.suite);
+    }
 }
 
 #[test]

@@ -62,6 +62,13 @@ pub fn create_paired_fleet_spec(tick_ms: u32, client_count: u32) -> DeploymentSp
     spec
 }
 
+/// Located slots need their prefilter.
+pub fn remove_optional_prefilter(spec: &mut DeploymentSpec) {
+    if spec.generation.suite == Generation::PAIRED_SUITE {
+        spec.generation.prefilter_bits = None;
+    }
+}
+
 pub fn create_record(host: u64) -> Record {
     Record::new(hash_expression(&format!("host{host}.test/")), ThreatType::Malware, &host.to_string()).unwrap()
 }

@@ -4,12 +4,12 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use blindlist_protocol::messages::client::Intent;
-use blindlist_protocol::{Operator, Profile, Role, Signed};
+use blindlist_protocol::{Operator, Profile, Role, Signed, SlotKind};
 use blindlist_runtime::Time;
 use blindlist_runtime::simulation::{Crash, HostId};
 use blindlist_server::Frontend;
 
-use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec, create_spec};
+use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec, create_spec, remove_optional_prefilter};
 use crate::scripted_client::{reconnect_scripted_client, start_scripted_client};
 use crate::{TICK, start_fleet, start_reference};
 
@@ -99,23 +99,30 @@ fn assert_constant(responses: &Receiver<(Time, usize, usize)>, tick: Duration, m
 #[test]
 fn client_that_returns_from_a_full_group_gets_one_response_in_each_tick() {
     const TICK: Duration = Duration::from_secs(1);
-    for seed in 0..4 {
-        let mut spec = create_paired_fleet_spec(1000, 1);
-        spec.generation.prefilter_bits = None;
+    let specs = [create_spec(Profile::Fleet, 1000, 1, 1), create_paired_fleet_spec(1000, 1)];
+    for (mut spec, seed) in specs.iter().flat_map(|spec| (0..4).map(|seed| (spec.clone(), seed))) {
+        (spec.settings.groups_per_cell, spec.settings.leases_per_group) = (2, 1);
+        remove_optional_prefilter(&mut spec);
         let mut cluster = Cluster::start(&spec, seed);
         for client_count in 1..=2 {
             cluster.add_clients(1);
             cluster.wait_until_ready(client_count, 14 * SECOND);
             cluster.world.run_for(3 * TICK);
         }
-        let frontend = find_frontend(&mut cluster);
-        let responses = observe_responses(&mut cluster, frontend);
-        cluster.world.partition_one_way(&[frontend], &[cluster.clients[0].0]);
-        cluster.world.run_for(4 * TICK);
+        let member_count = usize::from(spec.generation.frontends_per_client);
+        let frontends =
+            Vec::from_iter((0..2 * member_count).map(|index| cluster.get_host(Operator::A, Role::Frontend, index)));
+        let is_in_first_group = find_frontend(&mut cluster) == frontends[0];
+        let members = &frontends[if is_in_first_group { 0 } else { member_count }..][..member_count];
+        let responses = observe_responses(&mut cluster, members[0]);
+        cluster.world.partition_one_way(members, &[cluster.clients[0].0]);
+        // A client with located slots leaves its group only after the second timeout.
+        let timeout_count = if spec.generation.get_slot_kind() == SlotKind::Located { 2 } else { 1 };
+        cluster.world.run_for(TICK + timeout_count * (TICK + 2 * spec.generation.deadline()));
         cluster.world.heal_partitions();
         cluster.world.run_for(16 * TICK);
-        let handshake_counts =
-            [0, 1].map(|index| cluster.get_frontend_report(Operator::A, index).client_links.handshakes_completed);
+        let handshake_counts = [0, member_count]
+            .map(|index| cluster.get_frontend_report(Operator::A, index).client_links.handshakes_completed);
         assert!(handshake_counts.iter().sum::<u64>() >= 4, "the client has left and returned: {handshake_counts:?}");
         assert!(cluster.get_client_status(0).is_connected);
         assert_constant(&responses, TICK, 19);

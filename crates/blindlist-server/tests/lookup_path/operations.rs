@@ -6,13 +6,18 @@ use blindlist_protocol::{Operator, Profile, Role, Signed};
 use blindlist_runtime::simulation::Crash;
 use blindlist_server::Worker;
 
-use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec, create_spec};
+use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec, create_spec, remove_optional_prefilter};
 use crate::{TICK, start_reference};
 
 #[test]
 fn refused_client_fetches_the_directory_that_lists_a_free_group() {
-    for mut spec in [create_spec(Profile::Small, 200, 1, 8), create_paired_fleet_spec(30_000, 1)] {
-        (spec.cell_count, spec.generation.prefilter_bits) = (2, None);
+    for mut spec in [
+        create_spec(Profile::Small, 200, 1, 8),
+        create_spec(Profile::Fleet, 30_000, 1, 1),
+        create_paired_fleet_spec(30_000, 1),
+    ] {
+        spec.cell_count = 2;
+        remove_optional_prefilter(&mut spec);
         (spec.settings.control_interval_ms, spec.settings.worker_lane_bytes) = (200, 30_000);
         let mut cluster = Cluster::start(&spec, 21);
         // The clients' file is older than the frontends' directory, and has one group with one lease.

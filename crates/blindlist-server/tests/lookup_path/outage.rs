@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{ClientLink, MIN_DATAGRAM_SIZE, Schedule, Shape};
-use blindlist_protocol::{MAX_LIVE_VERSIONS, NodeId, Operator, Role, Trust};
+use blindlist_protocol::{DeploymentSpec, MAX_LIVE_VERSIONS, NodeId, Operator, Profile, Role, Trust};
 use blindlist_runtime::simulation::Crash;
 use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
 
-use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec};
+use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec, create_spec};
 
 /// Sends 1,500 new hellos a second and ignores the replies.
 struct HelloFlood {
@@ -51,7 +51,16 @@ fn start_hello_flood(cluster: &mut Cluster, frontend_index: usize) {
 fn start_cluster(client_count: u32, leases_per_group: u32, tick: Duration) -> Cluster {
     let mut spec = create_paired_fleet_spec(tick.as_millis() as u32, client_count);
     (spec.settings.leases_per_group, spec.generation.prefilter_bits) = (leases_per_group, None);
-    let mut cluster = Cluster::start(&spec, 1);
+    start_clients(&spec, client_count, tick)
+}
+
+/// Returns a cluster with one group of two frontends at each operator, whose clients all send located slots.
+fn start_located_cluster(client_count: u32, tick: Duration) -> Cluster {
+    start_clients(&create_spec(Profile::Fleet, tick.as_millis() as u32, client_count, 1), client_count, tick)
+}
+
+fn start_clients(spec: &DeploymentSpec, client_count: u32, tick: Duration) -> Cluster {
+    let mut cluster = Cluster::start(spec, 1);
     cluster.add_clients(client_count as usize);
     cluster.wait_until_ready(client_count as usize, 14 * SECOND);
     cluster.world.run_for(2 * tick);
@@ -78,20 +87,22 @@ fn count_unserved_clients(cluster: &mut Cluster, duration: Duration) -> usize {
 #[test]
 fn clients_return_after_a_restart_that_exceeds_the_lowest_handshake_rate() {
     const TICK: Duration = Duration::from_millis(2_100);
-    let mut cluster = start_cluster(6_400, 3_520, TICK);
-    restart_frontends(&mut cluster, &[0, 1]);
-    cluster.world.run_for(5 * TICK);
-    assert_eq!(count_unserved_clients(&mut cluster, TICK), 0);
+    for mut cluster in [start_cluster(6_400, 3_520, TICK), start_located_cluster(3_200, TICK)] {
+        restart_frontends(&mut cluster, &[0, 1]);
+        cluster.world.run_for(5 * TICK);
+        assert_eq!(count_unserved_clients(&mut cluster, TICK), 0);
+    }
 }
 
 #[test]
 fn clients_return_while_one_address_floods_every_frontend_with_hellos() {
     const TICK: Duration = Duration::from_secs(3);
-    let mut cluster = start_cluster(40, 40, TICK);
-    (0..2).for_each(|frontend_index| start_hello_flood(&mut cluster, frontend_index));
-    restart_frontends(&mut cluster, &[0, 1]);
-    cluster.world.run_for(5 * TICK);
-    assert_eq!(count_unserved_clients(&mut cluster, TICK), 0);
+    for mut cluster in [start_cluster(40, 40, TICK), start_located_cluster(40, TICK)] {
+        (0..2).for_each(|frontend_index| start_hello_flood(&mut cluster, frontend_index));
+        restart_frontends(&mut cluster, &[0, 1]);
+        cluster.world.run_for(5 * TICK);
+        assert_eq!(count_unserved_clients(&mut cluster, TICK), 0);
+    }
 }
 
 #[test]

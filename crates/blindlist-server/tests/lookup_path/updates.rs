@@ -79,7 +79,9 @@ impl Fleet {
 fn update_of_any_size_reaches_clients_within_five_minutes() {
     let mut fleet = Fleet::start(400_000, 20);
     // In this sparse table, 500 additions have the 2.3 KB of 300 in a full one, and 900 are about the most for the lanes.
-    for (change_count, uses_lane) in [(500, true), (900, true), (10_000, false), (300_000, false)] {
+    for (change_count, uses_lane) in
+        [(300, true), (500, true), (900, true), (1000, false), (10_000, false), (300_000, false)]
+    {
         fleet.publish_additions(change_count);
         let seconds = (1..=300).find(|_| fleet.run_one_second());
         println!("{change_count} changes: {seconds:?} s, static download of {} bytes", fleet.download_size);
@@ -91,13 +93,16 @@ fn update_of_any_size_reaches_clients_within_five_minutes() {
 
 #[test]
 fn prefilter_stays_usable_when_versions_outpace_the_lane() {
-    let mut fleet = Fleet::start(10_000, 21);
-    let interval_seconds = fleet.cluster.deployment.trust.generation.get_unverified().min_version_interval_ms / 1000;
-    for _ in 0..6 {
-        fleet.publish_additions(900);
-        (0..interval_seconds).for_each(|_| _ = fleet.run_one_second());
+    for change_count in [900, 1000] {
+        let mut fleet = Fleet::start(10_000, 21);
+        let interval_seconds =
+            fleet.cluster.deployment.trust.generation.get_unverified().min_version_interval_ms / 1000;
+        for _ in 0..6 {
+            fleet.publish_additions(change_count);
+            (0..interval_seconds).for_each(|_| _ = fleet.run_one_second());
+        }
+        assert!((0..300).any(|_| fleet.run_one_second()), "change_count={change_count}");
     }
-    assert!((0..300).any(|_| fleet.run_one_second()));
 }
 
 #[test]
