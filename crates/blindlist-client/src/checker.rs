@@ -6,7 +6,7 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use blindlist_runtime::Now;
-use blindlist_url::CheckTarget;
+use blindlist_url::{CheckTarget, MAX_URL_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::queue::Check;
@@ -72,15 +72,17 @@ impl Checker {
     /// [`Suspected`](crate::CheckUpdate::Suspected) for a match in a prefilter of any age. Text without a host, such as
     /// `mailto:` and `data:` URLs, is not listed. Text that is not exactly one URL is listed or refused.
     pub fn submit_check(&self, now: Now, caller: CallerId, check_id: u64, url: &[u8], events: &Sender<CheckEvent>) {
-        let parsed = CheckTarget::parse(url);
-        let refusal = match parsed {
-            Err(_) => Some(Refusal::UrlTooLong),
-            Ok(CheckTarget { url: None, defect }) => defect.map(Refusal::InvalidUrl),
-            Ok(_) => None,
+        // The start of a URL that is too long proves nothing, but it can match the prefilter.
+        let target = CheckTarget::parse(&url[..url.len().min(MAX_URL_BYTES)]).unwrap_or_default();
+        let refusal = match target {
+            _ if url.len() > MAX_URL_BYTES => Some(Refusal::UrlTooLong),
+            CheckTarget { url: None, defect } => defect.map(Refusal::InvalidUrl),
+            _ => None,
         };
-        let check =
-            Check::new(check_id, caller, parsed.unwrap_or_default(), now.time + self.shared.timeout, events.clone());
+        let mut check = Check::new(check_id, caller, target, now.time + self.shared.timeout, events.clone());
         if let Some(reason) = refusal {
+            let view = lock(&self.shared.view).clone();
+            view.plan_check(now, &mut check);
             check.send_refusal(now.time, reason);
         } else {
             self.shared.start_check(now, check);
