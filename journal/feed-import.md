@@ -14,7 +14,7 @@ host. Only the chosen designs were built and timed; the alternatives below were 
 | What is an entry | A stricter test than canonicalisation | The canonicaliser alone reads the error text `404` as the address 0.0.1.148 |
 | Format detection | The first line that belongs to some format decides; URL, domain, hosts and `\|\|` lines may then be mixed | Votes over the first 64 KiB and a search of 100 lines for a header: `\|\|link^` and a comment that mentions "host" became CSV headers |
 | Columns and keys | One table of names for CSV and JSON. Fields that contradict each other, or an unread path, skip the record | The first known column: a real `host,path` table listed 374 whole hosts, among them docs.google.com and bit.ly |
-| Error text and unknown formats | Count the entries that are not understood, and refuse above half. Short plain lists need two or three entries | Keywords such as "limit": they depend on the language. Refusing any bad line: several real lists have a few |
+| Error text and unknown formats | Count the entries that are not understood, and refuse above half. Short plain lists need two entries, and three sites below a title: counting entries let a sentence with three links to the feed's own site through | Keywords such as "limit": they depend on the language. Refusing any bad line: several real lists have a few |
 | A table without a header | Refused if most lines have a delimiter that is not followed by a parameter | Guessing the column: a comma is legal in a URL |
 | Adblock exceptions | Cancel by hash, within their file, so each file has its own entry set until its end | Across files: one feed could remove another's entries |
 | `ip:port` indicators | The address is listed, as for `http://ip:port/`, since expressions have no port | Skipping them treats one meaning differently in two spellings |

@@ -1,12 +1,13 @@
 //! Runs the format parsers in parallel and merges their output in input order.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
 use rayon::prelude::*;
 
 use crate::background_task::BackgroundTask;
-use crate::entry::{Counts, EntryBuffer, Exceptions, Position};
+use crate::entry::{Counts, EntryBuffer, Exceptions, MAX_ERROR_TEXT_LINKS, Position};
 use crate::entry_set::EntrySet;
 use crate::{
     FeedFormat, FileSummary, Import, ImportError, ImportMode, ImportOptions, RefusalReason, SkipReason, SkippedEntry,
@@ -15,9 +16,11 @@ use crate::{
 /// Bytes of one parallel parse. At most two batches are in memory.
 const BATCH_BYTES: usize = 8 << 20;
 
-/// Error text is a host and a sentence, or a sentence and one or two links. A plain list with an unreadable line needs
-/// this many other entries, and one more below a title.
+/// Error text may be a host and a sentence, so a plain list with an unreadable line needs this many other entries.
 const MIN_PLAIN_TEXT_ENTRIES: u64 = 2;
+
+/// Error text may be a sentence and links to the feed's own site, so a short list below a title needs this many sites.
+const MIN_TITLED_LIST_SITES: usize = 3;
 
 /// The state of an import across its files.
 pub(crate) struct Collector<'a> {
@@ -52,6 +55,7 @@ impl<'a> Collector<'a> {
             counts: Counts::default(),
             first_skipped: None,
             first_unreadable: None,
+            first_sites: BTreeSet::new(),
             has_title: false,
         }
     }
@@ -94,6 +98,8 @@ pub(crate) struct FileCollector<'a, 'b, Item> {
     counts: Counts,
     first_skipped: Option<(Position, SkipReason)>,
     first_unreadable: Option<(Position, SkipReason)>,
+    /// Complete only for a plain list of at most [`MAX_ERROR_TEXT_LINKS`] entries.
+    first_sites: BTreeSet<String>,
     /// Whether a plain list starts with an unreadable line.
     pub has_title: bool,
 }
@@ -140,9 +146,13 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         }
         let Some((Position { line, .. }, reason)) = self.first_unreadable else { return Ok(()) };
         let unreadable_count = self.counts.unreadable;
-        let min_count = if format == FeedFormat::PlainText { MIN_PLAIN_TEXT_ENTRIES + title_count } else { 0 };
+        let min_count = if format == FeedFormat::PlainText { MIN_PLAIN_TEXT_ENTRIES } else { 0 };
         if total_count - unreadable_count < unreadable_count.max(min_count) {
             return Err(RefusalReason::MostlyUnreadable { unreadable_count, total_count, line, reason });
+        }
+        let is_short = entry_count <= MAX_ERROR_TEXT_LINKS as u64;
+        if self.has_title && is_short && self.first_sites.len() < MIN_TITLED_LIST_SITES {
+            return Err(RefusalReason::ErrorText { line, reason });
         }
         Ok(())
     }
@@ -173,6 +183,9 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
     fn merge_buffer(&mut self, mut buffer: EntryBuffer) -> Result<(), RefusalReason> {
         if let Some(reason) = buffer.refusal {
             return Err(reason);
+        }
+        if self.summary.entry_count <= MAX_ERROR_TEXT_LINKS as u64 {
+            self.first_sites.extend(buffer.first_sites);
         }
         self.summary.entry_count += buffer.entries.len() as u64;
         self.entries.append_entries(buffer.entries);

@@ -5,8 +5,11 @@ use std::collections::HashSet;
 use blindlist_table::{Change, MAX_DETAIL_SIZE, Record, ThreatType};
 use blindlist_url::{CanonicalUrl, hash_expression};
 
-use crate::location::{covers_public_suffix, is_local_host, parse_location, trim_padding};
+use crate::location::{covers_public_suffix, get_site, is_local_host, parse_location, trim_padding};
 use crate::{ImportMode, ImportOptions, Operation, RefusalReason, SkipReason};
+
+/// The most links that error text is assumed to have.
+pub(crate) const MAX_ERROR_TEXT_LINKS: usize = 20;
 
 /// Ranks records that have the same hash: the highest value wins, and the last of equal values.
 ///
@@ -115,6 +118,8 @@ pub(crate) struct EntryBuffer {
     /// Position of the entry being parsed.
     pub position: Position,
     pub entries: Vec<Entry>,
+    /// The sites of the first [`MAX_ERROR_TEXT_LINKS`] entries of a plain list.
+    pub first_sites: Vec<String>,
     /// The first skipped entries: `max_skipped_samples`, and at least one for [`RefusalReason::NoValidEntry`].
     pub skipped: Vec<(Position, SkipReason)>,
     pub first_unreadable: Option<(Position, SkipReason)>,
@@ -129,6 +134,7 @@ impl EntryBuffer {
             options,
             position: Position::default(),
             entries: Vec::new(),
+            first_sites: Vec::new(),
             skipped: Vec::new(),
             first_unreadable: None,
             counts: Counts::default(),
@@ -157,6 +163,9 @@ impl EntryBuffer {
     /// Adds an upsert with the default threat type and no detail.
     pub fn add_url(&mut self, url: &CanonicalUrl) -> Result<(), SkipReason> {
         reject_local_host(url)?;
+        if self.first_sites.len() < MAX_ERROR_TEXT_LINKS {
+            self.first_sites.push(get_site(url).to_owned());
+        }
         self.add_entry(url, Some(self.options.default_threat_type), "", false)
     }
 

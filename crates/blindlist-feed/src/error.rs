@@ -67,6 +67,17 @@ pub enum RefusalReason {
         /// Reason of that entry.
         reason: SkipReason,
     },
+    /// A short plain list starts with prose and names at most two sites.
+    #[error(
+        "file may be error text: it names at most two sites, and line {line} is not understood: {reason}; start \
+         titles and remarks with `#`"
+    )]
+    ErrorText {
+        /// Line of the first entry that was not understood.
+        line: u64,
+        /// Reason of that entry.
+        reason: SkipReason,
+    },
     /// The file has only blank lines, comments or a header.
     #[error("file has no entries")]
     Empty,

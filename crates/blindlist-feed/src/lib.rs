@@ -35,6 +35,7 @@ use collector::Collector;
 pub use entry::get_specificity;
 pub use error::{ImportError, RefusalReason};
 pub use list_line::{ListLine, Operation};
+pub use location::list_first_columns;
 pub use report::{FeedFormat, FileSummary, Import, SkipReason, SkippedEntry};
 pub use url_lines::read_url_lines;
 

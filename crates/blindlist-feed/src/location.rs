@@ -25,6 +25,17 @@ pub(crate) fn remove_quotes(line: &str) -> Option<String> {
     is_one_field.then(|| trim_padding(&value.replace("\"\"", "\"")).to_owned())
 }
 
+/// Returns the first column of `line` for each delimiter with which it may be a row of a table or several words.
+///
+/// A URL may contain all of these delimiters. One whose further parts all have a `=` has parameters, not columns.
+pub fn list_first_columns(line: &str) -> Vec<&str> {
+    const DELIMITERS: [char; 4] = [',', ';', '|', ' '];
+    if line.split(DELIMITERS).skip(1).all(|part| part.contains('=')) {
+        return Vec::new();
+    }
+    DELIMITERS.into_iter().filter_map(|delimiter| Some(line.split_once(delimiter)?.0)).collect()
+}
+
 /// Returns whether `text` contains one of the ASCII `bytes`. Without an early exit the loop vectorises.
 pub(crate) fn contains_any<const COUNT: usize>(text: &str, bytes: &[u8; COUNT]) -> bool {
     text.bytes()
@@ -132,6 +143,11 @@ fn canonicalize_url(text: &str) -> Result<CanonicalUrl, SkipReason> {
         UrlError::TooLong { .. } => SkipReason::UrlTooLong,
     })?;
     if url.has_valid_host(has_scheme(text)) { Ok(url) } else { Err(SkipReason::InvalidUrl) }
+}
+
+/// Returns the registrable domain of `url`, or its host if it has none.
+pub(crate) fn get_site(url: &CanonicalUrl) -> &str {
+    psl::domain_str(url.host()).filter(|_| !url.has_ip_host()).unwrap_or(url.host())
 }
 
 /// Returns whether an entry for `url` would list every site under a public suffix.

@@ -96,8 +96,7 @@ impl FeedState {
         self.past_counts.push(PastCount { entry_count: previous_count, end_time: now });
         let peak_count = self.past_counts[0].entry_count;
         let lost_count = peak_count.saturating_sub(file.entry_count);
-        // In a feed of under five entries, every single removal is over a fifth.
-        self.shrinkage = (lost_count > (peak_count / 5).max(1)).then_some(Shrinkage { peak_count });
+        self.shrinkage = (lost_count > peak_count / 5).then_some(Shrinkage { peak_count });
         self.file = file;
     }
 }
@@ -181,6 +180,7 @@ mod tests {
         assert_eq!(detect_shrinkage(100, &[(1, 90), (2, 81), (25, 73)]), [false; 3]);
         assert_eq!(detect_shrinkage(100, &[(1000, 60)]), [true], "the count lasted until the fall");
         assert_eq!(detect_shrinkage(100, &[(1, 60), (100, 61), (200, 79)]), [true; 3], "time accepts no fall");
-        assert_eq!(detect_shrinkage(4, &[(1, 3), (2, 2)]), [false, true]);
+        assert_eq!(detect_shrinkage(5, &[(1, 4), (2, 3)]), [false, true]);
+        assert_eq!(detect_shrinkage(2, &[(1, 2), (2, 1), (3, 2)]), [false, true, false]);
     }
 }

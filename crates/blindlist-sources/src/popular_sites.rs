@@ -30,7 +30,8 @@ impl PopularHosts {
         self.0.extend(expressions.map(|expression| (hash_expression(&expression), expression.into())));
     }
 
-    pub(crate) fn find_expression(&self, hash: &Hash) -> Option<&str> {
+    /// Returns the expression of `hash` if it covers a popular host.
+    pub fn find_expression(&self, hash: &Hash) -> Option<&str> {
         self.0.get(hash).map(|expression| &**expression)
     }
 }

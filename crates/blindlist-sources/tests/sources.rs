@@ -141,7 +141,7 @@ impl Model {
             Operation::Import(feed, contents) => {
                 list.update_feeds(FeedAction::Import, &[(&feed.to_string(), contents.clone())]);
                 let (peak_count, kept) = self.feeds.entry(feed).or_default();
-                if 5 * contents.len() >= 4 * *peak_count || contents.len() + 1 >= *peak_count {
+                if 5 * contents.len() >= 4 * *peak_count {
                     kept.clear();
                 }
                 *peak_count = contents.len().max(*peak_count);

@@ -4,7 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use blindlist_feed::{Import, ImportMode, ImportOptions, import_files};
-use blindlist_table::ThreatType;
+use blindlist_sources::PopularHosts;
+use blindlist_table::{Change, ThreatType};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::output::{escape_text, print_progress};
@@ -28,6 +29,35 @@ impl ImportArguments {
         options.default_threat_type = self.threat_type.unwrap_or(options.default_threat_type);
         options.allow_public_suffixes = self.allow_public_suffixes;
         options
+    }
+}
+
+/// The options of a first version, which no publisher checks.
+#[derive(clap::Args)]
+pub struct InitialImportArguments {
+    #[command(flatten)]
+    import: ImportArguments,
+    /// List entries that cover the whole of a popular site, such as google.com/, instead of leaving them out
+    #[arg(long)]
+    allow_popular_sites: bool,
+}
+
+impl InitialImportArguments {
+    /// Returns the records of `paths`, and names on stderr those that it leaves out.
+    pub fn import_records(&self, paths: &[PathBuf], max_records: u64) -> Result<Vec<Change>> {
+        let options = self.import.create_options(ImportMode::Replace, max_records);
+        let mut changes = import_with_progress(paths, &options)?.changes;
+        if !self.allow_popular_sites {
+            let popular_hosts = PopularHosts::default();
+            changes.retain(|change| {
+                let Some(expression) = popular_hosts.find_expression(&change.hash()) else { return true };
+                print_progress(format_args!(
+                    "warning: not listed: {expression} covers a popular site; pass --allow-popular-sites to list it"
+                ));
+                false
+            });
+        }
+        Ok(changes)
     }
 }
 

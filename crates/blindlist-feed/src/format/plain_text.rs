@@ -7,7 +7,8 @@ use super::{adblock, is_comment, record};
 use crate::SkipReason;
 use crate::entry::EntryBuffer;
 use crate::location::{
-    contains_any, has_scheme, is_ip_address, is_local_host, parse_location, remove_quotes, trim_padding,
+    contains_any, has_scheme, is_ip_address, is_local_host, list_first_columns, parse_location, remove_quotes,
+    trim_padding,
 };
 
 /// Returns whether `line` is a URL, a name or a hosts-file line.
@@ -47,7 +48,8 @@ pub(super) fn parse_line(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
     }
     match parse_entry(value) {
         Ok(url) => {
-            buffer.counts.multi_column += u64::from(!is_word && quoted_value.is_none() && may_have_columns(value));
+            buffer.counts.multi_column +=
+                u64::from(!is_word && quoted_value.is_none() && !list_first_columns(value).is_empty());
             buffer.add_url(&url)
         }
         // A section header, or the header of a single column.
@@ -75,11 +77,6 @@ fn remove_comment(line: &str) -> &str {
 /// Only a URL with a scheme may contain spaces.
 fn parse_entry(text: &str) -> Result<CanonicalUrl, SkipReason> {
     if text.contains(' ') && !has_scheme(text) { Err(SkipReason::InvalidUrl) } else { parse_location(text) }
-}
-
-/// Returns whether `url` may also be a shorter URL and further columns or words. A part with `=` is a parameter.
-fn may_have_columns(url: &str) -> bool {
-    url.split([',', ';', '|', ' ']).skip(1).any(|part| !part.contains('='))
 }
 
 fn has_location_column(line: &str) -> bool {

@@ -15,6 +15,7 @@ fn failed_downloads_are_refused() {
     for content in ["", "\u{feff}\r\n", "# banner\n", "phish_id,url\n", "# id,url\n", "[]", "[Adblock Plus 2.0]\n"] {
         assert!(matches!(get_refusal(content), Empty), "content={content:?}");
     }
+    assert!(matches!(get_refusal("{\n\"a\": [\n\"a.test\"\n]}\n"), NoEntryArray));
     for content in ["404", "404: Not Found", "HTTP/1.1 503", "Retry at https://a.test/"] {
         assert!(matches!(get_refusal(content), NoValidEntry { line: 1, .. }), "content={content:?}");
     }
@@ -140,12 +141,19 @@ fn table_without_a_url_column_is_not_read_as_urls() {
 fn error_text_that_names_a_host_is_refused() {
     for content in [
         "Too many requests.\nhttps://feed.test/plans\n",
-        "Your key has expired. See\nhttps://feed.test/plans\nhttps://feed.test/contact\n",
         "feed.test\nChecking your browser\n",
         "feed.test\nstatus.feed.test\nService unavailable\nRetry later\nRequest ID 17\n",
     ] {
         assert!(matches!(get_refusal(content), MostlyUnreadable { .. }), "content={content:?}");
     }
+    let format_links =
+        |count| -> String { (0..count).map(|index| format!("https://n{index}.feed.test/a\n")).collect() };
+    for link_count in 1..20 {
+        let content = format!("Your key has expired. See\n{}https://social.test/feed\n", format_links(link_count));
+        assert!(matches!(get_refusal(&content), ErrorText { line: 1, .. }), "content={content:?}");
+    }
+    assert_eq!(import_list(format!("Phishing on one site\n{}", format_links(21))).changes.len(), 21);
+    assert_eq!(import_list("Servers\n192.0.2.1\n198.0.2.1\n203.0.2.1\n").changes.len(), 3);
     for content in [
         r#"{"error":"rate limit","url":"https://feed.test/plans"}"#,
         r#"{"message":"Forbidden","status":403,"host":"feed.test"}"#,

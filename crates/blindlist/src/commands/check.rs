@@ -4,17 +4,19 @@ use std::ffi::OsString;
 use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::process::ExitCode;
-use std::sync::mpsc::sync_channel;
+use std::sync::mpsc::{channel, sync_channel};
 
 use anyhow::{Context, Result};
 use blindlist_client::{CheckReport, CheckStatus};
 use blindlist_cluster::agent_api::CheckStream;
-use blindlist_feed::read_url_lines;
+use blindlist_feed::{list_first_columns, read_url_lines};
 
 use super::selection::AgentSelection;
 use crate::output::{escape_text, print_json, print_line};
 
 const READ_AHEAD_COUNT: usize = 256;
+const LISTED_COLUMN_REASON: &str = "invalid_url: the line may have several columns, and the first is listed; pass one \
+                                    URL per line, or this one as an argument";
 
 #[derive(clap::Args)]
 #[command(
@@ -34,15 +36,26 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let file = arguments.agent.read_agent_file()?;
     let (sender, receiver) = sync_channel(READ_AHEAD_COUNT);
+    let (count_sender, column_counts) = channel();
     let input_thread = std::thread::spawn(move || {
-        let send_url = |url| sender.send(url).map_err(io::Error::other);
+        let send_urls = |url: Vec<u8>, first_columns: Vec<Vec<u8>>| {
+            count_sender.send(first_columns.len()).map_err(io::Error::other)?;
+            [url].into_iter().chain(first_columns).try_for_each(|url| sender.send(url).map_err(io::Error::other))
+        };
+        let send_line = |line: Vec<u8>| {
+            let text = String::from_utf8_lossy(line.trim_ascii());
+            let first_columns = list_first_columns(&text).into_iter().map(Vec::from).collect();
+            send_urls(line, first_columns)
+        };
         arguments.urls.into_iter().try_for_each(|url| match url == "-" {
-            true => read_url_lines(io::stdin().lock())?.try_for_each(|url| send_url(url?)),
-            false => send_url(url.into_vec()),
+            true => read_url_lines(io::stdin().lock())?.try_for_each(|line| send_line(line?)),
+            false => send_urls(url.into_vec(), Vec::new()),
         })
     });
     let mut exit_code = 0;
-    for report in CheckStream::new(&file.api_socket, receiver) {
+    let mut reports = CheckStream::new(&file.api_socket, receiver);
+    while let Some(report) = reports.next() {
+        let report = reports.by_ref().take(column_counts.recv()?).fold(report, merge_column_report);
         exit_code = exit_code.max(match report.status {
             CheckStatus::NotListed => 0,
             CheckStatus::Listed => 1,
@@ -52,6 +65,17 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     }
     input_thread.join().expect("reading the input does not panic").context("cannot read stdin")?;
     Ok(exit_code.into())
+}
+
+/// Refuses a `line` that is not listed as one URL, unless its first `column` is not listed either.
+fn merge_column_report(line: CheckReport, column: CheckReport) -> CheckReport {
+    let reason = match column.status {
+        _ if line.status != CheckStatus::NotListed || column.get_refusal_code() == Some("invalid_url") => return line,
+        CheckStatus::NotListed => return line,
+        CheckStatus::Listed => Some(LISTED_COLUMN_REASON.to_owned()),
+        CheckStatus::Refused => column.reason,
+    };
+    CheckReport { status: CheckStatus::Refused, version: None, reason, suspected: column.suspected, ..line }
 }
 
 /// Returns one line for a terminal: the verdict, the URL, and the matches or the reason.

@@ -205,6 +205,17 @@ fn entry_that_covers_a_popular_site_is_held_until_it_is_accepted() {
 }
 
 #[test]
+fn first_version_lists_a_popular_site_only_with_the_option() {
+    for (option, expected) in [("", "not_listed"), ("--allow-popular-sites", "listed")] {
+        let fixture = Fixture::new();
+        fixture.write_file("list.txt", "google.com\nhttps://docs.google.com/forms/1\n");
+        let stderr = fixture.run(&format!("cluster up --list list.txt {option}")).expect_exit_code(0).stderr;
+        assert_eq!(stderr.contains("google.com/ covers a popular site"), option.is_empty(), "{stderr}");
+        assert_eq!(fixture.check_urls("docs.google.com/forms/1 www.google.com"), ["listed", expected]);
+    }
+}
+
+#[test]
 fn standby_with_an_empty_disk_and_its_own_files_neither_drops_nor_relists() {
     let feeds = ["stale", "absent", "cut", "current"].map(|name| (format!("{name}.txt"), format_hosts(name, 0..20)));
     let fixture = Fixture::start_with_feeds(

@@ -49,3 +49,37 @@ fn text_that_is_not_one_url_is_listed_or_refused() {
     let reports = outcome.expect_exit_code(3).parse_lines();
     assert_eq!(reports.iter().map(get_outcome).collect::<Vec<_>>(), cases.map(|case| case.1));
 }
+
+#[test]
+fn line_whose_first_column_is_listed_is_never_not_listed() {
+    let fixture = Fixture::new();
+    fixture
+        .write_file("list.txt", "https://a.example/login\nhttps://a.example/x;y\n\"https://a.example/x,y\"\nb.example");
+    fixture.run("cluster up --list list.txt").expect_exit_code(0);
+    let cases = [
+        ("https://a.example/login,phishing", "invalid_url"),
+        ("https://a.example/other,phishing", "not_listed"),
+        (" https://a.example/login # note", "invalid_url"),
+        ("https://a.example/x;y,1|2 3", "invalid_url"),
+        ("https://a.example/x,y", "listed"),
+        ("https://a.example/login;session=1", "not_listed"),
+        ("https://b.example/login|phishing", "listed"),
+        ("https://,user@c.example/", "not_listed"),
+    ];
+    let input = cases.map(|case| case.0).join("\n");
+    let reports = run_command(&mut fixture.create_command("check --json -"), input.as_bytes()).parse_lines();
+    let outcomes: Vec<_> =
+        reports.iter().map(|report| (report["url"].as_str().unwrap(), get_outcome(report))).collect();
+    assert_eq!(outcomes, cases);
+    assert_eq!(fixture.check_urls(cases[0].0), ["not_listed"], "an argument is exactly one URL");
+}
+
+#[test]
+fn url_above_the_size_limit_is_suspected_if_its_start_matches() {
+    let fixture = Fixture::start_cluster("--synthetic 1 --prefilter");
+    let path = "a".repeat(blindlist_url::MAX_URL_BYTES);
+    let input = format!("http://listed-0.example/{path}\nhttp://a.test/{path}\n");
+    let reports = run_command(&mut fixture.create_command("check --json -"), input.as_bytes()).parse_lines();
+    let outcomes: Vec<_> = reports.iter().map(|report| (get_outcome(report), report["suspected"] == true)).collect();
+    assert_eq!(outcomes, [("url_too_long", true), ("url_too_long", false)]);
+}

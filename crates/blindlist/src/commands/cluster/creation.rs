@@ -6,14 +6,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use blindlist_cluster::config::WorkerSection;
 use blindlist_cluster::{ClusterOptions, InitialList, LocalCluster, Placement};
-use blindlist_feed::ImportMode;
 use blindlist_protocol::{DeploymentSpec, Profile};
 use blindlist_runtime::count_cpus;
 use blindlist_table::MAX_RECORDS;
 
 use crate::capacity::find_scan_shortfall;
 use crate::commands::spec::SpecArguments;
-use crate::import::{ImportArguments, import_with_progress};
+use crate::import::InitialImportArguments;
 use crate::machine::{check_memory, select_backend};
 use crate::output::print_progress;
 
@@ -51,11 +50,11 @@ pub struct CreationArguments {
     /// Leave out the agent
     #[arg(long)]
     no_agent: bool,
-    /// A directory whose files replace the list whenever they have changed, checked on the publisher's schedule
+    /// A directory of feeds, whose changes the publisher applies on its schedule
     #[arg(long, value_name = "DIR")]
     feed_directory: Option<PathBuf>,
     #[command(flatten)]
-    import: ImportArguments,
+    import: InitialImportArguments,
 }
 
 impl CreationArguments {
@@ -112,8 +111,7 @@ impl CreationArguments {
             let count = self.synthetic.unwrap_or(0);
             return Ok((InitialList::Synthetic(count), count));
         }
-        let options = self.import.create_options(ImportMode::Replace, self.max_records.unwrap_or(MAX_RECORDS));
-        let changes = import_with_progress(&self.list, &options)?.changes;
+        let changes = self.import.import_records(&self.list, self.max_records.unwrap_or(MAX_RECORDS))?;
         let count = changes.len() as u64;
         Ok((InitialList::Changes(changes), count))
     }

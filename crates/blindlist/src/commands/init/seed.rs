@@ -9,14 +9,13 @@ use blindlist_cluster::config::read_secret_toml;
 use blindlist_cluster::durable_file::{PUBLIC_MODE, create_file};
 use blindlist_cluster::local_socket::read_message;
 use blindlist_cluster::site::Site;
-use blindlist_feed::ImportMode;
 use blindlist_protocol::{NodeId, NodeSecret, Trust};
 use blindlist_runtime::{OsRandom, read_clock};
 use blindlist_server::{Edit, create_seed_file};
 use blindlist_table::{Change, Record};
 
 use crate::commands::export::{ExportLine, read_feed_state};
-use crate::import::{ImportArguments, import_with_progress};
+use crate::import::InitialImportArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,7 +32,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
     #[command(flatten)]
-    import: ImportArguments,
+    import: InitialImportArguments,
 }
 
 /// Signs the version as the first publisher, and returns the file's path.
@@ -44,10 +43,7 @@ pub fn write_seed_file(site: &Site, arguments: Arguments) -> Result<PathBuf> {
     let max_records = trust.generation().max_records;
     let changes = match &arguments.export {
         Some(path) => read_export(path, max_records).with_context(|| format!("cannot use {}", path.display()))?,
-        None => {
-            let options = arguments.import.create_options(ImportMode::Replace, max_records);
-            import_with_progress(&arguments.list, &options)?.changes
-        }
+        None => arguments.import.import_records(&arguments.list, max_records)?,
     };
     let mut contents = Edit::from(changes);
     if let Some(path) = &arguments.feed_state {
