@@ -71,7 +71,8 @@ pub(crate) fn parse_slice<'a>(spec: &SliceSpec, bytes: &'a [u8]) -> Result<Vec<&
 }
 
 /// The entries of a patch at one level.
-pub(crate) struct PatchLevel<'a> {
+pub struct PatchLevel<'a> {
+    /// The Merkle level, or 0 for rows.
     pub level: u32,
     indices: &'a [[u8; 4]],
     differences: std::slice::ChunksExact<'a, u8>,
@@ -84,7 +85,7 @@ impl<'a> PatchLevel<'a> {
     }
 
     /// Applies the entries to the encoded `values` of their level.
-    pub fn xor_into_level(&self, spec: &SliceSpec, values: &mut [u8]) {
+    pub(crate) fn xor_into_level(&self, spec: &SliceSpec, values: &mut [u8]) {
         let first_index = spec.get_index_range(self.level).start;
         for (index, difference) in self.entries() {
             xor_into(&mut values[(index - first_index) * difference.len()..], difference);
@@ -117,7 +118,7 @@ pub(crate) fn parse_patch<'a>(spec: &SliceSpec, bytes: &'a [u8]) -> Result<Vec<P
 }
 
 /// Validates all `patches`, and returns the levels of all of them.
-pub(crate) fn parse_patches<'a>(spec: &SliceSpec, patches: &[&'a [u8]]) -> Result<Vec<PatchLevel<'a>>, SliceError> {
+pub fn parse_patches<'a>(spec: &SliceSpec, patches: &[&'a [u8]]) -> Result<Vec<PatchLevel<'a>>, SliceError> {
     let mut levels = Vec::new();
     for patch in patches {
         levels.extend(parse_patch(spec, patch)?);

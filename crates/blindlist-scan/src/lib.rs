@@ -31,7 +31,7 @@ pub use benchmark::{BenchmarkError, BenchmarkOptions, BenchmarkReport, run_bench
 pub use coding::{Coding, CodingError, MAX_SHARD_COUNT, SliceSpec};
 pub use decoder::{DecodeError, Decoded, Decoder};
 pub use encode::{encode_slice, encode_slice_patch, patch_encoded_slice};
-pub use format::SliceError;
+pub use format::{PatchLevel, SliceError, parse_patches};
 pub use overlay::Overlay;
 pub use scanner::{KeyRun, Scanner};
 pub use slice::Slice;

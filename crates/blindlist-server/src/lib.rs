@@ -11,6 +11,7 @@ mod operator_links;
 mod publisher;
 mod replica;
 mod resources;
+mod slice_object;
 mod store;
 mod worker;
 
@@ -24,5 +25,6 @@ pub use replica::{
     read_saved_contents, read_saved_version,
 };
 pub use resources::{Resources, StartError, create_coding, list_slice_specs};
+pub use slice_object::{SliceObject, decompress_part};
 pub use store::{Store, StoreStatus};
 pub use worker::{EvaluatorCounters, Worker, WorkerOptions, WorkerReport};

@@ -23,7 +23,7 @@ pub use geometry::{
     CELLS_PER_ROW, Geometry, GeometryError, LEAF_LEVELS, LEAF_ROWS, MAX_RECORDS, NODE_SIZE, ROW_SIZE, SUBTABLE_COUNT,
     Seed, get_candidate_rows,
 };
-pub use merkle::{Node, Roots};
+pub use merkle::{Node, Roots, compute_root};
 pub use metadata::{
     METADATA_SHARD_COUNT, Metadata, MetadataKey, get_max_metadata_size, get_metadata_shard_index, write_metadata_entry,
 };

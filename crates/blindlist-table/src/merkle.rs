@@ -30,6 +30,33 @@ pub(crate) fn hash_position(subtable: usize, level: u32, index: u32, input: &[u8
     blake3::keyed_hash(&key, input).into()
 }
 
+/// Returns the root of `subtable` that follows from some of its `rows`, with their indices, and their ancestors.
+///
+/// `get_stored_value` maps a level and an index to the XOR of that node's children. The result is `None` without rows,
+/// and if a stored value contradicts the rows.
+pub fn compute_root<'a>(
+    geometry: Geometry,
+    subtable: usize,
+    rows: impl Iterator<Item = (u32, &'a [u8; ROW_SIZE])>,
+    get_stored_value: impl Fn(u32, u32) -> Node,
+) -> Option<Node> {
+    let mut hashes: Vec<(u32, Node)> = rows.map(|(index, row)| (index, hash_row(subtable, index, row))).collect();
+    for level in 1..=geometry.depth() {
+        hashes.sort_unstable_by_key(|&(index, _)| get_parent_index(level, index));
+        let get_parent = |child: &(u32, Node)| get_parent_index(level, child.0);
+        let hash_parent = |children: &[(u32, Node)]| {
+            let ((index, is_right), hash) = (get_parent(&children[0]), children[0].1);
+            let sibling = xor_arrays(&hash, &get_stored_value(level, index));
+            let pair = if is_right { [sibling, hash] } else { [hash, sibling] };
+            let is_consistent = children.get(1).is_none_or(|right| right.1 == sibling);
+            is_consistent.then(|| (index, hash_children(subtable, level, index, pair)))
+        };
+        let families = hashes.chunk_by(|left, right| get_parent(left).0 == get_parent(right).0);
+        hashes = families.map(hash_parent).collect::<Option<_>>()?;
+    }
+    hashes.first().map(|&(_, root)| root)
+}
+
 /// The hashes of all nodes of one sub-table.
 #[derive(Clone)]
 pub(crate) struct MerkleTree {
@@ -119,6 +146,9 @@ fn hash_row(subtable: usize, index: u32, row: &Row) -> Node {
 }
 
 fn hash_node(subtable: usize, level: u32, index: u32, children: &[Node]) -> Node {
-    let hashes = get_child_hashes(level, index, children);
+    hash_children(subtable, level, index, get_child_hashes(level, index, children))
+}
+
+fn hash_children(subtable: usize, level: u32, index: u32, hashes: [Node; 2]) -> Node {
     if hashes == [EMPTY_HASH; 2] { EMPTY_HASH } else { hash_position(subtable, level, index, hashes.as_flattened()) }
 }

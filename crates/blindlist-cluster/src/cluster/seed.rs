@@ -1,4 +1,4 @@
-//! The first version, which reaches the stores and the publisher as a seed file.
+//! The first version, which reaches the stores, the publisher and the workers of pools as a seed file.
 
 use std::fs;
 use std::path::Path;
@@ -25,12 +25,21 @@ impl LocalCluster {
         replace_file(path, &bytes, PUBLIC_MODE).map_err(wrap_file_error("write", path))
     }
 
+    /// A worker of a coded cell downloads its small slice sooner than it could build the whole table.
+    fn imports_seed_file(&self, name: ProcessName) -> bool {
+        match name {
+            ProcessName::Node(node) if node.role == Role::Worker => NodeFile::load(&self.get_config_path(node))
+                .is_ok_and(|file| {
+                    file.config.get_topology().is_ok_and(|topology| topology.settings.get_assignment().is_pool())
+                }),
+            _ => name.has_role(Role::Store) || name.has_role(Role::Publisher),
+        }
+    }
+
     /// Puts the seed file into the data directory of each of `names` that starts for the first time.
     pub(super) fn seed_processes(&self, names: &[ProcessName]) -> Result<(), ClusterError> {
-        let needs_seed = |name: &ProcessName| {
-            (name.has_role(Role::Store) || name.has_role(Role::Publisher))
-                && !self.layout.get_seed_marker(*name).exists()
-        };
+        let needs_seed =
+            |name: &ProcessName| !self.layout.get_seed_marker(*name).exists() && self.imports_seed_file(*name);
         let names: Vec<_> = names.iter().copied().filter(needs_seed).collect();
         if names.is_empty() {
             return Ok(());

@@ -65,9 +65,14 @@ pub enum ObjectName {
     FilterDelta(u64),
     /// The encoded, signed [`Directory`](crate::Directory) with this serial.
     Directory(u32),
-    /// The requesting worker's slice of a version.
-    Slice(VersionId),
-    /// An encoded `Vec<Vec<u8>>` of XOR patches that turn the requesting worker's slice of `base` into that of `target`.
+    /// The manifest of a version, and one of the requesting worker's slices of it.
+    Slice {
+        /// A saved or staged version.
+        version: VersionId,
+        /// The index among the worker's slices. A worker of a coded cell has only one.
+        index: usize,
+    },
+    /// The manifest of `target`, and the XOR patches that turn the requesting worker's slices of `base` into its slices.
     SlicePatches {
         /// A saved version, which may be newer than `target`.
         base: VersionId,

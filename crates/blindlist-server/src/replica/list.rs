@@ -17,6 +17,7 @@ pub(crate) const RECENT_VERSION_COUNT: u64 = SliceAssignment::MAX_PATCH_BASE_COU
 /// A saved version and its differences from its parent.
 struct Step {
     id: VersionId,
+    manifest: Manifest,
     diff: Option<TableDiff>,
     /// Holds the parent's table if the version replaced it, for as long as the parent is live.
     replacement: Option<Applied>,
@@ -89,7 +90,8 @@ impl List {
         metadata: VersionMetadata,
         signed: Delegated<Manifest>,
     ) -> Self {
-        let step = Step { id: signed.get_unverified().compute_id(), diff: None, replacement: None, filter_delta: None };
+        let manifest = signed.get_unverified().clone();
+        let step = Step { id: manifest.compute_id(), manifest, diff: None, replacement: None, filter_delta: None };
         Self { table, prefilter, base: signed, base_metadata: metadata, steps: VecDeque::from([step]), staged: None }
     }
 
@@ -184,7 +186,8 @@ impl List {
             return;
         };
         let (diff, replacement) = if table.diff().is_some() { (table.into_diff(), None) } else { (None, Some(table)) };
-        self.steps.push_back(Step { id: signed.get_unverified().compute_id(), diff, replacement, filter_delta });
+        let manifest = signed.get_unverified().clone();
+        self.steps.push_back(Step { id: manifest.compute_id(), manifest, diff, replacement, filter_delta });
         (self.base, self.base_metadata) = (signed, metadata);
         if self.steps.len() as u64 > RECENT_VERSION_COUNT {
             self.steps.pop_front();
@@ -244,6 +247,13 @@ impl List {
 
     fn get_staged_id(&self) -> Option<VersionId> {
         Some(self.staged.as_ref()?.signed.as_ref()?.get_unverified().compute_id())
+    }
+
+    /// Returns the manifest of a recent saved version or of the staged one.
+    pub fn get_manifest(&self, version: VersionId) -> Option<&Manifest> {
+        let staged = self.staged.as_ref().and_then(|staged| staged.signed.as_ref()).map(Delegated::get_unverified);
+        let saved = self.get_step(version.number).map(|step| &step.manifest);
+        saved.or(staged).filter(|manifest| manifest.compute_id() == version)
     }
 
     fn get_step(&self, number: u64) -> Option<&Step> {

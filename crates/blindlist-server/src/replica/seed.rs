@@ -1,10 +1,13 @@
-//! Seed files, which start an empty store or publisher without a transfer through the lanes.
+//! Seed files, which start an empty store, publisher or worker without a transfer through the lanes.
 
 use std::io;
 
 use blindlist_protocol::messages::replication::Ballot;
-use blindlist_protocol::{Certificate, CertifiedManifest, Delegated, Role, Trust, decode_prefix, encode};
+use blindlist_protocol::{
+    ByteArray, Certificate, CertifiedManifest, Delegated, Manifest, Role, Trust, decode_prefix, encode,
+};
 use blindlist_runtime::{Disk, Now};
+use blindlist_table::Table;
 use serde::{Deserialize, Serialize};
 
 use super::agreement::SEED_EPOCH;
@@ -13,7 +16,7 @@ use super::files::{
     seal_file,
 };
 
-/// The file that a store or publisher without a saved version imports from its data directory, and later removes.
+/// The file that a store, publisher or worker without a version imports from its data directory, and later removes.
 pub const SEED_FILE_NAME: &str = "seed";
 const FORMAT: &str = "seed";
 
@@ -30,12 +33,26 @@ pub(crate) fn encode_seed_file(proof: &SeedProof, snapshot_file: &[u8]) -> Vec<u
     seal_file(FORMAT, &[&encode(proof), snapshot_file])
 }
 
+fn read_seed_file(disk: &dyn Disk) -> io::Result<Option<Vec<u8>>> {
+    match disk.read_file(SEED_FILE_NAME) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns the manifest and the table in the seed file, or `None` without one. The version need not be saved.
+pub(crate) fn read_seed_table(disk: &dyn Disk, trust: &Trust) -> Result<Option<(Manifest, Table)>, HistoryError> {
+    let Some(bytes) = read_seed_file(disk)? else { return Ok(None) };
+    let (_, snapshot_file): (SeedProof, _) = decode_prefix(open_file(FORMAT, &bytes)?)?;
+    let file = VersionFile::decode(trust, FileKind::Snapshot, snapshot_file)?;
+    let (manifest, table) = (file.manifest(), Table::decode_snapshot(trust.geometry(), file.payload)?);
+    check_field(manifest.number, "Merkle roots", table.roots().map(ByteArray) == manifest.roots)?;
+    Ok(Some((manifest.clone(), table)))
+}
+
 /// Writes the files of the version in the seed file, and returns its proof. Returns `None` without a seed file.
 pub(crate) fn unpack_seed_file(disk: &dyn Disk, trust: &Trust, now: Now) -> Result<Option<SeedProof>, HistoryError> {
-    let bytes = match disk.read_file(SEED_FILE_NAME) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        result => result?,
-    };
+    let Some(bytes) = read_seed_file(disk)? else { return Ok(None) };
     let (proof, snapshot_file) = decode_prefix(open_file(FORMAT, &bytes)?)?;
     let manifest = VersionFile::decode(trust, FileKind::Snapshot, snapshot_file)?.signed;
     let version = manifest.get_unverified().compute_id();

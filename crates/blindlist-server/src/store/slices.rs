@@ -9,10 +9,10 @@ use blindlist_runtime::Time;
 use blindlist_scan::{Coding, SliceSpec, encode_slice, encode_slice_patch, patch_encoded_slice};
 use blindlist_table::SUBTABLE_COUNT;
 
-use crate::list_slice_specs;
 use crate::replica::Replica;
 use crate::replica::list::List;
 use crate::replica::objects::{ObjectCache, create_object};
+use crate::{SliceObject, list_slice_specs};
 
 /// Patches and prefilter deltas are small, so several may be queued ahead of the next version.
 const MAX_CONCURRENT_PATCH_BUILDS: usize = 16;
@@ -45,7 +45,7 @@ impl SliceServer {
         let worker_index =
             self.assignment.get_slice_indices(node.index as usize % self.assignment.get_worker_count()).start;
         let (cache, key) = match (node.role, name) {
-            (Role::Worker, ObjectName::Slice(_)) => (&mut self.slices, (name, worker_index)),
+            (Role::Worker, ObjectName::Slice { .. }) => (&mut self.slices, (name, worker_index)),
             (Role::Worker, ObjectName::SlicePatches { .. }) => (&mut self.patches, (name, worker_index)),
             (Role::Frontend, ObjectName::FilterDelta(_)) => (&mut self.patches, (name, 0)),
             (Role::Frontend, ObjectName::CertifiedManifest(number)) => {
@@ -89,23 +89,18 @@ impl SliceServer {
 
 fn encode_object(list: &List, specs: &[SliceSpec], name: ObjectName) -> Option<Vec<u8>> {
     match name {
-        ObjectName::Slice(version) => {
-            let (table, diffs) = list.reconstruct_table(version)?;
-            let mut slices = Vec::new();
-            for spec in specs {
-                let mut slice = encode_slice(table, spec);
-                for diff in &diffs {
-                    patch_encoded_slice(spec, &mut slice, &encode_slice_patch(diff, spec)).ok()?;
-                }
-                slices.append(&mut slice);
+        ObjectName::Slice { version, index } => {
+            let (spec, (table, diffs)) = (specs.get(index)?, list.reconstruct_table(version)?);
+            let mut slice = encode_slice(table, spec);
+            for diff in diffs {
+                patch_encoded_slice(spec, &mut slice, &encode_slice_patch(diff, spec)).ok()?;
             }
-            Some(slices)
+            Some(SliceObject::encode_uncompressed(list.get_manifest(version)?, [slice]))
         }
         ObjectName::SlicePatches { base, target } => {
             let diffs = list.get_diffs(base, target)?;
-            let patches: Vec<_> =
-                diffs.iter().flat_map(|diff| specs.iter().map(|spec| encode_slice_patch(diff, spec))).collect();
-            Some(encode(&patches))
+            let patches = diffs.iter().flat_map(|diff| specs.iter().map(|spec| encode_slice_patch(diff, spec)));
+            Some(SliceObject::encode_uncompressed(list.get_manifest(target)?, patches))
         }
         ObjectName::FilterDelta(number) => list.get_filter_delta(number).map(<[u8]>::to_vec),
         _ => None,

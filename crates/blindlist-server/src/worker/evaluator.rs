@@ -13,8 +13,8 @@ use blindlist_runtime::{Executor, Time};
 use serde::{Deserialize, Serialize};
 
 use super::rotation::{AdmissionLimits, Answer, Destination, Query, Rotation, StepResult};
-use super::slices::VersionSlices;
 use super::speed::SpeedEstimate;
+use super::table::VersionSlices;
 
 /// A smaller rotation would not end sooner, since it only waits for memory.
 const MIN_ACTIVE_LIMIT: usize = 64;

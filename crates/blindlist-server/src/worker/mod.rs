@@ -1,10 +1,14 @@
 //! The worker: holds its part of the table in each live version, and evaluates keys against it.
 
+mod assignments;
 mod evaluator;
+mod maintenance;
 mod rotation;
-mod slice_file;
 mod slices;
 mod speed;
+mod table;
+mod table_files;
+mod verification;
 
 use std::net::SocketAddr;
 
@@ -15,14 +19,16 @@ use blindlist_protocol::messages::control::{ControlShapes, SliceAssignment, Work
 use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT};
 use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
 use blindlist_scan::{Backend, Scanner};
+use blindlist_table::{RowDiff, TableDiff};
 use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
 use self::evaluator::Evaluator;
 pub use self::evaluator::EvaluatorCounters;
 use self::rotation::Rotation;
-use self::slice_file::SliceFile;
 use self::slices::SliceSet;
+use self::table::TableFormat;
+use self::table_files::TableFiles;
 use crate::operator_links::{MAX_SILENT_TICKS, OperatorLinks};
 use crate::{Resources, StartError, create_coding, list_slice_specs};
 
@@ -45,8 +51,10 @@ pub struct WorkerReport {
     pub responsive_store_count: usize,
     /// The bytes of the current download that have not arrived.
     pub lane_backlog_bytes: u64,
-    /// Failed reads and writes of the slice file.
+    /// Failed reads and writes of the table's files.
     pub disk_error_count: u64,
+    /// How often the table in memory did not match its manifest, so that the worker dropped it and loaded it again.
+    pub table_mismatch_count: u64,
     /// The slots per second that the worker estimates it can answer in time. It is inexact far below that load,
     /// and 0 while the scan stalls.
     pub speed: u32,
@@ -72,7 +80,7 @@ pub struct Worker {
 }
 
 impl Worker {
-    /// Starts a worker. Its links run from the first tick, while the slice file loads in the background.
+    /// Starts a worker. Its links run from the first tick, while its table loads in the background.
     pub fn new(
         config: &NodeConfig,
         secret: NodeSecret,
@@ -87,9 +95,11 @@ impl Worker {
         let coding = create_coding(trust.geometry(), settings)?;
         let control_shape = ControlShapes::new(settings)?.worker_to_store;
         let layout = BatchLayout::new(generation, settings, coding.slice_answer_size())?;
-        let file = SliceFile::new(resources.disk, &config.trust, settings, worker_index);
         let specs = list_slice_specs(coding, settings.get_assignment(), worker_index);
         let rotation = Rotation::new(options.scanner, generation.get_slot_format()?, specs.clone(), layout.answer_size);
+        let format =
+            TableFormat { backend: options.backend, specs, has_whole_rows: settings.get_assignment().is_pool() };
+        let files = TableFiles::new(resources.disk, &config.trust, settings, worker_index, format);
         Ok(Self {
             links: OperatorLinks::new(
                 config,
@@ -100,14 +110,7 @@ impl Worker {
                 resources.random,
                 now,
             )?,
-            slices: SliceSet::new(
-                file,
-                resources.disk_executor,
-                options.backend,
-                (worker_index, specs),
-                generation,
-                settings,
-            ),
+            slices: SliceSet::new(files, resources.disk_executor, &trust, settings, worker_index, now.time),
             evaluator: Evaluator::new(generation, settings, &layout, rotation, resources.compute_executor),
             layout,
             frontends_per_group: generation.frontends_per_client.into(),
@@ -128,7 +131,8 @@ impl Worker {
             is_caught_up: self.slices.is_caught_up(now.time),
             responsive_store_count: self.links.count_responsive_stores(now),
             lane_backlog_bytes: self.slices.get_missing_size(),
-            disk_error_count: self.slices.disk_error_count,
+            disk_error_count: self.slices.maintenance.disk_error_count,
+            table_mismatch_count: self.slices.table_mismatch_count,
             speed: self.evaluator.get_speed(),
             keys: self.evaluator.counters,
             skipped_tick_count: self.links.batch_schedule.get_skipped_tick_count(),
@@ -140,6 +144,15 @@ impl Worker {
     /// Returns the keys that the scan is evaluating, which determine how long its current job takes.
     pub fn count_active_keys(&self) -> usize {
         self.evaluator.count_active_keys()
+    }
+
+    /// Corrupts the first row of the table in memory, for fault tests.
+    #[doc(hidden)]
+    pub fn flip_table_bit(&self) {
+        if let Some(version) = self.slices.get_held_keys().first().and_then(|&key| self.slices.find_version(key)) {
+            let row = RowDiff { subtable: 0, index: 0, difference: std::array::from_fn(|index| u8::from(index == 0)) };
+            version.table.corrupt_slices(&TableDiff { rows: vec![row], nodes: Vec::new() });
+        }
     }
 
     /// Returns `None` if the frame is malformed.

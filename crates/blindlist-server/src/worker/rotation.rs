@@ -12,7 +12,7 @@ use blindlist_protocol::messages::batch::SlotAddress;
 use blindlist_runtime::Time;
 use blindlist_scan::{Scanner, SliceSpec};
 
-use super::slices::{KeyRun, VersionSlices, scan_slice};
+use super::table::{KeyRun, VersionSlices, scan_slice};
 
 /// Where an answer goes, and until when it is of use.
 #[derive(Clone, Copy)]

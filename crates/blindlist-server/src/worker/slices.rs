@@ -1,123 +1,107 @@
 //! The versions that a worker holds, and how it obtains the ones that the stores assign.
 
-use std::collections::BTreeSet;
-use std::io;
+use std::cmp::Reverse;
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_dpf::Prg;
 use blindlist_link::{FrameWriter, UnverifiedObject};
 use blindlist_protocol::messages::control::SliceAssignment;
 use blindlist_protocol::messages::{Fetcher, ObjectName};
-use blindlist_protocol::{Generation, MAX_LIVE_VERSIONS, OperatorSettings, STORE_COUNT, VersionId, VersionKey, decode};
+use blindlist_protocol::{MAX_LIVE_VERSIONS, OperatorSettings, Trust, VersionId, VersionKey};
 use blindlist_runtime::{Executor, Task, Time};
-use blindlist_scan::{Backend, Scanner, Slice, SliceSpec};
+use blindlist_scan::{Slice, SliceSpec};
 
-use super::slice_file::SliceFile;
+use super::assignments::Assignments;
+use super::maintenance::{Corruption, Maintenance, list_tables};
+use super::table::{Table, TableError, VersionLabel, VersionSlices};
+use super::table_files::{LoadResult, TableFiles};
+use crate::SliceObject;
 
 /// The live versions and one that is being staged.
 const MAX_HELD_VERSIONS: usize = MAX_LIVE_VERSIONS + 1;
+/// The tables in the memory of a pool's worker, counting the one that it downloads.
+const MAX_POOL_TABLE_COUNT: usize = 2;
 /// Bounds the size of a download. It is more versions than a store keeps patches for.
 const MAX_PATCH_COUNT: usize = 64;
-/// The workers of a cell spread their writes of a new version over this time, so that parity hides the cost.
-const SAVE_WINDOW: Duration = Duration::from_secs(60);
 /// The control ticks after which a silent store's assignment, or a download without chunks, is given up.
 const TIMEOUT_TICKS: u32 = 10;
 
-/// The worker's slices of one version: one in a coded cell, and every partition in a pool.
-pub(super) struct VersionSlices {
-    pub id: VersionId,
+/// A table whose slices are being downloaded in turn.
+struct PartialTable {
+    version: VersionId,
     slices: Vec<Slice>,
-    pub prg: Prg,
 }
 
-impl VersionSlices {
-    fn new(id: VersionId, slices: Vec<Slice>) -> Self {
-        Self { id, slices, prg: Prg::derive(&id.digest.0) }
-    }
-
-    /// Parses the concatenated slices of `specs`.
-    fn load(id: VersionId, backend: Backend, specs: &[SliceSpec], mut encoded: &[u8]) -> Option<Self> {
-        let load_slice = |&spec: &SliceSpec| Slice::load(backend, spec, encoded.split_off(..spec.encoded_size())?).ok();
-        let slices = specs.iter().map(load_slice).collect::<Option<_>>()?;
-        encoded.is_empty().then(|| Self::new(id, slices))
-    }
+/// What a downloaded object has yielded.
+enum Built {
+    Slice(Box<VersionLabel>, Box<Slice>),
+    Version(Arc<VersionSlices>),
+    Invalid(ObjectName, TableError),
+    Corrupt(Corruption),
 }
 
-/// Keys for one version, and the room for their answers.
-pub(super) struct KeyRun<'a> {
-    pub version: &'a VersionSlices,
-    pub keys: &'a [u8],
-    pub answers: &'a mut [u8],
-}
-
-/// Answers the keys of all `runs` from the worker's slice at `slice_index`.
-pub(super) fn scan_slice(scanner: &Scanner, slice_index: usize, runs: Vec<KeyRun<'_>>) {
-    for KeyRun { version, keys, answers } in runs {
-        scanner.scan(&version.slices[slice_index], &version.prg, keys, answers);
-    }
+/// A download, and when its last chunk arrived.
+#[derive(Default)]
+struct Transfer {
+    fetcher: Fetcher,
+    last_progress: Time,
 }
 
 pub(super) struct SliceSet {
-    file: SliceFile,
     executor: Arc<dyn Executor>,
-    backend: Backend,
-    specs: Vec<SliceSpec>,
-    /// The fraction of [`SAVE_WINDOW`] after which this worker writes its file.
-    save_position: f64,
     lane_bytes: usize,
     timeout: Duration,
     rollout_timeout: Duration,
+    max_table_count: usize,
     /// The last control tick in which the newest saved version was held. It is `None` until the process has also held
     /// every older live version that a store can supply, which clients may still use.
     up_to_date_time: Option<Time>,
     /// In ascending order of ID.
     held: Vec<Arc<VersionSlices>>,
-    assignments: [Option<(Time, SliceAssignment)>; STORE_COUNT],
-    fetcher: Fetcher,
-    last_progress: Time,
-    load_task: Option<Task<io::Result<Option<VersionSlices>>>>,
-    build_task: Option<Task<Option<VersionSlices>>>,
-    save_task: Option<Task<io::Result<VersionId>>>,
-    stored_version: Option<VersionId>,
-    /// When to write the slice file, if it is out of date.
-    save_time: Option<Time>,
-    pub disk_error_count: u64,
+    partial: Option<PartialTable>,
+    assignments: Assignments,
+    /// It has the lanes whenever it has a target, so that a new version never waits for a whole slice.
+    patch_transfer: Transfer,
+    slice_transfer: Transfer,
+    load_task: Option<Task<LoadResult>>,
+    build_task: Option<Task<Built>>,
+    pub maintenance: Maintenance,
+    pub table_mismatch_count: u64,
 }
 
 impl SliceSet {
     pub fn new(
-        file: SliceFile,
+        files: TableFiles,
         executor: Arc<dyn Executor>,
-        backend: Backend,
-        (worker_index, specs): (usize, Vec<SliceSpec>),
-        generation: &Generation,
+        trust: &Trust,
         settings: &OperatorSettings,
+        worker_index: usize,
+        now: Time,
     ) -> Self {
-        let (source, source_specs) = (file.clone(), specs.clone());
+        let (source, source_trust) = (files.clone(), trust.clone());
         let load_task = Task::spawn(&*executor, move || {
-            source.load(|id, bytes| VersionSlices::load(id, backend, &source_specs, bytes))
+            let seed_error = source.import_seed_file(&source_trust).err();
+            let LoadResult { table, error } = source.load_table();
+            LoadResult { table, error: seed_error.or(error) }
         });
+        let position = (worker_index + 1) as f64 / settings.get_worker_count() as f64;
         Self {
-            file,
+            maintenance: Maintenance::new(files, Arc::clone(&executor), position, now),
             executor,
-            backend,
-            specs,
-            save_position: (worker_index + 1) as f64 / settings.get_worker_count() as f64,
             lane_bytes: settings.worker_lane_bytes,
             timeout: TIMEOUT_TICKS * settings.control_interval(),
-            rollout_timeout: settings.get_rollout_timeout(generation),
+            rollout_timeout: settings.get_rollout_timeout(trust.generation()),
+            max_table_count: if settings.get_assignment().is_pool() { MAX_POOL_TABLE_COUNT } else { usize::MAX },
             up_to_date_time: None,
             held: Vec::new(),
-            assignments: Default::default(),
-            fetcher: Fetcher::default(),
-            last_progress: Time::default(),
+            partial: None,
+            assignments: Assignments::default(),
+            patch_transfer: Transfer::default(),
+            slice_transfer: Transfer::default(),
             load_task: Some(load_task),
             build_task: None,
-            save_task: None,
-            stored_version: None,
-            save_time: None,
-            disk_error_count: 0,
+            table_mismatch_count: 0,
         }
     }
 
@@ -134,58 +118,63 @@ impl SliceSet {
     }
 
     pub fn get_missing_size(&self) -> u64 {
-        self.fetcher.get_missing_size()
+        self.patch_transfer.fetcher.get_missing_size() + self.slice_transfer.fetcher.get_missing_size()
     }
 
     /// Returns whether the newest saved version is held, or is so new that the frontends still wait for this worker.
     pub fn is_caught_up(&self, now: Time) -> bool {
-        let has_live_version = || self.get_live_versions().iter().any(|&id| self.is_held(id));
+        let has_live_version = || self.assignments.get_live_versions().iter().any(|&id| self.is_held(id));
         self.up_to_date_time
             .is_some_and(|time| self.is_newest_held() || now - time <= self.rollout_timeout && has_live_version())
     }
 
     pub fn handle_assignment(&mut self, now: Time, store_index: usize, assignment: SliceAssignment) {
-        self.assignments[store_index] = Some((now, assignment));
+        self.assignments.set_assignment(now, store_index, assignment);
     }
 
     pub fn handle_chunk(&mut self, now: Time, store_index: usize, body: &[u8]) {
-        self.last_progress = now;
-        self.fetcher.handle_chunk(store_index, body);
+        for transfer in [&mut self.patch_transfer, &mut self.slice_transfer] {
+            let missing_size = transfer.fetcher.get_missing_size();
+            transfer.fetcher.handle_chunk(store_index, body);
+            if transfer.fetcher.get_missing_size() != missing_size {
+                transfer.last_progress = now;
+            }
+        }
     }
 
     pub fn write_request(&mut self, writer: &mut FrameWriter<'_>, store_index: usize) {
-        if self.assignments[store_index].is_some() && self.build_task.is_none() {
-            self.fetcher.write_request(writer, store_index, self.lane_bytes);
+        if self.assignments.has_store(store_index) {
+            let has_patch_target = self.patch_transfer.fetcher.get_name().is_some();
+            let transfer = if has_patch_target { &mut self.patch_transfer } else { &mut self.slice_transfer };
+            transfer.fetcher.write_request(writer, store_index, self.lane_bytes);
         }
     }
 
     /// Collects finished jobs and starts the next download or job. Runs once in every control tick.
     pub fn advance_transfers(&mut self, now: Time) {
-        for assignment in &mut self.assignments {
-            assignment.take_if(|(receive_time, _)| now - *receive_time > self.timeout);
-        }
+        self.assignments.expire_assignments(now, self.timeout);
         self.collect_results();
         if self.load_task.is_some() {
             return;
         }
-        if self.is_newest_held()
-            && (self.up_to_date_time.is_some() || self.select_object(&self.get_live_versions()).is_none())
-        {
+        let (live, assigned) = (self.assignments.get_live_versions(), self.assignments.get_assigned_versions());
+        let is_obtainable = |&target: &VersionId| {
+            !self.is_held(target)
+                && (self.select_patches(target).is_some() || self.can_download_table(target, &assigned))
+        };
+        if self.is_newest_held() && (self.up_to_date_time.is_some() || !live.iter().any(is_obtainable)) {
             self.up_to_date_time = Some(now);
         }
-        let assigned = self.get_assigned_versions();
         self.retire_versions(&assigned);
         if self.build_task.is_none() {
-            if let Some((name, object)) = self.fetcher.take_complete() {
-                self.start_build(name, object);
-            } else if self.fetcher.get_name().is_none() || now - self.last_progress > self.timeout {
-                // A download that progresses is finished even if its version retires, since it is a base for patches.
-                let max_size = MAX_PATCH_COUNT * self.specs.iter().map(SliceSpec::max_patch_size).sum::<usize>();
-                self.fetcher.set_target(self.select_object(&assigned).map(|name| (name, max_size)));
-                self.last_progress = now;
+            let complete = self.patch_transfer.fetcher.take_complete();
+            match complete.or_else(|| self.slice_transfer.fetcher.take_complete()) {
+                Some((name, object)) => self.start_build(name, object),
+                None => self.select_downloads(now, &assigned),
             }
         }
-        self.start_save(now);
+        let newest = live.into_iter().find_map(|id| self.find_held(id)).cloned();
+        self.maintenance.start_job(now, &self.held, newest.as_deref());
     }
 
     fn find_held(&self, id: VersionId) -> Option<&Arc<VersionSlices>> {
@@ -197,153 +186,214 @@ impl SliceSet {
     }
 
     fn is_newest_held(&self) -> bool {
-        self.get_live_versions().first().is_some_and(|&newest| self.is_held(newest))
+        self.assignments.get_live_versions().first().is_some_and(|&newest| self.is_held(newest))
     }
 
-    fn iter_assignments(&self) -> impl Iterator<Item = &SliceAssignment> {
-        self.assignments.iter().flatten().map(|(_, assignment)| assignment)
+    /// Drops `value` in a job, because unmapping a slice takes milliseconds that the sending thread cannot spare.
+    fn drop_value(&self, value: impl Send + 'static) {
+        self.executor.submit_job(Box::new(move || drop(value)));
     }
 
-    /// Returns the newest saved versions that any store lists, newest first.
-    fn get_live_versions(&self) -> Vec<VersionId> {
-        let all: BTreeSet<_> = self.iter_assignments().flat_map(|assignment| &assignment.live).collect();
-        all.into_iter().rev().take(MAX_LIVE_VERSIONS).copied().collect()
-    }
-
-    /// Returns the versions to hold, most urgent first: the newest saved one, the staged one, then the older ones.
-    fn get_assigned_versions(&self) -> Vec<VersionId> {
-        let mut versions = self.get_live_versions();
-        let newest_number = versions.first().map_or(0, |version| version.number);
-        let staged = self.iter_assignments().filter_map(|assignment| assignment.staged).max();
-        if let Some(staged) = staged.filter(|staged| staged.number > newest_number) {
-            versions.insert(versions.len().min(1), staged);
-        }
-        versions
+    fn drop_table(&mut self, table: Arc<Table>) {
+        let versions: Vec<_> = self.held.extract_if(.., |version| version.has_table(&table)).collect();
+        self.drop_value((versions, table));
     }
 
     /// Drops unassigned versions once the newest saved one is held, or when the set is over its limit.
     fn retire_versions(&mut self, assigned: &[VersionId]) {
         // A version newer than every assignment stays: the stores that are heard may lag behind the others.
-        let retire_below = if self.is_newest_held() { self.get_live_versions()[0].number } else { 0 };
+        let retire_below = if self.is_newest_held() { assigned[0].number } else { 0 };
         let mut index = 0;
         while index < self.held.len() {
             let id = self.held[index].id;
             if !assigned.contains(&id) && (id.number <= retire_below || self.held.len() > MAX_HELD_VERSIONS) {
-                // Unmapping a slice takes milliseconds, which the sending thread cannot spare.
                 let retired = self.held.remove(index);
-                self.executor.submit_job(Box::new(move || drop(retired)));
+                self.drop_value(retired);
             } else {
                 index += 1;
             }
         }
     }
 
-    /// Returns the cheapest object that yields the first missing version of `targets` that a store can supply.
-    fn select_object(&self, targets: &[VersionId]) -> Option<ObjectName> {
-        targets.iter().filter(|&&target| !self.is_held(target)).find_map(|&target| {
-            let sources = || {
-                self.iter_assignments()
-                    .filter(move |source| source.live.contains(&target) || source.staged == Some(target))
-            };
-            let has_patches = |source: &SliceAssignment, base: VersionId| {
-                source.patch_bases.contains(&base.get_key())
-                    && (source.staged == Some(target) || source.patch_bases.contains(&target.get_key()))
-            };
-            let base = (self.held.iter().map(|held| held.id))
-                .filter(|&base| sources().any(|source| has_patches(source, base)))
-                .min_by_key(|base| base.number.abs_diff(target.number));
-            match base {
-                Some(base) => Some(ObjectName::SlicePatches { base, target }),
-                None => {
-                    sources().any(|source| source.slice_floor <= target.number).then_some(ObjectName::Slice(target))
-                }
+    /// Returns the patches to `target` from the nearest held version for which a store has them.
+    fn select_patches(&self, target: VersionId) -> Option<ObjectName> {
+        let bases = self.held.iter().map(|held| held.id).filter(|&base| self.assignments.has_patches(base, target));
+        Some(ObjectName::SlicePatches { base: bases.min_by_key(|base| base.number.abs_diff(target.number))?, target })
+    }
+
+    /// Returns the index in `assigned` of the most urgent version of `table`.
+    fn get_urgency(&self, table: &Arc<Table>, assigned: &[VersionId]) -> usize {
+        let is_in_table = |&id: &VersionId| self.find_held(id).is_some_and(|version| version.has_table(table));
+        assigned.iter().position(is_in_table).unwrap_or(assigned.len())
+    }
+
+    /// Returns whether a store has the slices of `target`, and the tables of more urgent versions leave room for them.
+    fn can_download_table(&self, target: VersionId, assigned: &[VersionId]) -> bool {
+        let urgency = assigned.iter().position(|&id| id == target).unwrap_or(assigned.len());
+        let tables = list_tables(&self.held);
+        let kept_count = tables.iter().filter(|table| self.get_urgency(table, assigned) < urgency).count();
+        self.assignments.has_slices(target) && kept_count < self.max_table_count
+    }
+
+    /// A download that progresses is finished even if its version retires, since it is a base for patches.
+    fn select_downloads(&mut self, now: Time, assigned: &[VersionId]) {
+        let missing: Vec<_> = assigned.iter().copied().filter(|&id| !self.is_held(id)).collect();
+        let is_stalled = |transfer: &Transfer| now - transfer.last_progress > self.timeout;
+        let is_slice_stalled = is_stalled(&self.slice_transfer) || self.slice_transfer.fetcher.get_missing_size() == 0;
+        if self.patch_transfer.fetcher.get_name().is_none() || is_stalled(&self.patch_transfer) {
+            self.set_target(now, true, missing.iter().find_map(|&target| self.select_patches(target)));
+        }
+        let needs_table =
+            |&target: &VersionId| self.select_patches(target).is_none() && self.can_download_table(target, assigned);
+        let target = missing.into_iter().find(needs_table);
+        let is_useful = |partial: &PartialTable, target| {
+            let is_last_slice = partial.slices.len() + 1 == self.maintenance.files.format.specs.len();
+            (partial.version == target || self.assignments.has_patches(partial.version, target))
+                && (self.assignments.has_slices(partial.version) || is_last_slice && !is_slice_stalled)
+        };
+        // Without any assignment nothing is known, so the slices that have arrived stay.
+        let is_kept = self
+            .partial
+            .as_ref()
+            .is_some_and(|partial| assigned.is_empty() || target.is_some_and(|target| is_useful(partial, target)));
+        if !is_kept && let Some(abandoned) = self.partial.take() {
+            self.drop_value(abandoned);
+        }
+        if let Some(version) = target.filter(|_| !is_kept) {
+            self.make_room_for_table(assigned);
+            self.partial = Some(PartialTable { version, slices: Vec::new() });
+        }
+        let name = self
+            .partial
+            .as_ref()
+            .map(|partial| ObjectName::Slice { version: partial.version, index: partial.slices.len() });
+        self.set_target(now, false, name);
+    }
+
+    /// Drops the least urgent tables, and the oldest among equals.
+    fn make_room_for_table(&mut self, assigned: &[VersionId]) {
+        let mut tables = list_tables(&self.held);
+        tables.sort_by_key(|table| Reverse(self.get_urgency(table, assigned)));
+        let excess_count = (tables.len() + 1).saturating_sub(self.max_table_count);
+        tables.into_iter().take(excess_count).for_each(|table| self.drop_table(table));
+    }
+
+    fn set_target(&mut self, now: Time, is_patch: bool, name: Option<ObjectName>) {
+        let specs = &self.maintenance.files.format.specs;
+        let max_size = MAX_PATCH_COUNT * specs.iter().map(SliceSpec::max_patch_size).sum::<usize>();
+        let transfer = if is_patch { &mut self.patch_transfer } else { &mut self.slice_transfer };
+        if transfer.fetcher.get_name() != name {
+            let previous = mem::replace(transfer, Transfer { fetcher: Fetcher::default(), last_progress: now });
+            transfer.fetcher.set_target(name.map(|name| (name, max_size)));
+            if previous.fetcher.get_missing_size() > 0 {
+                self.drop_value(previous);
             }
-        })
+        }
     }
 
     fn start_build(&mut self, name: ObjectName, object: UnverifiedObject) {
-        let (backend, specs) = (self.backend, self.specs.clone());
         self.build_task = match name {
             ObjectName::SlicePatches { base, target } => self.find_held(base).cloned().map(|base| {
                 Task::spawn(&*self.executor, move || {
-                    Some(VersionSlices::new(target, apply_patches(&base.slices, &object.verify().ok()?)?))
+                    build_from_object(object, target, |object| base.derive_version(object).map(Built::Version))
+                        .unwrap_or_else(|error| match base.table.verify_all_leaves() {
+                            Ok(()) => Built::Invalid(name, error),
+                            Err(error) => Built::Corrupt(Corruption { table: Arc::clone(&base.table), error }),
+                        })
                 })
             }),
-            ObjectName::Slice(target) => Some(Task::spawn(&*self.executor, move || {
-                VersionSlices::load(target, backend, &specs, &object.verify().ok()?)
-            })),
+            ObjectName::Slice { version, index } => {
+                let format = self.maintenance.files.format.clone();
+                Some(Task::spawn(&*self.executor, move || {
+                    let result = build_from_object(object, version, |object| {
+                        let slice = format.read_slice(index, &object)?;
+                        Ok(Built::Slice(Box::new(VersionLabel::new(object.manifest)), Box::new(slice)))
+                    });
+                    result.unwrap_or_else(|error| Built::Invalid(name, error))
+                }))
+            }
             _ => None,
         };
         if self.build_task.is_none() {
-            self.fetcher.set_target(None);
+            self.patch_transfer.fetcher.set_target(None);
         }
-    }
-
-    fn start_save(&mut self, now: Time) {
-        let Some(newest) = self.get_live_versions().into_iter().find_map(|id| self.find_held(id)).cloned() else {
-            return;
-        };
-        if self.stored_version == Some(newest.id) || self.save_task.is_some() {
-            return;
-        }
-        let is_first_attempt = self.stored_version.is_none() && self.disk_error_count == 0;
-        if now < *self.save_time.get_or_insert(now + SAVE_WINDOW.mul_f64(self.save_position)) && !is_first_attempt {
-            return;
-        }
-        self.save_time = None;
-        let file = self.file.clone();
-        let job = move || {
-            file.save(newest.id, &newest.slices.iter().flat_map(Slice::encode).collect::<Vec<_>>()).map(|()| newest.id)
-        };
-        self.save_task = Some(Task::spawn(&*self.executor, job));
     }
 
     fn collect_results(&mut self) {
-        match Task::take_finished(&mut self.load_task) {
-            Some(Ok(Some(data))) => {
-                self.stored_version = Some(data.id);
-                self.insert_version(data);
-            }
-            Some(Err(error)) => self.report_disk_error("read", &error),
-            Some(Ok(None)) | None => {}
+        if let Some(LoadResult { table, error }) = Task::take_finished(&mut self.load_task) {
+            error.inspect(|error| self.maintenance.report_disk_error("read", error));
+            self.maintenance.stored = table.as_ref().map(|&(_, stored)| stored);
+            table.into_iter().for_each(|(version, _)| self.insert_version(version));
         }
         match Task::take_finished(&mut self.build_task) {
-            Some(Some(data)) => {
-                self.fetcher.set_target(None);
-                self.insert_version(data);
+            Some(Built::Slice(label, slice)) => self.add_slice(*label, *slice),
+            Some(Built::Version(version)) => {
+                self.patch_transfer.fetcher.set_target(None);
+                // The table may have been dropped while the job ran.
+                if self.held.iter().any(|held| held.has_table(&version.table)) {
+                    self.insert_version(version);
+                } else {
+                    self.drop_value(version);
+                }
             }
-            Some(None) => {
-                tracing::warn!("a downloaded slice or patch is invalid; fetching it again");
-                self.fetcher.restart();
+            Some(Built::Invalid(name, error)) => {
+                tracing::warn!("the download of {name:?} is invalid and is repeated: {error}");
+                let is_slice = matches!(name, ObjectName::Slice { .. });
+                if is_slice { &mut self.slice_transfer } else { &mut self.patch_transfer }.fetcher.restart();
+            }
+            Some(Built::Corrupt(corruption)) => {
+                self.patch_transfer.fetcher.set_target(None);
+                self.handle_corruption(corruption);
             }
             None => {}
         }
-        match Task::take_finished(&mut self.save_task) {
-            Some(Ok(id)) => self.stored_version = Some(id),
-            Some(Err(error)) => self.report_disk_error("write", &error),
-            None => {}
+        if let Some(corruption) = self.maintenance.collect_result() {
+            self.handle_corruption(corruption);
         }
     }
 
-    fn insert_version(&mut self, data: VersionSlices) {
-        tracing::info!(version = data.id.number, "holding the slice");
-        let index = self.held.partition_point(|held| held.id < data.id);
-        self.held.insert(index, Arc::new(data));
+    fn add_slice(&mut self, label: VersionLabel, slice: Slice) {
+        self.slice_transfer.fetcher.set_target(None);
+        let format = &self.maintenance.files.format;
+        let partial = self.partial.as_mut().expect("the partial table is not replaced while its slice is built");
+        partial.slices.push(slice);
+        if let Some(complete) = self.partial.take_if(|partial| partial.slices.len() == format.specs.len()) {
+            self.insert_version(VersionSlices::create_table(format.clone(), label, complete.slices));
+        }
     }
 
-    fn report_disk_error(&mut self, operation: &str, error: &io::Error) {
-        tracing::warn!("cannot {operation} the slice file: {error}");
-        self.disk_error_count += 1;
+    /// Stops serving the table. The files are tried before the stores, unless another table is in memory.
+    fn handle_corruption(&mut self, Corruption { table, error }: Corruption) {
+        if !self.held.iter().any(|version| version.has_table(&table)) {
+            return self.drop_value(table);
+        }
+        tracing::error!("the table in memory is corrupt; its versions are withdrawn until it is loaded again: {error}");
+        (self.table_mismatch_count, self.up_to_date_time) = (self.table_mismatch_count + 1, None);
+        self.drop_table(table);
+        if self.held.is_empty() {
+            let files = self.maintenance.files.clone();
+            self.load_task = Some(Task::spawn(&*self.executor, move || files.load_table()));
+        }
+    }
+
+    fn insert_version(&mut self, version: Arc<VersionSlices>) {
+        match self.held.binary_search_by_key(&version.id, |held| held.id) {
+            Ok(_) => self.drop_value(version),
+            Err(index) => {
+                tracing::info!(version = version.id.number, "holding the version");
+                self.held.insert(index, version);
+            }
+        }
     }
 }
 
-/// Returns `base` with the encoded list of `patches` applied, or `None` if that is malformed.
-///
-/// The list has one patch for each slice in turn, for each version in between.
-fn apply_patches(base: &[Slice], patches: &[u8]) -> Option<Vec<Slice>> {
-    let patches: Vec<&[u8]> = decode(patches).ok()?;
-    let patch_slice = |(index, slice): (usize, &Slice)| {
-        slice.with_patches(&patches.iter().copied().skip(index).step_by(base.len()).collect::<Vec<_>>()).ok()
-    };
-    base.iter().enumerate().map(patch_slice).collect()
+/// Passes the contents of `object` to `build` if they have their checksum and the manifest of `version`.
+fn build_from_object(
+    object: UnverifiedObject,
+    version: VersionId,
+    build: impl FnOnce(SliceObject<'_>) -> Result<Built, TableError>,
+) -> Result<Built, TableError> {
+    let bytes = object.verify().map_err(|_| TableError::Malformed)?;
+    let object = SliceObject::decode(&bytes).filter(|object| object.manifest.compute_id() == version);
+    build(object.ok_or(TableError::Malformed)?)
 }

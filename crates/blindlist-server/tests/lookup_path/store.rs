@@ -12,7 +12,7 @@ use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::*;
 use blindlist_runtime::{Node, Now, Random, SeededRandom, SocketIndex, Time, Transmit};
 use blindlist_scan::{Coding, SliceSpec, encode_slice, encode_slice_patch};
-use blindlist_server::{create_coding, list_slice_specs};
+use blindlist_server::{SliceObject, create_coding, list_slice_specs};
 use blindlist_table::*;
 
 pub struct Version {
@@ -30,10 +30,10 @@ pub struct History {
     pub versions: Vec<Version>,
     /// The epoch of the next version.
     pub epoch: u64,
+    /// The hash seed of the next version.
+    pub seed: Seed,
     /// The workers, by index, whose slices are served with wrong contents.
     pub corrupted_workers: BTreeSet<usize>,
-    /// The workers, by index, whose slices are served with one flipped bit.
-    pub flipped_bit_workers: BTreeSet<usize>,
     /// If set, the prefilter follows this table instead, so that its deltas can be large while the scans stay small.
     pub filter_table: Option<Table>,
     /// The changes of `filter_table` in the next version.
@@ -47,10 +47,10 @@ impl History {
             trust.generation().get_prefilter_format().unwrap_or(PrefilterFormat { prefix_bits: 40, is_located: false });
         let parent = self.versions.last();
         let mut table = parent.map_or_else(|| Table::new(trust.geometry(), [0; 32]), |parent| parent.table.clone());
-        let (delta, diff, mut filter, mut filter_delta) = apply_changes(format, &mut table, changes);
+        let (delta, diff, mut filter, mut filter_delta) = apply_changes(format, &mut table, changes, &self.seed);
         if let Some(filter_table) = &mut self.filter_table {
             (_, _, filter, filter_delta) =
-                apply_changes(format, filter_table, std::mem::take(&mut self.filter_changes));
+                apply_changes(format, filter_table, std::mem::take(&mut self.filter_changes), &self.seed);
         }
         let manifest = Manifest {
             generation: trust.generation_digest(),
@@ -83,21 +83,18 @@ impl History {
 
     fn build_object(&self, name: ObjectName, specs: &[SliceSpec], worker_index: usize) -> Option<Vec<u8>> {
         let get_version = |number: u64| self.versions.get(number as usize - 1);
-        let encode_slices = |table| specs.iter().flat_map(|spec| encode_slice(table, spec)).collect::<Vec<_>>();
+        let get_manifest = |id: VersionId| Some(get_version(id.number)?.certified.manifest.get_unverified());
         Some(match name {
             ObjectName::CertifiedManifest(number) => encode(&get_version(number)?.certified),
             ObjectName::FilterDelta(number) => get_version(number)?.filter_delta.clone(),
-            ObjectName::Slice(_) if self.corrupted_workers.contains(&worker_index) => {
-                let mut slice = encode_slices(&self.versions[0].table);
-                let middle = slice.len() / 2;
-                SeededRandom::new(0).fill_bytes(&mut slice[middle..]);
-                slice
-            }
-            ObjectName::Slice(version) => {
-                let mut slices = encode_slices(&get_version(version.number)?.table);
-                let middle = slices.len() / 3;
-                slices[middle] ^= u8::from(self.flipped_bit_workers.contains(&worker_index));
-                slices
+            ObjectName::Slice { version, index } => {
+                let mut slice = encode_slice(&get_version(version.number)?.table, &specs[index]);
+                if self.corrupted_workers.contains(&worker_index) {
+                    slice = encode_slice(&self.versions[0].table, &specs[index]);
+                    let middle = slice.len() / 2;
+                    SeededRandom::new(0).fill_bytes(&mut slice[middle..]);
+                }
+                SliceObject::encode_uncompressed(get_manifest(version)?, [slice])
             }
             ObjectName::SlicePatches { base, target } => {
                 assert_eq!(get_version(base.number)?.id, base, "the worker holds another version with that number");
@@ -105,7 +102,7 @@ impl History {
                 let versions = &self.versions[base.min(target.number) as usize..base.max(target.number) as usize];
                 let diffs = versions.iter().map(|version| version.diff.as_ref().unwrap());
                 let patches = diffs.flat_map(|diff| specs.iter().map(|spec| encode_slice_patch(diff, spec)));
-                encode(&patches.collect::<Vec<_>>())
+                SliceObject::encode_uncompressed(get_manifest(target)?, patches)
             }
             _ => return None,
         })
@@ -117,10 +114,11 @@ fn apply_changes(
     format: PrefilterFormat,
     table: &mut Table,
     changes: Vec<Change>,
+    seed: &Seed,
 ) -> (Delta, Option<TableDiff>, PrefilterState, Vec<u8>) {
     let mut filter = PrefilterState::from_table(format, table, &PopularSites::default()).unwrap();
     let (delta, _) = table.compute_delta(changes, false).unwrap();
-    let applied = table.apply_delta(&delta, &[0; 32]).unwrap();
+    let applied = table.apply_delta(&delta, seed).unwrap();
     let filter_delta = filter.apply_delta(&applied, table, None).unwrap().delta().encode();
     (delta, applied.into_diff(), filter, filter_delta)
 }

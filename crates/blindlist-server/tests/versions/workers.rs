@@ -5,6 +5,7 @@ use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::*;
 use blindlist_runtime::simulation::HostId;
 use blindlist_scan::{SliceSpec, encode_slice, patch_encoded_slice};
+use blindlist_server::{SliceObject, decompress_part};
 use blindlist_server::{Store, create_coding, read_saved_version};
 
 use crate::cluster::*;
@@ -30,6 +31,18 @@ fn read_slice(cluster: &Cluster, worker_index: usize, number: u64) -> (VersionId
     (version.id(), encode_slice(&table, &get_slice_spec(cluster, worker_index)))
 }
 
+/// Returns the decompressed parts of an object, which must have the manifest of `version`.
+fn decode_parts(object: &[u8], version: VersionId) -> Vec<Vec<u8>> {
+    let object = SliceObject::decode(object).unwrap();
+    assert_eq!(object.manifest.compute_id(), version);
+    object.parts.iter().map(|part| decompress_part(part, usize::MAX).unwrap()).collect()
+}
+
+fn download_slice(cluster: &mut Cluster, worker: HostId, store_index: usize, version: VersionId) -> Vec<u8> {
+    decode_parts(&cluster.download_object(worker, store_index, ObjectName::Slice { version, index: 0 }), version)
+        .concat()
+}
+
 fn report_versions(cluster: &mut Cluster, worker: HostId, versions: &[VersionId]) {
     let status = WorkerStatus { held: versions.iter().map(VersionId::get_key).collect(), speed: 0 };
     cluster.with_probe(worker, |probe| probe.frame = Some((WorkerStatus::KIND, encode(&status))));
@@ -53,11 +66,11 @@ fn restarted_store_serves_slices_and_patches_of_recent_versions() {
             .eq((4..=19).map(|number| cluster.get_manifest(A[0], number).compute_id().get_key()))
     );
     let (id, expected) = read_slice(&cluster, 5, 17);
-    assert!(cluster.download_object(worker, 0, ObjectName::Slice(id)) == expected);
+    assert!(download_slice(&mut cluster, worker, 0, id) == expected);
     for base in [4, 19] {
         let (base_id, mut slice) = read_slice(&cluster, 5, base);
         let patches = cluster.download_object(worker, 0, ObjectName::SlicePatches { base: base_id, target: id });
-        for patch in decode::<Vec<Vec<u8>>>(&patches).unwrap() {
+        for patch in decode_parts(&patches, id) {
             patch_encoded_slice(&get_slice_spec(&cluster, 5), &mut slice, &patch).unwrap();
         }
         assert!(slice == expected, "base={base}");
@@ -82,10 +95,7 @@ fn store_serves_the_slice_of_every_live_version_across_updates_that_replace_the_
         assert!(assignment.slice_floor <= assignment.live[0].number, "{assignment:?}");
         for version in assignment.live {
             let (_, expected) = read_slice(&cluster, 2, version.number);
-            assert!(
-                cluster.download_object(worker, 0, ObjectName::Slice(version)) == expected,
-                "{version:?} at {number}"
-            );
+            assert!(download_slice(&mut cluster, worker, 0, version) == expected, "{version:?} at {number}");
         }
     }
 }
@@ -103,8 +113,8 @@ fn large_update_is_staged_on_enough_workers_before_any_receipt() {
     let assignment: SliceAssignment = cluster.get_message(workers[0], 0).unwrap();
     assert_eq!((assignment.live, assignment.patch_bases, assignment.slice_floor), (vec![first], vec![], 1));
     let staged = assignment.staged.unwrap();
-    let staged_slice = cluster.download_object(workers[0], 0, ObjectName::Slice(staged));
-    assert!(cluster.download_object(workers[0], 1, ObjectName::Slice(first)) == first_slice);
+    let staged_slice = download_slice(&mut cluster, workers[0], 0, staged);
+    assert!(download_slice(&mut cluster, workers[0], 1, first) == first_slice);
     report_versions(&mut cluster, workers[0], &[first, staged]);
     cluster.run_for(SECOND);
     assert!(cluster.get_status(A[0]).unwrap().is_waiting_for_workers);

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use blindlist_protocol::{Operator, Role};
 use blindlist_runtime::simulation::Crash;
+use blindlist_server::Worker;
 
 use super::{Pool, PoolParameters, TICK};
 use crate::cluster::SECOND;
@@ -66,24 +67,20 @@ fn worker_with_a_flipped_bit_is_left_out_within_a_minute_and_returns_when_healed
     let mut pool = Pool::start(PoolParameters::new(&[600.0; 7], 0.01), 5);
     let list_excluded =
         |pool: &mut Pool| [0, 1].map(|index| pool.cluster.get_frontend_report(Operator::A, index).excluded_workers);
-    let refill_worker = |pool: &mut Pool| {
-        pool.cluster.world.crash_host(pool.get_worker(4), Crash::Kill);
-        // The stores have cached the slices of the current version.
-        pool.cluster.publish_version();
-        pool.run_for(SECOND);
-        pool.cluster.world.get_disk(pool.get_worker(4)).wipe();
-        pool.cluster.world.start_host(pool.get_worker(4));
-    };
-    pool.cluster.history.borrow_mut().flipped_bit_workers.insert(4);
-    refill_worker(&mut pool);
+    // The worker has just verified that row, so its own check takes two minutes to return to it.
+    let worker = pool.get_worker(4);
+    pool.cluster.world.restart_host(worker, Crash::Kill);
+    pool.run_for(2 * SECOND);
+    pool.cluster.world.with_node(worker, |worker: &mut Worker, _| worker.flip_table_bit());
     pool.run_for(30 * SECOND);
     assert_eq!(list_excluded(&mut pool), [[4], [4]]);
     pool.run_for(TICK);
     // Its probes keep it out for longer than one exclusion lasts.
     assert_eq!(pool.run_for(70 * SECOND).failed_count, 0);
     assert_eq!(list_excluded(&mut pool), [[4], [4]]);
-    pool.cluster.history.borrow_mut().flipped_bit_workers.clear();
-    refill_worker(&mut pool);
+    assert!(pool.cluster.world.run_until(20 * SECOND, |world| {
+        world.with_node(worker, |worker: &mut Worker, now| worker.get_status(now).table_mismatch_count) == Some(1)
+    }));
     assert_eq!(pool.run_for(65 * SECOND).failed_count, 0);
     assert_eq!(list_excluded(&mut pool), [[], []]);
 }

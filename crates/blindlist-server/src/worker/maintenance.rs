@@ -1,0 +1,227 @@
+//! The background work on a worker's tables, one short job at a time: rebasing, saving and periodic verification.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindlist_protocol::VersionId;
+use blindlist_runtime::{Executor, Task, Time};
+use blindlist_scan::SliceSpec;
+
+use super::table::{Table, TableError, VersionSlices};
+use super::table_files::{StoredTable, TableFiles};
+
+/// The workers of a cell spread their rebases over this time.
+const REBASE_INTERVAL: Duration = Duration::from_secs(10);
+/// Fewer scanned keys than this, such as the frontends' probes of every version, do not influence a rebase.
+const KEY_COUNT_UNIT: u64 = 1024;
+/// The workers of a cell spread their writes of a new base over this time.
+const SAVE_WINDOW: Duration = Duration::from_secs(45);
+/// Each row is verified once in this time.
+const SCRUB_PERIOD: Duration = Duration::from_secs(120);
+/// Bounds one job after a delay.
+const MAX_SCRUB_LEAF_COUNT: u32 = 12;
+/// The base is written again after this many to twice as many patch files, depending on the worker.
+const MIN_PATCH_FILE_LIMIT: f64 = 64.0;
+/// The base is also written again once the patch files exceed the size of the slices divided by this.
+const PATCH_SIZE_DIVISOR: usize = 8;
+
+/// A table whose memory is corrupt.
+pub(super) struct Corruption {
+    pub table: Arc<Table>,
+    pub error: TableError,
+}
+
+/// How a job has changed the files.
+enum FileChange {
+    None,
+    /// One slice of a new base was written, and it was not the last.
+    Incomplete,
+    Complete(StoredTable),
+    Failed(io::Error),
+}
+
+/// A base that is being written, and its next slice. It is not rebased meanwhile.
+struct Save {
+    table: Arc<Table>,
+    slice_index: usize,
+}
+
+pub(super) struct Maintenance {
+    pub files: TableFiles,
+    executor: Arc<dyn Executor>,
+    /// The fraction of an interval after which this worker takes its turn.
+    position: f64,
+    task: Option<Task<Result<FileChange, Corruption>>>,
+    pub stored: Option<StoredTable>,
+    save: Option<Save>,
+    /// When to write a new base, if the files are out of date.
+    save_time: Option<Time>,
+    rebase_time: Time,
+    /// The versions that become the bases of their tables next.
+    rebase_targets: Vec<VersionId>,
+    /// When the leaf at `scrub_cursor` is due.
+    scrub_time: Time,
+    /// Counts the leaves of all slices in turn.
+    scrub_cursor: usize,
+    pub disk_error_count: u64,
+}
+
+impl Maintenance {
+    pub fn new(files: TableFiles, executor: Arc<dyn Executor>, position: f64, now: Time) -> Self {
+        Self {
+            files,
+            executor,
+            position,
+            task: None,
+            stored: None,
+            save: None,
+            save_time: None,
+            rebase_time: now + REBASE_INTERVAL.mul_f64(position),
+            rebase_targets: Vec::new(),
+            scrub_time: now,
+            scrub_cursor: 0,
+            disk_error_count: 0,
+        }
+    }
+
+    pub fn report_disk_error(&mut self, operation: &str, error: &io::Error) {
+        tracing::warn!("cannot {operation} the files of the table: {error}");
+        self.disk_error_count += 1;
+    }
+
+    /// Collects the finished job, if any, and returns the corruption that it found.
+    pub fn collect_result(&mut self) -> Option<Corruption> {
+        match Task::take_finished(&mut self.task)? {
+            Err(corruption) => return Some(corruption),
+            Ok(FileChange::None | FileChange::Incomplete) => {}
+            Ok(FileChange::Complete(stored)) => self.stored = Some(stored),
+            Ok(FileChange::Failed(error)) => {
+                self.cancel_save();
+                self.report_disk_error("write", &error);
+            }
+        }
+        None
+    }
+
+    /// Starts the most urgent job, unless one is running. `newest` is the newest saved version among `held`.
+    pub fn start_job(&mut self, now: Time, held: &[Arc<VersionSlices>], newest: Option<&VersionSlices>) {
+        if self.task.is_some() {
+            return;
+        }
+        if self.save.as_ref().is_some_and(|save| !held.iter().any(|version| version.has_table(&save.table))) {
+            self.cancel_save();
+        }
+        if self.save.is_none() && now >= self.rebase_time {
+            while self.rebase_time <= now {
+                self.rebase_time += REBASE_INTERVAL;
+            }
+            self.rebase_targets = select_rebase_targets(held);
+        }
+        if let Some(id) = self.rebase_targets.pop() {
+            self.task = held.iter().find(|version| version.id == id).map(|version| self.spawn_rebase(version));
+            return;
+        }
+        if let Some(newest) = newest.filter(|newest| self.save.is_none() && self.is_save_due(now, &newest.table)) {
+            (self.save, self.save_time) = (Some(Save { table: Arc::clone(&newest.table), slice_index: 0 }), None);
+        }
+        self.task = match self.save.take() {
+            Some(save) => Some(self.spawn_save(save)),
+            None => self.spawn_scrub(now, held),
+        };
+    }
+
+    fn cancel_save(&mut self) {
+        let save = self.save.take();
+        self.executor.submit_job(Box::new(move || drop(save)));
+    }
+
+    fn is_save_due(&mut self, now: Time, table: &Table) -> bool {
+        let slice_size: usize = self.files.format.specs.iter().map(SliceSpec::encoded_size).sum();
+        let is_current = self.stored.is_some_and(|stored| {
+            stored.version == table.get_base().id
+                && stored.patch_file_count as f64 <= MIN_PATCH_FILE_LIMIT * (1.0 + self.position)
+                && stored.patch_size <= slice_size / PATCH_SIZE_DIVISOR
+        });
+        if is_current {
+            self.save_time = None;
+            return false;
+        }
+        let is_first_attempt = self.stored.is_none() && self.disk_error_count == 0;
+        is_first_attempt || now >= *self.save_time.get_or_insert(now + SAVE_WINDOW.mul_f64(self.position))
+    }
+
+    fn spawn_save(&mut self, Save { table, slice_index }: Save) -> Task<Result<FileChange, Corruption>> {
+        let (files, is_last) = (self.files.clone(), slice_index + 1 == table.format.specs.len());
+        self.save = (!is_last).then(|| Save { table: Arc::clone(&table), slice_index: slice_index + 1 });
+        Task::spawn(&*self.executor, move || {
+            Ok(match files.save_slice(&table, slice_index) {
+                Ok(()) if is_last => FileChange::Complete(StoredTable::new(table.get_base().id)),
+                Ok(()) => FileChange::Incomplete,
+                Err(error) => FileChange::Failed(error),
+            })
+        })
+    }
+
+    /// The files follow the rebases of their table by one patch file each.
+    fn spawn_rebase(&self, version: &Arc<VersionSlices>) -> Task<Result<FileChange, Corruption>> {
+        let (files, version) = (self.files.clone(), Arc::clone(version));
+        let stored = self.stored.filter(|stored| stored.version == version.table.get_base().id);
+        Task::spawn(&*self.executor, move || {
+            let table = Arc::clone(&version.table);
+            let difference = version.rebase_table().map_err(|error| Corruption { table, error })?;
+            let Some((stored, manifest)) = stored.zip(version.table.get_base().manifest) else {
+                return Ok(FileChange::None);
+            };
+            Ok(files.save_patches(stored, &manifest, &difference).map_or_else(FileChange::Failed, FileChange::Complete))
+        })
+    }
+
+    fn spawn_scrub(&mut self, now: Time, held: &[Arc<VersionSlices>]) -> Option<Task<Result<FileChange, Corruption>>> {
+        let format = &self.files.format;
+        if !format.has_whole_rows || now < self.scrub_time {
+            return None;
+        }
+        let leaves =
+            format.specs.iter().enumerate().flat_map(|(index, spec)| spec.leaves().map(move |leaf| (index, leaf)));
+        let total_count: usize = format.specs.iter().map(|spec| spec.leaves().len()).sum();
+        let interval = SCRUB_PERIOD / total_count as u32;
+        let count = ((now - self.scrub_time).div_duration_f64(interval) as u32 + 1).min(MAX_SCRUB_LEAF_COUNT);
+        let leaves: Vec<_> = leaves.skip(self.scrub_cursor).take(count as usize).collect();
+        self.scrub_time += interval * leaves.len() as u32;
+        self.scrub_cursor = (self.scrub_cursor + leaves.len()) % total_count;
+        let tables = list_tables(held);
+        Some(Task::spawn(&*self.executor, move || {
+            for table in tables {
+                let result = leaves.iter().try_for_each(|&(index, leaf)| table.verify_leaves(index, leaf..leaf + 1));
+                result.map_err(|error| Corruption { table, error })?;
+            }
+            Ok(FileChange::None)
+        }))
+    }
+}
+
+/// Returns the distinct tables of `versions`, in the order of their first version.
+pub(super) fn list_tables(versions: &[Arc<VersionSlices>]) -> Vec<Arc<Table>> {
+    let mut tables = Vec::new();
+    for version in versions {
+        if !tables.iter().any(|table| version.has_table(table)) {
+            tables.push(Arc::clone(&version.table));
+        }
+    }
+    tables
+}
+
+/// Returns for each table the version that the most keys have used lately, or else the newest.
+///
+/// A base that is held never moves back, since clients do not.
+fn select_rebase_targets(held: &[Arc<VersionSlices>]) -> Vec<VersionId> {
+    let select_target = |table: Arc<Table>| {
+        let versions = held.iter().filter(|version| version.has_table(&table));
+        let (_, target) =
+            versions.map(|version| (version.take_scanned_key_count() / KEY_COUNT_UNIT, version.id)).max()?;
+        let base = table.get_base().id;
+        (target > base || !held.iter().any(|version| version.id == base)).then_some(target)
+    };
+    list_tables(held).into_iter().filter_map(select_target).collect()
+}

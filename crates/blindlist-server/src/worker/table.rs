@@ -1,0 +1,294 @@
+//! A worker's slices of one base version, and the other versions as overlays on them.
+//!
+//! The scan job only reads a [`Table`]. Everything else runs in jobs of one executor, so nothing races a rebase.
+
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, Weak};
+
+use blindlist_dpf::Prg;
+use blindlist_protocol::{Manifest, VersionId};
+use blindlist_scan::{Backend, Overlay, Scanner, Slice, SliceError, SliceSpec, encode_slice_patch};
+use blindlist_table::{Node, TableDiff};
+use lz4_flex::frame::FrameDecoder;
+
+use super::verification::{verify_leaves, verify_patches};
+use crate::slice_object::{SliceObject, decompress_part};
+
+const LOCK_MESSAGE: &str = "a panic in a job aborts the process";
+
+/// Why slices or patches cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum TableError {
+    #[error("the object is malformed or belongs to another version")]
+    Malformed,
+    #[error("cannot decompress a patch: {0}")]
+    Decompression(#[from] io::Error),
+    #[error(transparent)]
+    Slice(#[from] SliceError),
+    #[error("slice_index={slice_index} does not match the Merkle root of version {number}")]
+    Mismatch { slice_index: usize, number: u64 },
+}
+
+/// What all tables of one worker have in common.
+#[derive(Clone)]
+pub(super) struct TableFormat {
+    pub backend: Backend,
+    pub specs: Vec<SliceSpec>,
+    /// Only slices of whole rows, as in a pool, can be checked against a Merkle root.
+    pub has_whole_rows: bool,
+}
+
+impl TableFormat {
+    /// Returns the verified slice at `slice_index`, which is the only part of `object`.
+    pub fn read_slice(&self, slice_index: usize, object: &SliceObject<'_>) -> Result<Slice, TableError> {
+        let [part] = object.parts[..] else { return Err(TableError::Malformed) };
+        let slice = Slice::read_encoded(self.backend, self.specs[slice_index], FrameDecoder::new(part))?;
+        self.verify_slice(slice_index, Some(&object.manifest), |root| {
+            verify_leaves(&slice, slice.spec().leaves(), root)
+        })?;
+        Ok(slice)
+    }
+
+    /// Runs `is_valid` with the root that `manifest` has for the slice, if slices of this format can be verified.
+    fn verify_slice(
+        &self,
+        slice_index: usize,
+        manifest: Option<&Manifest>,
+        is_valid: impl FnOnce(&Node) -> bool,
+    ) -> Result<(), TableError> {
+        match manifest.filter(|_| self.has_whole_rows) {
+            Some(manifest) if !is_valid(&manifest.roots[self.specs[slice_index].subtable()].0) => {
+                Err(TableError::Mismatch { slice_index, number: manifest.number })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// The compressed patches from one version to the next: one for each slice.
+type PatchStep = Arc<[Box<[u8]>]>;
+
+/// The difference between two versions of a table. Patches are XORs, so their order and direction do not matter.
+#[derive(Clone, Default)]
+pub(super) struct Difference(Vec<PatchStep>);
+
+impl Difference {
+    pub fn from_parts(parts: &[&[u8]], slice_count: usize) -> Result<Self, TableError> {
+        if !parts.len().is_multiple_of(slice_count) {
+            return Err(TableError::Malformed);
+        }
+        Ok(Self(parts.chunks(slice_count).map(|step| step.iter().map(|&part| part.into()).collect()).collect()))
+    }
+
+    pub fn list_parts(&self) -> Vec<&[u8]> {
+        self.0.iter().flat_map(|step| step.iter().map(|part| &part[..])).collect()
+    }
+
+    /// Returns the XOR of both differences, without the steps that cancel.
+    fn combine(&self, other: &Self) -> Self {
+        let mut steps = self.0.clone();
+        for step in &other.0 {
+            match steps.iter().position(|known| known == step) {
+                Some(index) => drop(steps.remove(index)),
+                None => steps.push(Arc::clone(step)),
+            }
+        }
+        Self(steps)
+    }
+
+    /// Passes the decompressed patches of the slice at `slice_index` to `consume`.
+    pub fn with_patches<T>(
+        &self,
+        format: &TableFormat,
+        slice_index: usize,
+        consume: impl FnOnce(&[&[u8]]) -> Result<T, TableError>,
+    ) -> Result<T, TableError> {
+        let max_size = format.specs[slice_index].max_patch_size();
+        let patches = self.0.iter().map(|step| decompress_part(&step[slice_index], max_size));
+        consume(&patches.collect::<Result<Vec<_>, _>>()?.iter().map(Vec::as_slice).collect::<Vec<_>>())
+    }
+}
+
+/// Names a version. Only a slice file of format 1 lacks the manifest.
+#[derive(Clone)]
+pub(super) struct VersionLabel {
+    pub id: VersionId,
+    pub manifest: Option<Manifest>,
+}
+
+impl VersionLabel {
+    pub fn new(manifest: Manifest) -> Self {
+        Self { id: manifest.compute_id(), manifest: Some(manifest) }
+    }
+}
+
+/// The slices that several versions share: one in a coded cell, and every partition in a pool.
+pub(super) struct Table {
+    pub format: TableFormat,
+    slices: Vec<RwLock<Slice>>,
+    /// The version whose contents `slices` have between rebases.
+    base: Mutex<VersionLabel>,
+    /// Includes retired versions for as long as their keys are in flight.
+    versions: Mutex<Vec<Weak<VersionSlices>>>,
+}
+
+/// One version of the worker's slices.
+pub(super) struct VersionSlices {
+    pub id: VersionId,
+    pub prg: Prg,
+    pub table: Arc<Table>,
+    manifest: Option<Manifest>,
+    /// From the table's base to this version.
+    difference: Mutex<Difference>,
+    /// For each slice. A scan reads it, and a rebase replaces it, under the lock of that slice.
+    overlays: Vec<Mutex<Option<Arc<Overlay>>>>,
+    scanned_key_count: AtomicU64,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect(LOCK_MESSAGE)
+}
+
+impl Table {
+    pub fn get_base(&self) -> VersionLabel {
+        lock(&self.base).clone()
+    }
+
+    pub fn read_slice(&self, slice_index: usize) -> RwLockReadGuard<'_, Slice> {
+        self.slices[slice_index].read().expect(LOCK_MESSAGE)
+    }
+
+    /// Checks some `leaves` of a slice against the base's Merkle root.
+    pub fn verify_leaves(&self, slice_index: usize, leaves: std::ops::Range<usize>) -> Result<(), TableError> {
+        let (base, slice) = (self.get_base(), self.read_slice(slice_index));
+        self.format.verify_slice(slice_index, base.manifest.as_ref(), |root| verify_leaves(&slice, leaves, root))
+    }
+
+    pub fn verify_all_leaves(&self) -> Result<(), TableError> {
+        self.format.specs.iter().enumerate().try_for_each(|(index, spec)| self.verify_leaves(index, spec.leaves()))
+    }
+
+    /// Applies `diff` without changing the base version, as a memory fault would.
+    pub fn corrupt_slices(&self, diff: &TableDiff) {
+        for (slice, spec) in self.slices.iter().zip(&self.format.specs) {
+            let patch = encode_slice_patch(diff, spec);
+            slice.write().expect(LOCK_MESSAGE).apply_patches(&[&patch]).expect("the patch was encoded for the slice");
+        }
+    }
+
+    fn create_overlay(&self, slice_index: usize, patches: &[&[u8]]) -> Result<Option<Arc<Overlay>>, TableError> {
+        let create = || Overlay::new(self.format.backend, self.format.specs[slice_index], patches).map(Arc::new);
+        Ok((!patches.is_empty()).then(create).transpose()?)
+    }
+
+    fn add_version(
+        self: &Arc<Self>,
+        label: VersionLabel,
+        difference: Difference,
+        overlays: Vec<Option<Arc<Overlay>>>,
+    ) -> Arc<VersionSlices> {
+        let version = Arc::new(VersionSlices {
+            id: label.id,
+            prg: Prg::derive(&label.id.digest.0),
+            table: Arc::clone(self),
+            manifest: label.manifest,
+            difference: Mutex::new(difference),
+            overlays: overlays.into_iter().map(Mutex::new).collect(),
+            scanned_key_count: AtomicU64::new(0),
+        });
+        let mut versions = lock(&self.versions);
+        versions.retain(|version| version.strong_count() > 0);
+        versions.push(Arc::downgrade(&version));
+        version
+    }
+}
+
+impl VersionSlices {
+    /// Returns the base version of a new table.
+    pub fn create_table(format: TableFormat, label: VersionLabel, slices: Vec<Slice>) -> Arc<Self> {
+        let (overlays, slices) = slices.into_iter().map(|slice| (None, RwLock::new(slice))).unzip();
+        let table = Table { format, slices, base: Mutex::new(label.clone()), versions: Mutex::default() };
+        Arc::new(table).add_version(label, Difference::default(), overlays)
+    }
+
+    /// Returns the version that the patches in `object` make of this one, after verifying the paths that they change.
+    pub fn derive_version(&self, object: SliceObject<'_>) -> Result<Arc<Self>, TableError> {
+        let (table, format) = (&self.table, &self.table.format);
+        let patches = Difference::from_parts(&object.parts, format.specs.len())?;
+        let difference = lock(&self.difference).combine(&patches);
+        let create_overlay = |slice_index| {
+            difference.with_patches(format, slice_index, |patches| {
+                let overlay = table.create_overlay(slice_index, patches)?;
+                format.verify_slice(slice_index, Some(&object.manifest), |root| {
+                    verify_patches(&table.read_slice(slice_index), patches, root)
+                })?;
+                Ok(overlay)
+            })
+        };
+        let overlays = (0..format.specs.len()).map(create_overlay).collect::<Result<_, _>>()?;
+        Ok(table.add_version(VersionLabel::new(object.manifest), difference, overlays))
+    }
+
+    /// Makes this version the base of its table, and returns the difference from the previous base.
+    ///
+    /// Scans wait only while one slice is patched. An error means that memory is corrupt and the table unusable.
+    pub fn rebase_table(&self) -> Result<Difference, TableError> {
+        let (table, format, change) = (&self.table, &self.table.format, lock(&self.difference).clone());
+        let versions: Vec<_> = lock(&table.versions).iter().filter_map(Weak::upgrade).collect();
+        let differences: Vec<_> = versions.iter().map(|version| lock(&version.difference).combine(&change)).collect();
+        for (slice_index, slice) in table.slices.iter().enumerate() {
+            let create_overlay = |difference: &Difference| {
+                difference.with_patches(format, slice_index, |patches| table.create_overlay(slice_index, patches))
+            };
+            let mut overlays = differences.iter().map(create_overlay).collect::<Result<Vec<_>, _>>()?;
+            change.with_patches(format, slice_index, |patches| {
+                let mut slice = slice.write().expect(LOCK_MESSAGE);
+                slice.apply_patches(patches)?;
+                for (version, overlay) in versions.iter().zip(&mut overlays) {
+                    std::mem::swap(&mut *lock(&version.overlays[slice_index]), overlay);
+                }
+                Ok(())
+            })?;
+        }
+        for (version, difference) in versions.iter().zip(differences) {
+            *lock(&version.difference) = difference;
+        }
+        *lock(&table.base) = VersionLabel { id: self.id, manifest: self.manifest.clone() };
+        Ok(change)
+    }
+
+    /// Returns the keys that were scanned since the last call, once for each slice.
+    pub fn take_scanned_key_count(&self) -> u64 {
+        self.scanned_key_count.swap(0, Ordering::Relaxed)
+    }
+
+    pub fn has_table(&self, table: &Arc<Table>) -> bool {
+        Arc::ptr_eq(&self.table, table)
+    }
+}
+
+/// Keys for one version, and the room for their answers.
+pub(super) struct KeyRun<'a> {
+    pub version: &'a VersionSlices,
+    pub keys: &'a [u8],
+    pub answers: &'a mut [u8],
+}
+
+/// Answers the keys of all `runs` from the worker's slice at `slice_index`, in one pass for each table.
+pub(super) fn scan_slice(scanner: &Scanner, slice_index: usize, mut runs: Vec<KeyRun<'_>>) {
+    for runs in runs.chunk_by_mut(|left, right| left.version.has_table(&right.version.table)) {
+        let version = runs[0].version;
+        let slice = version.table.read_slice(slice_index);
+        let key_size = blindlist_dpf::get_key_size(slice.spec().coding().geometry().row_count());
+        let overlays: Vec<_> = runs.iter().map(|run| lock(&run.version.overlays[slice_index]).clone()).collect();
+        let scan_runs = runs.iter_mut().zip(&overlays).map(|(KeyRun { version, keys, answers }, overlay)| {
+            version.scanned_key_count.fetch_add((keys.len() / key_size) as u64, Ordering::Relaxed);
+            blindlist_scan::KeyRun { prg: &version.prg, overlay: overlay.as_deref(), keys, answers }
+        });
+        scanner.scan_runs(&slice, &mut scan_runs.collect::<Vec<_>>());
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,274 @@
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindlist_dpf::get_key_size;
+use blindlist_protocol::messages::control::SliceAssignment;
+use blindlist_protocol::{ByteArray, Deployment, DeploymentSpec, Digest, Profile, Trust, encode};
+use blindlist_runtime::simulation::SimulatedDisk;
+use blindlist_runtime::{Disk, InlineExecutor, Random, SeededRandom, Time};
+use blindlist_scan::{encode_slice, encode_slice_patch};
+use blindlist_table::{Change, NodeDiff, ROW_SIZE, Record, RowDiff, TableDiff, ThreatType};
+
+use super::*;
+use crate::worker::slices::SliceSet;
+use crate::worker::table_files::{StoredTable, TableFiles};
+use crate::{create_coding, list_slice_specs};
+
+/// Gives each sub-table five leaves, so that the ranges differ in length and the tree has padding.
+const MAX_RECORDS: u64 = 36_000;
+
+/// A list and the files of worker 0, which is in a pool or in a coded cell.
+struct Fixture {
+    deployment: Deployment,
+    disk: Arc<SimulatedDisk>,
+    files: TableFiles,
+    list: blindlist_table::Table,
+    manifest: Manifest,
+    random: SeededRandom,
+}
+
+impl Fixture {
+    fn new(is_pool: bool) -> Self {
+        let mut spec = DeploymentSpec::new(Profile::Small, MAX_RECORDS).unwrap();
+        if is_pool {
+            (spec.settings.pool_workers, spec.settings.data_shards, spec.settings.row_ranges) = (2, 1, 2);
+        }
+        let (mut random, mut port) = (SeededRandom::new(1), 0);
+        let deployment = Deployment::generate(&spec, u64::MAX, &mut random, |_, _| {
+            port += 1;
+            SocketAddr::from(([10, 0, 0, 1], port))
+        });
+        let deployment = deployment.unwrap();
+        let (trust, disk) = (Trust::new(&deployment.trust).unwrap(), Arc::new(SimulatedDisk::default()));
+        let specs = list_slice_specs(
+            create_coding(trust.geometry(), &spec.settings).unwrap(),
+            spec.settings.get_assignment(),
+            0,
+        );
+        let format = TableFormat { backend: Backend::detect(), specs, has_whole_rows: is_pool };
+        let files = TableFiles::new(disk.clone(), &deployment.trust, &spec.settings, 0, format);
+        let manifest = Manifest {
+            generation: trust.generation_digest(),
+            number: 0,
+            epoch: 0,
+            parent: VersionId::default(),
+            issue_time: 0,
+            seed: ByteArray([0; 32]),
+            roots: Default::default(),
+            record_count: 0,
+            delta: Digest::default(),
+            filter: None,
+        };
+        let list = blindlist_table::Table::new(trust.geometry(), [0; 32]);
+        let mut fixture = Self { deployment, disk, files, list, manifest, random };
+        fixture.publish_version(1000);
+        fixture
+    }
+
+    fn publish_version(&mut self, addition_count: usize) -> TableDiff {
+        let create_change = |_| {
+            let mut hash = [0; 32];
+            self.random.fill_bytes(&mut hash);
+            Change::Upsert(Record::new(hash, ThreatType::Malware, "detail").unwrap())
+        };
+        let (delta, _) = self.list.compute_delta((0..addition_count).map(create_change).collect(), false).unwrap();
+        let diff = self.list.apply_delta(&delta, &[0; 32]).unwrap().into_diff().unwrap();
+        (self.manifest.number, self.manifest.roots) = (self.manifest.number + 1, self.list.roots().map(ByteArray));
+        diff
+    }
+
+    fn load_slices(&self) -> Vec<Slice> {
+        let load = |spec: &SliceSpec| Slice::load(Backend::detect(), *spec, &encode_slice(&self.list, spec)).unwrap();
+        self.files.format.specs.iter().map(load).collect()
+    }
+
+    fn create_table(&self) -> Arc<VersionSlices> {
+        let label = VersionLabel::new(self.manifest.clone());
+        VersionSlices::create_table(self.files.format.clone(), label, self.load_slices())
+    }
+
+    fn derive_version(&self, parent: &VersionSlices, diff: &TableDiff) -> Result<Arc<VersionSlices>, TableError> {
+        let patches = self.files.format.specs.iter().map(|spec| encode_slice_patch(diff, spec));
+        parent.derive_version(SliceObject::decode(&SliceObject::encode_uncompressed(&self.manifest, patches)).unwrap())
+    }
+
+    fn save_table(&self, table: &Table) {
+        (0..table.slices.len()).for_each(|index| self.files.save_slice(table, index).unwrap());
+    }
+
+    /// Publishes a version, rebases the table of `parent` to it and saves its patches.
+    fn append_version(&mut self, parent: &VersionSlices) -> Arc<VersionSlices> {
+        let diff = self.publish_version(20);
+        let version = self.derive_version(parent, &diff).unwrap();
+        self.files.save_patches(StoredTable::new(parent.id), &self.manifest, &version.rebase_table().unwrap()).unwrap();
+        version
+    }
+
+    fn assert_files_hold_list(&self) {
+        let (version, _) = self.files.load_table().table.unwrap();
+        assert_eq!(version.id, self.manifest.compute_id());
+        for (index, spec) in self.files.format.specs.iter().enumerate() {
+            assert!(version.table.read_slice(index).encode() == encode_slice(&self.list, spec), "index={index}");
+        }
+    }
+}
+
+/// Returns a diff that flips one bit of the row (`level` 0) or node `index` of sub-table 1.
+fn create_bit_flip(level: u32, index: u32) -> TableDiff {
+    let mut diff = TableDiff::default();
+    match level {
+        0 => diff.rows.push(RowDiff {
+            subtable: 1,
+            index,
+            difference: std::array::from_fn(|i| u8::from(i == ROW_SIZE - 1)),
+        }),
+        _ => diff.nodes.push(NodeDiff {
+            subtable: 1,
+            level,
+            index,
+            difference: std::array::from_fn(|i| u8::from(i == 7)),
+        }),
+    }
+    diff
+}
+
+#[test]
+fn every_version_stays_exact_while_another_thread_rebases_its_table() {
+    for is_pool in [true, false] {
+        let mut fixture = Fixture::new(is_pool);
+        let (mut versions, mut copies) = (vec![fixture.create_table()], vec![fixture.load_slices()]);
+        for addition_count in [1, 0, 300] {
+            let diff = fixture.publish_version(addition_count);
+            versions.push(fixture.derive_version(versions.last().unwrap(), &diff).unwrap());
+            copies.push(fixture.load_slices());
+            versions[versions.len() / 2].rebase_table().unwrap();
+        }
+        let (scanner, coding) = (Scanner::new(1, || ()), fixture.files.format.specs[0].coding());
+        let mut keys = vec![0; 3 * get_key_size(coding.geometry().row_count())];
+        fixture.random.fill_bytes(&mut keys);
+        let assert_exact = |slice_index: usize| {
+            let mut answers = vec![vec![0; 3 * coding.slice_answer_size()]; versions.len()];
+            let runs =
+                versions.iter().zip(&mut answers).map(|(version, answers)| KeyRun { version, keys: &keys, answers });
+            scan_slice(&scanner, slice_index, runs.collect());
+            for ((version, slices), actual) in versions.iter().zip(&copies).zip(answers) {
+                let mut expected = vec![0; actual.len()];
+                scanner.scan(&slices[slice_index], &version.prg, &keys, &mut expected);
+                assert!(actual == expected, "number={} slice_index={slice_index}", version.id.number);
+            }
+        };
+        std::thread::scope(|scope| {
+            let versions = &versions;
+            let rebase = move |&index: &usize| drop(versions[index].rebase_table().unwrap());
+            let thread = scope.spawn(move || [3, 0, 2, 1, 3, 1].iter().cycle().take(24).for_each(rebase));
+            while !thread.is_finished() {
+                (0..copies[0].len()).for_each(assert_exact);
+            }
+        });
+        (0..copies[0].len()).for_each(assert_exact);
+        assert_eq!(versions.iter().map(|version| lock(&version.difference).0.len()).collect::<Vec<_>>(), [1, 0, 1, 2]);
+    }
+}
+
+#[test]
+fn flipped_bit_at_any_level_fails_the_verification() {
+    let fixture = Fixture::new(true);
+    let (version, geometry) = (fixture.create_table(), fixture.list.geometry());
+    for level in 0..=geometry.depth() {
+        for index in [0, geometry.get_node_count(level) - 1] {
+            version.table.corrupt_slices(&create_bit_flip(level, index));
+            assert!(version.table.verify_all_leaves().is_err(), "level={level} index={index}");
+            version.table.corrupt_slices(&create_bit_flip(level, index));
+        }
+    }
+    version.table.verify_all_leaves().unwrap();
+}
+
+#[test]
+fn patches_that_do_not_yield_the_roots_are_rejected() {
+    let mut fixture = Fixture::new(true);
+    let (base, diff) = (fixture.create_table(), fixture.publish_version(5));
+    let mut wrong_diffs = vec![TableDiff::default(), diff.clone(), diff.clone(), diff.clone()];
+    wrong_diffs[1].rows[0].difference[0] ^= 1;
+    wrong_diffs[2].nodes[0].difference[0] ^= 1;
+    wrong_diffs[3].nodes.pop();
+    for wrong_diff in wrong_diffs {
+        assert!(matches!(fixture.derive_version(&base, &wrong_diff), Err(TableError::Mismatch { .. })));
+    }
+    fixture.derive_version(&base, &diff).unwrap();
+}
+
+#[test]
+fn worker_withdraws_a_table_with_a_flipped_bit_within_the_scrub_period_and_reloads_it() {
+    let fixture = Fixture::new(true);
+    fixture.save_table(&fixture.create_table().table);
+    let (trust, id) = (Trust::new(&fixture.deployment.trust).unwrap(), fixture.manifest.compute_id());
+    let (settings, mut now) = (&fixture.deployment.topologies[0].settings, Time::default());
+    let mut slices = SliceSet::new(fixture.files.clone(), Arc::new(InlineExecutor), &trust, settings, 0, now);
+    let mut run_tick = |slices: &mut SliceSet| {
+        now += Duration::from_millis(100);
+        slices.handle_assignment(now, 0, SliceAssignment { live: vec![id], ..SliceAssignment::default() });
+        slices.advance_transfers(now);
+        slices.is_caught_up(now)
+    };
+    assert!((0..1300).all(|_| run_tick(&mut slices)));
+    for (mismatch_count, row) in (1..).zip([0, 5119, 2500]) {
+        slices.find_version(id.get_key()).unwrap().table.corrupt_slices(&create_bit_flip(0, row));
+        assert!((0..1202).any(|_| !run_tick(&mut slices)), "row={row}");
+        assert_eq!((slices.table_mismatch_count, slices.get_held_keys()), (mismatch_count, vec![]));
+        assert!(run_tick(&mut slices));
+        slices.find_version(id.get_key()).unwrap().table.verify_all_leaves().unwrap();
+    }
+}
+
+#[test]
+fn damaged_patch_file_loses_only_the_later_versions_and_a_corrupt_base_is_rejected() {
+    let mut fixture = Fixture::new(true);
+    let first = fixture.create_table();
+    fixture.save_table(&first.table);
+    let second = fixture.append_version(&first);
+    let third = fixture.append_version(&second);
+    fixture.assert_files_hold_list();
+    fixture.disk.write_file(fixture.disk.list_files().unwrap().last().unwrap(), &[b"damaged"]).unwrap();
+    let result = fixture.files.load_table();
+    assert_eq!((result.table.unwrap().0.id, result.error.is_some()), (second.id, true));
+    // The checksums of these files are right.
+    third.table.corrupt_slices(&create_bit_flip(0, 77));
+    fixture.save_table(&third.table);
+    let result = fixture.files.load_table();
+    assert!(result.table.is_none() && result.error.unwrap().to_string().contains("Merkle root"));
+}
+
+#[test]
+fn power_loss_at_any_point_of_a_save_leaves_a_complete_table() {
+    let mut fixture = Fixture::new(true);
+    let first = fixture.create_table();
+    fixture.save_table(&first.table);
+    let (second, image) = (fixture.append_version(&first), fixture.disk.get_image());
+    for operation_count in 0.. {
+        fixture.disk.restore_image(&image);
+        fixture.disk.fail_after(Some(operation_count));
+        let is_saved = (0..4).all(|index| fixture.files.save_slice(&second.table, index).is_ok());
+        fixture.disk.fail_after(None);
+        fixture.disk.lose_power(&mut fixture.random);
+        fixture.assert_files_hold_list();
+        if is_saved {
+            return assert_eq!(fixture.disk.list_files().unwrap().len(), 4);
+        }
+    }
+}
+
+#[test]
+fn slice_file_of_format_1_loads_and_takes_patches() {
+    let mut fixture = Fixture::new(false);
+    let (id, slice) = (fixture.manifest.compute_id(), encode_slice(&fixture.list, &fixture.files.format.specs[0]));
+    let scope = Digest::compute(&encode(&(&fixture.deployment.trust, 2_usize, 1_usize, 1_usize, 0_usize)));
+    let checksum: Digest = ByteArray(blake3::keyed_hash(&scope.0, &[&encode(&id)[..], &slice].concat()).into());
+    fixture.disk.save_file("slice", &[b"blindlist slice file 1\n", &encode(&(id, checksum)), &slice]).unwrap();
+    fixture.assert_files_hold_list();
+    let second = fixture.append_version(&fixture.files.load_table().table.unwrap().0);
+    fixture.assert_files_hold_list();
+    fixture.save_table(&second.table);
+    fixture.assert_files_hold_list();
+    assert_eq!(fixture.disk.list_files().unwrap().len(), 1);
+}

@@ -1,0 +1,242 @@
+//! The files from which a restarted worker loads its table. They are a cache: losing them costs only time.
+//!
+//! `VERSION.sliceINDEX` holds one slice of a base version, and `VERSION.patches` leads from that version to the next.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use blindlist_protocol::{
+    ByteArray, Digest, Manifest, OperatorSettings, Trust, TrustAnchors, VersionId, decode_prefix, encode,
+};
+use blindlist_runtime::Disk;
+use blindlist_scan::{Slice, encode_slice};
+
+use super::table::{Difference, Table, TableError, TableFormat, VersionLabel, VersionSlices};
+use crate::SEED_FILE_NAME;
+use crate::replica::seed::read_seed_table;
+use crate::slice_object::{SliceObject, compress_part};
+
+/// A file is this line, a [`FileHeader`] and an encoded [`SliceObject`].
+const MAGIC: &[u8] = b"blindlist slice file 2\n";
+/// The only file of format 1, which has an uncompressed slice in place of the object.
+const FORMAT_1_NAME: &str = "slice";
+const FORMAT_1_MAGIC: &[u8] = b"blindlist slice file 1\n";
+
+/// The version in the file's name, and the checksum.
+type FileHeader = (VersionId, Digest);
+
+/// What the files hold.
+#[derive(Clone, Copy)]
+pub(super) struct StoredTable {
+    /// The version that the last patch file leads to.
+    pub version: VersionId,
+    pub patch_file_count: usize,
+    pub patch_size: usize,
+}
+
+impl StoredTable {
+    pub fn new(version: VersionId) -> Self {
+        Self { version, patch_file_count: 0, patch_size: 0 }
+    }
+
+    fn add_patch_file(self, version: VersionId, parts: &[&[u8]]) -> Self {
+        let patch_size = self.patch_size + parts.iter().map(|part| part.len()).sum::<usize>();
+        Self { version, patch_file_count: self.patch_file_count + 1, patch_size }
+    }
+}
+
+/// The result of [`TableFiles::load_table`].
+#[derive(Default)]
+pub(super) struct LoadResult {
+    pub table: Option<(Arc<VersionSlices>, StoredTable)>,
+    /// With a table, it concerns a patch file, and the table is that of an earlier version.
+    pub error: Option<io::Error>,
+}
+
+#[derive(Clone)]
+pub(super) struct TableFiles {
+    disk: Arc<dyn Disk>,
+    /// Keys the checksum, so that the file of another list, coding or worker is rejected like a corrupt one.
+    scope: Digest,
+    pub format: TableFormat,
+}
+
+fn get_stem(version: VersionId) -> String {
+    format!("{:010}-{:016x}", version.number, u64::from_be_bytes(version.get_key()))
+}
+
+fn get_slice_name(stem: &str, slice_index: usize) -> String {
+    format!("{stem}.slice{slice_index}")
+}
+
+fn get_patch_name(version: VersionId) -> String {
+    format!("{}.patches", get_stem(version))
+}
+
+impl TableFiles {
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        anchors: &TrustAnchors,
+        settings: &OperatorSettings,
+        worker_index: usize,
+        format: TableFormat,
+    ) -> Self {
+        let scope = (anchors, settings.data_shards, settings.parity_shards, settings.row_ranges, worker_index);
+        // Every worker of a pool holds the same slices.
+        let scope =
+            if settings.get_assignment().is_pool() { encode(&(anchors, settings.row_ranges)) } else { encode(&scope) };
+        Self { disk, scope: Digest::compute(&scope), format }
+    }
+
+    /// Replaces the files with the table of the seed file, if there is one, and removes that.
+    ///
+    /// The table passes through the disk, so that it is never in memory twice.
+    pub fn import_seed_file(&self, trust: &Trust) -> io::Result<()> {
+        let Some((manifest, table)) = read_seed_table(&*self.disk, trust).map_err(io::Error::other)? else {
+            return Ok(());
+        };
+        tracing::info!(version = manifest.number, "importing the seed file");
+        for (slice_index, spec) in self.format.specs.iter().enumerate() {
+            let part = compress_part(|writer| writer.write_all(&encode_slice(&table, spec)));
+            self.save_slice_part(&manifest, slice_index, &part)?;
+        }
+        self.disk.remove_file(SEED_FILE_NAME)
+    }
+
+    /// Writes one slice of the base of `table`. The file of the last slice replaces all files of other versions.
+    pub fn save_slice(&self, table: &Table, slice_index: usize) -> io::Result<()> {
+        let manifest = table.get_base().manifest.ok_or(io::Error::other("the base version has no manifest"))?;
+        let part = compress_part(|writer| table.read_slice(slice_index).write_encoded(writer));
+        self.save_slice_part(&manifest, slice_index, &part)
+    }
+
+    /// Writes the `difference` from the stored version to the version of `manifest`.
+    pub fn save_patches(
+        &self,
+        stored: StoredTable,
+        manifest: &Manifest,
+        difference: &Difference,
+    ) -> io::Result<StoredTable> {
+        let parts = difference.list_parts();
+        self.save_file(&get_patch_name(stored.version), stored.version, manifest, &parts)?;
+        Ok(stored.add_patch_file(manifest.compute_id(), &parts))
+    }
+
+    /// Loads the newest complete base and its patches, one file at a time.
+    pub fn load_table(&self) -> LoadResult {
+        let mut error = None;
+        let table = self.load_base_and_patches(&mut error);
+        match table {
+            Ok(table) => LoadResult { table, error },
+            Err(error) => LoadResult { table: None, error: Some(error) },
+        }
+    }
+
+    fn load_base_and_patches(
+        &self,
+        patch_error: &mut Option<io::Error>,
+    ) -> io::Result<Option<(Arc<VersionSlices>, StoredTable)>> {
+        let mut names = BTreeSet::from_iter(self.disk.list_files()?);
+        let Some((mut label, mut slices)) = self.load_base(&names)? else { return Ok(None) };
+        let mut stored = StoredTable::new(label.id);
+        // After a restore from a backup the patches can form a cycle, so each file is used once.
+        while let Some(name) = names.take(&get_patch_name(label.id)) {
+            let result = self.read_object(&name, |object| {
+                Ok((Difference::from_parts(&object.parts, slices.len())?, VersionLabel::new(object.manifest)))
+            });
+            let Ok((difference, next_label)) = result.map_err(|error| *patch_error = Some(error)) else { break };
+            for (slice_index, slice) in slices.iter_mut().enumerate() {
+                let result =
+                    difference.with_patches(&self.format, slice_index, |patches| Ok(slice.apply_patches(patches)?));
+                result.map_err(io::Error::other)?;
+            }
+            (stored, label) = (stored.add_patch_file(next_label.id, &difference.list_parts()), next_label);
+        }
+        let version = VersionSlices::create_table(self.format.clone(), label, slices);
+        version.table.verify_all_leaves().map_err(io::Error::other)?;
+        Ok(Some((version, stored)))
+    }
+
+    fn load_base(&self, names: &BTreeSet<String>) -> io::Result<Option<(VersionLabel, Vec<Slice>)>> {
+        let (backend, specs) = (self.format.backend, &self.format.specs);
+        let is_complete = |stem: &&str| (0..specs.len()).all(|index| names.contains(&get_slice_name(stem, index)));
+        if let Some(stem) = names.iter().filter_map(|name| name.strip_suffix(".slice0")).rfind(is_complete) {
+            let load_slice = |slice_index| {
+                self.read_object(&get_slice_name(stem, slice_index), |object| {
+                    Ok((self.format.read_slice(slice_index, &object)?, object.manifest))
+                })
+            };
+            let (slices, mut manifests): (Vec<_>, Vec<_>) =
+                (0..specs.len()).map(load_slice).collect::<io::Result<_>>()?;
+            return Ok(Some((VersionLabel::new(manifests.swap_remove(0)), slices)));
+        }
+        let load_format_1 = |id, body: &[u8]| {
+            let [spec] = specs[..] else { return Err(TableError::Malformed) };
+            Ok((VersionLabel { id, manifest: None }, vec![Slice::load(backend, spec, body)?]))
+        };
+        names.contains(FORMAT_1_NAME).then(|| self.read_file(FORMAT_1_NAME, FORMAT_1_MAGIC, load_format_1)).transpose()
+    }
+
+    fn save_slice_part(&self, manifest: &Manifest, slice_index: usize, part: &[u8]) -> io::Result<()> {
+        let version = manifest.compute_id();
+        let stem = get_stem(version);
+        let is_new_base = |name: &str| name.strip_prefix(&stem).is_some_and(|kind| kind.starts_with(".slice"));
+        if let Err(error) = self.save_file(&get_slice_name(&stem, slice_index), version, manifest, &[part]) {
+            // Frees the space of the incomplete base. The first error is the one to report.
+            let _ = self.remove_files(is_new_base);
+            return Err(error);
+        }
+        if slice_index + 1 < self.format.specs.len() { Ok(()) } else { self.remove_files(|name| !is_new_base(name)) }
+    }
+
+    /// Removes the selected ones among the files that this type writes.
+    fn remove_files(&self, is_selected: impl Fn(&str) -> bool) -> io::Result<()> {
+        let is_own = |name: &str| {
+            name.split('.').next() == Some(FORMAT_1_NAME)
+                || name
+                    .split_once('.')
+                    .is_some_and(|(_, kind)| kind.starts_with("slice") || kind.starts_with("patches"))
+        };
+        let mut names = self.disk.list_files()?.into_iter().filter(|name| is_own(name) && is_selected(name));
+        names.try_for_each(|name| self.disk.remove_file(&name))?;
+        self.disk.sync_directory()
+    }
+
+    fn save_file(&self, name: &str, version: VersionId, manifest: &Manifest, parts: &[&[u8]]) -> io::Result<()> {
+        let object_header = SliceObject::encode_header(manifest, parts);
+        let body = [&[&object_header[..]], parts].concat();
+        let header: FileHeader = (version, self.compute_checksum(version, &body));
+        self.disk.save_file(name, &[&[MAGIC, &encode(&header)], &body[..]].concat())
+    }
+
+    fn read_object<T>(
+        &self,
+        name: &str,
+        parse: impl FnOnce(SliceObject<'_>) -> Result<T, TableError>,
+    ) -> io::Result<T> {
+        self.read_file(name, MAGIC, |_, body| parse(SliceObject::decode(body).ok_or(TableError::Malformed)?))
+    }
+
+    fn read_file<T>(
+        &self,
+        name: &str,
+        magic: &[u8],
+        parse: impl FnOnce(VersionId, &[u8]) -> Result<T, TableError>,
+    ) -> io::Result<T> {
+        let contents = self.disk.read_file(name)?;
+        let ((version, _), body) = contents
+            .strip_prefix(magic)
+            .and_then(|rest| decode_prefix::<FileHeader>(rest).ok())
+            .filter(|&((version, checksum), body)| checksum == self.compute_checksum(version, &[body]))
+            .ok_or_else(|| io::Error::other(format!("the file {name} is corrupt or belongs to another worker")))?;
+        parse(version, body).map_err(|error| io::Error::other(format!("the file {name} is invalid: {error}")))
+    }
+
+    fn compute_checksum(&self, version: VersionId, body: &[&[u8]]) -> Digest {
+        let mut hasher = blake3::Hasher::new_keyed(&self.scope.0);
+        hasher.update(&encode(&version));
+        body.iter().for_each(|part| _ = hasher.update(part));
+        ByteArray(hasher.finalize().into())
+    }
+}

@@ -1,0 +1,67 @@
+//! Checks of a slice of whole rows against the Merkle root of its sub-table.
+//!
+//! A slice holds every ancestor of its rows, so each leaf can be checked without any other.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use blindlist_scan::{Slice, parse_patches};
+use blindlist_table::{LEAF_LEVELS, LEAF_ROWS, Node, ROW_SIZE, compute_root};
+use rayon::prelude::*;
+
+/// The fewest leaves that one thread checks. Less than twice as many are checked on the calling thread.
+const MIN_TASK_LEAF_COUNT: usize = 8;
+
+/// For each level, the XOR differences of rows or nodes with their indices, in index order.
+type Changes<'a> = Vec<Vec<(usize, &'a [u8])>>;
+
+/// Returns whether all rows of `leaves`, and all their ancestors, match `root`.
+///
+/// The slice's first leaf includes the check of the redundant copies of its upper nodes.
+pub(super) fn verify_leaves(slice: &Slice, leaves: Range<usize>, root: &Node) -> bool {
+    let is_valid = |leaf| verify_rows(slice, leaf, &Vec::from_iter(0..LEAF_ROWS), &Changes::new(), root);
+    (leaves.start != slice.spec().leaves().start || slice.has_consistent_copies())
+        && leaves.into_par_iter().with_min_len(MIN_TASK_LEAF_COUNT).all(is_valid)
+}
+
+/// Returns whether the rows that `patches` change, and their ancestors, match `root` once the patches are applied.
+pub(super) fn verify_patches(slice: &Slice, patches: &[&[u8]], root: &Node) -> bool {
+    let spec = slice.spec();
+    let Ok(patch_levels) = parse_patches(&spec, patches) else { return false };
+    let mut changes: Changes = vec![Vec::new(); spec.levels().len()];
+    for patch_level in &patch_levels {
+        changes[patch_level.level as usize].extend(patch_level.entries());
+    }
+    changes.iter_mut().for_each(|entries| entries.sort_by_key(|&(index, _)| index));
+    // One row is always checked, since the upper nodes change with the rows of other slices too.
+    let mut rows_by_leaf = BTreeMap::from([(spec.leaves().start, vec![0])]);
+    for entries in changes[0].chunk_by(|left, right| left.0 == right.0) {
+        let (leaf, row) = (entries[0].0 / LEAF_ROWS, entries[0].0 % LEAF_ROWS);
+        let rows = rows_by_leaf.entry(leaf).or_default();
+        rows.extend((rows.last() != Some(&row)).then_some(row));
+    }
+    let leaves = Vec::from_iter(rows_by_leaf).into_par_iter().with_min_len(MIN_TASK_LEAF_COUNT);
+    leaves.all(|(leaf, rows)| verify_rows(slice, leaf, &rows, &changes, root))
+}
+
+/// Checks the distinct `rows` of `leaf`, which are counted from its first row.
+fn verify_rows(slice: &Slice, leaf: usize, rows: &[usize], changes: &Changes<'_>, root: &Node) -> bool {
+    let spec = slice.spec();
+    let get_first_index = |level: u32| (leaf * LEAF_ROWS) >> level;
+    let read_level = |level: u32| {
+        let (first_index, width) = (get_first_index(level), spec.coding().get_width(level));
+        let mut values = vec![0; (LEAF_ROWS >> level.min(LEAF_LEVELS)) * width];
+        slice.read_values(level, first_index, &mut values);
+        let entries = changes.get(level as usize).map_or(&[][..], Vec::as_slice);
+        for &(index, difference) in &entries[entries.partition_point(|entry| entry.0 < first_index)..] {
+            let Some(value) = values.chunks_mut(width).nth(index - first_index) else { break };
+            value.iter_mut().zip(difference).for_each(|(byte, other)| *byte ^= other);
+        }
+        values
+    };
+    let levels: Vec<Vec<u8>> = spec.levels().map(read_level).collect();
+    let rows = rows.iter().map(|&row| ((get_first_index(0) + row) as u32, &levels[0].as_chunks::<ROW_SIZE>().0[row]));
+    let get_stored_value =
+        |level: u32, index: u32| levels[level as usize].as_chunks().0[index as usize - get_first_index(level)];
+    compute_root(spec.coding().geometry(), spec.subtable(), rows, get_stored_value) == Some(*root)
+}
