@@ -1,7 +1,7 @@
 //! The anonymous end of a client link.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use blindlist_runtime::{Now, Random, SocketIndex, Transmit};
@@ -210,7 +210,8 @@ impl ClientLink {
         let payload = &self.route.to_le_bytes();
         let expected = ExpectedPeer { id: self.expected, authorizer: &*self.authorizer, now };
         let established = Handshake { prologue: &self.prologue, identity: None, ephemeral: &hello.ephemeral, payload }
-            .read_response::<{ HELLO_SIZE - COOKIE_SIZE }>(trailer, &expected)?;
+            .read_response::<{ HELLO_SIZE - COOKIE_SIZE }>(trailer, &expected)
+            .inspect_err(|&cause| log_failed_handshake(cause, self.address))?;
         if is_new_session {
             (self.channel, self.is_probing) = (None, false);
         }
@@ -224,5 +225,17 @@ impl ClientLink {
         self.hello = None;
         self.counters.handshakes_completed += 1;
         Ok(())
+    }
+}
+
+/// Logs the first response that Noise rejects. A load generator has very many links, so later ones are only counted.
+fn log_failed_handshake(cause: DropCause, address: SocketAddr) {
+    static LOG_ONCE: Once = Once::new();
+    if matches!(cause, DropCause::InvalidHandshake) {
+        LOG_ONCE.call_once(|| {
+            tracing::error!(
+                "the handshake with {address} failed: that frontend runs an incompatible release or generation"
+            );
+        });
     }
 }

@@ -93,9 +93,11 @@ impl Trust {
         self.geometry
     }
 
-    /// Returns the Noise prologue, which confines a link to this generation.
+    /// Returns the Noise prologue, which confines a link to this generation and to this layout of frames.
+    ///
+    /// Raise its version with any change of a frame, so that two releases fail at the handshake instead of misparsing.
     pub fn get_prologue(&self) -> Vec<u8> {
-        [b"blindlist link v1".as_slice(), &self.generation_digest.0].concat()
+        [b"blindlist link v2".as_slice(), &self.generation_digest.0].concat()
     }
 
     /// Returns the delegation if its party's root signed it and it is valid at `unix_seconds`.

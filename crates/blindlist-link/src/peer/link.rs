@@ -29,6 +29,8 @@ const SILENCE_TICKS: u32 = 4;
 const MIN_SILENCE: Duration = Duration::from_millis(250);
 /// An unanswered hello is replaced after this time, which bounds the age of the pending session that answers it.
 const HELLO_LIFETIME: Duration = Duration::from_secs(120);
+/// A handshake that lasts this long while the peer's messages arrive is logged.
+const STALLED_HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 
 /// What all links of a node share.
 pub(super) struct Endpoint {
@@ -90,6 +92,9 @@ pub(super) struct Link {
     sessions: VecDeque<Session>,
     receive_time: Option<Time>,
     handshake_budgets: [u8; 3],
+    /// When the first handshake message since the last authenticated datagram came from the peer's address.
+    handshake_start_time: Option<Time>,
+    has_logged_stall: bool,
     hello: Option<Hello>,
     /// Whether a responder other than the current session's has asked for a handshake.
     is_invited: bool,
@@ -112,6 +117,8 @@ impl Link {
             sessions: VecDeque::new(),
             receive_time: None,
             handshake_budgets: [HANDSHAKES_PER_TICK; 3],
+            handshake_start_time: None,
+            has_logged_stall: false,
             hello: None,
             is_invited: false,
             pending: Vec::new(),
@@ -146,7 +153,7 @@ impl Link {
             }
         };
         self.sessions[index].activity_time = now;
-        self.receive_time = Some(now);
+        (self.receive_time, self.handshake_start_time, self.has_logged_stall) = (Some(now), None, false);
         self.is_invited &= index != 0;
         Ok(())
     }
@@ -169,6 +176,9 @@ impl Link {
         if !is_authenticated && self.get_silence(now.time) < self.config.interval {
             return Err(DropCause::RateLimited);
         }
+        if origin == Origin::PeerAddress {
+            self.log_stalled_handshake(now.time);
+        }
         match (kind, self.is_initiator) {
             (TrailerKind::PeerHello, false) => self.handle_hello(endpoint, now, origin, read_array(trailer)),
             (TrailerKind::Response, true) => self.handle_response(endpoint, now, origin, trailer),
@@ -177,6 +187,18 @@ impl Link {
                 Ok(())
             }
             _ => Err(DropCause::Malformed),
+        }
+    }
+
+    /// Only the initiator can detect a different prologue, so both ends go by the duration of the handshake.
+    fn log_stalled_handshake(&mut self, now: Time) {
+        let duration = now - *self.handshake_start_time.get_or_insert(now);
+        if duration > STALLED_HANDSHAKE_TIME && !std::mem::replace(&mut self.has_logged_stall, true) {
+            tracing::error!(
+                "the handshake with {} has failed for {STALLED_HANDSHAKE_TIME:?}: that node runs an incompatible release \
+                 or generation, a delegation is invalid, or this node's datagrams do not reach it",
+                self.config.address
+            );
         }
     }
 
