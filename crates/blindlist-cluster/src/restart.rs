@@ -23,6 +23,7 @@ struct FrontendView {
     lease_count: usize,
     /// Absent in release 0.1.0.
     confirmed_lease_count: Option<usize>,
+    oldest_used_version: Option<u64>,
     lease_capacity: usize,
     unusable_workers: Vec<usize>,
 }
@@ -148,8 +149,11 @@ impl RestartChecker {
             return Some(format!("{node} would leave no ready frontend in its group"));
         };
         let own = self.nodes.get(&node)?;
-        if let Some(version) = own.versions.difference(&other.versions).next() {
-            return Some(format!("{node} serves version {version} and the other member of its group does not"));
+        // Restarted stores vouch for no superseded version, so the other member may never serve the unused ones.
+        let oldest_used_version = own.frontend.as_ref().and_then(|view| view.oldest_used_version);
+        let mut required_versions = own.versions.range(oldest_used_version.or(own.health.version).unwrap_or(0)..);
+        if let Some(version) = required_versions.find(|version| !other.versions.contains(version)) {
+            return Some(format!("clients of {node} need version {version}, which the other member does not serve"));
         }
         let (own_count, other_count) = (own.count_confirmed_leases(), other.count_confirmed_leases());
         let is_settled = other.uptime > self.spec.generation.get_lease_timeout();
@@ -193,6 +197,7 @@ mod tests {
             versions: Vec::new(),
             lease_count: 3,
             confirmed_lease_count: Some(3),
+            oldest_used_version: Some(4),
             lease_capacity: 8,
             unusable_workers: Vec::new(),
         };
@@ -269,6 +274,8 @@ mod tests {
         }
         checker.get_view("a-frontend-1").versions = [5].into();
         assert!(!checker.is_safe("a-frontend-0") && checker.is_safe("a-frontend-1"));
+        checker.get_frontend("a-frontend-0").oldest_used_version = Some(5);
+        assert!(checker.is_safe("a-frontend-0"));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The sessions of a frontend: admission, the slots that they send, and the batch that goes to the workers.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use blindlist_link::{AddressGroup, SessionId};
@@ -23,6 +24,14 @@ const MAX_MISSED_BATCHES: u8 = 3;
 /// The time in which every session is checked for silence once.
 const SWEEP_PERIOD_MS: u32 = 1000;
 
+/// The clients that send slots and present the ticket of their lease.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Census {
+    pub lease_count: usize,
+    /// The lowest served version that the last slot of any of them named.
+    pub oldest_version: Option<NonZeroU64>,
+}
+
 pub(super) struct ClientSet {
     /// Indexed by the index of the [`SessionId`].
     sessions: Vec<Option<Session>>,
@@ -41,9 +50,10 @@ pub(super) struct ClientSet {
     unadmitted_timeout: Duration,
     sweep_tick_count: usize,
     sweep_index: usize,
-    /// The confirmed leases that the current sweep has passed, and those of the last complete sweep.
-    swept_confirmed_count: usize,
-    pub confirmed_lease_count: usize,
+    /// What the current sweep has counted so far.
+    partial_census: Census,
+    /// The result of the last complete sweep.
+    pub census: Census,
     eviction_index: usize,
     /// The batch tick after the last one that ran.
     next_tick: u64,
@@ -80,8 +90,8 @@ impl ClientSet {
             unadmitted_timeout: generation.request_interval() + UNADMITTED_TIMEOUT,
             sweep_tick_count: SWEEP_PERIOD_MS.div_ceil(settings.batch_interval_ms) as usize,
             sweep_index: 0,
-            swept_confirmed_count: 0,
-            confirmed_lease_count: 0,
+            partial_census: Census::default(),
+            census: Census::default(),
             eviction_index: 0,
             next_tick: 0,
         }
@@ -151,6 +161,7 @@ impl ClientSet {
         let Some(session) = self.sessions[session_index as usize].as_mut() else { return };
         let holder = session.lease_index.and_then(|lease_index| self.leases.get_holder(lease_index));
         let (Some(holder), Some(lease_index), Some(_)) = (holder, session.lease_index, session.phase) else { return };
+        session.version_number = version.and(NonZeroU64::new(header.version.get()));
         let sequence = header.sequence.get();
         let max_requests = ((self.timing.delay + self.timing.slack) / self.timing.period) as usize + 4;
         if session.open_request(sequence, self.slot_count, max_requests) {
@@ -224,11 +235,15 @@ impl ClientSet {
         for _ in 0..self.sessions.len().div_ceil(self.sweep_tick_count) {
             self.sweep_index = (self.sweep_index + 1) % self.sessions.len();
             if self.sweep_index == 0 {
-                self.confirmed_lease_count = std::mem::take(&mut self.swept_confirmed_count);
+                self.census = std::mem::take(&mut self.partial_census);
             }
             let Some(session) = &self.sessions[self.sweep_index] else { continue };
             let holder = session.phase.and(session.lease_index).and_then(|index| self.leases.get_holder(index));
-            self.swept_confirmed_count += usize::from(holder.is_some_and(|holder| holder.has_presented_ticket()));
+            if holder.is_some_and(|holder| holder.has_presented_ticket()) {
+                let Census { lease_count, oldest_version } = &mut self.partial_census;
+                *lease_count += 1;
+                *oldest_version = oldest_version.iter().copied().chain(session.version_number).min();
+            }
             let timeout = if session.lease_index.is_some() { self.lease_timeout } else { self.unadmitted_timeout };
             if now - session.last_heard > timeout {
                 removed.push(session.id);

@@ -59,6 +59,8 @@ pub struct FrontendReport {
     pub lease_count: usize,
     /// Those of `lease_count` that send slots and present the ticket of their lease, counted once a second.
     pub confirmed_lease_count: usize,
+    /// The lowest of `versions` that one of those clients uses.
+    pub oldest_used_version: Option<u64>,
     /// The most clients that the group admits.
     pub lease_capacity: u32,
     /// The usable workers beyond `k` in the weakest partition, or beyond those that a full pool needs. It is negative if
@@ -96,7 +98,8 @@ impl Frontend {
             issue_time: self.versions.get_issue_time(now.time),
             directory: self.directory.0,
             lease_count: self.clients.leases.count_leases(),
-            confirmed_lease_count: self.clients.confirmed_lease_count,
+            confirmed_lease_count: self.clients.census.lease_count,
+            oldest_used_version: self.clients.census.oldest_version.map(u64::from),
             lease_capacity: self.lease_capacity,
             spare_shard_count: self.workers.health.count_spare_workers(),
             excluded_workers: self.workers.health.get_excluded_workers(),

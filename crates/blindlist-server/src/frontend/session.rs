@@ -1,6 +1,7 @@
 //! One client's state at a frontend: its lease and its requests in flight.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU64;
 
 use blindlist_link::{AddressGroup, LaneSender, SessionId};
 use blindlist_protocol::messages::batch::SlotAddress;
@@ -64,6 +65,8 @@ pub(super) struct Session {
     pub phase: Option<u32>,
     /// The requests under this lease that found no batch with room within the deadline.
     pub missed_batch_count: u8,
+    /// The version of the last slot, if it was served.
+    pub version_number: Option<NonZeroU64>,
     pub last_heard: Time,
     /// The sequence number of the newest request header.
     pub acknowledged_sequence: Option<u32>,
@@ -87,6 +90,7 @@ impl Session {
             displacing_ticket_id: None,
             phase: None,
             missed_batch_count: 0,
+            version_number: None,
             last_heard: now,
             acknowledged_sequence: None,
             next_reply_tick: 0,

@@ -133,3 +133,22 @@ fn fleet_admits_its_client_count_at_both_members() {
         }
     }
 }
+
+#[test]
+fn restarted_member_confirms_a_lease_only_once_its_client_sends_slots_again() {
+    let mut cluster = Cluster::start(&create_spec(Profile::Fleet, 5000, 20, 1), 8);
+    cluster.add_clients(20);
+    (0..20).for_each(|index| cluster.install_snapshot(index));
+    cluster.wait_until_ready(20, 20 * SECOND);
+    cluster.world.run_for(10 * SECOND);
+    let restarted = cluster.get_host(Operator::A, Role::Frontend, 0);
+    cluster.world.crash_host(restarted, Crash::Kill);
+    cluster.world.start_host(restarted);
+    let mut get_census = |seconds| {
+        cluster.world.run_for(seconds * SECOND);
+        let report = cluster.get_frontend_report(Operator::A, 0);
+        (report.confirmed_lease_count, report.oldest_used_version)
+    };
+    assert_eq!(get_census(2), (0, None));
+    assert_eq!(get_census(25), (20, Some(1)));
+}

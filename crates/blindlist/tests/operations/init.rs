@@ -106,3 +106,14 @@ fn reload_of_an_invalid_or_incompatible_file_keeps_the_previous_configuration() 
     }
     rehearsal.run_script("blindlist check --config user/agent.toml listed-7.example").expect_exit_code(1);
 }
+
+#[test]
+fn site_with_data_shards_has_erasure_coded_cells_whatever_the_spec_recommends() {
+    let rehearsal = Rehearsal::configure("--pool-workers 6");
+    let get_settings = || rehearsal.read_files("a/g1/topology.toml").into_values().next().unwrap();
+    assert!(get_settings().contains("pool_workers = 6\ndata_shards = 1\n"));
+    let script = "printf '[settings]\\ndata_shards = 2\\nparity_shards = 1\\n' >>a/g1/site.toml
+                  blindlist init configure --dir a/g1";
+    rehearsal.run_script(script).expect_exit_code(0);
+    assert!(get_settings().contains("pool_workers = 0\ndata_shards = 2\nparity_shards = 1\nrow_ranges = 1\n"));
+}
