@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_link::{ClientLink, FrameWriter, Frames, Shape};
+use blindlist_link::{ClientLink, FrameWriter, Frames, RekeyPolicy, Shape};
 use blindlist_protocol::messages::client::{Admission, Intent, RequestHeader, ResponseStatus, Ticket};
 use blindlist_protocol::messages::{Message, is_sequence_after};
 use blindlist_protocol::{Directory, DirectoryGroup, NodeId, Operator, Role, SlotKind, Trust};
@@ -18,6 +18,8 @@ const MAX_GROUP_ATTEMPTS: usize = 64;
 const CONFLICT_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a refused client stays with a group to fetch its newer directory, which may list a group with room.
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(5);
+/// The second member of a group is rekeyed this much more often than the first.
+const REKEY_STAGGER: Duration = Duration::from_secs(130);
 
 /// The session with one frontend.
 struct Member {
@@ -299,7 +301,10 @@ impl OperatorLink {
         let node =
             NodeId::new(self.operator, Role::Frontend, group.index as usize * group.frontends.len() + member_index);
         let (address, prologue) = (group.frontends[member_index], self.trust.get_prologue());
-        let link = ClientLink::new(address, node.into(), self.shape, self.route, prologue, self.trust.clone());
+        let mut link = ClientLink::new(address, node.into(), self.shape, self.route, prologue, self.trust.clone());
+        // The reply to a rekey displaces a fragment, so two rekeys in one tick would leave no spare one.
+        let interval = RekeyPolicy::CLIENT.interval - REKEY_STAGGER * member_index as u32;
+        link.set_rekey_policy(RekeyPolicy { interval, ..RekeyPolicy::CLIENT });
         Member {
             link,
             status: None,

@@ -10,6 +10,7 @@ cd "$copy"
 export CARGO_TARGET_DIR=$copy/target RUST_BACKTRACE=0
 selected_names=" $* "
 failure_count=0
+test_target=(-p blindlist-sim --test simulation)
 
 # Arguments: NAME FILE ORIGINAL REPLACEMENT TEST EXPECTED_OUTPUT
 check_planted_bug() {
@@ -21,7 +22,7 @@ check_planted_bug() {
         exit 2
     fi
     printf '%s\n' "${source/"$original"/"$replacement"}" >"$file"
-    if output=$(cargo test -q -p blindlist-sim --test simulation -- "$test_name" 2>&1); then
+    if output=$(cargo test -q "${test_target[@]}" -- "$test_name" 2>&1); then
         echo "$name: NOT CAUGHT by $test_name"
         failure_count=$((failure_count + 1))
     elif [[ $output == *"test result: FAILED"* && $output == *"$expected"* ]]; then
@@ -84,5 +85,75 @@ check_planted_bug receipt-starts-no-expiry blindlist-server/src/store/acceptor.r
 check_planted_bug vouching-from-disk blindlist-server/src/store/freshness.rs \
     'self.rule.allows_number(version.number)' 'true' \
     three_old_disks_and_an_operator 'promise: Freshness'
+
+check_planted_bug dummy-in-one-subtable blindlist-client/src/slots.rs \
+    'randomness.dummy_subtable & 1' 'randomness.dummy_subtable >> 3 & randomness.dummy_subtable & 1' \
+    located_keys_distinguish 'dummies prefer one sub-table'
+check_planted_bug key-shows-subtable blindlist-client/src/slots.rs \
+    'let row_count = format.geometry.row_count();' \
+    'let (row_count, mut seeds) = (format.geometry.row_count(), seeds.to_vec());
+     seeds[0][0][5] = seeds[0][0][5] & !1 | self.target.subtable;
+     let seeds = &seeds[..];' \
+    located_keys_distinguish 'follows label'
+check_planted_bug priority-follows-lookup blindlist-client/src/slots.rs \
+    'map(|randomness| randomness.priority)' 'map(|randomness| randomness.priority | u8::from(!lookups.is_empty()))' \
+    send_the_same_located_requests 'promise: Privacy'
+check_planted_bug stagger-follows-lookup blindlist-client/src/node.rs \
+    'send_time: send_time + stagger, keys' \
+    'send_time: send_time + stagger + Duration::from_nanos(lock(&self.shared.state).queue.count_queued_lookups().min(99) as u64), keys' \
+    send_the_same_located_requests 'promise: Privacy'
+check_planted_bug unverified-subtable blindlist-table/src/proof.rs \
+    '&root.ct_eq(&roots[1]), Choice::from(subtable))' '&Choice::from(1), Choice::from(subtable))' \
+    one_altered_bit 'panicked'
+check_planted_bug one-row-for-both-pairs blindlist-client/src/view/mod.rs \
+    '(_, Location::Absent | Location::Unknown, _) => &[0, 1],' \
+    '(_, Location::Absent, _) => &[0, 1], (_, Location::Unknown, _) => &[0],' \
+    lookups_find_records 'promise: ExactAnswers'
+check_planted_bug location-of-older-filter blindlist-client/src/view/mod.rs \
+    '&[subtable, 1 - subtable]' '&[subtable]' \
+    lookups_find_records 'promise: ExactAnswers'
+check_planted_bug queued-lookup-keeps-location blindlist-client/src/queue/mod.rs \
+    '            self.unplan_queued_lookups();' \
+    'for caller in self.callers.values_mut() {
+         for target in caller.queue.clone() {
+             let waiters = caller.waiters.remove(&(self.version.number, target)).unwrap_or_default();
+             caller.waiters.insert((version.number, target), waiters);
+         }
+     }' \
+    lookups_find_records 'promise: ExactAnswers'
+check_planted_bug repetition-adds-datagrams blindlist-server/src/frontend/mod.rs \
+    'self.workers.dispatch_keys(now.time, batch, |address| self.clients.is_answer_awaited(address));' \
+    'let repeated_count = self.workers.get_repeated_key_count();
+     self.workers.dispatch_keys(now.time, batch, |address| self.clients.is_answer_awaited(address));
+     if self.workers.get_repeated_key_count() > repeated_count {
+         self.links.links.send_tick(now, STORE_COUNT, output, |_| ());
+     }' \
+    repeated_keys_change_no_link 'promise: ConstantTraffic'
+
+test_target=(-p blindlist-server --test lookup_path)
+check_planted_bug adoption-by-lease-index blindlist-server/src/frontend/clients.rs \
+    'self.tagger.is_owner(holder.ticket_id, address)' 'true' \
+    share_never_reaches '0 passed; 2 failed'
+check_planted_bug adoption-of-fifth-sequence blindlist-server/src/frontend/session.rs \
+    'MAX_ADOPTION_DISTANCE: u32 = 4' 'MAX_ADOPTION_DISTANCE: u32 = 5' \
+    member_adopts_up_to_four 'assertion'
+check_planted_bug adoption-renews-lease blindlist-server/src/frontend/session.rs \
+    '// Answers to different keys must not mix' 'self.last_heard = self.last_heard + std::time::Duration::from_secs(5); //' \
+    renews_no_lease 'assertion'
+check_planted_bug different-keys-mix blindlist-server/src/frontend/tags.rs \
+    '&[header.as_bytes(), keys]' '&[header.as_bytes(), &keys[..0]]' \
+    different_keys_at_the_two_members 'panicked'
+check_planted_bug unlimited-lease blindlist-server/src/worker/evaluator.rs \
+    '**time - now <= self.burst_tolerance' '**time - now <= self.burst_tolerance * 1000' \
+    different_keys_at_the_two_members 'answered_count'
+check_planted_bug no-stagger blindlist-client/src/node.rs \
+    'if intent == Intent::Join { Duration::ZERO }' 'if true { Duration::ZERO }' \
+    burst_of_loss 'assertion'
+check_planted_bug independent-shedding blindlist-server/src/worker/rotation.rs \
+    'Reverse(query.priority)' 'Reverse(query.destination.address.key_tag[0] | query.priority & 0)' \
+    clients_verify_nine_tenths 'with capacity'
+check_planted_bug link-sheds-by-age blindlist-server/src/frontend/workers/pool.rs \
+    'MAX_BACKLOG_TICKS: usize = 2' 'MAX_BACKLOG_TICKS: usize = 2000' \
+    overloaded_links 'Outcomes'
 
 exit $((failure_count > 0))

@@ -18,6 +18,7 @@ use blindlist_url::hash_expression;
 
 use crate::store::{History, ScriptedStore};
 
+pub const SLOT_KINDS: [SlotKind; 2] = [SlotKind::Paired, SlotKind::Located];
 pub const SECOND: Duration = Duration::from_secs(1);
 /// Each version lists this many more hosts.
 pub const HOSTS_PER_VERSION: u64 = 20;
@@ -67,6 +68,18 @@ pub fn remove_optional_prefilter(spec: &mut DeploymentSpec) {
     if spec.generation.suite == Generation::PAIRED_SUITE {
         spec.generation.prefilter_bits = None;
     }
+}
+
+/// Returns profile `fleet` with a short deadline, two groups and slots of `kind`. Located slots go to a pool.
+pub fn create_fleet_spec(kind: SlotKind, tick_ms: u32, client_count: u32) -> DeploymentSpec {
+    let mut spec = create_paired_fleet_spec(tick_ms, client_count);
+    if kind == SlotKind::Located {
+        // After the stagger, a request has as many batches to choose from as with the profile's own deadline.
+        spec.generation =
+            Generation { deadline_ms: 1200, ..create_spec(Profile::Fleet, tick_ms, client_count, 1).generation };
+        (spec.settings.pool_workers, spec.settings.data_shards, spec.settings.parity_shards) = (3, 1, 1);
+    }
+    spec
 }
 
 pub fn create_record(host: u64) -> Record {

@@ -1,8 +1,11 @@
 //! Profile `fleet` under packet loss and failing frontends: located slots, coded fragments and adopted shares.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use blindlist_protocol::{Operator, Profile, Role};
+use blindlist_runtime::Time;
 use blindlist_runtime::simulation::{Crash, HostId, NetworkConditions};
 
 use crate::cluster::{Cluster, SECOND, create_spec};
@@ -71,6 +74,63 @@ fn member_answers_the_slots_that_reached_only_its_partner_and_renews_no_lease_fo
         assert!(cluster.get_frontend_report(Operator::A, member_index).counters.adopted >= 40);
         cluster.world.run_for(3 * TICK);
         assert_eq!(cluster.get_frontend_report(Operator::A, member_index).lease_count, 0);
+    }
+}
+
+#[test]
+fn rolling_restart_of_both_members_in_turn_costs_no_slot() {
+    let mut cluster = start_cluster(20, 6);
+    for member_index in [0, 1, 0, 1] {
+        let hosts = Operator::BOTH.map(|operator| cluster.get_host(operator, Role::Frontend, member_index));
+        hosts.iter().for_each(|&host| cluster.world.restart_host(host, Crash::Kill));
+        // The next member stops as soon as this one has readmitted every lease.
+        let end = cluster.world.get_time() + 4 * TICK;
+        while Operator::BOTH.iter().any(|&side| cluster.get_frontend_report(side, member_index).lease_count < 20) {
+            assert!(cluster.world.get_time() < end, "member {member_index} has not readmitted its clients");
+            cluster.world.run_for(SECOND / 10);
+        }
+        // Slots that it has not received may still be in flight at its partner.
+        cluster.world.run_for(3 * SECOND);
+    }
+    assert_no_slot_fails(&mut cluster, 3);
+}
+
+#[test]
+fn burst_of_loss_that_starts_with_the_first_request_leaves_the_second_ones() {
+    const BURST: Duration = Duration::from_millis(140);
+    let mut cluster = start_cluster(1, 7);
+    let (client, mut burst_start, drop_count) = (cluster.clients[0].0, Time(0), Rc::new(Cell::new(0)));
+    let shared_count = Rc::clone(&drop_count);
+    cluster.world.set_drop_filter(move |sent, _, _| {
+        if sent.host == client && sent.time - burst_start > TICK / 2 {
+            burst_start = sent.time;
+        }
+        let is_dropped = sent.host == client && sent.time - burst_start < BURST;
+        shared_count.set(shared_count.get() + u32::from(is_dropped));
+        is_dropped
+    });
+    assert_no_slot_fails(&mut cluster, 3);
+    assert_eq!(drop_count.get(), 2 * 3);
+}
+
+/// A rekey is the handshake of a live session. The partner's second datagrams are lost, so no fragment is spare.
+#[test]
+fn handshake_reply_displaces_one_fragment_only() {
+    for (lost_datagram_indices, expected_count) in [(1..2, 0), (0..2, 1)] {
+        let mut spec = create_spec(Profile::Fleet, 30_000, 1, 1);
+        (spec.settings.data_shards, spec.settings.parity_shards, spec.settings.control_interval_ms) = (1, 0, 2000);
+        (spec.settings.batch_interval_ms, spec.settings.worker_lane_bytes) = (400, 100_000);
+        let mut cluster = Cluster::start(&spec, 8);
+        cluster.world.run_for(30 * SECOND);
+        cluster.add_clients(1);
+        cluster.world.run_for(3500 * SECOND);
+        let (client, partner) = (cluster.clients[0].0, cluster.get_host(Operator::A, Role::Frontend, 1));
+        cluster.world.set_drop_filter(move |sent, receiver, index| {
+            (sent.host, receiver) == (partner, client) && lost_datagram_indices.contains(&index)
+        });
+        cluster.world.run_for(300 * SECOND);
+        assert_eq!(cluster.get_frontend_report(Operator::A, 0).client_links.handshakes_completed, 2);
+        assert_eq!(count_failed_slots(&cluster), expected_count);
     }
 }
 

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{ClientLink, MIN_DATAGRAM_SIZE, Schedule, Shape};
-use blindlist_protocol::{DeploymentSpec, MAX_LIVE_VERSIONS, NodeId, Operator, Profile, Role, Trust};
-use blindlist_runtime::simulation::Crash;
+use blindlist_protocol::{MAX_LIVE_VERSIONS, NodeId, Operator, Role, SlotKind, Trust};
+use blindlist_runtime::simulation::{Crash, HostId};
 use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
 
-use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec, create_spec};
+use crate::cluster::{Cluster, SECOND, SLOT_KINDS, create_fleet_spec, remove_optional_prefilter};
 
 /// Sends 1,500 new hellos a second and ignores the replies.
 struct HelloFlood {
@@ -47,29 +47,28 @@ fn start_hello_flood(cluster: &mut Cluster, frontend_index: usize) {
     cluster.world.start_host(host);
 }
 
-/// Returns a cluster with two groups of one frontend at each operator, whose clients all send slots.
-fn start_cluster(client_count: u32, leases_per_group: u32, tick: Duration) -> Cluster {
-    let mut spec = create_paired_fleet_spec(tick.as_millis() as u32, client_count);
-    (spec.settings.leases_per_group, spec.generation.prefilter_bits) = (leases_per_group, None);
-    start_clients(&spec, client_count, tick)
-}
-
-/// Returns a cluster with one group of two frontends at each operator, whose clients all send located slots.
-fn start_located_cluster(client_count: u32, tick: Duration) -> Cluster {
-    start_clients(&create_spec(Profile::Fleet, tick.as_millis() as u32, client_count, 1), client_count, tick)
-}
-
-fn start_clients(spec: &DeploymentSpec, client_count: u32, tick: Duration) -> Cluster {
-    let mut cluster = Cluster::start(spec, 1);
+/// Returns a cluster with two groups at each operator, whose clients all send slots.
+fn start_cluster(kind: SlotKind, client_count: u32, leases_per_group: u32, tick: Duration) -> Cluster {
+    let mut spec = create_fleet_spec(kind, tick.as_millis() as u32, client_count);
+    spec.settings.leases_per_group = leases_per_group;
+    remove_optional_prefilter(&mut spec);
+    let mut cluster = Cluster::start(&spec, 1);
     cluster.add_clients(client_count as usize);
     cluster.wait_until_ready(client_count as usize, 14 * SECOND);
     cluster.world.run_for(2 * tick);
     cluster
 }
 
-fn restart_frontends(cluster: &mut Cluster, frontend_indices: &[usize]) {
-    for &index in frontend_indices {
-        cluster.world.restart_host(cluster.get_host(Operator::A, Role::Frontend, index), Crash::Kill);
+/// Returns the members of operator A's groups with `group_indices`.
+fn list_members(cluster: &Cluster, group_indices: &[usize]) -> Vec<HostId> {
+    let member_count = usize::from(cluster.deployment.trust.generation.get_unverified().frontends_per_client);
+    let indices = group_indices.iter().flat_map(|index| index * member_count..(index + 1) * member_count);
+    indices.map(|index| cluster.get_host(Operator::A, Role::Frontend, index)).collect()
+}
+
+fn restart_groups(cluster: &mut Cluster, group_indices: &[usize]) {
+    for host in list_members(cluster, group_indices) {
+        cluster.world.restart_host(host, Crash::Kill);
     }
 }
 
@@ -87,45 +86,52 @@ fn count_unserved_clients(cluster: &mut Cluster, duration: Duration) -> usize {
 #[test]
 fn clients_return_after_a_restart_that_exceeds_the_lowest_handshake_rate() {
     const TICK: Duration = Duration::from_millis(2_100);
-    for mut cluster in [start_cluster(6_400, 3_520, TICK), start_located_cluster(3_200, TICK)] {
-        restart_frontends(&mut cluster, &[0, 1]);
+    for kind in SLOT_KINDS {
+        let mut cluster = start_cluster(kind, 6_400, 3_520, TICK);
+        restart_groups(&mut cluster, &[0, 1]);
         cluster.world.run_for(5 * TICK);
-        assert_eq!(count_unserved_clients(&mut cluster, TICK), 0);
+        assert_eq!(count_unserved_clients(&mut cluster, TICK), 0, "{kind:?}");
     }
 }
 
 #[test]
 fn clients_return_while_one_address_floods_every_frontend_with_hellos() {
     const TICK: Duration = Duration::from_secs(3);
-    for mut cluster in [start_cluster(40, 40, TICK), start_located_cluster(40, TICK)] {
-        (0..2).for_each(|frontend_index| start_hello_flood(&mut cluster, frontend_index));
-        restart_frontends(&mut cluster, &[0, 1]);
+    for kind in SLOT_KINDS {
+        let mut cluster = start_cluster(kind, 40, 40, TICK);
+        (0..list_members(&cluster, &[0, 1]).len())
+            .for_each(|frontend_index| start_hello_flood(&mut cluster, frontend_index));
+        restart_groups(&mut cluster, &[0, 1]);
         cluster.world.run_for(5 * TICK);
-        assert_eq!(count_unserved_clients(&mut cluster, TICK), 0);
+        assert_eq!(count_unserved_clients(&mut cluster, TICK), 0, "{kind:?}");
     }
 }
 
 #[test]
 fn clients_that_move_to_a_nearly_full_group_get_no_batch_past_the_deadline() {
     const TICK: Duration = Duration::from_secs(5);
-    let mut cluster = start_cluster(1_500, 900, TICK);
-    restart_frontends(&mut cluster, &[0]);
-    cluster.world.run_for(6 * TICK);
-    // A client whose requests arrive at the very end of a full batch may lose a few slots before it moves.
-    let unserved_count = count_unserved_clients(&mut cluster, TICK);
-    assert!(unserved_count <= 1_500 / 200, "unserved_count={unserved_count}");
-    assert_eq!(count_unserved_clients(&mut cluster, 6 * TICK), 0);
+    for kind in SLOT_KINDS {
+        let mut cluster = start_cluster(kind, 1_500, 900, TICK);
+        restart_groups(&mut cluster, &[0]);
+        cluster.world.run_for(6 * TICK);
+        // A client whose requests arrive at the very end of a full batch may lose a few slots before it moves.
+        let unserved_count = count_unserved_clients(&mut cluster, TICK);
+        assert!(unserved_count <= 1_500 / 200, "{kind:?}: unserved_count={unserved_count}");
+        assert_eq!(count_unserved_clients(&mut cluster, 6 * TICK), 0, "{kind:?}");
+    }
 }
 
 #[test]
 fn clients_fetch_the_newest_manifest_while_one_operator_is_down() {
     const TICK: Duration = Duration::from_secs(5);
-    let mut cluster = start_cluster(8, 8, TICK);
-    let frontends = [0, 1].map(|index| cluster.get_host(Operator::A, Role::Frontend, index));
-    frontends.iter().for_each(|&host| cluster.world.crash_host(host, Crash::Kill));
-    (0..=MAX_LIVE_VERSIONS).for_each(|_| cluster.publish_version());
-    cluster.world.run_for(6 * TICK);
-    frontends.iter().for_each(|&host| cluster.world.start_host(host));
-    // One tick each for the handshake, for the status that lists the version, and for a slot that names it.
-    assert_eq!(count_unserved_clients(&mut cluster, 3 * TICK + SECOND), 0);
+    for kind in SLOT_KINDS {
+        let mut cluster = start_cluster(kind, 8, 8, TICK);
+        let frontends = list_members(&cluster, &[0, 1]);
+        frontends.iter().for_each(|&host| cluster.world.crash_host(host, Crash::Kill));
+        (0..=MAX_LIVE_VERSIONS).for_each(|_| cluster.publish_version());
+        cluster.world.run_for(6 * TICK);
+        frontends.iter().for_each(|&host| cluster.world.start_host(host));
+        // One tick each for the handshake, for the status that lists the version, and for a slot that names it.
+        assert_eq!(count_unserved_clients(&mut cluster, 3 * TICK + SECOND), 0, "{kind:?}");
+    }
 }

@@ -4,7 +4,7 @@ use blindlist_protocol::{Operator, Profile, Role};
 use blindlist_runtime::simulation::Crash;
 use blindlist_table::Change;
 
-use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec, create_record, create_spec};
+use crate::cluster::{Cluster, SECOND, SLOT_KINDS, create_fleet_spec, create_record, create_spec};
 use crate::store::History;
 
 /// Gives the client the prefilter of an empty list that has the number 1 too.
@@ -18,26 +18,28 @@ fn install_rival_snapshot(cluster: &Cluster) {
 
 #[test]
 fn prefilter_of_a_rival_manifest_gives_no_answer_whenever_it_arrives() {
-    for is_rival_first in [true, false] {
-        let mut cluster = Cluster::start(&create_paired_fleet_spec(1000, 1), 14);
-        cluster.add_clients(1);
-        if !is_rival_first {
-            cluster.wait_until_ready(1, 10 * SECOND);
-        }
-        install_rival_snapshot(&cluster);
-        // Host 5 is listed in the version that both operators vouch for. `collect_results` compares every answer.
-        for _ in 0..30 {
+    for kind in SLOT_KINDS {
+        for is_rival_first in [true, false] {
+            let mut cluster = Cluster::start(&create_fleet_spec(kind, 1000, 1), 14);
+            cluster.add_clients(1);
+            if !is_rival_first {
+                cluster.wait_until_ready(1, 10 * SECOND);
+            }
+            install_rival_snapshot(&cluster);
+            // Host 5 is listed in the version that both operators vouch for. `collect_results` compares every answer.
+            for _ in 0..30 {
+                cluster.submit_check(0, 5);
+                cluster.collect_results(SECOND / 10);
+            }
+            cluster.collect_results(3 * SECOND);
             cluster.submit_check(0, 5);
-            cluster.collect_results(SECOND / 10);
+            assert_eq!(cluster.collect_results(3 * SECOND).answer_count, 1, "is_rival_first={is_rival_first}");
+            let status = cluster.get_client_status(0);
+            assert!(status.needs_filter_file && status.slots.invalid == 0, "{status:?}");
+            cluster.install_snapshot(0);
+            cluster.world.run_for(2 * SECOND);
+            assert_eq!(cluster.get_client_status(0).filter_version, Some(1));
         }
-        cluster.collect_results(3 * SECOND);
-        cluster.submit_check(0, 5);
-        assert_eq!(cluster.collect_results(3 * SECOND).answer_count, 1, "is_rival_first={is_rival_first}");
-        let status = cluster.get_client_status(0);
-        assert!(status.needs_filter_file && status.slots.invalid == 0, "{status:?}");
-        cluster.install_snapshot(0);
-        cluster.world.run_for(2 * SECOND);
-        assert_eq!(cluster.get_client_status(0).filter_version, Some(1));
     }
 }
 

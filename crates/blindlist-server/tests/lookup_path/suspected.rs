@@ -6,7 +6,7 @@ use blindlist_client::{CallerId, Refusal};
 use blindlist_protocol::{Operator, Profile, Role};
 use blindlist_runtime::simulation::Crash;
 
-use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec, create_spec};
+use crate::cluster::{Cluster, SECOND, SLOT_KINDS, create_fleet_spec, create_spec};
 use crate::start_fleet;
 
 const LISTED_HOST: u64 = 5;
@@ -76,26 +76,28 @@ fn client_that_never_connects_suspects_from_its_snapshot() {
 
 #[test]
 fn retired_prefilter_suspects_but_proves_nothing() {
-    let mut cluster = Cluster::start(&create_paired_fleet_spec(1000, 1), 32);
-    cluster.add_clients(1);
-    cluster.install_snapshot(0);
-    cluster.wait_until_ready(1, 10 * SECOND);
-    cluster.world.suspend_host(cluster.clients[0].0);
-    for _ in 0..8 {
-        cluster.publish_version();
-        cluster.world.run_for(100 * SECOND);
+    for kind in SLOT_KINDS {
+        let mut cluster = Cluster::start(&create_fleet_spec(kind, 1000, 1), 32);
+        cluster.add_clients(1);
+        cluster.install_snapshot(0);
+        cluster.wait_until_ready(1, 10 * SECOND);
+        cluster.world.suspend_host(cluster.clients[0].0);
+        for _ in 0..8 {
+            cluster.publish_version();
+            cluster.world.run_for(100 * SECOND);
+        }
+        cluster.world.resume_host(cluster.clients[0].0);
+        cluster.wait_until_ready(1, 10 * SECOND);
+        let status = cluster.get_client_status(0);
+        assert_eq!((status.version, status.filter_version), (Some(9), Some(1)));
+        cluster.submit_check(0, LISTED_HOST);
+        // Listed since version 2.
+        cluster.submit_check(0, 25);
+        let immediate = cluster.collect_results(Duration::ZERO);
+        assert_eq!((immediate.suspected_count, immediate.answer_count), (1, 0));
+        let results = cluster.collect_results(5 * SECOND);
+        assert_eq!((results.answer_count, results.newest_version), (2, 9));
     }
-    cluster.world.resume_host(cluster.clients[0].0);
-    cluster.wait_until_ready(1, 10 * SECOND);
-    let status = cluster.get_client_status(0);
-    assert_eq!((status.version, status.filter_version), (Some(9), Some(1)));
-    cluster.submit_check(0, LISTED_HOST);
-    // Listed since version 2.
-    cluster.submit_check(0, 25);
-    let immediate = cluster.collect_results(Duration::ZERO);
-    assert_eq!((immediate.suspected_count, immediate.answer_count), (1, 0));
-    let results = cluster.collect_results(5 * SECOND);
-    assert_eq!((results.answer_count, results.newest_version), (2, 9));
 }
 
 #[test]

@@ -22,6 +22,10 @@ pub(super) type Frame = (u8, Vec<u8>);
 pub enum Attack {
     /// Flips one bit in every record of every share.
     AlterShares,
+    /// Flips one bit in every fragment, which may be in a row or in a path.
+    AlterOneBit,
+    /// Gives half of the fragments a random index, so that they are inconsistent with the others.
+    MislabelFragments,
     /// Answers from the version before the named one.
     AnswerFromOldVersion,
     /// Keeps listing the versions of the attack's start, with the largest validity.
@@ -38,8 +42,10 @@ pub enum Attack {
 
 impl Attack {
     /// Every attack.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 9] = [
         Self::AlterShares,
+        Self::AlterOneBit,
+        Self::MislabelFragments,
         Self::AnswerFromOldVersion,
         Self::InflateValidity,
         Self::ForgeManifest,
@@ -130,6 +136,16 @@ impl Attacker {
             (Attack::AlterShares, FragmentHeader::KIND) => {
                 let start = HEADER_SIZE + self.random.next_below(RECORD_SIZE as u64) as usize;
                 body.iter_mut().skip(start).step_by(RECORD_SIZE).for_each(|byte| *byte ^= 1);
+            }
+            (Attack::AlterOneBit, FragmentHeader::KIND) if body.len() > HEADER_SIZE => {
+                let bit = self.random.next_below(8 * (body.len() - HEADER_SIZE) as u64) as usize;
+                body[HEADER_SIZE + bit / 8] ^= 1 << (bit % 8);
+            }
+            (Attack::MislabelFragments, FragmentHeader::KIND) => {
+                let index = self.random.next_below(8) as u8;
+                if let (Ok((header, _)), 0..4) = (FragmentHeader::mut_from_prefix(body), index) {
+                    header.fragment_index = index;
+                }
             }
             (Attack::InflateValidity | Attack::ForgeManifest, ResponseStatus::KIND) => {
                 let Ok(mut status) = ResponseStatus::decode_frame(body) else { return };

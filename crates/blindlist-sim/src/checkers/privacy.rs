@@ -121,7 +121,7 @@ impl PrivacyChecker {
         self.check_seeds()?;
         let mut agreements: [Agreement; 2] = Default::default();
         let mut versions = BTreeMap::new();
-        let mut slot_counts = [0; 2];
+        let (mut slot_counts, mut dummy_subtables) = ([0; 2], Agreement::default());
         for ((_, header), [first, second]) in &self.slots {
             let number = SlotHeader::ref_from_bytes(header).map_or(0, |header| header.version.get());
             let ([first], [second], Some(version)) = (&first[..], &second[..], find_version(number)) else { continue };
@@ -132,9 +132,16 @@ impl PrivacyChecker {
                     workload_hashes.iter().flat_map(get_rows).collect::<BTreeSet<_>>(),
                 )
             });
-            if let Some(is_real) = self.add_slot(&mut agreements, prg, [first, second], real_rows) {
-                slot_counts[usize::from(!is_real)] += 1;
+            let Some(rows) = self.add_slot(&mut agreements, prg, [first, second], real_rows) else { continue };
+            let is_real = real_rows.contains(&rows);
+            slot_counts[usize::from(!is_real)] += 1;
+            if self.format.kind == SlotKind::Located && !is_real {
+                // All eight bits of the sample are the sub-table.
+                dummy_subtables.add_sample(&[u8::MAX * u8::from(rows[0] >= self.domain_size / 2)], &[true]);
             }
+        }
+        if let Some((.., deviation)) = dummy_subtables.find_correlation() {
+            return Err(format!("dummies prefer one sub-table by {deviation:.1} standard deviations"));
         }
         for (operator, agreement) in Operator::BOTH.iter().zip(&agreements) {
             if let Some((label, bit, deviation)) = agreement.find_correlation() {
@@ -171,14 +178,14 @@ impl PrivacyChecker {
         Ok(())
     }
 
-    /// Returns whether the slot is real, or `None` if the keys are from different runs of a client.
+    /// Returns the point of each of the slot's keys, or `None` if the keys are from different runs of a client.
     fn add_slot(
         &self,
         agreements: &mut [Agreement; 2],
         prg: &Prg,
         slot_keys: [&[u8]; 2],
         real_rows: &BTreeSet<Vec<u32>>,
-    ) -> Option<bool> {
+    ) -> Option<Vec<u32>> {
         let row_count = self.domain_size;
         let mut rows = vec![0; self.iter_keys(slot_keys[0]).count()];
         let mut views = Vec::new();
@@ -197,11 +204,11 @@ impl PrivacyChecker {
             views.push([create_view(first, &evaluations[0]), create_view(second, &evaluations[1])]);
         }
         let is_real = real_rows.contains(&rows);
-        for (row, views) in rows.into_iter().zip(views) {
+        for (row, views) in rows.iter().zip(views) {
             let mut labels = vec![true, is_real];
             labels.extend((0..row_count.next_power_of_two().ilog2()).map(|bit| row >> bit & 1 == 1));
             agreements.iter_mut().zip(views).for_each(|(agreement, view)| agreement.add_sample(&view, &labels));
         }
-        Some(is_real)
+        Some(rows)
     }
 }

@@ -25,7 +25,9 @@ impl Simulation {
         self.check_leases()?;
         self.check_results()?;
         if self.step_count.is_multiple_of(FILTER_POLL_STEP_COUNT) {
-            install_filter_files(&self.cluster);
+            if self.cluster.parameters().has_filter_files {
+                install_filter_files(&self.cluster);
+            }
             if tracing::enabled!(tracing::Level::TRACE) {
                 tracing::trace_span!("status", at = %self.format_time()).in_scope(|| self.cluster.log_statuses());
             }

@@ -3,14 +3,17 @@
 mod availability;
 mod backups;
 mod freshness;
+mod located;
 mod malicious;
 mod planted;
+mod pool;
 mod privacy;
 mod seeds;
 mod versions;
 
 use std::time::Duration;
 
+use blindlist_client::SlotCounters;
 use blindlist_runtime::simulation::{Crash, HostId};
 use blindlist_sim::{DiskFault, Fault, HostFault, Parameters, Simulation, Violation};
 
@@ -31,6 +34,19 @@ fn start_with_updates(seed: u64, parameters: Parameters) -> Result<Simulation, V
     let mut simulation = Simulation::start(seed, parameters)?;
     simulation.set_update_interval(Some(4 * SECOND));
     Ok(simulation)
+}
+
+/// Returns the slots of profile `fleet` on a pool of four workers with one spare.
+fn create_pool_parameters() -> Parameters {
+    let mut parameters = Parameters::default();
+    parameters.use_located_slots();
+    parameters.use_pool(4, 1);
+    parameters
+}
+
+fn sum_slot_counters(simulation: &Simulation, select: fn(SlotCounters) -> u64) -> u64 {
+    let cluster = simulation.cluster();
+    cluster.list_clients().into_iter().map(|client| select(cluster.get_client_status(client).unwrap().slots)).sum()
 }
 
 /// Runs for `duration` and returns the answers and refusals in that time.

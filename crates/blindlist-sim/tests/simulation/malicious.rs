@@ -3,15 +3,14 @@
 use blindlist_protocol::{Operator, Role};
 use blindlist_sim::{Attack, Fault, HostFault, Parameters, Simulation};
 
-use crate::{BEYOND_FRESHNESS, SECOND, TestResult, count_results, start_with_updates};
+use crate::{BEYOND_FRESHNESS, SECOND, TestResult, count_results, start_with_updates, sum_slot_counters};
 
 fn create_parameters() -> Parameters {
     Parameters { is_intercepted: true, load: 0.5, ..Parameters::default() }
 }
 
 fn count_invalid_slots(simulation: &Simulation) -> u64 {
-    let cluster = simulation.cluster();
-    cluster.list_clients().into_iter().map(|client| cluster.get_client_status(client).unwrap().slots.invalid).sum()
+    sum_slot_counters(simulation, |slots| slots.invalid)
 }
 
 #[test]
