@@ -1,6 +1,6 @@
 //! Measures the slots on time of profile `fleet` under packet loss and failing frontends.
 //!
-//! `experiments/slot_ablation.sh` runs it for every form of the slot. The results are in journal/located-slots.md.
+//! `experiments/slot_forms.sh` runs it for every form of the slot. The results are in journal/located-slots.md.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -92,7 +92,7 @@ fn set_client_conditions(cluster: &mut Cluster, conditions: &NetworkConditions) 
 #[test]
 #[ignore = "a measurement whose parameters are environment variables"]
 fn measure_slots_on_time() {
-    let (client_count, tick_count) = (read_parameter("CLIENT_COUNT", 2400), read_parameter("TICK_COUNT", 30));
+    let (client_count, tick_count) = (read_parameter("CLIENT_COUNT", 2240), read_parameter("TICK_COUNT", 30));
     let (seed, spec) = (read_parameter("SEED", 1), create_spec(client_count as u32));
     let hourly_bytes = compute_hourly_bytes(&spec.generation);
     let mut cluster = Cluster::start(&spec, seed);
