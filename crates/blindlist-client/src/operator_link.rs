@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_link::{ClientLink, FrameWriter, Frames, RekeyPolicy, Shape};
+use blindlist_link::{ClientLink, FrameWriter, Frames, Shape};
 use blindlist_protocol::messages::client::{Admission, Intent, RequestHeader, ResponseStatus, Ticket};
 use blindlist_protocol::messages::{Message, is_sequence_after};
 use blindlist_protocol::{Directory, DirectoryGroup, NodeId, Operator, Role, SlotKind, Trust};
@@ -18,8 +18,8 @@ const MAX_GROUP_ATTEMPTS: usize = 64;
 const CONFLICT_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a refused client stays with a group to fetch its newer directory, which may list a group with room.
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(5);
-/// The second member of a group is rekeyed this much more often than the first.
-const REKEY_STAGGER: Duration = Duration::from_secs(130);
+/// A deferred rekey starts this many ticks before its session expires, which allows for lost datagrams.
+const REKEY_MARGIN_TICKS: u32 = 4;
 
 /// The session with one frontend.
 struct Member {
@@ -34,6 +34,8 @@ struct Member {
     is_probing: bool,
     /// Whether the session was given up after a timeout, and the frontend has not sent a status since.
     is_silent: bool,
+    /// Whether the frontend's most recent fragment frame was a refusal.
+    is_refusing: bool,
 }
 
 impl Member {
@@ -52,6 +54,11 @@ impl Member {
 
     fn is_serving(&self) -> bool {
         self.status.as_ref().is_some_and(|status| matches!(status.admission, Admission::Admitted(_)))
+    }
+
+    /// Returns whether the next response is expected to hold a whole share.
+    fn is_share_expected(&self) -> bool {
+        self.is_serving() && !self.is_refusing && !self.link.is_handshake_pending()
     }
 
     fn is_full(&self) -> bool {
@@ -191,6 +198,11 @@ impl OperatorLink {
         member.status = Some(status);
     }
 
+    /// Records whether a member's fragment frame was a refusal.
+    pub fn set_refusing(&mut self, member_index: usize, is_refusing: bool) {
+        self.members[member_index].is_refusing = is_refusing;
+    }
+
     /// Keeps a `pause` of the client itself from counting as silence of its members.
     pub fn extend_timeouts(&mut self, pause: Duration) {
         for member in &mut self.members {
@@ -243,7 +255,12 @@ impl OperatorLink {
         output: &mut dyn Transmit,
         write_body: impl FnOnce(&mut FrameWriter<'_>),
     ) {
+        // With located slots the reply to a rekey displaces a fragment, so the slot needs the partner's.
+        let generation = self.trust.generation();
+        let must_defer =
+            generation.get_slot_kind() == SlotKind::Located && !self.members[member_index ^ 1].is_share_expected();
         let member = &mut self.members[member_index];
+        member.link.defer_rekey(must_defer.then(|| REKEY_MARGIN_TICKS * generation.request_interval()));
         member.unanswered_since.get_or_insert(now.time);
         member.link.send_tick(now, random, 0, output, |writer| {
             self.header.write_frame(writer);
@@ -301,10 +318,7 @@ impl OperatorLink {
         let node =
             NodeId::new(self.operator, Role::Frontend, group.index as usize * group.frontends.len() + member_index);
         let (address, prologue) = (group.frontends[member_index], self.trust.get_prologue());
-        let mut link = ClientLink::new(address, node.into(), self.shape, self.route, prologue, self.trust.clone());
-        // The reply to a rekey displaces a fragment, so two rekeys in one tick would leave no spare one.
-        let interval = RekeyPolicy::CLIENT.interval - REKEY_STAGGER * member_index as u32;
-        link.set_rekey_policy(RekeyPolicy { interval, ..RekeyPolicy::CLIENT });
+        let link = ClientLink::new(address, node.into(), self.shape, self.route, prologue, self.trust.clone());
         Member {
             link,
             status: None,
@@ -312,6 +326,7 @@ impl OperatorLink {
             first_cookie_time: None,
             is_probing: false,
             is_silent: false,
+            is_refusing: false,
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::{FrameWriter, Shape};
 /// Bytes after which keys are discarded: 2^35 AES blocks keep the distinguishing advantage below 2^-58.
 const MAX_VOLUME: u64 = 1 << 39;
 /// How long a session outlives its rekey interval. It bounds the use of an expired credential.
-const REKEY_GRACE_PERIOD: Duration = Duration::from_secs(600);
+pub(crate) const REKEY_GRACE_PERIOD: Duration = Duration::from_secs(600);
 
 /// A channel with a replay window of 448 datagrams.
 pub(crate) type ClientChannel = Channel<8>;

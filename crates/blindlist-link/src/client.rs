@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use blindlist_runtime::{Now, Random, SocketIndex, Transmit};
 
-use crate::channel::{ClientChannel, write_unsealed};
+use crate::channel::{ClientChannel, REKEY_GRACE_PERIOD, write_unsealed};
 use crate::counters::DropCause;
 use crate::datagram::{COOKIE_SIZE, ECHO_SIZE, Header, Trailer, TrailerKind, is_same_address};
 use crate::handshake::{Ephemeral, ExpectedPeer, Handshake, Prologue, hash_prologue, is_reply_to};
@@ -34,6 +34,8 @@ pub struct ClientLink {
     prologue: Prologue,
     authorizer: Arc<dyn Authorizer>,
     rekey_policy: RekeyPolicy,
+    /// How long after `rekey_policy.interval` a rekey starts.
+    rekey_delay: Duration,
     channel: Option<ClientChannel>,
     previous_channel: Option<Box<ClientChannel>>,
     hello: Option<Box<Hello>>,
@@ -64,6 +66,7 @@ impl ClientLink {
             prologue: hash_prologue(&[prologue.as_ref()]),
             authorizer,
             rekey_policy: RekeyPolicy::CLIENT,
+            rekey_delay: Duration::ZERO,
             channel: None,
             previous_channel: None,
             hello: None,
@@ -76,6 +79,16 @@ impl ClientLink {
     /// Replaces [`RekeyPolicy::CLIENT`].
     pub fn set_rekey_policy(&mut self, policy: RekeyPolicy) {
         self.rekey_policy = policy;
+    }
+
+    /// Defers a rekey until `expiry_margin` before the session expires. With `None` it starts when it is due.
+    pub fn defer_rekey(&mut self, expiry_margin: Option<Duration>) {
+        self.rekey_delay = expiry_margin.map_or(Duration::ZERO, |margin| REKEY_GRACE_PERIOD.saturating_sub(margin));
+    }
+
+    /// Returns whether a hello awaits its response.
+    pub fn is_handshake_pending(&self) -> bool {
+        self.hello.is_some()
     }
 
     /// Returns whether the link has a session, so that the next tick carries frames.
@@ -136,8 +149,10 @@ impl ClientLink {
                 self.previous_channel = None;
             }
         }
-        let needs_handshake = self.is_probing
-            || self.channel.as_ref().is_none_or(|channel| channel.needs_rekey(now.time, &self.rekey_policy));
+        let policy =
+            RekeyPolicy { interval: self.rekey_policy.interval.saturating_add(self.rekey_delay), ..self.rekey_policy };
+        let needs_handshake =
+            self.is_probing || self.channel.as_ref().is_none_or(|channel| channel.needs_rekey(now.time, &policy));
         if needs_handshake && self.hello.is_none() {
             self.hello = Some(self.create_hello(random));
         }

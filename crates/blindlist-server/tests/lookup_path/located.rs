@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use blindlist_link::RekeyPolicy;
 use blindlist_protocol::{Operator, Profile, Role};
 use blindlist_runtime::Time;
 use blindlist_runtime::simulation::{Crash, HostId, NetworkConditions};
@@ -168,5 +169,55 @@ fn records_arrive_over_a_round_trip_of_900_ms_in_every_profile() {
         cluster.submit_check(0, 5);
         let results = cluster.collect_results(Duration::from_millis(tick_ms.into()) + 5 * SECOND);
         assert_eq!(results.answer_count, 1, "{profile:?}: {results:?}");
+    }
+}
+
+/// Returns a cluster with a 30 s tick whose clients' first rekeys are due in two minutes.
+fn start_cluster_before_rekeys(client_count: u32, seed: u64) -> Cluster {
+    let mut spec = create_spec(Profile::Fleet, 30_000, client_count, 1);
+    let settings = &mut spec.settings;
+    (settings.data_shards, settings.parity_shards) = (1, 0);
+    (settings.control_interval_ms, settings.worker_lane_bytes, settings.frontend_lane_bytes) = (500, 60_000, 2000);
+    let mut cluster = Cluster::start(&spec, seed);
+    cluster.world.run_for(10 * SECOND);
+    cluster.add_clients(client_count as usize);
+    (0..client_count as usize).for_each(|index| cluster.install_snapshot(index));
+    cluster.world.run_for(RekeyPolicy::CLIENT.interval - 120 * SECOND);
+    cluster
+}
+
+/// Returns the number of handshakes that a frontend of operator A has completed with clients.
+fn count_client_handshakes(cluster: &mut Cluster, member_index: usize) -> u64 {
+    cluster.get_frontend_report(Operator::A, member_index).client_links.handshakes_completed
+}
+
+#[test]
+fn members_of_a_group_rekey_in_different_ticks() {
+    let mut cluster = start_cluster_before_rekeys(1, 6);
+    let mut handshake_counts = Vec::new();
+    for _ in 0..10 {
+        handshake_counts.push([0, 1].map(|member_index| count_client_handshakes(&mut cluster, member_index)));
+        cluster.world.run_for(30 * SECOND);
+    }
+    handshake_counts.dedup();
+    assert_eq!(handshake_counts, [[1, 1], [2, 1], [2, 2]]);
+}
+
+#[test]
+fn rekey_waits_for_a_partner_that_is_down_or_cut_off_but_not_until_the_session_expires() {
+    for is_killed in [true, false] {
+        let mut cluster = start_cluster_before_rekeys(20, 7);
+        let partner = cluster.get_host(Operator::A, Role::Frontend, 1);
+        if is_killed {
+            cluster.world.crash_host(partner, Crash::Kill);
+        } else {
+            let workers = [0, 1].map(|index| cluster.get_host(Operator::A, Role::Worker, index));
+            cluster.world.partition_both_ways(&[partner], &workers);
+        }
+        cluster.world.run_for(9 * 60 * SECOND);
+        assert_eq!((count_failed_slots(&cluster), count_client_handshakes(&mut cluster, 0)), (0, 20));
+        // The reply to the overdue rekey displaces a fragment, which costs each client one slot.
+        cluster.world.run_for(5 * 60 * SECOND);
+        assert_eq!((count_failed_slots(&cluster), count_client_handshakes(&mut cluster, 0)), (20, 40));
     }
 }

@@ -125,7 +125,8 @@ fn measure_slots_on_time() {
         cluster.world.crash_host(frontend, Crash::Kill);
     }
     if read_parameter("IS_FRONTEND_CUT_OFF", 0) == 1 {
-        let workers = (0..spec.settings.get_worker_count()).map(|index| cluster.get_host(Operator::A, Role::Worker, index));
+        let workers =
+            (0..spec.settings.get_worker_count()).map(|index| cluster.get_host(Operator::A, Role::Worker, index));
         cluster.world.partition_both_ways(&[frontend], &Vec::from_iter(workers));
     }
 
