@@ -129,7 +129,8 @@ fn handshake_reply_displaces_one_fragment_only() {
         cluster.world.set_drop_filter(move |sent, receiver, index| {
             (sent.host, receiver) == (partner, client) && lost_datagram_indices.contains(&index)
         });
-        cluster.world.run_for(300 * SECOND);
+        // The rekey is deferred for 8 minutes if the partner is silent.
+        cluster.world.run_for(780 * SECOND);
         assert_eq!(cluster.get_frontend_report(Operator::A, 0).client_links.handshakes_completed, 2);
         assert_eq!(count_failed_slots(&cluster), expected_count);
     }
