@@ -71,6 +71,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 
 - [Independent check on separate machines](final-check.md), and [its results](final-check-results.md)
 - [Checks that claimed more than they checked](check-exemptions.md)
+- [Second reading of changed tests and limits](test-changes.md)
 - [Load generator: sessions, time stamps and expected answers](load-generator.md)
 - [Independent check of the promises, on one machine](load-independent-check.md)
 - [Independent review of the code](review-findings.md)

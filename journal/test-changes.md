@@ -1,0 +1,38 @@
+# Second reading of changed tests and limits
+
+A fault test may be replaced only by one as strict. A reader who wrote none of the changes compared every changed or deleted test, checker and
+CI script with `da2446a`, and then repeated the known faults with the real binary.
+
+## Verdicts
+
+| Change | Verdict |
+|---|---|
+| The default check timeout rose after `one_percent_loss_…` failed | Accepted. The test is unchanged, and a timeout without room to repeat one slot was the product's fault. It passes on seeds 1 to 20 |
+| Seven freshness tests and two simulator scenarios expect a refusal | Accepted. The [vouching rule](versions-freshness.md) requires it; each keeps its zero validity for the superseded version, and the refusals end in a checked recovery |
+| `failed_snapshot_reload_keeps…` | Accepted. A prefilter of any age must match, and the test now checks that it does |
+| `clients_fill_every_lease…` | Accepted. Only the refused client's lost slots are subtracted; the admitted clients still may fail none |
+| The lane carries 900 additions, not 1,000 | The limit follows from the smaller lane, but 300 and 1,000 were no longer tested. **Restored** |
+| Three tests of full groups moved to the previous layout of `fleet`, and the outage tests had only that | **Weaker.** Five now run on located slots too, and pass. A client with located slots leaves a group after two timeouts, so its partition is longer |
+| `canonicalisation_is_idempotent`, and the fuzz bound of 50 expressions | **Weaker** for every input, though only an escape adds expressions. Equality and the bound of 30 are restored for the others, and for canonical forms |
+| Five feed tests have more valid lines | Accepted. A mostly unreadable file is now refused, and the skipped lines are asserted as before |
+| A JSON object with an unknown array left `failed_downloads_are_refused` | **Restored**, with its new reason |
+| The durability checker counts a copy that a fault destroyed | Stricter. Any damaged store counted before; now the file must have been durable and intact |
+| The privacy checker names slots by IP address | Accepted. Each simulated client has its own, and a changed port used to hide a slot from the check |
+| The traffic and freshness checkers | Stricter: see [their entry](check-exemptions.md). The minimum counts stayed when the seeds grew from 200 to 240 |
+| Limits in the workload tests, `traffic-audit` and `fault-scenarios` | Accepted. These commands passed with any share before. The scenarios that allow no refusal still allow none. `traffic-audit` had 1,504 missing ticks of 2,330 allowed; six of the eleven scenarios were run, and passed |
+| 1.35 MB an hour instead of 1.25; version 2 instead of 1; the pending table's count of 128 | Accepted, as the cost of two frontends, of the vouching rule, and of a table that the handshake rate bounds |
+| Two tests of the watched directory, one of rival manifests and one of Adblock patterns were deleted | Accepted. `cli/feeds.rs`, `rival_versions.rs` and `adblock.rs` cover each case |
+
+## What was left of the faults
+
+| Case | Decision |
+|---|---|
+| A URL over 2 MiB was never `suspected` | Its first 2 MiB now meet the prefilter. It is never `listed`, because the remainder can change its host or path |
+| `https://a.example/login,phishing` on stdin was not listed | It is a valid URL, and refusing every comma would refuse real ones. `check -` now also looks up the first column, and refuses the line only if that is listed |
+| A sentence and three links were imported | A short list below a title needs three sites, not three entries |
+| A feed of under five entries could lose one without counting as shrunk | The exception is removed |
+| `cluster up --list` and `init seed --list` listed popular sites | They leave them out, as `publish` does |
+| `ip:port` lists the whole address | Kept. Expressions have no port, so this is the narrowest entry that covers the indicator |
+| One import exited with 1 and no message | Not reproduced in 3,000 runs and 356 variants. Both paths of the example that exit with 1 print first |
+| With a standby publisher, one dead store and one restart refuse lookups | Kept. The restarted store cannot tell this from an old disk beside a fenced leader, and `fenced_leader_does_not_renew…` has that state. The standby could vouch that it never led, but only while it has run since before the leader's epoch; that rule is neither built nor model-checked |
+| A feed that is cut within a line adds that line's prefix until it recovers | Kept. A shrunk feed must add entries, a last newline is optional, and the state holds only hashes |
