@@ -128,7 +128,13 @@ impl RestartChecker {
         // A frontend that has just started serves no version and has not heard every worker yet.
         let serving = frontends().filter(|view| !view.versions.is_empty()).filter_map(|view| view.frontend.as_ref());
         let unusable: BTreeSet<_> = serving.flat_map(|view| &view.unusable_workers).collect();
-        let count = (self.iter_remaining((node, Role::Worker), (index / set_size, set_size), stopping))
+        let workers = || self.iter_remaining((node, Role::Worker), (index / set_size, set_size), stopping);
+        // A pool repeats a key only once, so those of a worker that has just restarted must be answered first.
+        let has_just_started = |view: &NodeView| view.health.is_ready && view.uptime < self.spec.generation.deadline();
+        if assignment.is_pool() && workers().any(|(_, view)| has_just_started(view)) {
+            return Some(format!("another worker of the pool of {node} has just started"));
+        }
+        let count = workers()
             .filter(|(index, view)| {
                 view.versions.is_superset(&served_versions) && !unusable.contains(&(index % worker_count))
             })
@@ -206,7 +212,7 @@ mod tests {
             let health = Health { is_ready: true, version: Some(5) };
             let view = NodeView {
                 health,
-                uptime: Duration::ZERO,
+                uptime: Duration::from_secs(5),
                 is_voter: true,
                 versions: [4, 5].into(),
                 frontend: (role == Role::Frontend).then(|| frontend.clone()),
@@ -258,6 +264,8 @@ mod tests {
         assert!(checker.is_safe("a-worker-0 a-worker-3") && !checker.is_safe("a-worker-0 a-worker-2"));
         checker.get_view("a-worker-1").versions = [5].into();
         assert!(checker.is_safe("a-worker-1 a-worker-3") && !checker.is_safe("a-worker-0"));
+        checker.get_view("a-worker-4").uptime = Duration::from_secs(2);
+        assert!(checker.is_safe("a-worker-4") && !checker.is_safe("a-worker-3"));
     }
 
     #[test]

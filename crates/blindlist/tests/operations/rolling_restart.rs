@@ -2,7 +2,8 @@
 
 use crate::harness::{Fixture, create_command, run_command, wait_until};
 
-const CLIENT_COUNT: u64 = 60;
+/// Enough that every worker has keys in flight when it stops.
+const CLIENT_COUNT: u64 = 300;
 
 #[test]
 fn every_slot_is_on_time_while_all_nodes_of_an_operator_restart() {
@@ -15,7 +16,7 @@ fn every_slot_is_on_time_while_all_nodes_of_an_operator_restart() {
     let series_path = fixture.root.path().join("series.jsonl");
     let count_seconds = || std::fs::read_to_string(&series_path).map_or(0, |text| text.lines().count());
     let mut load = create_command(&format!(
-        "load --clients {CLIENT_COUNT} --records 1000 --rate 10 --duration-ms 50000 --link-threads 1 \
+        "load --clients {CLIENT_COUNT} --records 1000 --rate 10 --duration-ms 60000 --link-threads 1 \
          --max-missed-slot-share 0 --max-refused-share 0"
     ));
     load.arg("--client-config").arg(fixture.cluster_directory.join("public/client.toml"));
@@ -24,7 +25,7 @@ fn every_slot_is_on_time_while_all_nodes_of_an_operator_restart() {
         let load = scope.spawn(|| run_command(&mut load, b""));
         wait_until("the load has started", || count_seconds() > 0);
         fixture.run("rolling-restart publisher-0 a-store-* a-worker-* a-frontend-*").expect_exit_code(0);
-        assert!(count_seconds() < 44, "less than one tick of the load follows the restarts");
+        assert!(count_seconds() < 54, "less than one tick of the load follows the restarts");
         load.join().unwrap().expect_exit_code(0);
     });
     let restarted_count = get_process_ids().iter().zip(process_ids).filter(|(new, old)| *new != old).count();
@@ -34,6 +35,7 @@ fn every_slot_is_on_time_while_all_nodes_of_an_operator_restart() {
 #[test]
 fn restart_stops_at_a_host_that_is_unsafe_or_does_not_come_back() {
     let fixture = Fixture::start_cluster("--profile fleet --tick-ms 5000 --clients 4 --synthetic 100 --no-agent");
+    fixture.run("status --wait 60 a-worker-0 b-worker-0").expect_exit_code(0);
     fixture.run("cluster down a-worker-2").expect_exit_code(0);
     for (options, expected) in [
         ("a-worker-*", "not safe to stop after 1 s: a-worker-0 would leave 1 usable workers"),

@@ -35,6 +35,19 @@ fn keys_of_a_killed_worker_go_to_others() {
 }
 
 #[test]
+fn keys_of_a_worker_that_restarts_before_it_counts_as_silent_are_repeated() {
+    let mut pool = Pool::start(PoolParameters::new(&[200.0; 4], 0.4), 8);
+    let outcomes = pool.measure_outcomes(|pool| {
+        for worker_index in (0..4).cycle().take(12) {
+            pool.cluster.world.restart_host(pool.get_worker(worker_index), Crash::Kill);
+            pool.run_for(TICK + SECOND / 30);
+        }
+        pool.run_for(TICK);
+    });
+    assert_eq!(outcomes.failed_count, 0, "{outcomes:?}");
+}
+
+#[test]
 fn keys_of_a_worker_that_receives_nothing_go_to_others() {
     let mut pool = assert_fault_is_hidden(2, |pool| {
         let frontends = [0, 1].map(|index| pool.cluster.get_host(Operator::A, Role::Frontend, index));
