@@ -73,8 +73,8 @@ check_planted_bug frame-overflow blindlist-server/src/frontend/responses.rs \
 check_planted_bug lease-needs-every-store blindlist-server/src/frontend/versions.rs \
     'expiries[STORE_COUNT - STORE_QUORUM]' 'expiries[0]' \
     every_tolerated_fault 'promise: Liveness'
-check_planted_bug unchecked-slot-tag blindlist-server/src/frontend/clients.rs \
-    'slot.tag == address.tag' 'true' \
+check_planted_bug unchecked-slot-tag blindlist-server/src/frontend/session.rs \
+    '.filter(|slot| slot.address == *address)' '' \
     clients_with_the_same_lease 'assertion'
 check_planted_bug ignored-incarnation blindlist-server/src/replica/agreement.rs \
     'first.incarnations[index] == second.incarnations[index]' 'true' \
