@@ -64,6 +64,8 @@ pub struct Cluster {
     pub(crate) send_log: Rc<RefCell<SendLog>>,
     /// The host and purpose of each server socket.
     pub(crate) sockets: BTreeMap<SocketAddr, (HostId, SocketPurpose)>,
+    /// Whether clients can download the static prefilter files.
+    pub(crate) serves_filter_files: bool,
     nodes: Vec<NodeId>,
     /// When each process last started or resumed, if it is running.
     running_since: Vec<Option<Time>>,
@@ -118,7 +120,15 @@ impl Cluster {
         let send_log = Rc::<RefCell<SendLog>>::default();
         let log = Rc::clone(&send_log);
         world.set_send_observer(move |sent| log.borrow_mut().record_send(sent));
-        Self { world, environment, send_log, sockets, nodes, running_since: vec![None; host_count] }
+        Self {
+            world,
+            environment,
+            send_log,
+            sockets,
+            serves_filter_files: true,
+            nodes,
+            running_since: vec![None; host_count],
+        }
     }
 
     /// Returns the parameters.

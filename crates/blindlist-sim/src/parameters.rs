@@ -17,8 +17,6 @@ pub struct Parameters {
     pub load: f64,
     /// The probability that an update has records that do not fit the table, so that the publisher reseeds it.
     pub reseed_probability: f64,
-    /// Whether clients can download the static prefilter files.
-    pub has_filter_files: bool,
     /// Whether both operators decrypt their client links, which the key tests and the attacks need.
     pub is_intercepted: bool,
     /// A bug to plant, so that a test can show that a checker finds it.
@@ -72,15 +70,7 @@ impl Default for Parameters {
             retention_seconds: 7 * 24 * 3600,
             max_version_age_seconds: 24 * 3600,
         };
-        Self {
-            spec,
-            client_count: 2,
-            load: 0.2,
-            reseed_probability: 0.0,
-            has_filter_files: true,
-            is_intercepted: false,
-            planted_bug: None,
-        }
+        Self { spec, client_count: 2, load: 0.2, reseed_probability: 0.0, is_intercepted: false, planted_bug: None }
     }
 }
 

@@ -99,6 +99,11 @@ impl Simulation {
         self.strict_since = (!is_allowed).then(|| self.cluster.get_time());
     }
 
+    /// Sets whether clients can download the static prefilter files. Without them, recovery needs no prefilter.
+    pub fn serve_filter_files(&mut self, is_served: bool) {
+        self.cluster.serves_filter_files = is_served;
+    }
+
     /// Sets the mean time between list updates. `None` stops them, which leaves the publisher's periodic versions.
     pub fn set_update_interval(&mut self, interval: Option<Duration>) {
         self.publications.set_interval(self.cluster.get_time(), interval);

@@ -25,7 +25,7 @@ impl Simulation {
         self.check_leases()?;
         self.check_results()?;
         if self.step_count.is_multiple_of(FILTER_POLL_STEP_COUNT) {
-            if self.cluster.parameters().has_filter_files {
+            if self.cluster.serves_filter_files {
                 install_filter_files(&self.cluster);
             }
             if tracing::enabled!(tracing::Level::TRACE) {

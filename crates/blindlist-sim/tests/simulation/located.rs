@@ -1,7 +1,7 @@
 //! The hazards of located slots: the sub-table is a further secret, and one row must prove absence.
 
 use blindlist_protocol::{Operator, Role};
-use blindlist_sim::{Attack, Fault, Parameters, Simulation, compare_with_idle_run};
+use blindlist_sim::{Attack, Fault, HostFault, Parameters, Simulation, compare_with_idle_run};
 
 use crate::privacy::run_eventful_scenario;
 use crate::{SECOND, TestResult, create_pool_parameters, start_with_updates, sum_slot_counters};
@@ -22,12 +22,13 @@ fn idle_and_busy_clients_send_the_same_located_requests_at_the_same_times() -> T
 /// A client without a prefilter looks every expression up in both sub-tables.
 #[test]
 fn located_keys_distinguish_neither_subtables_nor_dummies() -> TestResult {
-    let mut parameters =
-        Parameters { client_count: 1, is_intercepted: true, has_filter_files: false, ..create_pool_parameters() };
+    let mut parameters = Parameters { client_count: 1, is_intercepted: true, ..create_pool_parameters() };
     // Three leaves in each sub-table, so that the key's domain has unused ones.
     (parameters.spec.generation.max_records, parameters.spec.generation.slots_per_request) = (20_000, 48);
     parameters.spec.settings.worker_lane_bytes = 200_000;
-    let mut simulation = Simulation::start(2, parameters)?;
+    let mut simulation = Simulation::new(2, parameters);
+    simulation.serve_filter_files(false);
+    simulation.wait_for_recovery()?;
     simulation.run_with_fault(Fault::Overload(1), 13 * SECOND)?;
     simulation.run_for(16 * SECOND)?;
     simulation.finish()?;
@@ -73,11 +74,16 @@ fn inconsistent_replayed_and_altered_coded_fragments_fail_verification() -> Test
 /// Updates give listed expressions neighbours with the same prefix in the other sub-table, and reseeds move them.
 #[test]
 fn lookups_find_records_that_move_or_share_their_prefix() -> TestResult {
-    for (seed, has_filter_files) in [(4, true), (5, true), (6, false)] {
-        let mut parameters =
-            Parameters { load: 3.0, reseed_probability: 0.3, has_filter_files, ..create_pool_parameters() };
+    for (seed, is_filter_outdated) in [(4, false), (5, false), (6, true)] {
+        let mut parameters = Parameters { load: 3.0, reseed_probability: 0.3, ..create_pool_parameters() };
         (parameters.spec.generation.prefilter_bits, parameters.spec.settings.worker_lane_bytes) = (Some(16), 400_000);
         let mut simulation = start_with_updates(seed, parameters)?;
+        if is_filter_outdated {
+            // The clients keep their prefilter, and miss more versions than the lane offers deltas for.
+            simulation.serve_filter_files(false);
+            simulation
+                .run_with_fault(Fault::Hosts(simulation.cluster().list_clients(), HostFault::Isolate), 60 * SECOND)?;
+        }
         // While no worker of one operator answers, lookups stay queued across versions.
         let workers = simulation.cluster().list_nodes(Operator::A, Role::Worker);
         let frontends = simulation.cluster().list_nodes(Operator::A, Role::Frontend);
@@ -85,6 +91,9 @@ fn lookups_find_records_that_move_or_share_their_prefix() -> TestResult {
             simulation.run_with_fault(Fault::OneWayPartition(frontends.clone(), workers.clone()), 2 * SECOND)?;
             simulation.run_for(3 * SECOND)?;
         }
+        let status = simulation.cluster().get_client_status(simulation.cluster().list_clients()[0]).unwrap();
+        assert!(!is_filter_outdated || status.filter_version.unwrap() + 5 < status.version.unwrap(), "{status:?}");
+        simulation.serve_filter_files(true);
         simulation.finish()?;
         let statistics = simulation.statistics();
         assert!(statistics.get_count("answers listed") > 50 && statistics.get_count("reseeds") > 1, "{statistics}");

@@ -66,7 +66,7 @@ const DEFINITIONS: &[Definition] = &[
     ("adopted_slots", Counter, "/details/counters/adopted", Number, "Answered slots whose request reached only the other member"),
     ("refused_slots", Counter, "/details/counters/refused", Number, "Real and dummy slots that got a refusal"),
     ("repeated_keys", Counter, "/details/repeated_key_count", Number, "Keys that went to a second worker of the pool"),
-    ("worker_speed_slots_per_second", Gauge, "/details/speed", Number, "The worker's estimate of its scan rate"),
+    ("worker_speed_slots_per_second", Gauge, "/details/speed", Number, "The slots per second that the worker estimates it can answer in time"),
     ("worker_keys", Counter, "/details/keys", Label("outcome"), "Real and dummy keys"),
     ("responsive_stores", Gauge, "/details/responsive_store_count", Number, "The operator's stores that were heard recently"),
     ("lane_backlog_bytes", Gauge, "/details/lane_backlog_bytes", Number, "The bytes that the lanes have yet to carry"),
