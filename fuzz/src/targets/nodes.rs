@@ -96,7 +96,7 @@ pub fn run_datagrams(input: &[u8]) -> bool {
 /// An input is an index into [`FILES`], flags, and the contents of that file.
 pub fn create_file_seeds() -> Vec<Vec<u8>> {
     let create_seed = |(index, (subject, disk, name)): (u8, &(Subject, DiskImage, String))| match &disk[name] {
-        file if *subject == WORKER => [&[index, FLAG_KEEP_TAIL], &file[..FILE_PREFIX_SIZE]].concat(),
+        file if *subject == WORKER => [&[index, FLAG_KEEP_TAIL], &file[..file.len().min(FILE_PREFIX_SIZE)]].concat(),
         file => [&[index, FLAG_CHECKSUM], &file[..file.len() - CHECKSUM_SIZE]].concat(),
     };
     (0..).zip(FILES.iter()).map(create_seed).collect()
@@ -113,12 +113,19 @@ pub fn run_file(input: &[u8]) -> bool {
         contents.extend(Digest::compute(&contents).0);
     }
     let is_original = disk.insert(name, Arc::new(contents.clone())).is_some_and(|original| *original == contents);
-    let mut harness = Harness::new(subject, &disk);
-    (0..3).for_each(|_| drop(harness.advance_clock()));
-    check_saved_version(&harness);
-    let is_loaded = harness.get_newest_version().is_some();
-    assert!(subject != WORKER || is_loaded == is_original, "exactly the original slice file is loaded");
-    is_loaded
+    let load_disk = |disk| {
+        let mut harness = Harness::new(subject, disk);
+        (0..3).for_each(|_| drop(harness.advance_clock()));
+        check_saved_version(&harness);
+        harness.get_newest_version()
+    };
+    let version = load_disk(&disk);
+    if subject == WORKER {
+        // Without an intact patch file the worker holds the version before it.
+        let is_complete = version == load_disk(&RECORDING.final_disks[&WORKER]);
+        assert_eq!(is_complete, is_original, "exactly the original files give the newest version");
+    }
+    version.is_some()
 }
 
 pub fn create_filter_file_seeds() -> Vec<Vec<u8>> {
