@@ -57,6 +57,9 @@ pub struct Replication {
     pub interval_ms: u32,
     /// The lane room in each tick of each link.
     pub lane_bytes: usize,
+    /// The lane room from a publisher to a store, which carries the updates, if it is more than `lane_bytes`.
+    #[serde(default)]
+    pub publisher_lane_bytes: usize,
     /// The largest UDP payload. Keep it within the path MTU.
     pub datagram_size: usize,
     /// How long stores keep a saved version after a newer one exists.
@@ -68,6 +71,13 @@ pub struct Replication {
     pub publishers: Vec<SocketAddr>,
     /// The stores' replication sockets, indexed by operator.
     pub stores: [[SocketAddr; STORE_COUNT]; 2],
+}
+
+impl Replication {
+    /// Returns the lane room in each tick of a link whose sender has the role `sender`.
+    pub fn get_lane_bytes(&self, sender: Role) -> usize {
+        self.lane_bytes.max(if sender == Role::Publisher { self.publisher_lane_bytes } else { 0 })
+    }
 }
 
 pub(crate) fn get_default_max_version_age_seconds() -> u64 {
@@ -116,6 +126,7 @@ impl NodeConfig {
                 min_age_seconds..=u32::MAX.into(),
             )?;
             check_range("lane_bytes", replication.lane_bytes, 256..=1 << 26)?;
+            check_range("publisher_lane_bytes", replication.publisher_lane_bytes, 0..=1 << 26)?;
             check_range("datagram_size", replication.datagram_size, 1200..=65_000)?;
             check_range("the number of publishers", replication.publishers.len(), 1..=4)?;
         }
@@ -127,8 +138,14 @@ impl NodeConfig {
     pub fn check_reload(&self, new: &Self) -> Result<(), ConfigError> {
         let get_settings = |config: &Self| config.topology.as_ref().map(|topology| topology.settings.clone());
         let get_link_settings = |config: &Self| {
-            (config.replication.as_ref())
-                .map(|links| (links.interval_ms, links.lane_bytes, links.datagram_size, links.publishers.len()))
+            (config.replication.as_ref()).map(|links| {
+                (
+                    links.interval_ms,
+                    [links.lane_bytes, links.publisher_lane_bytes],
+                    links.datagram_size,
+                    links.publishers.len(),
+                )
+            })
         };
         let parts = [
             ("the node", self.node == new.node),

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use blindlist_table::RECORD_SIZE;
+use blindlist_table::{MAX_DETAIL_SIZE, RECORD_SIZE};
 use serde::{Deserialize, Serialize};
 
 use crate::config::check_range;
@@ -113,6 +113,9 @@ pub struct DeploymentSpec {
     pub replication_interval_ms: u32,
     /// See [`Replication::lane_bytes`].
     pub replication_lane_bytes: usize,
+    /// See [`Replication::publisher_lane_bytes`].
+    #[serde(default)]
+    pub publisher_lane_bytes: usize,
     /// See [`Replication::retention_seconds`].
     pub retention_seconds: u64,
     /// See [`Replication::max_version_age_seconds`].
@@ -172,6 +175,7 @@ impl DeploymentSpec {
             publisher_count: 1,
             replication_interval_ms: 50,
             replication_lane_bytes: 0,
+            publisher_lane_bytes: 0,
             retention_seconds: 7 * 24 * 3600,
             max_version_age_seconds: get_default_max_version_age_seconds(),
         };
@@ -208,21 +212,29 @@ impl DeploymentSpec {
                 // A lane's rate is paid all the time, and a pool covers for a worker that refills a long list.
                 let pool_seconds = (self.generation.max_records * 900 / 16_000_000).clamp(10, 900);
                 self.set_recovery_targets(if self.settings.pool_workers > 0 { pool_seconds } else { 120 }, 900);
-                // 1 MB/s carries 10,000 changes of the largest size in under 3 s, also for a short list.
-                self.replication_lane_bytes =
-                    self.replication_lane_bytes.max(1000 * self.replication_interval_ms as usize);
             }
         }
+        // An update of up to 300,000 records of the largest size takes 10 s. Outside profile `small`, 1 MB/s carries
+        // 10,000 of them in under 3 s, also for a short list.
+        let update_rate = self.generation.max_records.min(300_000) * (MAX_DETAIL_SIZE as u64 + 35) / 10;
+        let update_rate = if profile == Profile::Small { update_rate } else { update_rate.max(1_000_000) };
+        let lane_bytes = compute_lane_bytes(update_rate, self.replication_interval_ms);
+        self.publisher_lane_bytes = if lane_bytes > self.replication_lane_bytes { lane_bytes } else { 0 };
     }
 
-    /// Sizes the lanes so that an empty worker and an empty store recover in the given times at `max_records`.
+    /// Sizes the lanes so that an empty worker and an empty store recover in the given times.
+    ///
+    /// The times hold for `max_records` records of the largest size. Shorter details take less, in proportion.
     pub fn set_recovery_targets(&mut self, worker_seconds: u64, store_seconds: u64) {
-        let table_bytes = self.generation.max_records.saturating_mul(RECORD_SIZE as u64);
-        // Empty cells, Merkle nodes and rounded columns add about an eighth.
-        let slice_bytes = (table_bytes as f64 * self.settings.get_assignment().get_table_share() * 1.125) as u64;
-        self.settings.worker_lane_bytes =
-            compute_lane_bytes(slice_bytes, worker_seconds, self.settings.control_interval_ms);
-        self.replication_lane_bytes = compute_lane_bytes(table_bytes, store_seconds, self.replication_interval_ms);
+        let (table_bytes, assignment) =
+            (self.generation.max_records.saturating_mul(RECORD_SIZE as u64), self.settings.get_assignment());
+        // Three links carry a whole table in 90% of the time. The rest is for building, verifying and loading it.
+        let get_table_rate = |seconds: u64| table_bytes / 27 * 10 / seconds.max(1);
+        // Two links carry a coded slice in 60% of the time. Parity, nodes and rounded columns add about an eighth.
+        let slice_rate = table_bytes as f64 * assignment.get_table_share() * 1.125 / 1.2 / worker_seconds.max(1) as f64;
+        let worker_rate = if assignment.is_pool() { get_table_rate(worker_seconds) } else { slice_rate as u64 };
+        self.settings.worker_lane_bytes = compute_lane_bytes(worker_rate, self.settings.control_interval_ms);
+        self.replication_lane_bytes = compute_lane_bytes(get_table_rate(store_seconds), self.replication_interval_ms);
     }
 
     /// Returns the replication settings of this spec, with the given sockets.
@@ -234,6 +246,7 @@ impl DeploymentSpec {
         Replication {
             interval_ms: self.replication_interval_ms,
             lane_bytes: self.replication_lane_bytes,
+            publisher_lane_bytes: self.publisher_lane_bytes,
             datagram_size: self.settings.datagram_size,
             retention_seconds: self.retention_seconds,
             max_version_age_seconds: self.max_version_age_seconds,
@@ -264,11 +277,8 @@ fn find_divisor(value: u32, limit: u32, is_suitable: impl Fn(u32) -> bool) -> u3
     (1..=limit).rev().find(|&divisor| value.is_multiple_of(divisor) && is_suitable(divisor)).unwrap_or(1)
 }
 
-/// Returns the lane room per tick that moves `size` bytes over two links in 60% of `target_seconds`.
-///
-/// The rest of the time is for building, verifying and loading the object. The floor keeps ordinary updates quick.
-fn compute_lane_bytes(size: u64, target_seconds: u64, interval_ms: u32) -> usize {
+/// Returns the lane room per tick for `bytes_per_second`. The floor keeps ordinary updates quick.
+fn compute_lane_bytes(bytes_per_second: u64, interval_ms: u32) -> usize {
     const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
-    let bytes_per_second = (size / 6 * 5 / target_seconds.max(1)).max(MIN_BYTES_PER_SECOND);
-    (bytes_per_second.saturating_mul(interval_ms.into()) / 1000) as usize
+    (bytes_per_second.max(MIN_BYTES_PER_SECOND).saturating_mul(interval_ms.into()) / 1000) as usize
 }

@@ -67,6 +67,7 @@ impl Default for Parameters {
             publisher_count: 2,
             replication_interval_ms: 250,
             replication_lane_bytes: 4000,
+            publisher_lane_bytes: 0,
             retention_seconds: 7 * 24 * 3600,
             max_version_age_seconds: 24 * 3600,
         };

@@ -12,8 +12,8 @@ use crate::record::{CompactRecord, RECORD_SIZE};
 use crate::table::{Table, TableError, get_subtable_rows};
 
 /// A delta with more than one entry per this many rows is written to a new table instead of producing a diff. With
-/// cuckoo moves, a diff then stays below about a third of the table.
-const MIN_ROWS_PER_DIFF_ENTRY: usize = 8;
+/// cuckoo moves, a diff then stays below about half of the table.
+const MIN_ROWS_PER_DIFF_ENTRY: usize = 4;
 
 /// The change of one row.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -34,8 +34,8 @@ pub const GROUP_SIZE_DEVIATIONS: f64 = 4.0;
 
 /// A worker's peak memory in units of its slices: a version with a new seed needs a second copy.
 pub const WORKER_MEMORY_FACTOR: usize = 2;
-/// A recovering node is planned to pull from two stores, since the third may be down.
-pub const RECOVERY_SOURCE_COUNT: f64 = 2.0;
+/// A recovering node is planned to pull from three stores.
+pub const RECOVERY_SOURCE_COUNT: f64 = 3.0;
 
 /// The CPUs that one cell keeps busy when every lease is taken.
 #[derive(Clone, Copy)]

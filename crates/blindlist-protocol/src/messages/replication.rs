@@ -4,7 +4,7 @@ use blindlist_link::{Shape, get_lane_request_size};
 use serde::{Deserialize, Serialize};
 
 use super::Message;
-use crate::{ConfigError, Delegated, Digest, Receipt, Replication, STORE_COUNT, Signable, VersionId};
+use crate::{ConfigError, Delegated, Digest, Receipt, Replication, Role, STORE_COUNT, Signable, VersionId};
 
 /// A publisher's claim to an epoch, and its proposal of a version in that epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,9 +102,10 @@ impl HistoryObject {
 }
 
 /// Returns what every replication link carries in each tick: a report, two lane requests and the lane.
-pub fn compute_replication_shape(replication: &Replication) -> Result<Shape, ConfigError> {
+pub fn compute_replication_shape(replication: &Replication, sender: Role) -> Result<Shape, ConfigError> {
     let frames = [(ReplicaReport::MAX_SIZE, 1), (get_lane_request_size(HistoryObject::MAX_NAME_SIZE), 2)];
-    Shape::fit_frames(replication.datagram_size, &frames, replication.lane_bytes).map_err(ConfigError::from_cause)
+    Shape::fit_frames(replication.datagram_size, &frames, replication.get_lane_bytes(sender))
+        .map_err(ConfigError::from_cause)
 }
 
 #[cfg(test)]

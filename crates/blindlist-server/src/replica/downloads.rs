@@ -22,7 +22,8 @@ pub(crate) enum CompletedDownload {
 
 pub(crate) struct Downloads {
     trust: Arc<Trust>,
-    lane_bytes: usize,
+    /// The lane room of the link from each peer.
+    lane_sizes: Vec<usize>,
     stall_timeout: Duration,
     /// One per peer, since each peer holds other receipts and may claim versions that do not exist.
     certificates: Vec<Option<Transfer>>,
@@ -32,9 +33,9 @@ pub(crate) struct Downloads {
 }
 
 impl Downloads {
-    pub fn new(trust: Arc<Trust>, peer_count: usize, lane_bytes: usize, stall_timeout: Duration) -> Self {
-        let certificates = (0..peer_count).map(|_| None).collect();
-        Self { trust, lane_bytes, stall_timeout, certificates, forward: None, backfill: None, rejected_object_count: 0 }
+    pub fn new(trust: Arc<Trust>, lane_sizes: Vec<usize>, stall_timeout: Duration) -> Self {
+        let certificates = lane_sizes.iter().map(|_| None).collect();
+        Self { trust, lane_sizes, stall_timeout, certificates, forward: None, backfill: None, rejected_object_count: 0 }
     }
 
     pub fn iter_transfers(&self) -> impl Iterator<Item = &Transfer> {
@@ -50,7 +51,7 @@ impl Downloads {
     }
 
     pub fn write_requests(&mut self, writer: &mut FrameWriter<'_>, peer_index: usize) {
-        let lane_bytes = self.lane_bytes;
+        let lane_bytes = self.lane_sizes[peer_index];
         let transfers = self.select_transfers(peer_index);
         let transfer_count = transfers.iter().flatten().count();
         for transfer in transfers.into_iter().flatten() {

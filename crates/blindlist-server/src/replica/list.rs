@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use blindlist_protocol::messages::control::SliceAssignment;
 use blindlist_protocol::{ByteArray, Delegated, Digest, FilterDigests, MAX_LIVE_VERSIONS, Manifest, Trust, VersionId};
 use blindlist_table::{
-    Applied, Delta, Metadata, PopularSites, PrefilterApplied, PrefilterState, SUBTABLE_COUNT, Seed, Table, TableDiff,
+    Applied, Delta, Metadata, PopularSites, PrefilterApplied, PrefilterState, ROW_SIZE, SUBTABLE_COUNT, Seed, Table,
+    TableDiff,
 };
 
 use super::files::{FileKind, HistoryError, VersionFile, check_field};
@@ -13,6 +14,7 @@ use super::metadata::VersionMetadata;
 
 /// The saved versions whose table and prefilter differences are kept.
 pub(crate) const RECENT_VERSION_COUNT: u64 = SliceAssignment::MAX_PATCH_BASE_COUNT as u64;
+const DENSITY_SAMPLE_ROW_COUNT: usize = 64;
 
 /// A saved version and its differences from its parent.
 struct Step {
@@ -45,6 +47,8 @@ pub(crate) struct ListSummary {
     pub slice_floor: u64,
     /// The rows that the staged version changes, or `None` if it replaces the whole table.
     pub staged_row_count: Option<usize>,
+    /// The share of the table's bytes that are not zero, in a sample.
+    pub density: f64,
 }
 
 pub(crate) struct List {
@@ -312,6 +316,9 @@ impl List {
         let is_table_replaced = self.staged.is_some() && staged_row_count.is_none();
         let patch_floor =
             if is_table_replaced { self.get_base_id().number + 1 } else { find_floor(|step| step.diff.is_none()) };
-        ListSummary { patch_floor, slice_floor, staged_row_count }
+        // Records are placed by a hash, so the first rows are a uniform sample.
+        let sample = &self.table.get_rows(0)[..DENSITY_SAMPLE_ROW_COUNT * ROW_SIZE];
+        let density = sample.iter().filter(|&&byte| byte != 0).count() as f64 / sample.len() as f64;
+        ListSummary { patch_floor, slice_floor, staged_row_count, density }
     }
 }

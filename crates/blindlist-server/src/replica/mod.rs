@@ -94,7 +94,7 @@ impl Replica {
             pipeline: Pipeline::new(Arc::clone(&trust)),
             max_version_age: Duration::from_secs(replication.max_version_age_seconds),
             archive: Archive::new(get_retention_seconds(config.node, replication)),
-            downloads: Downloads::new(Arc::clone(&trust), peers.peer_count(), replication.lane_bytes, stall_timeout),
+            downloads: Downloads::new(Arc::clone(&trust), peers.list_lane_sizes(replication), stall_timeout),
             objects: ObjectCache::new(MAX_CONCURRENT_READS),
             quotas: Default::default(),
             reported_staged: None,

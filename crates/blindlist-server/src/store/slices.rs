@@ -7,15 +7,17 @@ use blindlist_protocol::messages::ObjectName;
 use blindlist_protocol::{NodeId, OperatorSettings, Role, WorkerAssignment, encode};
 use blindlist_runtime::Time;
 use blindlist_scan::{Coding, SliceSpec, encode_slice, encode_slice_patch, patch_encoded_slice};
-use blindlist_table::SUBTABLE_COUNT;
+use blindlist_table::RECORD_SIZE;
 
 use crate::replica::Replica;
-use crate::replica::list::List;
+use crate::replica::list::{List, ListSummary};
 use crate::replica::objects::{ObjectCache, create_object};
 use crate::{SliceObject, list_slice_specs};
 
 /// Patches and prefilter deltas are small, so several may be queued ahead of the next version.
 const MAX_CONCURRENT_PATCH_BUILDS: usize = 16;
+/// What Merkle nodes and compressed padding add to a table's records, as a share of its size.
+const COMPRESSION_OVERHEAD: f64 = 0.05;
 
 /// An object's name and the index in its cell of the first worker that holds those slices. All cells share the objects.
 type ObjectKey = (ObjectName, usize);
@@ -76,13 +78,20 @@ impl SliceServer {
         self.slices.get_total_size() + self.patches.get_total_size()
     }
 
-    /// Returns about how long one lane takes for a change of `row_count` rows, or for a whole slice if it is `None`.
-    pub fn estimate_transfer_time(&self, settings: &OperatorSettings, row_count: Option<usize>) -> Duration {
-        let spec = self.coding.get_slice_spec(0);
-        let total_row_count = spec.coding().geometry().row_count() as usize * SUBTABLE_COUNT;
-        // Indices and Merkle nodes can double the size of a patch.
-        let whole_size = spec.encoded_size() * self.assignment.get_slice_indices(0).len();
-        let size = row_count.map_or(whole_size, |count| 2 * count * (whole_size / total_row_count));
+    /// Returns about how long one lane takes for the staged version of `summary`.
+    pub fn estimate_transfer_time(&self, settings: &OperatorSettings, summary: &ListSummary) -> Duration {
+        let slice_size = self.coding.get_slice_spec(0).encoded_size();
+        let size = match (summary.staged_row_count, self.assignment.is_pool()) {
+            // A change affects one record of a row. Its index and its Merkle nodes add about half as much.
+            (Some(row_count), true) => row_count * RECORD_SIZE * 3 / 2,
+            (None, true) => {
+                let table_size = slice_size * self.coding.partition_count();
+                (table_size as f64 * (summary.density + COMPRESSION_OVERHEAD)) as usize
+            }
+            // Parity does not compress. Indices and Merkle nodes can double the size of its patch.
+            (Some(row_count), false) => 2 * row_count * self.coding.get_width(0),
+            (None, false) => slice_size,
+        };
         settings.control_interval() * size.div_ceil(settings.worker_lane_bytes) as u32
     }
 }

@@ -84,7 +84,7 @@ impl Cluster {
         let shape = match node.role {
             Role::Worker => shapes.worker_to_store,
             Role::Frontend => shapes.frontend_to_store,
-            _ => compute_replication_shape(&deployment.replication).unwrap(),
+            _ => compute_replication_shape(&deployment.replication, node.role).unwrap(),
         };
         let get_address = |owner: NodeId| {
             let addresses = deployment.get_node_config(owner).get_addresses().unwrap();

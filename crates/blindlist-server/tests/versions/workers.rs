@@ -16,6 +16,13 @@ fn start_with_worker_lane(seed: u64) -> Cluster {
     Cluster::start(&spec, seed)
 }
 
+/// Returns a cluster in which one lane needs over half of the freshness bound for a whole slice.
+fn start_with_narrow_lane(seed: u64) -> Cluster {
+    let mut spec = create_spec();
+    (spec.settings.worker_lane_bytes, spec.generation.freshness_ms) = (10_000, 10_000);
+    Cluster::start(&spec, seed)
+}
+
 fn add_worker(cluster: &mut Cluster, index: usize) -> HostId {
     cluster.add_probe(NodeId::new(Operator::A, Role::Worker, index))
 }
@@ -102,7 +109,7 @@ fn store_serves_the_slice_of_every_live_version_across_updates_that_replace_the_
 
 #[test]
 fn large_update_is_staged_on_enough_workers_before_any_receipt() {
-    let mut cluster = start_with_worker_lane(2);
+    let mut cluster = start_with_narrow_lane(2);
     // Partition 0 needs two of its three workers. Partition 1 has one empty and two dead ones, and blocks nothing.
     let workers = [0, 1, 2, 3].map(|index| add_worker(&mut cluster, index));
     let (first, first_slice) = read_slice(&cluster, 0, 1);
@@ -127,7 +134,7 @@ fn large_update_is_staged_on_enough_workers_before_any_receipt() {
 
 #[test]
 fn workers_that_never_stage_delay_a_reseed_only_until_the_timeout() {
-    let mut cluster = start_with_worker_lane(3);
+    let mut cluster = start_with_narrow_lane(3);
     let first = cluster.get_manifest(A[0], 1);
     for index in 0..3 {
         let worker = add_worker(&mut cluster, index);
@@ -140,6 +147,24 @@ fn workers_that_never_stage_delay_a_reseed_only_until_the_timeout() {
     let start_time = cluster.world.get_time();
     cluster.publish_versions(1);
     assert!(cluster.world.get_time() - start_time < SECOND, "a small update does not wait for workers");
+}
+
+#[test]
+fn update_that_the_lanes_carry_in_time_waits_only_to_keep_a_live_version_on_the_workers() {
+    let mut cluster = start_with_worker_lane(6);
+    let first = cluster.get_manifest(A[0], 1).compute_id();
+    let workers = [0, 1, 2].map(|index| add_worker(&mut cluster, index));
+    workers.iter().for_each(|&worker| report_versions(&mut cluster, worker, &[first]));
+    cluster.run_for(SECOND);
+    let start_time = cluster.world.get_time();
+    cluster.publish(create_upserts(0..1000, "replaces the table"));
+    assert_eq!(cluster.publish_versions(1), 3);
+    assert!(cluster.world.get_time() - start_time < 3 * SECOND);
+    cluster.submit_changes(PUBLISHER, create_upserts(0..1, "would retire version 1"));
+    assert!(!cluster.run_until(8 * SECOND, |cluster| cluster.get_newest_number() == 4));
+    let second = cluster.get_manifest(A[0], 2).compute_id();
+    workers[..2].iter().for_each(|&worker| report_versions(&mut cluster, worker, &[first, second]));
+    assert!(cluster.run_until(SECOND, |cluster| cluster.poll_outcome(PUBLISHER).is_some()));
 }
 
 #[test]

@@ -75,6 +75,7 @@ impl Report {
             settings.get_worker_count() as f64 * (keys + answers) + f64::from(settings.leases_per_group) * responses;
         let slices = list_slice_specs(coding, settings.get_assignment(), 0);
         let slice_size: usize = slices.iter().map(|slice| slice.encoded_size()).sum();
+        let publisher_lane = per_second(layout.spec.publisher_lane_bytes, layout.spec.replication_interval_ms);
         let worker_lane = per_second(settings.worker_lane_bytes, settings.control_interval_ms);
         let cpu_count = (layout.get_machine_count() * layout.hardware.cpu_count) as f64;
         let max_slots_per_second =
@@ -104,6 +105,7 @@ impl Report {
                 ("store to worker", get_rate(control.store_to_worker, settings.control_interval_ms)),
                 ("store to frontend", get_rate(control.store_to_frontend, settings.control_interval_ms)),
                 ("store to store (lane)", replication),
+                ("publisher to store (lane)", replication.max(publisher_lane)),
             ]),
             machine_send_bytes_per_second: frontend_bytes * layout.get_frontends_per_cell() as f64
                 / layout.machines_per_cell as f64,

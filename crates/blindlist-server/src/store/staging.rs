@@ -1,0 +1,80 @@
+//! When a store's vote waits for its workers, so that they always hold a version that it vouches for.
+
+use std::time::Duration;
+
+use blindlist_protocol::{MAX_LIVE_VERSIONS, VersionId};
+use blindlist_runtime::{Now, Time};
+
+use super::cells::Cells;
+use super::slices::SliceServer;
+use crate::replica::Replica;
+
+/// An update is large if one lane needs more than the freshness bound divided by this to carry it to a worker.
+///
+/// Two stores are up whenever lookups are answered, so any other update arrives within a quarter of the bound.
+const LARGE_UPDATE_DIVISOR: u32 = 2;
+/// Workers get this long for an update, plus its transfer time multiplied by [`STAGING_TIMEOUT_FACTOR`].
+const MIN_STAGING_TIMEOUT: Duration = Duration::from_secs(10);
+const STAGING_TIMEOUT_FACTOR: u32 = 3;
+
+struct Wait {
+    version: VersionId,
+    is_large: bool,
+    /// When the wait ends, or ended.
+    deadline: Time,
+}
+
+pub(super) struct Staging {
+    start_time: Time,
+    wait: Option<Wait>,
+    /// When the workers have had their time for every version so far.
+    rollout_deadline: Time,
+}
+
+impl Staging {
+    pub fn new(now: Time) -> Self {
+        Self { start_time: now, wait: None, rollout_deadline: now }
+    }
+
+    pub fn is_waiting(&self, now: Time) -> bool {
+        self.wait.as_ref().is_some_and(|wait| now < wait.deadline)
+    }
+
+    /// Returns whether the store may vote for `staged`.
+    ///
+    /// The first receipt starts the expiry of the parent, so a large update reaches the workers before that. Any other
+    /// waits only if it would retire the last live version that they hold.
+    pub fn update_wait(
+        &mut self,
+        now: Now,
+        staged: Option<VersionId>,
+        replica: &Replica,
+        cells: &Cells,
+        slices: &SliceServer,
+    ) -> bool {
+        self.wait.take_if(|wait| Some(wait.version) != staged);
+        let get_ancestor = |age: u64| replica.history().get_id(replica.pipeline.saved.checked_sub(age)?);
+        let (Some(staged), Some(parent)) = (staged, get_ancestor(0)) else { return true };
+        let wait = self.wait.get_or_insert_with(|| {
+            let transfer_time = slices.estimate_transfer_time(&cells.settings, &replica.pipeline.summary);
+            let deadline = now.time + MIN_STAGING_TIMEOUT + transfer_time * STAGING_TIMEOUT_FACTOR;
+            self.rollout_deadline = self.rollout_deadline.max(deadline);
+            let is_large = transfer_time > replica.trust.generation().freshness() / LARGE_UPDATE_DIVISOR;
+            Wait { version: staged, is_large, deadline: if is_large { deadline } else { self.rollout_deadline } }
+        });
+        let are_workers_ready = || {
+            let can_serve = |held, successor| cells.can_serve_successor(held, successor, now);
+            if wait.is_large {
+                // A store that has just started has not heard its workers yet.
+                return now.time - self.start_time > cells.get_silence_timeout() && can_serve(parent, staged);
+            }
+            let oldest_age = MAX_LIVE_VERSIONS as u64 - 1;
+            let mut successors = (0..oldest_age).filter_map(get_ancestor).chain([staged]);
+            get_ancestor(oldest_age).is_none_or(|oldest| successors.any(|successor| can_serve(oldest, successor)))
+        };
+        if now.time < wait.deadline && are_workers_ready() {
+            wait.deadline = now.time;
+        }
+        now.time >= wait.deadline
+    }
+}
