@@ -63,3 +63,19 @@ the operator that is still up. The gain of that alone was not measured on real p
 In a trace one client received 800 bytes per tick and another 400. The likely cause, not confirmed, is that stores hold
 certificates with different receipts, so that two frontends' chunks cannot be combined. It would explain why recovery
 ends in tick 5 in some runs and in tick 6 in others.
+
+### With located slots and a pool
+
+The same check on a release build with three workers per operator, so that eight processes restart. The load average was 44 to 112.
+No run had a wrong answer. A slot counts in the tick in which it ends, and a lost one ends a tick late.
+
+| Run | Tick 1 | Ticks 2 and 3 | Tick 4 | Tick 5 | Ticks 6 to 9 |
+|---|---|---|---|---|---|
+| 1 | 4.1% | 0% | 1.1% | 100% | 100% |
+| 2 | 8.3% | 0% | 0.1% | 99.85% | 100% |
+| 3 | 7.7% | 0% | 0.5% | 98.7% | 100% |
+| 4 | 7.3% | 0% | 0% | 93.5% | 100% |
+
+That is one tick earlier than with paired slots, and one tick before the check requires it. The likely reason is that the manifest without
+its certificate arrives sooner. A client needs two ticks to notice silence here, because the timeout of two deadlines (6 s) exceeds the tick.
+A shorter one should save a tick, and was not built, since the requirement holds without it.
