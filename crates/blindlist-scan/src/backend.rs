@@ -15,7 +15,7 @@ use crate::packing::WordFormat;
 pub enum Backend {
     /// Safe Rust for any CPU.
     Portable,
-    /// x86-64 with AVX2 and AES-NI.
+    /// x86-64 with AVX2 and AES-NI. It uses VAES if the CPU has it.
     Avx2,
     /// x86-64 with AVX2, VAES and GFNI.
     Avx2Gfni,
@@ -56,7 +56,10 @@ impl Backend {
         match self {
             Self::Portable => Some(&kernel::Portable),
             #[cfg(target_arch = "x86_64")]
-            Self::Avx2 => Some(kernel::Avx2::detect()?),
+            Self::Avx2 => match kernel::Avx2Vaes::detect() {
+                Some(kernel) => Some(kernel),
+                None => Some(kernel::Avx2::detect()?),
+            },
             #[cfg(target_arch = "x86_64")]
             Self::Avx2Gfni => Some(kernel::Avx2Gfni::detect()?),
             #[cfg(target_arch = "x86_64")]

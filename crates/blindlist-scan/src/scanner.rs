@@ -6,19 +6,13 @@ use blindlist_dpf::{Prg, get_key_size};
 
 use crate::answers::AnswerChunk;
 use crate::buffer::Buffer;
-use crate::kernel::{CHUNK_KEY_COUNT, KeyBlock, KeyChunk};
+use crate::kernel::{CHUNK_KEY_COUNT, Kernel, KeyBlock, KeyChunk};
 use crate::leaf_queue::LeafQueue;
 use crate::thread_pool::ThreadPool;
 use crate::{Overlay, Slice};
 
 /// Every block but the last is a multiple of this many keys, which fill the widest register tile.
 const BLOCK_KEY_MULTIPLE: usize = 2 * CHUNK_KEY_COUNT;
-/// With narrow rows, the state of this many keys stays in the L2 cache.
-const MAX_NARROW_BLOCK_KEY_COUNT: usize = 1024;
-/// With wide rows, this many keys repay two levels of Strassen's algorithm.
-const MAX_WIDE_BLOCK_KEY_COUNT: usize = 4096;
-/// A thread's share of a block should be this long, so that the work at its start and end is negligible.
-const MIN_LEAVES_PER_THREAD: usize = 64;
 
 thread_local! {
     /// The kernels' working memory. Keeping it avoids page faults and cache misses at the start of every scan.
@@ -94,13 +88,17 @@ impl Scanner {
     /// [`Coding::slice_answer_size`](crate::Coding::slice_answer_size) bytes of `answers` for each, and has no overlay
     /// for another backend or specification.
     pub fn scan_runs(&self, slice: &Slice, runs: &mut [KeyRun<'_>]) {
+        self.scan_with_kernel(slice.backend().get_kernel().expect("Slice::load checked the backend"), slice, runs);
+    }
+
+    fn scan_with_kernel(&self, kernel: &dyn Kernel, slice: &Slice, runs: &mut [KeyRun<'_>]) {
         let chunks: Vec<KeyChunk> = runs.iter_mut().flat_map(|run| run.split_chunks(slice)).collect();
         if chunks.is_empty() {
             return;
         }
-        let kernel = slice.backend().get_kernel().expect("Slice::load checked the backend");
         let thread_count = self.thread_count();
-        let block_key_count = choose_block_key_count(slice, chunks.len() * CHUNK_KEY_COUNT, thread_count);
+        let block_key_count =
+            choose_block_key_count(chunks.len() * CHUNK_KEY_COUNT, kernel.get_max_block_key_count(slice.layout()));
         let blocks: Vec<(KeyBlock, LeafQueue)> = chunks
             .chunks(block_key_count / CHUNK_KEY_COUNT)
             .map(|chunks| (KeyBlock { slice, chunks }, LeafQueue::new(slice.spec().leaves(), thread_count)))
@@ -123,12 +121,43 @@ impl Scanner {
     }
 }
 
-/// Larger blocks share more of the work on the table, but each thread that joins a block pays for all its answers.
-fn choose_block_key_count(slice: &Slice, key_count: usize, thread_count: usize) -> usize {
-    let max_count = if slice.layout().is_wide() { MAX_WIDE_BLOCK_KEY_COUNT } else { MAX_NARROW_BLOCK_KEY_COUNT };
-    let keys_per_thread = key_count * slice.spec().leaves().len() / (thread_count * MIN_LEAVES_PER_THREAD);
-    let limit =
-        if thread_count == 1 { max_count } else { keys_per_thread.clamp(MAX_NARROW_BLOCK_KEY_COUNT, max_count) };
-    let block_count = key_count.div_ceil(limit);
-    key_count.div_ceil(block_count).next_multiple_of(BLOCK_KEY_MULTIPLE)
+/// Returns the size of the fewest blocks of about equal size that have at most `max_count` keys.
+fn choose_block_key_count(key_count: usize, max_count: usize) -> usize {
+    key_count.div_ceil(key_count.div_ceil(max_count)).next_multiple_of(BLOCK_KEY_MULTIPLE)
+}
+
+#[cfg(all(test, target_arch = "x86_64"))]
+mod tests {
+    use blindlist_table::Geometry;
+    use rand_chacha::ChaCha8Rng;
+    use rand_chacha::rand_core::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::format::{HEADER_SIZE, SLICE_MAGIC, encode_header};
+    use crate::kernel::{Avx2, Portable};
+    use crate::{Backend, Coding};
+
+    /// [`Backend::Avx2`] selects this kernel only on a CPU without VAES.
+    #[test]
+    fn avx2_without_vaes_matches_the_portable_kernel() {
+        let Some(avx2) = Avx2::detect() else { return };
+        let (mut random, prg) = (ChaCha8Rng::seed_from_u64(1), Prg::derive(&[1; 32]));
+        for data_shard_count in [1, 13] {
+            let coding = Coding::new(Geometry::new(35_000).unwrap(), data_shard_count, 0, 1).unwrap();
+            let spec = coding.get_slice_spec(0);
+            let mut encoded = encode_header(SLICE_MAGIC, &spec);
+            encoded.resize(spec.encoded_size(), 0);
+            random.fill_bytes(&mut encoded[HEADER_SIZE..]);
+            let slice = Slice::load(Backend::Avx2, spec, &encoded).unwrap();
+            let mut keys = vec![0; 530 * get_key_size(coding.geometry().row_count())];
+            random.fill_bytes(&mut keys);
+            let [actual, expected] = [avx2 as &dyn Kernel, &Portable].map(|kernel| {
+                let mut answers = vec![0; 530 * coding.slice_answer_size()];
+                let run = KeyRun { prg: &prg, overlay: None, keys: &keys, answers: &mut answers };
+                Scanner::new(1, || {}).scan_with_kernel(kernel, &slice, &mut [run]);
+                answers
+            });
+            assert!(actual == expected, "data_shard_count={data_shard_count}");
+        }
+    }
 }

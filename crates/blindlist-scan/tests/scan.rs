@@ -332,15 +332,26 @@ fn answers_do_not_depend_on_the_thread_count() {
     }
 }
 
-/// Covers each Strassen depth with padded key vectors, partial tiles, a tail of rows, and reused scratch memory.
+/// Covers Strassen's algorithm with odd numbers of key vectors, partial tiles, a tail of rows, and reused scratch memory.
 #[test]
 fn large_batches_match_the_reference() {
     let geometry = Geometry::new(7 * RECORDS_PER_LEAF).unwrap();
     for (data_shard_count, key_count, thread_count) in
-        [(1, 4000, 1), (3, 3500, 1), (4, 2040, 1), (2, 5100, 2), (13, 2100, 3)]
+        [(1, 4000, 1), (1, 385, 1), (3, 353, 2), (3, 3500, 1), (4, 2040, 1), (2, 5100, 2), (13, 2100, 3)]
     {
         let spec = Coding::new(geometry, data_shard_count, 0, 1).unwrap().get_slice_spec(0);
         check_backends(1, spec, key_count, thread_count);
+    }
+}
+
+/// Covers enough leaves that the top segment and sparse overlays are multiplied before the end of the scan.
+#[test]
+fn long_scans_match_the_reference() {
+    let geometry = Geometry::new(71 * RECORDS_PER_LEAF).unwrap();
+    for (data_shard_count, key_count) in [(3, 390), (13, 70)] {
+        let spec = Coding::new(geometry, data_shard_count, 0, 1).unwrap().get_slice_spec(0);
+        check_backends(1, spec, key_count, 1);
+        check_runs(1, spec, &[(key_count, vec![200])], 1);
     }
 }
 

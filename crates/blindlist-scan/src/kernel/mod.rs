@@ -7,20 +7,29 @@ mod x86;
 use blindlist_dpf::{KeyView, Prg, get_key_size, get_level_count};
 pub(crate) use portable::Portable;
 #[cfg(target_arch = "x86_64")]
-pub(crate) use x86::{Avx2, Avx2Gfni, Avx512Gfni};
+pub(crate) use x86::{Avx2, Avx2Gfni, Avx2Vaes, Avx512Gfni};
 
 use crate::answers::AnswerChunk;
 use crate::buffer::Buffer;
+use crate::layout::Layout;
 use crate::{Overlay, Slice};
 
 /// The most keys in a [`KeyChunk`]: those of the widest vector.
 pub(crate) const CHUNK_KEY_COUNT: usize = 64;
+/// With narrow rows, the state of this many keys stays in the L2 cache.
+const DEFAULT_BLOCK_KEY_COUNT: usize = 1024;
 
 /// The entry point of a backend.
 pub(crate) trait Kernel: Sync {
     /// Adds the contribution of `leaves` to the answer of each key of `block`. `scratch` may be replaced by a
     /// larger buffer, and its contents have no meaning between calls.
     fn scan_block(&self, block: &KeyBlock, leaves: &mut dyn Iterator<Item = usize>, scratch: &mut Buffer);
+
+    /// Returns the most keys that should be in a block. More keys share more of the work on the table, until their
+    /// state exceeds the caches.
+    fn get_max_block_key_count(&self, _layout: &Layout) -> usize {
+        DEFAULT_BLOCK_KEY_COUNT
+    }
 }
 
 /// One or more keys of one version, and the answers that all threads add to.

@@ -1,19 +1,29 @@
-//! The two AVX2 backends: 32 keys in a vector.
+//! The AVX2 kernels: 32 keys in a vector.
 
 use std::arch::x86_64::*;
 
-use super::{Simd, define_capability, define_operations};
+use super::{Simd, build_array, define_capability, define_operations};
 use crate::layout::Word;
 
 /// Multiplies with the method of Four Russians: `pshufb` looks up 4 selection bits in a table of 16 row sums.
 #[derive(Clone, Copy)]
 pub(crate) struct Avx2(());
 
+/// As [`Avx2`], with AES on whole vectors.
+#[derive(Clone, Copy)]
+pub(crate) struct Avx2Vaes(());
+
 /// Multiplies with `gf2p8affineqb`.
 #[derive(Clone, Copy)]
 pub(crate) struct Avx2Gfni(());
 
+/// The XOR of every subset of rows 0 to 3 of a word, and of rows 4 to 7. The alignment keeps it within a cache line.
+#[derive(Clone, Copy)]
+#[repr(C, align(32))]
+pub(super) struct Tables([__m128i; 2]);
+
 define_capability!(Avx2: "avx2", "aes");
+define_capability!(Avx2Vaes: "avx2", "aes", "vaes");
 define_capability!(Avx2Gfni: "avx2", "aes", "vaes", "gfni");
 
 macro_rules! define_common_items {
@@ -45,6 +55,41 @@ macro_rules! define_common_items {
     };
 }
 
+macro_rules! define_lookup_items {
+    () => {
+        type Operand = Tables;
+        const DIGIT_COUNT: usize = 2;
+
+        define_operations! {
+            fn get_digit(bytes: __m256i, digit: usize) -> __m256i {
+                _mm256_and_si256(if digit == 0 { bytes } else { _mm256_srli_epi16::<4>(bytes) }, _mm256_set1_epi8(0x0f))
+            }
+            fn multiply(selection: __m256i, tables: &Tables, digit: usize) -> __m256i {
+                _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(tables.0[digit]), selection)
+            }
+        }
+
+        #[inline(always)]
+        fn prepare_operands<'a>(self, words: &'a [Word], buffer: &'a mut Vec<Tables>) -> &'a [Tables] {
+            // SAFETY: `self` proves that the CPU supports AVX2.
+            unsafe { build_tables(words, buffer) }
+        }
+    };
+}
+
+macro_rules! define_vaes_items {
+    () => {
+        const AES_STATE_COUNT: usize = 8;
+
+        define_operations! {
+            fn encrypt_round(state: __m256i, round_key: __m256i) -> __m256i { _mm256_aesenc_epi128(state, round_key) }
+            fn encrypt_last_round(state: __m256i, round_key: __m256i) -> __m256i {
+                _mm256_aesenclast_epi128(state, round_key)
+            }
+        }
+    };
+}
+
 /// Applies a 128-bit AES instruction to both lanes. The compiler cancels the splits and joins between rounds.
 macro_rules! apply_to_lanes {
     ($operation:ident($state:ident, $round_key:ident)) => {
@@ -56,12 +101,10 @@ macro_rules! apply_to_lanes {
 }
 
 impl Simd for Avx2 {
-    /// The XOR of every subset of rows 0 to 3, and of rows 4 to 7.
-    type Operand = [__m128i; 2];
-    const DIGIT_COUNT: usize = 2;
     const AES_STATE_COUNT: usize = 4;
 
     define_common_items!();
+    define_lookup_items!();
 
     define_operations! {
         fn encrypt_round(state: __m256i, round_key: __m256i) -> __m256i {
@@ -70,37 +113,44 @@ impl Simd for Avx2 {
         fn encrypt_last_round(state: __m256i, round_key: __m256i) -> __m256i {
             apply_to_lanes!(_mm_aesenclast_si128(state, round_key))
         }
-        fn get_digit(bytes: __m256i, digit: usize) -> __m256i {
-            _mm256_and_si256(if digit == 0 { bytes } else { _mm256_srli_epi16::<4>(bytes) }, _mm256_set1_epi8(0x0f))
-        }
-        fn multiply(selection: __m256i, tables: &[__m128i; 2], digit: usize) -> __m256i {
-            _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(tables[digit]), selection)
-        }
-    }
-
-    #[inline(always)]
-    fn prepare_operands<'a>(self, words: &'a [Word], buffer: &'a mut Vec<[__m128i; 2]>) -> &'a [[__m128i; 2]] {
-        // SAFETY: `self` proves that the CPU supports AVX2.
-        unsafe { build_tables(words, buffer) }
     }
 }
 
+impl Simd for Avx2Vaes {
+    define_common_items!();
+    define_lookup_items!();
+    define_vaes_items!();
+}
+
 #[target_feature(enable = "avx2")]
-fn build_tables<'a>(words: &[Word], buffer: &'a mut Vec<[__m128i; 2]>) -> &'a [[__m128i; 2]] {
-    buffer.resize(buffer.len().max(words.len()), [_mm_setzero_si128(); 2]);
+fn build_tables<'a>(words: &[Word], buffer: &'a mut Vec<Tables>) -> &'a [Tables] {
+    buffer.resize(buffer.len().max(words.len()), Tables([_mm_setzero_si128(); 2]));
     let indices = const { [get_pair_indices(0), get_pair_indices(1)] };
     let [first_indices, second_indices] = [0, 1].map(|pair| Avx2::load_vector(indices[pair].as_chunks().0, 0));
-    // A shift by 64 gives zero, so the low half of each lane keeps the rows.
-    let shifts = _mm256_set_epi64x(8, 64, 8, 64);
-    for (tables, &word) in buffer.iter_mut().zip(words) {
-        let rows = _mm256_set1_epi64x(i64::from_le_bytes(word));
-        let source = _mm256_xor_si256(rows, _mm256_srlv_epi64(rows, shifts));
-        let sums =
-            _mm256_xor_si256(_mm256_shuffle_epi8(source, first_indices), _mm256_shuffle_epi8(source, second_indices));
-        // SAFETY: `tables` has the 32 bytes that the unaligned store writes.
-        unsafe { _mm256_storeu_si256(tables.as_mut_ptr().cast(), sums) };
+    let build_pair = |words: &[Word; 2], tables: &mut [Tables; 2]| {
+        // SAFETY: `words` has the 16 bytes that the unaligned load reads.
+        let rows = _mm256_broadcastsi128_si256(unsafe { _mm_loadu_si128(words.as_ptr().cast()) });
+        let pair_sums = _mm256_xor_si256(rows, _mm256_srli_epi16::<8>(rows));
+        let sources = [_mm256_unpacklo_epi64(rows, pair_sums), _mm256_unpackhi_epi64(rows, pair_sums)];
+        for (tables, source) in tables.iter_mut().zip(sources) {
+            let sums = _mm256_xor_si256(
+                _mm256_shuffle_epi8(source, first_indices),
+                _mm256_shuffle_epi8(source, second_indices),
+            );
+            // SAFETY: `tables` has the size and the alignment of a vector.
+            unsafe { _mm256_store_si256(tables.0.as_mut_ptr().cast(), sums) };
+        }
+    };
+    let (tables, (word_pairs, remainder)) = (&mut buffer[..words.len()], words.as_chunks());
+    assert!(remainder.is_empty(), "a stripe has an even number of groups");
+    let ((word_chunks, last_words), (table_chunks, last_tables)) =
+        (word_pairs.as_chunks::<4>(), tables.as_chunks_mut().0.as_chunks_mut::<4>());
+    // The chunks unroll the loop, whose overhead would otherwise be a fifth of its instructions.
+    for (words, tables) in word_chunks.iter().zip(table_chunks) {
+        build_array!(4, |index| build_pair(&words[index], &mut tables[index]));
     }
-    &buffer[..words.len()]
+    last_words.iter().zip(last_tables).for_each(|(words, tables)| build_pair(words, tables));
+    tables
 }
 
 /// Returns the `pshufb` indices that give each table entry's sum over one `pair` (0 or 1) of the table's 4 rows.
@@ -119,15 +169,11 @@ const fn get_pair_indices(pair: u8) -> [u8; 32] {
 
 impl Simd for Avx2Gfni {
     type Operand = Word;
-    const AES_STATE_COUNT: usize = 8;
 
     define_common_items!();
+    define_vaes_items!();
 
     define_operations! {
-        fn encrypt_round(state: __m256i, round_key: __m256i) -> __m256i { _mm256_aesenc_epi128(state, round_key) }
-        fn encrypt_last_round(state: __m256i, round_key: __m256i) -> __m256i {
-            _mm256_aesenclast_epi128(state, round_key)
-        }
         fn multiply(selection: __m256i, word: &Word, _digit: usize) -> __m256i {
             _mm256_gf2p8affine_epi64_epi8::<0>(selection, _mm256_set1_epi64x(i64::from_le_bytes(*word)))
         }

@@ -2,20 +2,22 @@
 
 mod avx2;
 mod avx512;
+mod bands;
 mod driver;
 mod expand;
 mod multiply;
-mod overlay_product;
 mod plan;
+mod prefetch;
 mod rows;
-mod step;
+mod selections;
 mod strassen;
+mod sums;
 mod tail;
 mod workspace;
 
 use std::arch::x86_64::__m128i;
 
-pub(crate) use avx2::{Avx2, Avx2Gfni};
+pub(crate) use avx2::{Avx2, Avx2Gfni, Avx2Vaes};
 pub(crate) use avx512::Avx512Gfni;
 
 use crate::layout::{LEAF_GROUP_COUNT, Word};
@@ -36,6 +38,8 @@ trait Simd: Copy + Sync {
     const KEY_COUNT: usize = size_of::<Self::Vector>();
     /// Digits in a selection byte: 1 of 8 bits, or 2 of 4 bits. A selection has one vector for each digit of a group.
     const DIGIT_COUNT: usize = 1;
+    /// Whether an operand is a lookup table that has to be built from its word.
+    const HAS_LARGE_OPERANDS: bool = size_of::<Self::Operand>() > size_of::<Word>();
     /// Vectors in the selection of one leaf: `[group][digit]`.
     const SELECTION_LENGTH: usize = LEAF_GROUP_COUNT * Self::DIGIT_COUNT;
     /// Vectors that are encrypted side by side to hide the latency of AES: a divisor of 16.

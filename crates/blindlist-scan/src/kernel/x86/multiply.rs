@@ -1,13 +1,12 @@
 //! The innermost loop: selection vectors times one stripe of the table, accumulated in registers.
 
-use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-
 use super::Simd;
+use super::prefetch::Prefetch;
 use crate::layout::{STRIPE_WIDTH, Word};
 
-pub(super) const CACHE_LINE_SIZE: usize = 64;
-/// The most terms in a [`Sum`].
-pub(super) const MAX_TERM_COUNT: usize = 4;
+/// The vectors of a [`Sum`] are a multiple of this many, which share the overhead of its loop.
+const SUM_CHUNK_LENGTH: usize = 16;
+const HALF_WIDTH: usize = STRIPE_WIDTH / 2;
 
 /// The operands of one call of the innermost loop.
 pub(super) struct Multiplication<'a, S: Simd, const VECTORS: usize> {
@@ -19,48 +18,56 @@ pub(super) struct Multiplication<'a, S: Simd, const VECTORS: usize> {
     pub sums: [&'a mut [S::Vector]; VECTORS],
 }
 
-/// Memory that the innermost loop fetches: `stride` bytes, at most a cache line, for each group.
-#[derive(Clone, Copy)]
-pub(super) struct Prefetch {
-    address: *const u8,
-    stride: usize,
-}
-
-impl Prefetch {
-    /// Fetches one cache line for each group, from `address` on.
-    #[inline(always)]
-    pub fn new_stream(address: *const u8) -> Self {
-        Self { address, stride: CACHE_LINE_SIZE }
-    }
-
-    /// Spreads `size` bytes from `address` on over the multiplication of `group_count` groups.
-    #[inline(always)]
-    pub fn new_spread(address: *const u8, size: usize, group_count: usize) -> Self {
-        Self { address, stride: size.div_ceil(group_count.max(1)).min(CACHE_LINE_SIZE) }
-    }
-
-    /// Returns the part that is fetched with the next `group_count` groups, and skips it.
-    #[inline(always)]
-    pub fn take_groups(&mut self, group_count: usize) -> Self {
-        let address = self.address.wrapping_add(self.stride * group_count);
-        std::mem::replace(self, Self { address, ..*self })
-    }
-}
-
 /// An assignment of the XOR of `terms` to `target`.
 pub(super) struct Sum<'a, S: Simd, const TERMS: usize> {
-    pub terms: [&'a [Word]; TERMS],
-    pub target: &'a mut [S::Vector],
+    terms: [&'a [Word]; TERMS],
+    target: &'a mut [S::Vector],
 }
 
-impl<S: Simd, const TERMS: usize> Sum<'_, S, TERMS> {
+impl<S: Simd> Sum<'_, S, 0> {
     #[inline(always)]
-    pub fn write_target(self, simd: S) {
-        let word_count = size_of_val(self.target) / size_of::<Word>();
-        let terms = self.terms.map(|term| &term[..word_count]);
-        for (index, target) in self.target.iter_mut().enumerate() {
-            *target = add_terms(simd, terms, index);
+    pub fn empty() -> Self {
+        Self { terms: [], target: &mut [] }
+    }
+}
+
+impl<'a, S: Simd, const TERMS: usize> Sum<'a, S, TERMS> {
+    /// Each term has at least the size of `target`.
+    #[inline(always)]
+    pub fn new(get_term: impl Fn(usize) -> &'a [Word], target: &'a mut [S::Vector]) -> Self {
+        let mut terms: [&[Word]; TERMS] = [&[]; _];
+        for (index, term) in terms.iter_mut().enumerate() {
+            *term = &get_term(index)[..size_of_val(target) / size_of::<Word>()];
         }
+        Self { terms, target }
+    }
+
+    #[inline(always)]
+    fn write_target(self, simd: S) {
+        for (chunk, targets) in self.target.as_chunks_mut::<SUM_CHUNK_LENGTH>().0.iter_mut().enumerate() {
+            let word_count = size_of_val(targets) / size_of::<Word>();
+            let mut terms = self.terms;
+            for term in &mut terms {
+                *term = &term[chunk * word_count..(chunk + 1) * word_count];
+            }
+            for (index, target) in targets.iter_mut().enumerate() {
+                *target = add_terms(simd, terms, index);
+            }
+        }
+    }
+}
+
+/// Assigns the XOR of 1 or 2 terms to `target`.
+#[inline(always)]
+pub(super) fn write_sum<'a, S: Simd>(
+    simd: S,
+    term_count: usize,
+    get_term: impl Fn(usize) -> &'a [Word],
+    target: &'a mut [S::Vector],
+) {
+    match term_count {
+        1 => Sum::<S, 1>::new(get_term, target).write_target(simd),
+        _ => Sum::<S, 2>::new(get_term, target).write_target(simd),
     }
 }
 
@@ -95,41 +102,96 @@ impl<S: Simd, const VECTORS: usize> Multiplication<'_, S, VECTORS> {
     /// Multiplies a stripe of `WIDTH` columns.
     #[inline(always)]
     pub fn compute_stripe<const WIDTH: usize>(mut self, simd: S, prefetch: Prefetch) {
-        const HALF: usize = STRIPE_WIDTH / 2;
         if WIDTH <= S::TILE_WIDTH {
-            self.run_loop::<WIDTH, 0, WIDTH, 0>(simd, Some(prefetch), Sum { terms: [], target: &mut [] });
+            self.compute_columns::<WIDTH, 0, WIDTH>(simd, Some(prefetch));
         } else {
-            self.run_loop::<WIDTH, 0, HALF, 0>(simd, Some(prefetch), Sum { terms: [], target: &mut [] });
-            self.run_loop::<WIDTH, HALF, WIDTH, 0>(simd, None, Sum { terms: [], target: &mut [] });
+            self.compute_columns::<WIDTH, 0, HALF_WIDTH>(simd, Some(prefetch));
+            self.compute_columns::<WIDTH, HALF_WIDTH, WIDTH>(simd, None);
         }
     }
 
-    /// Multiplies a whole stripe, and also computes `sum`, which has as many words as the stripe or one selection.
-    ///
-    /// With AVX-512 both have one vector for each group, and the sum runs in the same loop, on the execution ports
-    /// that the multiplication leaves idle. With AVX2 no port is idle.
     #[inline(always)]
-    pub fn compute_with_sum<const TERMS: usize>(mut self, simd: S, prefetch: Prefetch, sum: Sum<S, TERMS>) {
-        if size_of::<S::Vector>() == size_of::<[Word; STRIPE_WIDTH]>() {
-            self.run_loop::<STRIPE_WIDTH, 0, STRIPE_WIDTH, TERMS>(simd, Some(prefetch), sum);
+    fn compute_columns<const WIDTH: usize, const START: usize, const END: usize>(
+        &mut self,
+        simd: S,
+        prefetch: Option<Prefetch>,
+    ) {
+        let mut registers = [[simd.zero(); WIDTH]; VECTORS];
+        for (registers, sums) in registers.iter_mut().zip(&self.sums) {
+            registers[START..END].copy_from_slice(&sums[START..END]);
+        }
+        let factors = Factors { selections: self.selections, operands: self.operands };
+        factors.run_loop::<WIDTH, START, END, 0>(simd, prefetch, Sum::empty(), &mut registers);
+        for (sums, registers) in self.sums.iter_mut().zip(&registers) {
+            sums[START..END].copy_from_slice(&registers[START..END]);
+        }
+    }
+}
+
+/// As [`Multiplication`], for a product that has several destinations.
+pub(super) struct Factors<'a, S: Simd, const VECTORS: usize> {
+    pub selections: [&'a [S::Vector]; VECTORS],
+    pub operands: &'a [S::Operand],
+}
+
+impl<S: Simd, const VECTORS: usize> Factors<'_, S, VECTORS> {
+    /// Multiplies a whole stripe, and calls `add_products` for each [`Simd::TILE_WIDTH`] columns, with the first of them.
+    ///
+    /// Also computes `sum`, which has as many words as the stripe. With AVX-512 that is one vector for each group, and
+    /// the sum runs in the same loop, on the execution ports that the multiplication leaves idle. With AVX2 no port is idle.
+    #[inline(always)]
+    pub fn multiply_with_sum<const TERMS: usize>(
+        self,
+        simd: S,
+        prefetch: Prefetch,
+        sum: Sum<S, TERMS>,
+        mut add_products: impl FnMut(usize, &[[S::Vector; STRIPE_WIDTH]; VECTORS]),
+    ) {
+        let mut registers = [[simd.zero(); STRIPE_WIDTH]; VECTORS];
+        if S::TILE_WIDTH == STRIPE_WIDTH {
+            self.run_loop::<STRIPE_WIDTH, 0, STRIPE_WIDTH, TERMS>(simd, Some(prefetch), sum, &mut registers);
+            add_products(0, &registers);
         } else {
-            self.compute_stripe::<STRIPE_WIDTH>(simd, prefetch);
+            self.run_loop::<STRIPE_WIDTH, 0, HALF_WIDTH, 0>(simd, Some(prefetch), Sum::empty(), &mut registers);
+            add_products(0, &registers);
+            self.run_loop::<STRIPE_WIDTH, HALF_WIDTH, STRIPE_WIDTH, 0>(simd, None, Sum::empty(), &mut registers);
+            add_products(HALF_WIDTH, &registers);
             sum.write_target(simd);
         }
     }
 
-    /// Multiplies the columns `START..END` of a stripe of `WIDTH` columns.
+    /// Adds the product of the columns `START..END` of a stripe of `WIDTH` columns to `registers`.
     #[inline(always)]
     fn run_loop<const WIDTH: usize, const START: usize, const END: usize, const TERMS: usize>(
-        &mut self,
+        &self,
         simd: S,
-        mut prefetch: Option<Prefetch>,
+        prefetch: Option<Prefetch>,
         sum: Sum<S, TERMS>,
+        registers: &mut [[S::Vector; WIDTH]; VECTORS],
     ) {
-        let mut registers = [[simd.zero(); END]; VECTORS];
-        for (registers, sums) in registers.iter_mut().zip(&self.sums) {
-            registers[START..].copy_from_slice(&sums[START..END]);
+        // A test in the loop would add 3 instructions to its 73, and with a busy sibling thread each one counts.
+        match prefetch {
+            Some(prefetch) if WIDTH == STRIPE_WIDTH && prefetch.is_sparse() => {
+                self.multiply_pairs::<WIDTH, START, END, TERMS>(simd, Some((prefetch, 1)), sum, registers);
+            }
+            _ => self.multiply_pairs::<WIDTH, START, END, TERMS>(
+                simd,
+                prefetch.map(|prefetch| (prefetch, 2)),
+                sum,
+                registers,
+            ),
         }
+    }
+
+    /// `prefetch` has the number of cache lines that are fetched for each pair of groups.
+    #[inline(always)]
+    fn multiply_pairs<const WIDTH: usize, const START: usize, const END: usize, const TERMS: usize>(
+        &self,
+        simd: S,
+        mut prefetch: Option<(Prefetch, usize)>,
+        sum: Sum<S, TERMS>,
+        registers: &mut [[S::Vector; WIDTH]; VECTORS],
+    ) {
         // Slicing every array to the same length removes the bounds checks from the loop.
         let pair_count = self.selections[0].len() / (2 * S::DIGIT_COUNT);
         assert!(self.selections.iter().all(|selection| selection.len() == self.selections[0].len()));
@@ -137,12 +199,8 @@ impl<S: Simd, const VECTORS: usize> Multiplication<'_, S, VECTORS> {
         let terms = sum.terms.map(|term| &term.as_chunks::<{ 2 * STRIPE_WIDTH }>().0[..pair_count]);
         let target = &mut sum.target.as_chunks_mut::<2>().0[..if TERMS == 0 { 0 } else { pair_count }];
         for index in 0..pair_count {
-            if let Some(prefetch) = &mut prefetch {
-                let Prefetch { address, stride } = prefetch.take_groups(2);
-                prefetch_line(address);
-                if 2 * stride > CACHE_LINE_SIZE {
-                    prefetch_line(address.wrapping_add(stride));
-                }
+            if let Some((prefetch, line_count)) = &mut prefetch {
+                prefetch.fetch_pair(*line_count);
             }
             let [even_operands, odd_operands] = &operands[index];
             for digit in 0..S::DIGIT_COUNT {
@@ -164,14 +222,5 @@ impl<S: Simd, const VECTORS: usize> Multiplication<'_, S, VECTORS> {
                 target[index] = [add_terms(simd, terms, 0), add_terms(simd, terms, 1)];
             }
         }
-        for (sums, registers) in self.sums.iter_mut().zip(&registers) {
-            sums[START..END].copy_from_slice(&registers[START..]);
-        }
     }
-}
-
-#[inline(always)]
-pub(super) fn prefetch_line(address: *const u8) {
-    // SAFETY: SSE is part of x86-64, and a prefetch of any address has no effect on the program.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) };
 }

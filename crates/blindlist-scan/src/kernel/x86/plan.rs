@@ -1,55 +1,78 @@
-//! Chooses the Strassen depth and the tile size for a block of keys. `journal/scan-strassen.md` has the measurements.
+//! Chooses the dimensions of the loops for a block of keys. `journal/scan-panels.md` has the measurements.
 
-use super::{Simd, TILE_VECTOR_COUNT};
-use crate::layout::{Layout, STRIPE_WIDTH, Word};
+use super::Simd;
+use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH};
 
-/// For each depth: the fewest keys that repay its table sums, and its time per key in percent of depth 0.
-const DEPTH_COSTS: [(usize, usize); 3] = [(0, 100), (768, 92), (3072, 88)];
+/// From this many keys on, Strassen's algorithm saves more than its table sums cost.
+const MIN_STRASSEN_KEY_COUNT: usize = 384;
+/// Stripes in a panel of wide rows without Strassen's algorithm. With few keys, prefetches need this distance.
+const PLAIN_PANEL_STRIPE_COUNT: usize = 4;
 
 /// The dimensions of the product of selection vectors and table rows.
 #[derive(Clone, Copy)]
 pub(super) struct Plan {
-    /// Levels of Strassen's algorithm. Each dimension is cut into `2^depth` parts.
-    pub depth: u32,
-    /// Key vectors in each part. The last part may end with vectors that hold no key.
-    pub part_vector_count: usize,
-    /// Stripes in each part, possibly 0. The remaining stripes of a row belong to the tail.
-    pub part_stripe_count: usize,
+    /// Pairs of consecutive key vectors that Strassen's algorithm multiplies. The last may have a vector without keys.
+    pub pair_count: usize,
+    /// Key vectors after the pairs, which are multiplied by the definition.
+    pub plain_vector_count: usize,
+    /// Leaves that are multiplied together: 1, or up to 2 with Strassen's algorithm.
+    pub tile_leaf_count: usize,
+    pub panel_stripe_count: usize,
+    /// Panels in a row, possibly 0. The remaining stripes belong to the tail.
+    pub panel_count: usize,
 }
 
 impl Plan {
-    pub fn new<S: Simd>(key_count: usize, layout: &Layout) -> Self {
-        let vector_count = key_count.div_ceil(S::KEY_COUNT);
-        let get_plan = |depth: u32| Self {
-            depth,
-            part_vector_count: vector_count.div_ceil(1 << depth).next_multiple_of(TILE_VECTOR_COUNT),
-            part_stripe_count: (layout.segments[0].stored_width / STRIPE_WIDTH) >> depth,
+    pub fn new<S: Simd>(vector_count: usize, layout: &Layout) -> Self {
+        let stripe_count = layout.segments[0].width / STRIPE_WIDTH;
+        let create_plan = |pair_count: usize, tile_leaf_count, panel_stripe_count: usize| Self {
+            pair_count,
+            plain_vector_count: vector_count.saturating_sub(2 * pair_count),
+            tile_leaf_count,
+            panel_stripe_count,
+            panel_count: stripe_count.checked_div(panel_stripe_count).unwrap_or(0),
         };
-        let candidates = (0..)
-            .zip(DEPTH_COSTS)
-            .filter(|&(depth, (min_key_count, _))| depth == 0 || layout.is_wide() && key_count >= min_key_count);
-        let cheapest = candidates.min_by_key(|&(depth, (_, cost))| get_plan(depth).vector_count() * cost);
-        let plan = get_plan(cheapest.map_or(0, |(depth, _)| depth));
-        // The row product keeps a stripe in the L1 cache and streams the keys; the tail does the reverse. The tail is
-        // faster when a leaf's operands fit the L2 cache, and it needs no padding.
-        let has_large_operands = size_of::<S::Operand>() > size_of::<Word>();
-        if plan.depth > 0 || has_large_operands || layout.is_wide() && plan.vector_count() == vector_count {
-            return plan;
+        if !layout.is_wide() {
+            // The row product keeps a stripe in the L1 cache and streams the keys; the tail does the reverse. The tail
+            // is faster when a leaf's operands fit the L2 cache.
+            create_plan(0, 1, usize::from(S::HAS_LARGE_OPERANDS))
+        } else if vector_count * S::KEY_COUNT < MIN_STRASSEN_KEY_COUNT {
+            create_plan(0, 1, PLAIN_PANEL_STRIPE_COUNT)
+        } else if S::HAS_LARGE_OPERANDS {
+            // A last vector by itself would need lookup tables of its own, which cost more than padding it to a pair.
+            // Half a leaf keeps a stripe's tables in the L1 cache, and a wide panel reuses selections from the L3 cache.
+            create_plan(vector_count.div_ceil(2), 1, 8)
+        } else {
+            create_plan(vector_count / 2, 2, 2)
         }
-        Self { depth: 0, part_vector_count: vector_count, part_stripe_count: 0 }
     }
 
+    /// Returns the number of parts into which the groups of a tile are cut.
+    #[inline(always)]
+    pub fn group_part_count(&self) -> usize {
+        if self.pair_count > 0 { 2 } else { 1 }
+    }
+
+    #[inline(always)]
     pub fn vector_count(&self) -> usize {
-        self.part_vector_count << self.depth
+        2 * self.pair_count + self.plain_vector_count
     }
 
-    /// Returns the number of leaves that are multiplied together, so that each part has the groups of one leaf.
-    pub fn tile_leaf_count(&self) -> usize {
-        1 << self.depth
+    /// Returns the number of groups in each part of a tile of `leaf_count` leaves.
+    #[inline(always)]
+    pub fn get_part_group_count(&self, leaf_count: usize) -> usize {
+        leaf_count * LEAF_GROUP_COUNT / self.group_part_count()
+    }
+
+    /// Returns the number of columns in a panel.
+    #[inline(always)]
+    pub fn panel_width(&self) -> usize {
+        self.panel_stripe_count * STRIPE_WIDTH
     }
 
     /// Returns the number of row columns that the row product covers.
+    #[inline(always)]
     pub fn column_count(&self) -> usize {
-        (self.part_stripe_count << self.depth) * STRIPE_WIDTH
+        self.panel_count * self.panel_width()
     }
 }

@@ -1,42 +1,35 @@
-//! Strassen's algorithm over GF(2), which needs 7 products of half-size matrices where the definition needs 8.
+//! One level of Strassen's algorithm over GF(2): 7 products of half-size matrices where the definition needs 8.
 //!
-//! The recursion is flattened (Huang et al., "Strassen's Algorithm Reloaded", SC 2016): each product multiplies a
-//! sum of selection parts by a sum of table parts.
+//! Each product multiplies a sum of selection parts by a sum of table parts, and is added to its output parts at once
+//! (the ABC variant of Huang et al., "Strassen's Algorithm Reloaded", SC 2016).
 
-/// The row and column of a part of a matrix.
+/// The row and column of a quarter of a matrix.
 pub(super) type Part = (usize, usize);
 
-/// For each product: its selection parts (keys, groups), its table parts (groups, stripes) and the output parts
-/// (keys, stripes) that it is added to.
-const STRASSEN_PRODUCTS: [[&[Part]; 3]; 7] = [
-    [&[(0, 0)], &[(0, 1), (1, 1)], &[(0, 1), (1, 1)]],
-    [&[(0, 0), (0, 1)], &[(1, 1)], &[(0, 0), (0, 1)]],
-    [&[(0, 1), (1, 1)], &[(1, 0), (1, 1)], &[(0, 0)]],
-    [&[(0, 0), (1, 1)], &[(0, 0), (1, 1)], &[(0, 0), (1, 1)]],
-    [&[(0, 0), (1, 0)], &[(0, 0), (0, 1)], &[(1, 1)]],
-    [&[(1, 0), (1, 1)], &[(0, 0)], &[(1, 0), (1, 1)]],
-    [&[(1, 1)], &[(0, 0), (1, 0)], &[(0, 0), (1, 0)]],
-];
-
-/// One of the `7^depth` products. Each list has at most `2^depth` parts.
+/// Each list has one or two parts.
 pub(super) struct Product {
-    pub selection_parts: Vec<Part>,
-    pub table_parts: Vec<Part>,
-    pub output_parts: Vec<Part>,
+    /// Keys and groups.
+    pub selection_parts: &'static [Part],
+    /// Groups and stripes.
+    pub table_parts: &'static [Part],
+    /// Keys and stripes.
+    pub output_parts: &'static [Part],
 }
 
-pub(super) fn list_products(depth: u32) -> Vec<Product> {
-    let list_parts = |index: usize, matrix: usize| {
-        (0..depth).rev().fold(vec![(0, 0)], |outer_parts, level| {
-            let inner_parts = STRASSEN_PRODUCTS[index / 7usize.pow(level) % 7][matrix];
-            let subdivide = |(row, column)| inner_parts.iter().map(move |part| (2 * row + part.0, 2 * column + part.1));
-            outer_parts.into_iter().flat_map(subdivide).collect()
-        })
-    };
-    let build_product = |index| Product {
-        selection_parts: list_parts(index, 0),
-        table_parts: list_parts(index, 1),
-        output_parts: list_parts(index, 2),
-    };
-    (0..7usize.pow(depth)).map(build_product).collect()
+pub(super) const PRODUCTS: [Product; 7] = [
+    define_product(&[(0, 0)], &[(0, 1), (1, 1)], &[(0, 1), (1, 1)]),
+    define_product(&[(0, 0), (0, 1)], &[(1, 1)], &[(0, 0), (0, 1)]),
+    define_product(&[(0, 1), (1, 1)], &[(1, 0), (1, 1)], &[(0, 0)]),
+    define_product(&[(0, 0), (1, 1)], &[(0, 0), (1, 1)], &[(0, 0), (1, 1)]),
+    define_product(&[(0, 0), (1, 0)], &[(0, 0), (0, 1)], &[(1, 1)]),
+    define_product(&[(1, 0), (1, 1)], &[(0, 0)], &[(1, 0), (1, 1)]),
+    define_product(&[(1, 1)], &[(0, 0), (1, 0)], &[(0, 0), (1, 0)]),
+];
+
+const fn define_product(
+    selection_parts: &'static [Part],
+    table_parts: &'static [Part],
+    output_parts: &'static [Part],
+) -> Product {
+    Product { selection_parts, table_parts, output_parts }
 }

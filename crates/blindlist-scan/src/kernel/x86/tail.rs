@@ -1,10 +1,12 @@
 //! Multiplies by the definition, right after the expansion, while the selection vectors are in the L1 cache.
 
 use super::Simd;
-use super::multiply::{Multiplication, Prefetch};
-use crate::layout::{Layout, STRIPE_WIDTH};
+use super::multiply::Multiplication;
+use super::prefetch::Prefetch;
+use crate::layout::{Layout, STRIPE_WIDTH, TOP_LEVEL};
 
-/// The words of a leaf that the row product leaves out: the rows from `first_column` on, and the Merkle nodes.
+/// The words of a leaf that the row product leaves out: the rows from `first_column` on, and the Merkle nodes below
+/// the top segment.
 pub(super) struct Tail<'a, S: Simd> {
     pub layout: &'a Layout,
     pub first_column: usize,
@@ -12,7 +14,7 @@ pub(super) struct Tail<'a, S: Simd> {
 }
 
 impl<S: Simd> Tail<'_, S> {
-    /// Adds the products of `selections` and `folded` to `sums`, which have one element for each byte of an answer.
+    /// Adds the products of `selections` and `folded` to `sums`, which have the columns from `first_column` on.
     #[inline(always)]
     pub fn multiply<const VECTORS: usize>(
         &self,
@@ -26,7 +28,7 @@ impl<S: Simd> Tail<'_, S> {
             #[inline(always)]
             || {
                 let mut operands = self.operands;
-                for segment in &self.layout.segments {
+                for segment in &self.layout.segments[..TOP_LEVEL as usize] {
                     let group_count = segment.group_count();
                     let length = group_count * S::DIGIT_COUNT;
                     let (first_column, selections) = match segment.level {
@@ -39,7 +41,7 @@ impl<S: Simd> Tail<'_, S> {
                         // `array::map` is not inlined here, and would cost a call for each stripe.
                         let mut stripe_sums: [&mut [S::Vector]; VECTORS] = std::array::from_fn(|_| Default::default());
                         for (stripe_sums, sums) in stripe_sums.iter_mut().zip(&mut sums) {
-                            *stripe_sums = &mut sums[segment.answer_offset + column..][..width];
+                            *stripe_sums = &mut sums[segment.answer_offset + column - self.first_column..][..width];
                         }
                         Multiplication { selections, operands, sums: stripe_sums }
                             .compute_product(simd, prefetch.take_groups(group_count));

@@ -1,0 +1,249 @@
+//! The products for which a leaf has only a few groups: the bands of overlays, and the top segment of the slice.
+//!
+//! A product loads and stores all its sums, so the selections of several leaves are collected and multiplied together.
+
+use std::ops::Range;
+
+use super::multiply::Multiplication;
+use super::prefetch::Prefetch;
+use super::sums::Sums;
+use super::{Simd, TILE_VECTOR_COUNT};
+use crate::layout::{GROUP_ROW_COUNT, LEAF_GROUP_COUNT, STRIPE_WIDTH, Segment, TOP_LEVEL, Word};
+use crate::overlay::Band;
+use crate::{Overlay, Slice};
+
+/// A band is multiplied when it has collected this many groups.
+const MIN_PRODUCT_GROUP_COUNT: usize = 64;
+const TOP_GROUP_COUNT: usize = LEAF_GROUP_COUNT >> TOP_LEVEL;
+
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    Top(&'a Slice, &'a Segment),
+    Overlay(&'a Band),
+}
+
+impl Source<'_> {
+    /// Returns the most groups that a key vector collects, the padding to an even number included.
+    fn get_capacity(self, tile_leaf_count: usize) -> usize {
+        let leaf_group_count = match self {
+            Self::Top(..) => TOP_GROUP_COUNT,
+            Self::Overlay(band) => band.max_leaf_group_count,
+        };
+        MIN_PRODUCT_GROUP_COUNT + tile_leaf_count * leaf_group_count
+    }
+
+    /// Returns the columns in an answer. Those of the last stripe that lie beyond them are zero.
+    fn answer_columns(self) -> Range<usize> {
+        match self {
+            Self::Top(_, segment) => segment.answer_offset..segment.answer_offset + segment.width,
+            Self::Overlay(band) => band.answer_offset..band.answer_offset + band.stored_width(),
+        }
+    }
+
+    /// Appends each group of `leaf` in one `stripe` to `groups`.
+    #[inline(always)]
+    fn copy_stripe(self, leaf: usize, stripe: usize, groups: &mut Vec<[Word; STRIPE_WIDTH]>) {
+        match self {
+            Self::Top(slice, segment) => {
+                let width = STRIPE_WIDTH.min(segment.width - stripe * STRIPE_WIDTH);
+                let words = &slice.get_leaf(leaf)[segment.get_word_index(0, stripe * STRIPE_WIDTH)..];
+                for words in words[..TOP_GROUP_COUNT * width].chunks(width) {
+                    groups.push(std::array::from_fn(|column| words.get(column).copied().unwrap_or_default()));
+                }
+            }
+            Self::Overlay(band) => {
+                groups.extend(
+                    band.get_words(leaf).as_chunks().0.chunks_exact(band.stripe_count).map(|group| group[stripe]),
+                );
+            }
+        }
+    }
+}
+
+/// The state of all band products of one block of keys.
+pub(super) struct BandProducts<'a, S: Simd> {
+    products: Vec<BandProduct<'a, S>>,
+    /// Operand `8 * target + source` moves bit `source` of a selection byte to bit `target`, and clears the others.
+    bit_moves: Vec<S::Operand>,
+    stripe_groups: Vec<[Word; STRIPE_WIDTH]>,
+    operand_buffer: Vec<S::Operand>,
+}
+
+/// One source, and the consecutive key vectors that it applies to.
+struct BandProduct<'a, S: Simd> {
+    source: Source<'a>,
+    vectors: Range<usize>,
+    /// `[key vector][group][digit]`, with room for `capacity` groups.
+    selections: &'a mut [S::Vector],
+    capacity: usize,
+    /// For each key vector, the number of groups in `selections`. They are equal between tiles.
+    group_counts: Vec<usize>,
+    /// The leaves of these groups.
+    leaves: Vec<usize>,
+}
+
+/// The sources of one block of keys, each with its key vectors.
+pub(super) struct BandList<'a> {
+    sources: Vec<(Source<'a>, Range<usize>)>,
+    tile_leaf_count: usize,
+    slice: &'a Slice,
+}
+
+impl<'a> BandList<'a> {
+    /// `vector_overlays` has an element for each key vector, and a tile has at most `tile_leaf_count` leaves.
+    pub fn new(slice: &'a Slice, vector_overlays: &[Option<&'a Overlay>], tile_leaf_count: usize) -> Self {
+        let top = Source::Top(slice, &slice.layout().segments[TOP_LEVEL as usize]);
+        let (mut sources, mut vectors) = (vec![(top, 0..vector_overlays.len())], 0..0);
+        for run in
+            vector_overlays.chunk_by(|first, second| first.map(std::ptr::from_ref) == second.map(std::ptr::from_ref))
+        {
+            vectors = vectors.end..vectors.end + run.len();
+            sources.extend(
+                run[0].into_iter().flat_map(Overlay::bands).map(|band| (Source::Overlay(band), vectors.clone())),
+            );
+        }
+        Self { sources, tile_leaf_count, slice }
+    }
+
+    /// Returns the length of the `storage` of [`BandProducts::new`].
+    pub fn get_storage_length<S: Simd>(&self) -> usize {
+        let group_counts =
+            self.sources.iter().map(|(source, vectors)| source.get_capacity(self.tile_leaf_count) * vectors.len());
+        group_counts.sum::<usize>() * S::DIGIT_COUNT
+    }
+}
+
+impl<'a, S: Simd> BandProducts<'a, S> {
+    pub fn new(simd: S, list: BandList<'a>, mut storage: &'a mut [S::Vector]) -> Self {
+        let create_product = |(source, vectors): (Source<'a>, Range<usize>)| {
+            let capacity = source.get_capacity(list.tile_leaf_count);
+            let selections =
+                storage.split_off_mut(..vectors.len() * capacity * S::DIGIT_COUNT).expect("storage is long enough");
+            BandProduct {
+                source,
+                selections,
+                capacity,
+                group_counts: vec![0; vectors.len()],
+                vectors,
+                leaves: Vec::new(),
+            }
+        };
+        let format = list.slice.backend().word_format();
+        let words: [Word; 64] =
+            std::array::from_fn(|index| format.pack_byte(index % 8, 1 << (index / 8)).to_le_bytes());
+        Self {
+            products: list.sources.into_iter().map(create_product).collect(),
+            bit_moves: simd.prepare_operands(&words, &mut Vec::new()).to_vec(),
+            stripe_groups: Vec::new(),
+            operand_buffer: Vec::new(),
+        }
+    }
+
+    /// Collects the bits of key vector `vector` for `leaf` from the results of its expansion.
+    #[inline(always)]
+    pub fn collect_selection(
+        &mut self,
+        simd: S,
+        vector: usize,
+        leaf: usize,
+        selection: &[S::Vector],
+        folded: &[S::Vector],
+    ) {
+        let get_level = |level: u32| if level == 0 { selection } else { &folded[S::SELECTION_LENGTH >> level..] };
+        for product in self.products.iter_mut().filter(|product| product.vectors.contains(&vector)) {
+            let Source::Overlay(band) = product.source else {
+                let target = product.append_groups(vector, TOP_GROUP_COUNT);
+                target.copy_from_slice(&get_level(TOP_LEVEL)[..TOP_GROUP_COUNT * S::DIGIT_COUNT]);
+                continue;
+            };
+            let (source, groups) = (get_level(band.level), band.get_rows(leaf));
+            for (rows, digits) in
+                groups.iter().zip(product.append_groups(vector, groups.len()).chunks_exact_mut(S::DIGIT_COUNT))
+            {
+                let mut bytes = simd.zero();
+                for (&row, bit_moves) in rows.iter().zip(self.bit_moves.as_chunks::<GROUP_ROW_COUNT>().0) {
+                    let index = usize::from(row) * S::DIGIT_COUNT / GROUP_ROW_COUNT;
+                    let bit_move = &bit_moves[usize::from(row) % GROUP_ROW_COUNT];
+                    bytes = simd.xor(bytes, simd.multiply(source[index], bit_move, index % S::DIGIT_COUNT));
+                }
+                for (digit, target) in digits.iter_mut().enumerate() {
+                    *target = simd.get_digit(bytes, digit);
+                }
+            }
+        }
+    }
+
+    /// Ends a tile, after every key vector has collected its `leaves` in this order.
+    pub fn add_leaves(&mut self, simd: S, leaves: &[usize], sums: &mut Sums<S>) {
+        self.products.iter_mut().for_each(|product| product.leaves.extend(leaves));
+        self.multiply_bands(simd, MIN_PRODUCT_GROUP_COUNT, sums);
+    }
+
+    /// Ends the scan.
+    pub fn add_remainder(&mut self, simd: S, sums: &mut Sums<S>) {
+        self.multiply_bands(simd, 1, sums);
+    }
+
+    fn multiply_bands(&mut self, simd: S, min_group_count: usize, sums: &mut Sums<S>) {
+        for product in self.products.iter_mut().filter(|product| product.group_counts[0] >= min_group_count) {
+            simd.run(
+                #[inline(always)]
+                || {
+                    for (stripe, column) in product.source.answer_columns().step_by(STRIPE_WIDTH).enumerate() {
+                        let groups = &mut self.stripe_groups;
+                        groups.clear();
+                        for &leaf in &product.leaves {
+                            product.source.copy_stripe(leaf, stripe, groups);
+                        }
+                        groups.resize(groups.len().next_multiple_of(2), Default::default());
+                        let operands = simd.prepare_operands(groups.as_flattened(), &mut self.operand_buffer);
+                        for vector in product.vectors.clone().step_by(TILE_VECTOR_COUNT) {
+                            if vector + TILE_VECTOR_COUNT <= product.vectors.end {
+                                product.multiply_stripe::<TILE_VECTOR_COUNT>(simd, vector, operands, column, sums);
+                            } else {
+                                product.multiply_stripe::<1>(simd, vector, operands, column, sums);
+                            }
+                        }
+                    }
+                },
+            );
+            product.group_counts.fill(0);
+            product.leaves.clear();
+        }
+    }
+}
+
+impl<S: Simd> BandProduct<'_, S> {
+    /// Returns the memory for the next `group_count` groups of key vector `vector`.
+    #[inline(always)]
+    fn append_groups(&mut self, vector: usize, group_count: usize) -> &mut [S::Vector] {
+        let index = vector - self.vectors.start;
+        let first_group = index * self.capacity + self.group_counts[index];
+        self.group_counts[index] += group_count;
+        &mut self.selections[first_group * S::DIGIT_COUNT..][..group_count * S::DIGIT_COUNT]
+    }
+
+    #[inline(always)]
+    fn multiply_stripe<const VECTORS: usize>(
+        &self,
+        simd: S,
+        first_vector: usize,
+        operands: &[S::Operand],
+        column: usize,
+        sums: &mut Sums<S>,
+    ) {
+        let (group_count, stride) = (operands.len() / STRIPE_WIDTH, self.capacity * S::DIGIT_COUNT);
+        let mut selections: [&[S::Vector]; VECTORS] = [&[]; _];
+        for (index, selection) in (first_vector - self.vectors.start..).zip(&mut selections) {
+            *selection = &self.selections[index * stride..][..group_count * S::DIGIT_COUNT];
+        }
+        // The sums of the next call follow these in the row product's columns, which most bands have.
+        let sums = sums.get_stripes_mut::<VECTORS>(first_vector, column);
+        let prefetch = Prefetch::new_spread(
+            sums[VECTORS - 1].as_ptr_range().end.cast(),
+            VECTORS * size_of_val(sums[0]),
+            group_count,
+        );
+        Multiplication { selections, operands, sums }.compute_stripe::<STRIPE_WIDTH>(simd, prefetch);
+    }
+}
