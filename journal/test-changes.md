@@ -19,7 +19,7 @@ CI script with `da2446a`, and then repeated the known faults with the real binar
 | The durability checker counts a copy that a fault destroyed | Stricter. Any damaged store counted before; now the file must have been durable and intact |
 | The privacy checker names slots by IP address | Accepted. Each simulated client has its own, and a changed port used to hide a slot from the check |
 | The traffic and freshness checkers | Stricter: see [their entry](check-exemptions.md). The minimum counts stayed when the seeds grew from 200 to 240 |
-| Limits in the workload tests, `traffic-audit` and `fault-scenarios` | Accepted. These commands passed with any share before. The scenarios that allow no refusal still allow none. `traffic-audit` had 1,504 missing ticks of 2,330 allowed; six of the eleven scenarios were run, and passed |
+| Limits in the workload tests, `traffic-audit` and `fault-scenarios` | Accepted. These commands passed with any share before. The scenarios that allow no refusal still allow none. `traffic-audit` had 1,504 missing ticks of 2,330 allowed; ten scenarios passed, and `random_faults` was interrupted while it verified its history |
 | 1.35 MB an hour instead of 1.25; version 2 instead of 1; the pending table's count of 128 | Accepted, as the cost of two frontends, of the vouching rule, and of a table that the handshake rate bounds |
 | Two tests of the watched directory, one of rival manifests and one of Adblock patterns were deleted | Accepted. `cli/feeds.rs`, `rival_versions.rs` and `adblock.rs` cover each case |
 
