@@ -1,6 +1,6 @@
-//! Checks URLs with an embedded client, and prints each update as it arrives.
+//! Checks URLs with an embedded client, and prints each update as it arrives. No call of the library blocks.
 //!
-//! `cargo run -p blindlist-client --example check_urls -- CLUSTER_DIRECTORY/public/client.toml URL...`
+//! `cargo run -p blindlist-client --example check_urls -- CLIENT_TOML STATE_DIRECTORY FILTER_SOURCE URL...`
 
 use std::error::Error;
 use std::sync::mpsc;
@@ -9,10 +9,16 @@ use blindlist_client::{CallerId, CheckResult, CheckUpdate, Client, ClientOptions
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let (config_path, urls) = arguments.split_first().ok_or("usage: check_urls CLIENT_TOML URL...")?;
-    let config = toml::from_str(&std::fs::read_to_string(config_path)?)?;
+    let [config_path, state_directory, filter_source, urls @ ..] = &arguments[..] else {
+        return Err("usage: check_urls CLIENT_TOML STATE_DIRECTORY FILTER_SOURCE URL...".into());
+    };
+    let options = ClientOptions {
+        state_directory: Some(state_directory.into()),
+        filter_sources: vec![filter_source.clone()],
+        ..ClientOptions::default()
+    };
     // A real program starts its client at boot: a link that opens for a check shows when the user browses.
-    let client = Client::start(&config, ClientOptions::default())?;
+    let client = Client::start(&toml::from_str(&std::fs::read_to_string(config_path)?)?, options)?;
 
     let (sender, events) = mpsc::channel();
     for (index, url) in urls.iter().enumerate() {
@@ -20,15 +26,17 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     // Each check holds a clone of the sender, so the loop ends after the last result.
     drop(sender);
+    // A browser runs this loop on a helper thread, and posts each event to its UI thread.
     for event in events {
-        let verdict = match event.update {
-            CheckUpdate::Suspected => "suspected".to_owned(),
-            CheckUpdate::FirstMatch { found, .. } => format!("suspected of {}", found.threat_type),
-            CheckUpdate::Final(CheckResult::Listed { matches, .. }) => format!("listed as {}", matches[0].threat_type),
-            CheckUpdate::Final(CheckResult::NotListed { version }) => format!("not listed in version {version}"),
-            CheckUpdate::Final(CheckResult::Refused { reason, .. }) => format!("refused: {reason}"),
+        let action = match event.update {
+            CheckUpdate::Final(CheckResult::Listed { .. }) => "listed; show the warning",
+            CheckUpdate::Final(CheckResult::NotListed { .. }) => "not listed; open the page",
+            CheckUpdate::Final(CheckResult::Refused { suspected: false, .. }) => "refused; open the page as unchecked",
+            CheckUpdate::Final(CheckResult::Refused { suspected: true, .. })
+            | CheckUpdate::Suspected
+            | CheckUpdate::FirstMatch { .. } => "suspected; show the warning",
         };
-        println!("{}: {verdict}", urls[event.check_id as usize]);
+        println!("{}: {action}", urls[event.check_id as usize]);
     }
     Ok(())
 }

@@ -1,17 +1,21 @@
 //! The callers' handle to a client.
 
 use std::io::Read;
-use std::sync::Arc;
-use std::sync::mpsc::Sender;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
 
+use blindlist_protocol::Generation;
 use blindlist_runtime::Now;
 use blindlist_url::{CheckTarget, MAX_URL_BYTES};
 use serde::{Deserialize, Serialize};
 
+use crate::filter::FileHeader;
 use crate::queue::Check;
 use crate::shared::{Shared, lock};
-use crate::{CallerId, CheckEvent, FilterError, Refusal, SharedFilters, SlotCounters, VerifiedFilterFile};
+use crate::{CallerId, EventSink, FilterError, Refusal, SharedFilters, SlotCounters, VerifiedFilterFile};
 
 /// Settings that concern one client only. None of them changes what it sends.
 #[derive(Clone, Debug)]
@@ -28,11 +32,27 @@ pub struct ClientOptions {
     pub route: Option<u32>,
     /// Clients that get clones of one value share the memory of their prefilters.
     pub shared_filters: SharedFilters,
+    /// Where a [`Client`](crate::Client) keeps the prefilter and the operators' directories between runs. It holds only
+    /// public data, and may be deleted while no client uses it. Without one, every start needs a snapshot.
+    pub state_directory: Option<PathBuf>,
+    /// The `http(s)` URLs or directories from which a [`Client`](crate::Client) loads static prefilter files, in order of
+    /// preference. `{generation}` stands for the generation's number. Without any, the program installs the files.
+    pub filter_sources: Vec<String>,
+    /// The UDP address of a [`Client`](crate::Client). The default is a free port, and a new one on each network.
+    pub bind_address: Option<SocketAddr>,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { check_timeout: None, cache_capacity: 2048, route: None, shared_filters: SharedFilters::default() }
+        Self {
+            check_timeout: None,
+            cache_capacity: 2048,
+            route: None,
+            shared_filters: SharedFilters::default(),
+            state_directory: None,
+            filter_sources: Vec::new(),
+            bind_address: None,
+        }
     }
 }
 
@@ -60,18 +80,41 @@ pub struct ClientStatus {
 }
 
 /// Submits checks to a client. It is cheap to clone and may be used from any thread other than the link thread.
+///
+/// That of a [`Client`](crate::Client) follows the client from one generation to the next.
 #[derive(Clone)]
 pub struct Checker {
-    pub(crate) shared: Arc<Shared>,
+    active: Arc<RwLock<Arc<Shared>>>,
 }
 
 impl Checker {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        Self { active: Arc::new(RwLock::new(shared)) }
+    }
+
+    pub(crate) fn get_shared(&self) -> Arc<Shared> {
+        Arc::clone(&self.active.read().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// Sends the later checks of this handle and of its clones to `shared`.
+    pub(crate) fn set_shared(&self, shared: Arc<Shared>) {
+        *self.active.write().unwrap_or_else(PoisonError::into_inner) = shared;
+    }
+
     /// Starts a check of `url`, without blocking. `events` receives exactly one final update for `check_id`.
     ///
     /// An answer that the prefilter or the cache gives is sent before this returns, and so is
     /// [`Suspected`](crate::CheckUpdate::Suspected) for a match in a prefilter of any age. Text without a host, such as
     /// `mailto:` and `data:` URLs, is not listed. Text that is not exactly one URL is listed or refused.
-    pub fn submit_check(&self, now: Now, caller: CallerId, check_id: u64, url: &[u8], events: &Sender<CheckEvent>) {
+    pub fn submit_check(
+        &self,
+        now: Now,
+        caller: CallerId,
+        check_id: u64,
+        url: &[u8],
+        events: &(impl EventSink + Clone),
+    ) {
+        let shared = self.get_shared();
         // The start of a URL that is too long proves nothing, but it can match the prefilter.
         let target = CheckTarget::parse(&url[..url.len().min(MAX_URL_BYTES)]).unwrap_or_default();
         let refusal = match target {
@@ -79,19 +122,39 @@ impl Checker {
             CheckTarget { url: None, defect } => defect.map(Refusal::InvalidUrl),
             _ => None,
         };
-        let mut check = Check::new(check_id, caller, target, now.time + self.shared.timeout, events.clone());
+        let mut check = Check::new(check_id, caller, target, now.time + shared.timeout, events.clone());
         if let Some(reason) = refusal {
-            let view = lock(&self.shared.view).clone();
+            let view = lock(&shared.view).clone();
             view.plan_check(now, &mut check);
             check.send_refusal(now.time, reason);
         } else {
-            self.shared.start_check(now, check);
+            shared.start_check(now, check);
         }
+    }
+
+    /// Withdraws the unsent lookups of a check. Its one final update is then [`Refusal::Cancelled`], unless the check
+    /// has finished, or is moving to another version or generation at this moment and finishes there.
+    pub fn cancel_check(&self, now: Now, caller: CallerId, check_id: u64) {
+        lock(&self.get_shared().state).queue.cancel_check(now.time, caller, check_id);
+    }
+
+    /// Reports a wake or a change of network to a [`Client`](crate::Client), which starts new links that nobody can tie
+    /// to the previous ones. Call it when the operating system reports either, and never because of a user's action.
+    pub fn notify_network_change(&self) {
+        let shared = self.get_shared();
+        shared.has_network_change.store(true, Ordering::Relaxed);
+        shared.link_thread.notify_thread();
+    }
+
+    /// Returns the generation that checks are answered from. Version numbers are comparable only within one.
+    pub fn get_generation(&self) -> Generation {
+        self.get_shared().trust.generation().clone()
     }
 
     /// Returns the client's state.
     pub fn get_status(&self, now: Now) -> ClientStatus {
-        let (state, view) = (lock(&self.shared.state), lock(&self.shared.view));
+        let shared = self.get_shared();
+        let (state, view) = (lock(&shared.state), lock(&shared.view));
         let is_updating = view.is_filter_updating();
         ClientStatus {
             version: view.get_fresh_version(now.time),
@@ -106,21 +169,20 @@ impl Checker {
 
     /// Returns how long a result from `version` may be cached: zero if the version has expired or has been replaced.
     pub fn get_remaining_validity(&self, now: Now, version: u64) -> Duration {
-        let expiry = lock(&self.shared.view).get_expiry(version).filter(|&expiry| expiry > now.time);
+        let expiry = lock(&self.get_shared().view).get_expiry(version).filter(|&expiry| expiry > now.time);
         expiry.map_or(Duration::ZERO, |expiry| expiry - now.time)
     }
 
     /// Returns how long a check may take before it is refused.
     pub fn get_check_timeout(&self) -> Duration {
-        self.shared.timeout
+        self.get_shared().timeout
     }
 
     /// Verifies a static prefilter file and installs it. Returns the number of the version that it leads to.
     ///
-    /// Install a snapshot first, then each following delta. Do so when [`ClientStatus::needs_filter_file`] is set, and
-    /// never because of a check: the time of the download is visible on the network.
-    ///
-    /// The previous prefilter stays until a snapshot replaces it, which takes twice the memory for that time.
+    /// Only a program without [`ClientOptions::filter_sources`] needs it. Install a snapshot first, then each following
+    /// delta. Do so when [`ClientStatus::needs_filter_file`] is set, and never because of a check: the time of the
+    /// download is visible on the network.
     pub fn install_filter_file(&self, now: Now, contents: impl Read) -> Result<u64, FilterError> {
         self.verify_and_install_file(now, contents, None)
     }
@@ -133,18 +195,23 @@ impl Checker {
 
     /// Verifies and decodes a static prefilter file, which any client with the same configuration can then install.
     pub fn verify_filter_file(&self, now: Now, contents: impl Read) -> Result<VerifiedFilterFile, FilterError> {
-        VerifiedFilterFile::verify(&self.shared.trust, now, contents, None)
+        self.verify_file(now, contents, None)
     }
 
     /// Installs a file from [`verify_filter_file`](Self::verify_filter_file). Clients that install clones share memory.
     pub fn install_verified_file(&self, file: VerifiedFilterFile) {
-        if let Some(filter) = file.get_snapshot() {
-            self.shared.set_first_filter(filter);
-        }
-        let mut files = lock(&self.shared.filter_files);
-        if !files.iter().any(|other| other.is_same_file(&file)) {
-            files.push(file);
-        }
+        self.get_shared().install_file(file);
+    }
+
+    pub(crate) fn verify_file(
+        &self,
+        now: Now,
+        contents: impl Read,
+        delta_parent: Option<u64>,
+    ) -> Result<VerifiedFilterFile, FilterError> {
+        let shared = self.get_shared();
+        let (header, payload) = FileHeader::read(&shared.trust, now, contents, delta_parent)?;
+        header.read_payload(&shared, payload, |_| Ok(None))
     }
 
     fn verify_and_install_file(
@@ -153,7 +220,7 @@ impl Checker {
         contents: impl Read,
         delta_parent: Option<u64>,
     ) -> Result<u64, FilterError> {
-        let file = VerifiedFilterFile::verify(&self.shared.trust, now, contents, delta_parent)?;
+        let file = self.verify_file(now, contents, delta_parent)?;
         let number = file.get_version_number();
         self.install_verified_file(file);
         Ok(number)

@@ -1,16 +1,19 @@
 //! The prefilter: verification of its files, and their application.
 
 use std::collections::BTreeMap;
-use std::io::{self, BufReader, Read};
+use std::io::{self, Cursor, Read};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
 use blindlist_protocol::{
-    CertifiedManifest, DecodeError, Digest, FilterFile, FilterFileKind, SavedVersion, Trust, TrustError, VersionId,
+    CertifiedManifest, DecodeError, Delegated, Digest, FilterFile, FilterFileKind, Manifest, SavedVersion, Trust,
+    TrustError, VersionId,
 };
 use blindlist_runtime::Now;
-use blindlist_table::{Prefilter, PrefilterDelta};
+use blindlist_table::{LayeredPrefilter, Location, PrefilterDelta, get_max_prefilter_size};
 
-use crate::shared::lock;
+use crate::shared::{Shared, lock};
+use crate::store::{ClientStore, Snapshot};
 
 /// Why a prefilter file is not accepted.
 #[derive(Debug, thiserror::Error)]
@@ -32,9 +35,76 @@ pub enum FilterError {
     UnexpectedFile(u64),
 }
 
+/// The verified start of a static prefilter file.
+pub(crate) struct FileHeader {
+    kind: FilterFileKind,
+    pub version: Arc<SavedVersion>,
+    signed_manifest: Delegated<Manifest>,
+    /// The offset of the payload.
+    pub size: u64,
+}
+
+impl FileHeader {
+    /// Returns the header of `reader` and a reader of the payload.
+    ///
+    /// With `delta_parent`, only the delta from the version of that number is accepted.
+    pub fn read(
+        trust: &Trust,
+        now: Now,
+        mut reader: impl Read,
+        delta_parent: Option<u64>,
+    ) -> Result<(Self, impl Read), FilterError> {
+        let mut start = Vec::new();
+        reader.by_ref().take(2 * CertifiedManifest::MAX_SIZE as u64).read_to_end(&mut start)?;
+        let FilterFile { kind, version: certified, payload } = FilterFile::decode(&start)?;
+        let version = Arc::new(certified.verify(trust, now.unix_seconds)?);
+        if let Some(parent_number) = delta_parent
+            && (kind != FilterFileKind::Delta || version.manifest().parent.number != parent_number)
+        {
+            return Err(FilterError::UnexpectedFile(parent_number));
+        }
+        let header =
+            Self { kind, version, signed_manifest: certified.manifest, size: (start.len() - payload.len()) as u64 };
+        Ok((header, Cursor::new(payload.to_vec()).chain(reader)))
+    }
+
+    /// Verifies `payload`. A snapshot goes straight to the client's store.
+    ///
+    /// If the store has the start of this snapshot, `resume` may return a reader of the payload from that offset.
+    pub fn read_payload(
+        self,
+        shared: &Shared,
+        mut payload: impl Read,
+        resume: impl Fn(u64) -> io::Result<Option<Box<dyn Read>>>,
+    ) -> Result<VerifiedFilterFile, FilterError> {
+        let Self { kind, version, signed_manifest, .. } = self;
+        let mismatch = || FilterError::Mismatch(version.id().number);
+        let digests = version.manifest().filter.ok_or_else(mismatch)?;
+        if kind == FilterFileKind::Delta {
+            let mut bytes = Vec::new();
+            payload.take(digests.delta_size.saturating_add(1)).read_to_end(&mut bytes)?;
+            return VerifiedFilterFile::from_delta(version, signed_manifest, &bytes);
+        }
+        let format = shared.trust.generation().get_prefilter_format().ok_or_else(mismatch)?;
+        // A longer file is cut here and then fails verification.
+        let max_size = get_max_prefilter_size(shared.trust.geometry(), format) as u64 + 1;
+        let snapshot = shared.store.create_snapshot(Some(digests.filter), &mut |output| {
+            let offset = output.stream_position()?;
+            let mut remainder = if offset > 0 { resume(offset)? } else { None };
+            if remainder.is_none() {
+                output.rewind()?;
+            }
+            let reader = remainder.as_mut().map_or(&mut payload as &mut dyn Read, |reader| reader);
+            io::copy(&mut reader.take(max_size), output).map(drop)
+        })?;
+        let contents = FilterContents::open(&version, snapshot, &[]).ok_or_else(mismatch)?;
+        Ok(VerifiedFilterFile::from_contents(version, signed_manifest, contents))
+    }
+}
+
 #[derive(Clone)]
 enum Payload {
-    Snapshot(Arc<Prefilter>),
+    Snapshot(Arc<FilterContents>),
     Delta(Arc<PrefilterDelta>),
 }
 
@@ -42,6 +112,7 @@ enum Payload {
 #[derive(Clone)]
 pub struct VerifiedFilterFile {
     pub(crate) version: Arc<SavedVersion>,
+    signed_manifest: Arc<Delegated<Manifest>>,
     payload: Payload,
 }
 
@@ -51,49 +122,33 @@ impl VerifiedFilterFile {
         self.version.id().number
     }
 
-    /// Streams the file, so that a snapshot is never in memory twice.
-    ///
-    /// With `delta_parent`, only the delta from the version of that number is accepted.
-    pub(crate) fn verify(
-        trust: &Trust,
-        now: Now,
-        mut reader: impl Read,
-        delta_parent: Option<u64>,
-    ) -> Result<Self, FilterError> {
-        let mut start = Vec::new();
-        reader.by_ref().take(2 * CertifiedManifest::MAX_SIZE as u64).read_to_end(&mut start)?;
-        let file = FilterFile::decode(&start)?;
-        let version = Arc::new(file.version.verify(trust, now.unix_seconds)?);
-        if let Some(parent_number) = delta_parent
-            && (file.kind != FilterFileKind::Delta || version.manifest().parent.number != parent_number)
-        {
-            return Err(FilterError::UnexpectedFile(parent_number));
-        }
-        let mismatch = || FilterError::Mismatch(version.id().number);
-        let digests = version.manifest().filter.ok_or_else(mismatch)?;
-        let mut payload = BufReader::new(file.payload.chain(reader));
-        if file.kind == FilterFileKind::Delta {
-            let mut bytes = Vec::new();
-            payload.take(digests.delta_size.saturating_add(1)).read_to_end(&mut bytes)?;
-            return Self::from_delta(version, &bytes);
-        }
-        let filter = Prefilter::read_from(&mut payload).map_err(|_| mismatch())?;
-        if filter.digest() != digests.filter.0 || payload.read(&mut [0])? != 0 {
-            return Err(mismatch());
-        }
-        Ok(Self { version, payload: Payload::Snapshot(Arc::new(filter)) })
+    /// Returns the number of the version that a delta applies to, or `None` for a snapshot.
+    pub fn get_parent_number(&self) -> Option<u64> {
+        matches!(self.payload, Payload::Delta(_)).then_some(self.version.manifest().parent.number)
     }
 
-    pub(crate) fn from_delta(version: Arc<SavedVersion>, bytes: &[u8]) -> Result<Self, FilterError> {
+    pub(crate) fn from_contents(
+        version: Arc<SavedVersion>,
+        signed_manifest: Delegated<Manifest>,
+        contents: FilterContents,
+    ) -> Self {
+        Self { version, signed_manifest: Arc::new(signed_manifest), payload: Payload::Snapshot(Arc::new(contents)) }
+    }
+
+    pub(crate) fn from_delta(
+        version: Arc<SavedVersion>,
+        signed_manifest: Delegated<Manifest>,
+        bytes: &[u8],
+    ) -> Result<Self, FilterError> {
         let digests = version.manifest().filter.filter(|digests| digests.delta == Digest::compute(bytes));
         let delta = digests.and_then(|_| PrefilterDelta::decode(bytes).ok());
         let delta = delta.ok_or(FilterError::Mismatch(version.id().number))?;
-        Ok(Self { version, payload: Payload::Delta(Arc::new(delta)) })
+        Ok(Self { version, signed_manifest: Arc::new(signed_manifest), payload: Payload::Delta(Arc::new(delta)) })
     }
 
     pub(crate) fn get_snapshot(&self) -> Option<VersionedFilter> {
         let Payload::Snapshot(contents) = &self.payload else { return None };
-        Some(VersionedFilter::new(&self.version, Arc::clone(contents)))
+        Some(self.create_filter(Arc::clone(contents)))
     }
 
     pub(crate) fn is_same_file(&self, other: &Self) -> bool {
@@ -108,46 +163,86 @@ impl VerifiedFilterFile {
             Payload::Delta(_) => current == Some(self.version.manifest().parent),
         }
     }
+
+    fn create_filter(&self, contents: Arc<FilterContents>) -> VersionedFilter {
+        VersionedFilter {
+            version: Arc::clone(&self.version),
+            signed_manifest: Arc::clone(&self.signed_manifest),
+            contents,
+        }
+    }
 }
 
 /// Lets the clients of one process hold one prefilter per version, and apply each delta once.
 #[derive(Clone, Debug, Default)]
-pub struct SharedFilters(Arc<Mutex<BTreeMap<VersionId, Weak<Prefilter>>>>);
+pub struct SharedFilters(Arc<Mutex<BTreeMap<VersionId, Weak<FilterContents>>>>);
 
 impl SharedFilters {
     /// Returns the prefilter that `file` leads to, or `None` if it is a delta that does not yield it from `previous`.
     pub(crate) fn apply_file(
         &self,
+        store: &dyn ClientStore,
         previous: Option<&VersionedFilter>,
         file: VerifiedFilterFile,
     ) -> Option<VersionedFilter> {
         let id = file.version.id();
         let mut filters = lock(&self.0);
         filters.retain(|_, filter| filter.strong_count() > 0);
-        let contents = filters.get(&id).and_then(Weak::upgrade).or_else(|| match file.payload {
-            Payload::Snapshot(contents) => Some(contents),
-            Payload::Delta(delta) => {
-                let mut contents = Prefilter::clone(&previous?.contents);
-                contents.apply_delta(&delta, &file.version.manifest().filter?.filter.0).ok()?;
-                Some(Arc::new(contents))
-            }
+        let known = filters.get(&id).and_then(Weak::upgrade).filter(|contents| !contents.is_damaged());
+        let contents = known.or_else(|| match &file.payload {
+            Payload::Snapshot(contents) => Some(Arc::clone(contents)),
+            Payload::Delta(delta) => previous?.contents.apply_delta(store, &file.version, delta).map(Arc::new),
         })?;
         filters.insert(id, Arc::downgrade(&contents));
-        Some(VersionedFilter::new(&file.version, contents))
+        Some(file.create_filter(contents))
     }
 }
 
-/// An immutable prefilter with the manifest that it matches.
+/// An immutable prefilter that has matched a manifest.
+#[derive(Debug)]
+pub(crate) struct FilterContents {
+    pub filter: LayeredPrefilter,
+    /// See [`Snapshot::id`].
+    pub snapshot_id: u64,
+    is_damaged: AtomicBool,
+}
+
+impl FilterContents {
+    /// Returns `snapshot` with `changes` if that is the prefilter of `version`.
+    pub fn open(version: &SavedVersion, snapshot: Snapshot, changes: &[PrefilterDelta]) -> Option<Self> {
+        let filter = LayeredPrefilter::open(snapshot.bytes, changes).ok()?;
+        let contents = Self { filter, snapshot_id: snapshot.id, is_damaged: false.into() };
+        (contents.filter.digest() == version.manifest().filter?.filter.0).then_some(contents)
+    }
+
+    /// Returns `None` if the snapshot has changed since it was verified.
+    pub fn locate(&self, hash: &[u8; 32]) -> Option<Location> {
+        self.filter.locate(hash)
+    }
+
+    /// Tells the filter worker to discard the prefilter.
+    pub fn mark_damaged(&self) {
+        self.is_damaged.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::Relaxed)
+    }
+
+    fn apply_delta(&self, store: &dyn ClientStore, version: &SavedVersion, delta: &PrefilterDelta) -> Option<Self> {
+        if let Some(filter) = self.filter.apply_delta(delta, &version.manifest().filter?.filter.0).ok()? {
+            return Some(Self { filter, snapshot_id: self.snapshot_id, is_damaged: false.into() });
+        }
+        let create_snapshot = || store.create_snapshot(None, &mut |output| self.filter.write_successor(delta, output));
+        // A store whose disk has just failed keeps the next snapshot in memory.
+        Self::open(version, create_snapshot().or_else(|_| create_snapshot()).ok()?, &[])
+    }
+}
+
+/// A prefilter with the manifest that it matches.
 #[derive(Clone)]
 pub(crate) struct VersionedFilter {
-    pub id: VersionId,
-    /// Unix seconds on the publisher's clock.
-    pub issue_time: u64,
-    pub contents: Arc<Prefilter>,
-}
-
-impl VersionedFilter {
-    fn new(version: &SavedVersion, contents: Arc<Prefilter>) -> Self {
-        Self { id: version.id(), issue_time: version.manifest().issue_time, contents }
-    }
+    pub version: Arc<SavedVersion>,
+    pub signed_manifest: Arc<Delegated<Manifest>>,
+    pub contents: Arc<FilterContents>,
 }

@@ -7,7 +7,13 @@
 //! use blindlist_client::{CallerId, CheckResult, Client, ClientConfig, ClientOptions};
 //!
 //! # fn check(config: &ClientConfig) -> Result<(), blindlist_client::StartError> {
-//! let client = Client::start(config, ClientOptions::default())?;
+//! let options = ClientOptions {
+//!     state_directory: Some("profile/blindlist".into()),
+//!     filter_sources: vec!["https://filters.example/blindlist".into()],
+//!     ..ClientOptions::default()
+//! };
+//! let client = Client::start(config, options)?;
+//! // This blocks. A UI thread calls `Checker::submit_check` instead.
 //! match client.check_url(CallerId(0), "https://example.com/login") {
 //!     CheckResult::Listed { matches, .. } => println!("listed as {}", matches[0].threat_type),
 //!     CheckResult::NotListed { version } => println!("not listed in version {version}"),
@@ -18,12 +24,11 @@
 //! ```
 //!
 //! A program with its own event loop drives a [`ClientNode`] instead, calls
-//! [`ClientNode::spawn_filter_thread`], and submits checks through its [`Checker`].
+//! [`ClientNode::spawn_filter_thread`], runs a [`FilterLoader`], and submits checks through its [`Checker`].
 
-mod batch;
 mod checker;
-mod client;
 mod filter;
+mod filter_loader;
 mod filter_worker;
 mod listings;
 mod node;
@@ -32,15 +37,21 @@ mod queue;
 mod result;
 mod shared;
 mod slots;
+mod store;
+#[cfg(feature = "system")]
+mod system;
 mod versions;
 mod view;
 
 pub use blindlist_protocol::ClientConfig;
+#[cfg(feature = "system")]
 pub use blindlist_runtime::read_clock;
 pub use blindlist_table::ThreatType;
 pub use checker::{Checker, ClientOptions, ClientStatus};
-pub use client::{Client, StartError};
 pub use filter::{FilterError, SharedFilters, VerifiedFilterFile};
+pub use filter_loader::{FilterLoader, FilterSource, LoadError};
 pub use node::ClientNode;
-pub use result::{CallerId, CheckEvent, CheckReport, CheckResult, CheckStatus, CheckUpdate, Match, Refusal};
+pub use result::{CallerId, CheckEvent, CheckReport, CheckResult, CheckStatus, CheckUpdate, EventSink, Match, Refusal};
 pub use slots::SlotCounters;
+#[cfg(feature = "system")]
+pub use system::{Client, Mirror, StartError};

@@ -1,7 +1,6 @@
 //! The client's state machine: the schedule of requests, and the exchange between the links and the queue.
 
 use std::collections::VecDeque;
-use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,21 +9,23 @@ use blindlist_link::{FRAME_LANE_CHUNK, Schedule};
 use blindlist_protocol::messages::client::{ClientLayout, Intent, ResponseStatus};
 use blindlist_protocol::messages::fragments::FragmentHeader;
 use blindlist_protocol::messages::{Fetcher, Message, ObjectName};
-use blindlist_protocol::{ClientConfig, ConfigError, Directory, Operator, Trust, decode};
+use blindlist_protocol::{ClientConfig, ConfigError, Directory, Operator, Signed, Trust, decode};
 use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
 
-use crate::filter_worker::FilterWorker;
 use crate::operator_link::OperatorLink;
 use crate::queue::{FreshVersion, Lookup};
 use crate::shared::{QueueState, Shared, lock, try_lock};
 use crate::slots::{FrameSource, PreparedKeys, SlotTracker};
+use crate::store::{ClientStore, MemoryStore};
 use crate::versions::VersionTracker;
 use crate::{Checker, ClientOptions, ClientStatus, Refusal};
 
 /// A client whose tick is longer than this joins at this pace, so that it need not wait several ticks for a version.
 const JOIN_INTERVAL: Duration = Duration::from_millis(250);
-/// After this long without admission a client continues at its normal pace, so that an outage draws no flood.
+/// After this long without admission a client slows to its normal pace, so that an outage draws no flood.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(15);
+/// A client that no frontend answers lengthens its interval by the time since [`JOIN_TIMEOUT`], divided by this.
+const JOIN_BACKOFF_DIVISOR: u32 = 4;
 /// A refused client asks again after between one and two times this, or its tick if that is longer.
 const BACKOFF_TIME: Duration = Duration::from_secs(2);
 /// A tick that is later than this, after a short suspend, is skipped. Its request would move the session's responses.
@@ -39,7 +40,7 @@ const MIN_SEND_TIME_COUNT: usize = 4;
 const MEMBER_JOIN_TIME: Duration = Duration::from_secs(2);
 /// The wait before the queue's lock is tried again.
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_micros(100);
-/// How often a client with a long tick looks for installed prefilter files and expired checks.
+/// How often a client with a long tick and no other thread looks for installed prefilter files and expired checks.
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long after a start, a wake or an expiry checks wait for a fresh version. Later ones are refused on arrival.
 const VERSION_TIMEOUT: Duration = Duration::from_millis(2800);
@@ -47,14 +48,27 @@ const VERSION_TIMEOUT: Duration = Duration::from_millis(2800);
 /// Whether the client holds leases.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Mode {
-    /// Asks for leases at [`JOIN_INTERVAL`] until the given time.
-    Joining(Time),
+    /// Asks for leases at [`JOIN_INTERVAL`] until `timeout`.
+    Joining { timeout: Time, reason: JoinReason },
+    /// Has had no answer by the given time, and asks ever more slowly until it reaches its tick.
+    Retrying(Time),
     /// Sends slots in every tick.
     Querying,
     /// One operator is full, so the next request releases the lease at the other.
     Releasing,
     /// Sends nothing until the next tick of the schedule.
     Refused,
+}
+
+/// Why a client joins.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum JoinReason {
+    /// Many clients may start together, so the first slot has a random phase within the tick.
+    Start,
+    /// The time of the change is as good a phase as a random one, so the first slot follows the admission.
+    NetworkChange,
+    /// A frontend has answered a retry. No further retries follow.
+    Recovery,
 }
 
 /// The progress of the current tick.
@@ -71,7 +85,9 @@ enum Step {
 
 /// A client without I/O. It uses socket index 0.
 pub struct ClientNode {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
+    /// See [`ClientOptions::route`].
+    fixed_route: Option<u32>,
     random: Box<dyn Random>,
     links: [OperatorLink; 2],
     versions: VersionTracker,
@@ -91,7 +107,10 @@ pub struct ClientNode {
     exchange_time: Time,
     /// While there is no fresh version, the time from which checks are refused.
     version_deadline: Option<Time>,
-    filter_worker: FilterWorker,
+    /// See [`ListView::set_filter_deadline`](crate::view::ListView::set_filter_deadline).
+    filter_deadline: Time,
+    /// Fetched directories that the filter worker must store.
+    unsaved_directories: Vec<(Operator, Signed<Directory>)>,
     is_service_full: bool,
 }
 
@@ -100,14 +119,28 @@ impl ClientNode {
     pub fn new(
         config: &ClientConfig,
         options: ClientOptions,
+        random: Box<dyn Random>,
+        now: Now,
+    ) -> Result<(Self, Checker), ConfigError> {
+        Self::with_store(config, options, Arc::new(MemoryStore), random, now)
+    }
+
+    pub(crate) fn with_store(
+        config: &ClientConfig,
+        options: ClientOptions,
+        store: Arc<dyn ClientStore>,
         mut random: Box<dyn Random>,
         now: Now,
     ) -> Result<(Self, Checker), ConfigError> {
         let trust = Arc::new(Trust::new(&config.trust)?);
         let layout = ClientLayout::new(trust.generation())?;
         let [a, b] = Operator::BOTH.map(|operator| {
-            let directory =
-                trust.verify_directory(operator, &config.directories[operator.index()], now.unix_seconds)?;
+            // An expired directory still leads to frontends, which prove who they are and offer the current one.
+            let verify_directory = |signed| trust.verify_directory(operator, signed, 0);
+            let (configured, stored) =
+                (verify_directory(&config.directories[operator.index()])?, store.load_directory(operator));
+            let stored = stored.as_ref().and_then(|signed| verify_directory(signed).ok());
+            let directory = stored.filter(|stored| stored.serial > configured.serial).unwrap_or(configured);
             let route = options.route.unwrap_or_else(|| random.next_u64() as u32);
             let link = OperatorLink::new(
                 Arc::clone(&trust),
@@ -119,10 +152,12 @@ impl ClientNode {
             );
             Ok::<_, ConfigError>(link)
         });
-        let shared = Arc::new(Shared::new(Arc::clone(&trust), &options));
-        let checker = Checker { shared: Arc::clone(&shared) };
+        let shared = Arc::new(Shared::new(Arc::clone(&trust), store, &options));
+        let checker = Checker::new(Arc::clone(&shared));
         let mut node = Self {
-            filter_worker: FilterWorker::new(Arc::clone(&shared), options.shared_filters),
+            fixed_route: options.route,
+            filter_deadline: Time(0),
+            unsaved_directories: Vec::new(),
             shared,
             random,
             links: [a?, b?],
@@ -140,16 +175,41 @@ impl ClientNode {
             is_service_full: false,
             versions: VersionTracker::new(trust),
         };
-        node.start_joining(now.time);
+        node.start_joining(now.time, JoinReason::Start);
         Ok((node, checker))
     }
 
-    /// Moves the work that touches the prefilter to a thread, which ends with the node. Call it before the node runs.
+    /// Starts new links after a wake or a change of network, with a new route, group, ticket, sequence and phase.
     ///
-    /// Otherwise the node does that work between two requests. That is deterministic, as a simulator needs, but a
-    /// delta or the restart of many checks can then delay a request, which a real user's client must not allow.
-    pub fn spawn_filter_thread(&mut self) -> io::Result<()> {
-        self.filter_worker.spawn_thread()
+    /// Move to a new port too, so that nothing identifies the device. Never call it because of a check.
+    pub fn handle_network_change(&mut self, now: Time) {
+        self.restart_links(now, JoinReason::NetworkChange);
+    }
+
+    /// Makes the node take installed prefilter files at once rather than at its next exchange with the queue.
+    pub fn request_exchange(&mut self, now: Time) {
+        self.exchange_time = self.exchange_time.min(now);
+    }
+
+    /// Makes checks wait briefly for a prefilter that is being loaded. It holds for the current links.
+    pub(crate) fn expect_filter(&mut self, now: Time) {
+        self.filter_deadline = now + VERSION_TIMEOUT;
+    }
+
+    /// Returns whether the next request is the first of new links.
+    pub(crate) fn is_unstarted(&self) -> bool {
+        self.send_times.is_empty()
+    }
+
+    fn restart_links(&mut self, now: Time, reason: JoinReason) {
+        for link in &mut self.links {
+            link.restart(self.fixed_route.unwrap_or_else(|| self.random.next_u64() as u32), &mut *self.random);
+        }
+        self.slots.reset_sequences();
+        self.send_times.clear();
+        (self.sequence, self.step, self.last_tick_time) = (0, Step::Idle, now);
+        (self.version_deadline, self.exchange_time, self.is_service_full) = (None, now, false);
+        self.start_joining(now, reason);
     }
 
     /// Restarts the schedule at a random phase, which spreads clients that start together over the batches.
@@ -157,25 +217,30 @@ impl ClientNode {
         (self.mode, self.schedule) = (mode, Schedule::with_random_phase(earliest, interval, &mut *self.random));
     }
 
-    fn start_joining(&mut self, now: Time) {
-        self.links.iter_mut().for_each(OperatorLink::reconnect);
+    fn start_joining(&mut self, now: Time, reason: JoinReason) {
         let interval = self.shared.trust.generation().request_interval();
-        let mode = if interval > JOIN_INTERVAL { Mode::Joining(now + JOIN_TIMEOUT) } else { Mode::Querying };
+        let joining = Mode::Joining { timeout: now + JOIN_TIMEOUT, reason };
+        let mode = if interval > JOIN_INTERVAL { joining } else { Mode::Querying };
         self.set_mode(mode, now, interval.min(JOIN_INTERVAL));
     }
 
     /// Decides everything about the request of `tick` other than the rows inside its keys.
     fn begin_tick(&mut self, now: Time, tick: u64) {
         let generation = self.shared.trust.generation();
-        let (request_interval, deadline) = (generation.request_interval(), generation.deadline());
+        let deadline = generation.deadline();
         let (tick_time, interval) = (self.schedule.get_deadline(tick), self.schedule.get_interval());
-        let must_join = now - self.last_tick_time > generation.get_lease_timeout() || self.mode == Mode::Refused;
-        if now - tick_time > MAX_TICK_LATENESS && !must_join {
+        if self.mode != Mode::Refused && now - self.last_tick_time > generation.get_lease_timeout()
+            || now - tick_time > generation.get_lease_timeout()
+        {
+            return self.restart_links(now, JoinReason::Start);
+        }
+        if now - tick_time > MAX_TICK_LATENESS && self.mode != Mode::Refused {
             return;
         }
         let pause = (now - std::mem::replace(&mut self.last_tick_time, now)).saturating_sub(interval);
-        if must_join {
-            return self.start_joining(now);
+        if self.mode == Mode::Refused {
+            self.links.iter_mut().for_each(OperatorLink::reconnect);
+            return self.start_joining(now, JoinReason::Start);
         }
         // With a long tick, one missed response is enough. With a short one, a frontend may pause briefly.
         let silence_timeout = (2 * deadline).max(Duration::from_secs(1));
@@ -184,18 +249,8 @@ impl ClientNode {
             link.check_members(now, silence_timeout, &mut *self.random);
         }
         self.update_version(now);
-        let is_admitted = self.links.iter().all(|link| link.get_serving_mask() != 0);
-        self.is_service_full &= !is_admitted;
-        let has_all_members = self.links.iter().all(OperatorLink::has_common_ticket);
-        let is_joined =
-            |timeout: Time| has_all_members || is_admitted && timeout - now <= JOIN_TIMEOUT - MEMBER_JOIN_TIME;
-        if self.links.iter().any(OperatorLink::is_service_full) {
-            (self.mode, self.is_service_full) = (Mode::Releasing, true);
-        } else if let Mode::Joining(timeout) = self.mode
-            && (now >= timeout || is_joined(timeout) && now < self.versions.get_fresh_version().valid_until)
-        {
-            self.exchange_time = now;
-            return self.set_mode(Mode::Querying, now, request_interval);
+        if self.update_mode(now) {
+            return;
         }
         // Keys are ready before the send time, which is drawn before the queue is read.
         let lead = (Duration::from_millis(2) + Duration::from_micros(20) * self.slots.get_slot_count() as u32)
@@ -205,6 +260,56 @@ impl ClientNode {
         let start = if now - tick_time <= lead / 2 { tick_time } else { now };
         let send_time = start + lead + Duration::from_nanos(self.random.next_below(window.as_nanos() as u64));
         self.step = Step::Collecting { retry_time: now, cutoff: start + lead / 2, send_time };
+    }
+
+    /// Returns whether the new mode has its own schedule, so that the current tick is dropped.
+    fn update_mode(&mut self, now: Time) -> bool {
+        let request_interval = self.shared.trust.generation().request_interval();
+        let is_admitted = self.links.iter().all(|link| link.get_serving_mask() != 0);
+        self.is_service_full &= !is_admitted;
+        if self.links.iter().any(OperatorLink::is_service_full) {
+            (self.mode, self.is_service_full) = (Mode::Releasing, true);
+            return false;
+        }
+        let has_session = self.links.iter().any(OperatorLink::has_session);
+        let has_all_members = self.links.iter().all(OperatorLink::has_common_ticket);
+        let is_joined = |timeout: Time| {
+            (has_all_members || is_admitted && timeout - now <= JOIN_TIMEOUT - MEMBER_JOIN_TIME)
+                && now < self.versions.get_fresh_version().valid_until
+        };
+        match self.mode {
+            Mode::Joining { timeout, reason: JoinReason::NetworkChange } if is_joined(timeout) => {
+                let phase = Duration::from_nanos(self.random.next_below(JOIN_INTERVAL.as_nanos() as u64));
+                (self.mode, self.schedule) = (Mode::Querying, Schedule::new(now + phase, request_interval));
+            }
+            Mode::Joining { timeout, reason } if now >= timeout && !has_session && reason != JoinReason::Recovery => {
+                self.schedule_retry(now, now, has_session);
+                return false;
+            }
+            Mode::Joining { timeout, .. } if now >= timeout || is_joined(timeout) => {
+                self.set_mode(Mode::Querying, now, request_interval);
+            }
+            Mode::Retrying(start) => {
+                self.schedule_retry(now, start, has_session);
+                return false;
+            }
+            _ => return false,
+        }
+        self.exchange_time = now;
+        true
+    }
+
+    /// Chooses the time of the tick after the current one, for a client that has been retrying since `start`.
+    fn schedule_retry(&mut self, now: Time, start: Time, has_session: bool) {
+        let request_interval = self.shared.trust.generation().request_interval();
+        let (mode, interval) = match JOIN_INTERVAL + (now - start) / JOIN_BACKOFF_DIVISOR {
+            _ if has_session => {
+                (Mode::Joining { timeout: now + JOIN_TIMEOUT, reason: JoinReason::Recovery }, JOIN_INTERVAL)
+            }
+            interval if interval < request_interval => (Mode::Retrying(start), interval),
+            _ => (Mode::Querying, request_interval),
+        };
+        (self.mode, self.schedule) = (mode, Schedule::new(now + interval, interval));
     }
 
     fn update_version(&mut self, now: Time) {
@@ -232,12 +337,15 @@ impl ClientNode {
     fn exchange_with_queue(&mut self, now: Time, lookup_count: usize) -> Option<Vec<Lookup>> {
         self.slots.expire_requests(now, self.links.each_ref().map(OperatorLink::get_serving_mask));
         let mut state = try_lock(&self.shared.state)?;
-        let QueueState { queue, link_status: status, filter_updates } = &mut *state;
+        let QueueState { queue, link_status: status, filter_updates, unsaved_directories } = &mut *state;
         let (version, has_new_files) = (self.versions.get_fresh_version(), !self.versions.filter_updates.is_empty());
         let mut view = try_lock(&self.shared.view)?;
+        view.set_filter_deadline(self.filter_deadline);
         view.set_version(version, self.versions.get_current().map(|current| current.id()), has_new_files);
         let (is_filter_updating, filter_number) = (view.is_filter_updating(), view.get_filter_number());
         drop(view);
+        let has_new_directories = !self.unsaved_directories.is_empty();
+        unsaved_directories.append(&mut self.unsaved_directories);
         filter_updates.append(&mut self.versions.filter_updates);
         if !is_filter_updating && filter_number != self.versions.get_filter_number() {
             self.versions.discard_filter();
@@ -267,21 +375,31 @@ impl ClientNode {
             slots: self.slots.counters,
             ..ClientStatus::default()
         };
-        // Only a client that waits for a file needs to wake often. Otherwise it wakes once more to expire its slots.
-        let idle_time = if status.needs_filter_file || self.slots.has_requests() {
-            QUEUE_POLL_INTERVAL
-        } else {
-            10 * QUEUE_POLL_INTERVAL
-        };
-        let version_time = Some(self.version_deadline.unwrap_or(version.valid_until)).filter(|&time| time > now);
-        self.exchange_time = version_time.map_or(now + idle_time, |time| time.min(now + idle_time));
+        self.exchange_time = self.get_next_exchange_time(now, version.valid_until, status.needs_filter_file);
         let lookups = std::iter::from_fn(|| queue.take_lookup(now)).take(lookup_count).collect();
-        let has_filter_work = has_new_files || !is_filter_updating && queue.needs_planning(now);
+        let has_filter_work = has_new_files || has_new_directories || !is_filter_updating && queue.needs_planning(now);
+        let needs_filter_file = status.needs_filter_file;
         drop(state);
         if has_filter_work {
-            self.filter_worker.schedule_run();
+            self.shared.schedule_filter_work();
+        }
+        if needs_filter_file {
+            self.shared.filter_loader.notify_thread();
         }
         Some(lookups)
+    }
+
+    fn get_next_exchange_time(&self, now: Time, valid_until: Time, needs_filter_file: bool) -> Time {
+        // Only a client that waits for a file needs to wake often. Otherwise it wakes once more to expire its slots.
+        let poll_time = if self.shared.link_thread.is_registered() {
+            Time::MAX
+        } else if needs_filter_file || self.slots.has_requests() {
+            now + QUEUE_POLL_INTERVAL
+        } else {
+            now + 10 * QUEUE_POLL_INTERVAL
+        };
+        let deadlines = [self.version_deadline.unwrap_or(valid_until), self.filter_deadline];
+        deadlines.into_iter().filter(|&time| time > now).fold(poll_time, Time::min)
     }
 
     fn collect_lookups(&mut self, now: Time, cutoff: Time, send_time: Time) {
@@ -302,7 +420,7 @@ impl ClientNode {
     fn begin_request(&mut self, now: Time) -> Duration {
         let generation = self.shared.trust.generation();
         let intent = match self.mode {
-            Mode::Joining(_) => Intent::Join,
+            Mode::Joining { .. } | Mode::Retrying(_) => Intent::Join,
             Mode::Querying => Intent::Query,
             Mode::Releasing | Mode::Refused => Intent::Release,
         };
@@ -319,7 +437,7 @@ impl ClientNode {
     /// Sends the current request to the member `member_index` of both groups.
     fn send_request(&mut self, now: Now, member_index: usize, keys: Option<&PreparedKeys>, output: &mut dyn Transmit) {
         let lane_bytes = match self.mode {
-            Mode::Joining(_) => ClientLayout::JOIN_LANE_BYTES,
+            Mode::Joining { .. } | Mode::Retrying(_) => ClientLayout::JOIN_LANE_BYTES,
             Mode::Querying => self.shared.trust.generation().client_lane_bytes as usize,
             Mode::Releasing | Mode::Refused => 0,
         };
@@ -364,7 +482,9 @@ impl ClientNode {
             (ObjectName::Directory(serial), Some(operator)) => {
                 let signed = decode(&bytes).ok()?;
                 let directory = self.shared.trust.verify_directory(operator, &signed, now.unix_seconds).ok()?;
-                (directory.serial == serial).then(|| self.links[operator.index()].set_directory(directory.clone()))
+                (directory.serial == serial).then(|| self.links[operator.index()].set_directory(directory.clone()))?;
+                self.unsaved_directories.push((operator, signed));
+                Some(())
             }
             _ => self.versions.accept_object(now, name, &bytes),
         });
@@ -439,8 +559,8 @@ impl Node for ClientNode {
             }
             Step::Idle => {}
         }
-        if matches!(self.step, Step::Idle) {
-            self.filter_worker.run_inline(now);
+        if matches!(self.step, Step::Idle) && !self.shared.filter_worker.is_registered() {
+            self.shared.run_filter_work(|| now);
         }
     }
 
@@ -459,5 +579,6 @@ impl Drop for ClientNode {
         lock(&self.shared.view).set_version(FreshVersion::default(), None, false);
         queue.set_global_refusal(self.last_tick_time, Some(Refusal::Stopped));
         queue.set_version(FreshVersion::default());
+        self.shared.stop_threads();
     }
 }

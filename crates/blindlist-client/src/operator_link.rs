@@ -175,6 +175,17 @@ impl OperatorLink {
         }
     }
 
+    /// Starts again in a random group, with nothing that ties the new sessions to the previous ones.
+    pub fn restart(&mut self, route: u32, random: &mut dyn Random) {
+        (self.route, self.group_position, self.full_group_count) = (route, None, 0);
+        self.join_next_group(random);
+    }
+
+    /// Returns whether a handshake with any member has been completed.
+    pub fn has_session(&self) -> bool {
+        self.members.iter().any(|member| member.link.is_connected())
+    }
+
     /// Records the status of a member. `next_sequence` is that of the next request to be sent.
     pub fn handle_status(&mut self, member_index: usize, status: ResponseStatus, next_sequence: u32) {
         let member = &mut self.members[member_index];

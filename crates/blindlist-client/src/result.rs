@@ -1,5 +1,6 @@
 //! What a caller gets back.
 
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use blindlist_runtime::Time;
@@ -49,6 +50,8 @@ pub enum Refusal {
     ServiceFull,
     #[error("{code}: the client has stopped", code = self.code())]
     Stopped,
+    #[error("{code}: the caller has cancelled the check", code = self.code())]
+    Cancelled,
 }
 
 impl Refusal {
@@ -66,6 +69,7 @@ impl Refusal {
             Self::NoFreshVersion { .. } => "no_fresh_version",
             Self::ServiceFull => "service_full",
             Self::Stopped => "stopped",
+            Self::Cancelled => "cancelled",
         }
     }
 }
@@ -124,6 +128,19 @@ pub struct CheckEvent {
     pub time: Time,
     /// The update.
     pub update: CheckUpdate,
+}
+
+/// Takes the events of checks.
+pub trait EventSink: Send + 'static {
+    /// Queues `event` and returns at once. The link thread calls it while it holds the client's locks.
+    fn send_event(&self, event: CheckEvent);
+}
+
+impl EventSink for Sender<CheckEvent> {
+    fn send_event(&self, event: CheckEvent) {
+        // Ignore `SendError`: the receiver was dropped.
+        let _ = self.send(event);
+    }
 }
 
 /// The `status` field of a [`CheckReport`].

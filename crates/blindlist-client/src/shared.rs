@@ -1,16 +1,18 @@
 //! The state that the callers, the filter worker and the link thread share.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, TryLockError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, TryLockError};
 use std::time::Duration;
 
-use blindlist_protocol::{Generation, Trust};
+use blindlist_protocol::{Directory, Generation, Operator, Signed, Trust};
 use blindlist_runtime::Now;
 use blindlist_url::MAX_EXPRESSION_COUNT;
 
 use crate::filter::VersionedFilter;
 use crate::queue::{Check, CheckQueue};
+use crate::store::ClientStore;
 use crate::view::{CheckPlan, ListView};
-use crate::{ClientOptions, ClientStatus, VerifiedFilterFile};
+use crate::{ClientOptions, ClientStatus, SharedFilters, VerifiedFilterFile};
 
 /// The link thread only ever tries these locks, so that no send waits for a caller.
 pub(crate) struct Shared {
@@ -21,6 +23,35 @@ pub(crate) struct Shared {
     pub view: Mutex<ListView>,
     /// Installed prefilter files. They have their own lock because they decide which version the links name.
     pub filter_files: Mutex<Vec<VerifiedFilterFile>>,
+    pub store: Arc<dyn ClientStore>,
+    pub filters: SharedFilters,
+    /// Whether the filter worker has been asked to run.
+    pub has_filter_work: AtomicBool,
+    /// Whether the program has reported a change of network that the link thread has not handled.
+    pub has_network_change: AtomicBool,
+    pub is_stopped: AtomicBool,
+    pub link_thread: Notifier,
+    pub filter_worker: Notifier,
+    pub filter_loader: Notifier,
+}
+
+/// Wakes one of the client's threads. A simulated client has none.
+#[derive(Default)]
+pub(crate) struct Notifier(OnceLock<Box<dyn Fn() + Send + Sync>>);
+
+impl Notifier {
+    /// Sets the function that wakes the thread. It must not block.
+    pub fn register_thread(&self, wake: impl Fn() + Send + Sync + 'static) {
+        self.0.get_or_init(|| Box::new(wake));
+    }
+
+    pub fn is_registered(&self) -> bool {
+        self.0.get().is_some()
+    }
+
+    pub fn notify_thread(&self) {
+        self.0.get().inspect(|wake| wake());
+    }
 }
 
 /// What the queue's lock protects.
@@ -29,32 +60,83 @@ pub(crate) struct QueueState {
     pub link_status: ClientStatus,
     /// The files that the filter worker must apply, in order.
     pub filter_updates: Vec<VerifiedFilterFile>,
+    pub unsaved_directories: Vec<(Operator, Signed<Directory>)>,
 }
 
 impl Shared {
-    pub fn new(trust: Arc<Trust>, options: &ClientOptions) -> Self {
+    pub fn new(trust: Arc<Trust>, store: Arc<dyn ClientStore>, options: &ClientOptions) -> Self {
         let generation = trust.generation();
         let timeout = options.check_timeout.unwrap_or_else(|| get_default_timeout(generation));
         let request_count = (timeout.as_millis() / 2 / u128::from(generation.request_interval_ms)).clamp(1, 1 << 16);
         let capacity = request_count as usize * usize::from(generation.slots_per_request);
         let queue = CheckQueue::new(capacity, options.cache_capacity);
-        let state = QueueState { queue, link_status: ClientStatus::default(), filter_updates: Vec::new() };
+        let state = QueueState {
+            queue,
+            link_status: ClientStatus::default(),
+            filter_updates: Vec::new(),
+            unsaved_directories: Vec::new(),
+        };
         let view = ListView::new(trust.generation().get_slot_kind()).into();
-        Self { trust, timeout, state: state.into(), view, filter_files: Mutex::default() }
+        Self {
+            trust,
+            timeout,
+            state: state.into(),
+            view,
+            filter_files: Mutex::default(),
+            store,
+            filters: options.shared_filters.clone(),
+            has_filter_work: false.into(),
+            has_network_change: false.into(),
+            is_stopped: false.into(),
+            link_thread: Notifier::default(),
+            filter_worker: Notifier::default(),
+            filter_loader: Notifier::default(),
+        }
+    }
+
+    pub fn stop_threads(&self) {
+        self.is_stopped.store(true, Ordering::Relaxed);
+        [&self.link_thread, &self.filter_worker, &self.filter_loader].into_iter().for_each(Notifier::notify_thread);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Ordering::Relaxed)
+    }
+
+    /// Passes `file` to the link thread, which decides when it applies.
+    pub fn install_file(&self, file: VerifiedFilterFile) {
+        if let Some(filter) = file.get_snapshot() {
+            self.set_first_filter(filter);
+        }
+        let mut files = lock(&self.filter_files);
+        if !files.iter().any(|other| other.is_same_file(&file)) {
+            files.push(file);
+        }
+        drop(files);
+        self.link_thread.notify_thread();
     }
 
     /// Answers a new or restarted `check` from the prefilter, or passes it to the queue with its lookups.
     pub fn start_check(&self, now: Now, mut check: Check) {
         loop {
             let view = lock(&self.view).clone();
-            let targets = match view.plan_check(now, &mut check) {
+            let plan = view.plan_check(now, &mut check);
+            if view.get_filter().is_some_and(|filter| filter.contents.is_damaged()) {
+                self.schedule_filter_work();
+            }
+            let targets = match plan {
                 CheckPlan::NotListed { version } => return check.send_answer(now.time, version),
                 CheckPlan::Lookups(targets) => Some(targets),
                 CheckPlan::Wait => None,
             };
             let mut state = lock(&self.state);
             if lock(&self.view).get_revision() == view.get_revision() {
-                return state.queue.submit_check(now.time, check, targets);
+                let previous_deadline = state.queue.get_next_deadline();
+                state.queue.submit_check(now.time, check, targets);
+                if state.queue.get_next_deadline() != previous_deadline {
+                    self.filter_worker.notify_thread();
+                }
+                return;
             }
         }
     }
@@ -66,7 +148,7 @@ impl Shared {
     }
 
     /// Makes `filter` the prefilter of a client that has none, without waiting for the link thread to accept its file.
-    pub fn set_first_filter(&self, filter: VersionedFilter) {
+    fn set_first_filter(&self, filter: VersionedFilter) {
         let (_state, mut view) = (lock(&self.state), lock(&self.view));
         if view.get_filter().is_none() {
             let is_updating = view.is_filter_updating();

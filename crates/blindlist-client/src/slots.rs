@@ -212,6 +212,12 @@ impl SlotTracker {
         Some(())
     }
 
+    /// Gives up every slot in flight, before the sequence numbers start again.
+    pub fn reset_sequences(&mut self) {
+        self.expire_requests(Time::MAX, [0; 2]);
+        (self.answered_sequences, self.round_trip_times) = Default::default();
+    }
+
     /// Gives up lost slots, so that their lookups take new ones. `serving_masks` is indexed by operator.
     ///
     /// Frontends answer in order, so a request is lost once every serving one has moved on, or at its timeout.

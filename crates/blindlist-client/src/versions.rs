@@ -223,7 +223,7 @@ impl VersionTracker {
         let saved = self.insert_if_served(&issued, now.time)?;
         let max_size = self.trust.generation().get_max_lane_delta_size();
         if name == ObjectName::FilterUpdate(number) && saved.manifest().filter?.delta_size <= max_size {
-            self.add_filter_files(std::iter::once(VerifiedFilterFile::from_delta(saved, delta).ok()?));
+            self.add_filter_files(std::iter::once(VerifiedFilterFile::from_delta(saved, signed, delta).ok()?));
         }
         Some(())
     }

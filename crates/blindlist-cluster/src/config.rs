@@ -7,6 +7,7 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use blindlist_client::Mirror;
 use blindlist_protocol::{NodeConfig, NodeSecret, WorkerLayout};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -135,6 +136,11 @@ pub struct AgentFile {
     pub management_address: Option<SocketAddr>,
     /// The directory or `http(s)` URL with the static prefilter files. Required if the generation has a prefilter.
     pub filter_source: Option<String>,
+    /// Further locations of the same files, for when `filter_source` fails.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub filter_mirrors: Vec<String>,
+    /// Where the prefilter and the operators' directories are kept between runs. The default is `$STATE_DIRECTORY`.
+    pub state_directory: Option<PathBuf>,
     /// For fault tests: the agent discards all datagrams while this file exists.
     pub partition_file: Option<PathBuf>,
     /// Makes the agent a canary.
@@ -157,8 +163,14 @@ impl AgentFile {
     /// Reads the file at `path` and resolves its paths.
     pub fn read(path: &Path) -> Result<Self, ClusterError> {
         let mut file: Self = read_toml(path)?;
-        for relative in [&mut file.client_file, &mut file.api_socket].into_iter().chain(&mut file.partition_file) {
+        let optional_paths = file.partition_file.iter_mut().chain(&mut file.state_directory);
+        for relative in [&mut file.client_file, &mut file.api_socket].into_iter().chain(optional_paths) {
             *relative = resolve_path(path, relative);
+        }
+        for source in
+            file.filter_source.iter_mut().chain(&mut file.filter_mirrors).filter(|source| !Mirror::is_url(source))
+        {
+            *source = resolve_path(path, Path::new(source)).display().to_string();
         }
         Ok(file)
     }

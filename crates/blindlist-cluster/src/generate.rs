@@ -209,6 +209,8 @@ fn create_agent_file(entry: &ProcessEntry, spec: &DeploymentSpec, plan: &mut Add
         bind_address: Some(SocketAddr::new(bind_ip, address.port())),
         management_address: Some(entry.management_address),
         filter_source: spec.generation.prefilter_bits.map(|_| paths.get_filter_directory().display().to_string()),
+        filter_mirrors: Vec::new(),
+        state_directory: Some(paths.get_data_directory(entry.name)),
         partition_file: Some(paths.get_run_file(entry.name, "partitioned")),
         canary: None,
     }

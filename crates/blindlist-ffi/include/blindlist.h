@@ -21,9 +21,9 @@ typedef enum {
   BLINDLIST_CODE_OK = 0,
   // A pointer is NULL, or a size is out of range.
   BLINDLIST_CODE_INVALID_ARGUMENT = 1,
-  // The configuration is malformed, wrongly signed or expired.
+  // The configuration is malformed or wrongly signed.
   BLINDLIST_CODE_INVALID_CONFIG = 2,
-  // A file, the socket or the thread cannot be opened or created.
+  // A file, the socket or a thread cannot be opened or created, or another client has the state directory.
   BLINDLIST_CODE_IO = 3,
   // The prefilter file is malformed or not that of a saved version.
   BLINDLIST_CODE_INVALID_FILTER_FILE = 4,
@@ -55,8 +55,43 @@ typedef enum {
   BLINDLIST_THREAT_TYPE_OTHER = 4,
 } BlindlistThreatType;
 
-// A running client: two threads and one UDP socket.
+// Why a check is refused. Each value is the code with which `reason` begins. Later releases may add values.
+typedef enum {
+  // The event is not a refusal.
+  BLINDLIST_REFUSAL_NONE = 0,
+  // A cause that has no value of its own.
+  BLINDLIST_REFUSAL_OTHER = 1,
+  BLINDLIST_REFUSAL_QUEUE_FULL = 2,
+  BLINDLIST_REFUSAL_TOO_MANY_LOOKUPS = 3,
+  BLINDLIST_REFUSAL_URL_TOO_LONG = 4,
+  BLINDLIST_REFUSAL_INVALID_URL = 5,
+  BLINDLIST_REFUSAL_TIMEOUT = 6,
+  BLINDLIST_REFUSAL_NO_RESPONSE = 7,
+  BLINDLIST_REFUSAL_OPERATOR_REFUSED = 8,
+  BLINDLIST_REFUSAL_VERIFICATION_FAILED = 9,
+  BLINDLIST_REFUSAL_NO_FRESH_VERSION = 10,
+  BLINDLIST_REFUSAL_SERVICE_FULL = 11,
+  BLINDLIST_REFUSAL_STOPPED = 12,
+  BLINDLIST_REFUSAL_CANCELLED = 13,
+} BlindlistRefusal;
+
+// A running client: up to three threads and one UDP socket.
 typedef struct BlindlistClient BlindlistClient;
+
+// A client's settings. A field that is zero has its default. Strings are NUL-terminated, and are copied.
+typedef struct {
+  // `sizeof(BlindlistOptions)`, so that later releases can add fields.
+  size_t struct_size;
+  // Where the client keeps the prefilter between runs; UTF-8 on Windows. Without one, every start needs a snapshot.
+  const char *state_directory;
+  // The `http(s)` URLs or directories of the static prefilter files, in UTF-8 and in order of preference.
+  // `{generation}` stands for the generation's number.
+  const char *const *filter_sources;
+  // The length of `filter_sources`.
+  size_t filter_source_count;
+  // A check is refused this long after its submission. The queue holds what the slots carry in half of it.
+  uint32_t check_timeout_ms;
+} BlindlistOptions;
 
 // Text that is not NUL-terminated. In an event it is UTF-8.
 typedef struct {
@@ -92,6 +127,8 @@ typedef struct {
   size_t match_count;
   // Empty unless the check is refused: a stable code, a colon and an explanation.
   BlindlistText reason;
+  // The code of `reason`.
+  BlindlistRefusal refusal;
 } BlindlistEvent;
 
 // A client's state.
@@ -106,7 +143,7 @@ typedef struct {
   size_t queue_capacity;
   // Whether both operators have admitted the client and are responding.
   bool is_connected;
-  // Whether the program should call `blindlist_install_filter_file`.
+  // Whether a program without `filter_sources` should call `blindlist_install_filter_file`.
   bool needs_filter_file;
 } BlindlistStatus;
 
@@ -114,14 +151,41 @@ typedef struct {
 extern "C" {
 #endif // __cplusplus
 
-// Starts a client from `config`, the text of a client TOML file. Checks may be submitted at once.
-//
-// Start it at boot and keep it running: the start and the end of its links are visible on the network.
+// Like `blindlist_start_client_with_options`, with the default options.
 //
 // # Safety
 //
 // `config` is readable for `config_size` bytes, and `client` is writable.
 BlindlistCode blindlist_start_client(const char *config, size_t config_size, BlindlistClient **client);
+
+// Starts a client from `config`, the text of a client TOML file, without waiting for the network.
+//
+// Checks may be submitted at once. Start it at boot and keep it running: the start and the end of its links are
+// visible on the network.
+//
+// # Safety
+//
+// `config` is readable for `config_size` bytes, `options` is NULL or valid, and `client` is writable.
+BlindlistCode blindlist_start_client_with_options(const char *config,
+                                                  size_t config_size,
+                                                  const BlindlistOptions *options,
+                                                  BlindlistClient **client);
+
+// Moves `client` to `config`, such as that of a new generation, without blocking and without a gap in the answers.
+//
+// # Safety
+//
+// `client` is a running client, and `config` is readable for `config_size` bytes.
+BlindlistCode blindlist_update_config(const BlindlistClient *client, const char *config, size_t config_size);
+
+// Starts new links that nobody can tie to the previous ones.
+//
+// Call it when the operating system reports a wake or a change of network, and never because of a user's action.
+//
+// # Safety
+//
+// `client` is a running client.
+BlindlistCode blindlist_notify_network_change(const BlindlistClient *client);
 
 // Stops and frees `client`. Events that have not been received are discarded.
 //
@@ -169,9 +233,24 @@ BlindlistCode blindlist_submit_check(const BlindlistClient *client,
                                      const char *url,
                                      size_t url_size);
 
-// Waits up to `timeout_ms` for the next event of a submitted check, and stores it in `event`.
+// Withdraws a submitted check. Its final event still follows, with `BLINDLIST_REFUSAL_CANCELLED` unless it finishes first.
 //
-// Concurrent calls run one after the other, so receive on one thread.
+// # Safety
+//
+// `client` is a running client.
+BlindlistCode blindlist_cancel_check(const BlindlistClient *client,
+                                     uint64_t caller,
+                                     uint64_t check_id);
+
+// Stores in `handle` what an event loop waits on: a file descriptor that is readable, or on Windows an event `HANDLE`
+// that is signalled, exactly while `blindlist_receive_event` has an event. Only wait on it; it ends with the client.
+//
+// # Safety
+//
+// `client` is a running client, and `handle` is writable.
+BlindlistCode blindlist_get_event_handle(const BlindlistClient *client, ptrdiff_t *handle);
+
+// Waits up to `timeout_ms` for the next event of a submitted check, and stores it in `event`.
 //
 // # Safety
 //
@@ -187,8 +266,8 @@ BlindlistCode blindlist_get_status(const BlindlistClient *client, BlindlistStatu
 
 // Verifies and installs the static prefilter file at `path`, and stores the version that it leads to in `version`.
 //
-// Install the snapshot, then each following delta. Download them when `needs_filter_file` is set, and never because
-// of a check: the time of a download is visible on the network.
+// Only a program without `filter_sources` needs it. Install the snapshot, then each following delta. Download them
+// when `needs_filter_file` is set, and never because of a check: the time of a download is visible on the network.
 //
 // # Safety
 //

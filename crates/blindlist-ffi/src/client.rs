@@ -1,28 +1,27 @@
 //! The client handle and its functions.
 
-use std::alloc::Layout;
-use std::ffi::{CStr, OsStr, c_char};
+use std::ffi::c_char;
 use std::fs::File;
-use std::mem::MaybeUninit;
-use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, PoisonError, mpsc};
 use std::time::Duration;
 
-use blindlist_client::{CallerId, CheckEvent, CheckUpdate, Client, ClientOptions, FilterError, StartError, read_clock};
+use blindlist_client::{CallerId, CheckEvent, CheckUpdate, Client, ClientConfig, FilterError, read_clock};
 
+use crate::BlindlistOptions;
+use crate::arguments::{borrow_output, borrow_slice, copy_path};
 use crate::error::{BlindlistCode, Error, run_guarded};
 use crate::event::{BlindlistEvent, BlindlistText, create_event};
+use crate::event_queue::EventQueue;
+use crate::options::convert_options;
 
 /// The most submitted checks whose final event has not been received.
 pub const BLINDLIST_MAX_PENDING_CHECKS: usize = 65536;
 
-/// A running client: two threads and one UDP socket.
+/// A running client: up to three threads and one UDP socket.
 pub struct BlindlistClient {
     client: Client,
-    event_sender: mpsc::Sender<CheckEvent>,
-    events: Mutex<mpsc::Receiver<CheckEvent>>,
+    events: EventQueue,
     pending_count: AtomicUsize,
 }
 
@@ -39,12 +38,8 @@ pub struct BlindlistStatus {
     pub queue_capacity: usize,
     /// Whether both operators have admitted the client and are responding.
     pub is_connected: bool,
-    /// Whether the program should call `blindlist_install_filter_file`.
+    /// Whether a program without `filter_sources` should call `blindlist_install_filter_file`.
     pub needs_filter_file: bool,
-}
-
-fn report_null_pointer(name: &str) -> Error {
-    Error::new(BlindlistCode::InvalidArgument, format_args!("{name} is NULL"))
 }
 
 /// # Safety
@@ -52,34 +47,19 @@ fn report_null_pointer(name: &str) -> Error {
 /// `client` is NULL or a running client.
 unsafe fn borrow_client<'a>(client: *const BlindlistClient) -> Result<&'a BlindlistClient, Error> {
     // SAFETY: the caller's obligation.
-    unsafe { client.as_ref() }.ok_or_else(|| report_null_pointer("client"))
+    unsafe { client.as_ref() }.ok_or_else(|| Error::null_pointer("client"))
 }
 
 /// # Safety
 ///
-/// `data` is NULL or readable for `length` elements.
-unsafe fn borrow_slice<'a, T>(name: &str, data: *const T, length: usize) -> Result<&'a [T], Error> {
-    if data.is_null() {
-        return Err(report_null_pointer(name));
-    }
-    if Layout::array::<T>(length).is_err() {
-        return Err(Error::new(BlindlistCode::InvalidArgument, format_args!("{name} cannot have length {length}")));
-    }
-    // SAFETY: the caller's obligation, and the checks above.
-    Ok(unsafe { std::slice::from_raw_parts(data, length) })
+/// `config` is NULL or readable for `config_size` bytes.
+unsafe fn parse_config(config: *const c_char, config_size: usize) -> Result<ClientConfig, Error> {
+    // SAFETY: the caller's obligation.
+    let text = unsafe { borrow_slice("config", config.cast::<u8>(), config_size) }?;
+    toml::from_slice(text).map_err(|error| Error::new(BlindlistCode::InvalidConfig, error))
 }
 
-/// # Safety
-///
-/// `output` is NULL or writable.
-unsafe fn borrow_output<'a, T>(name: &str, output: *mut T) -> Result<&'a mut MaybeUninit<T>, Error> {
-    // SAFETY: the caller's obligation; `MaybeUninit<T>` has the layout of `T` and needs no initialized memory.
-    unsafe { output.cast::<MaybeUninit<T>>().as_mut() }.ok_or_else(|| report_null_pointer(name))
-}
-
-/// Starts a client from `config`, the text of a client TOML file. Checks may be submitted at once.
-///
-/// Start it at boot and keep it running: the start and the end of its links are visible on the network.
+/// Like `blindlist_start_client_with_options`, with the default options.
 ///
 /// # Safety
 ///
@@ -90,20 +70,66 @@ pub unsafe extern "C" fn blindlist_start_client(
     config_size: usize,
     client: *mut *mut BlindlistClient,
 ) -> BlindlistCode {
+    // SAFETY: the caller's obligations.
+    unsafe { blindlist_start_client_with_options(config, config_size, std::ptr::null(), client) }
+}
+
+/// Starts a client from `config`, the text of a client TOML file, without waiting for the network.
+///
+/// Checks may be submitted at once. Start it at boot and keep it running: the start and the end of its links are
+/// visible on the network.
+///
+/// # Safety
+///
+/// `config` is readable for `config_size` bytes, `options` is NULL or valid, and `client` is writable.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn blindlist_start_client_with_options(
+    config: *const c_char,
+    config_size: usize,
+    options: *const BlindlistOptions,
+    client: *mut *mut BlindlistClient,
+) -> BlindlistCode {
     run_guarded(|| {
         // SAFETY: the caller's obligations.
-        let (text, output) =
-            unsafe { (borrow_slice("config", config.cast::<u8>(), config_size)?, borrow_output("client", client)?) };
-        let config = toml::from_slice(text).map_err(|error| Error::new(BlindlistCode::InvalidConfig, error))?;
-        let client = Client::start(&config, ClientOptions::default()).map_err(|error| match error {
-            StartError::Config(_) => Error::new(BlindlistCode::InvalidConfig, error),
-            StartError::Io(_) => Error::new(BlindlistCode::Io, error),
-        })?;
-        let (event_sender, events) = mpsc::channel();
-        let client = BlindlistClient { client, event_sender, events: events.into(), pending_count: 0.into() };
+        let (config, options, output) = unsafe {
+            (parse_config(config, config_size)?, convert_options(options)?, borrow_output("client", client)?)
+        };
+        let client = Client::start(&config, options)?;
+        let client = BlindlistClient { client, events: EventQueue::default(), pending_count: 0.into() };
         output.write(Box::into_raw(Box::new(client)));
         Ok(())
     })
+}
+
+/// Moves `client` to `config`, such as that of a new generation, without blocking and without a gap in the answers.
+///
+/// # Safety
+///
+/// `client` is a running client, and `config` is readable for `config_size` bytes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn blindlist_update_config(
+    client: *const BlindlistClient,
+    config: *const c_char,
+    config_size: usize,
+) -> BlindlistCode {
+    run_guarded(|| {
+        // SAFETY: the caller's obligations.
+        let (handle, config) = unsafe { (borrow_client(client)?, parse_config(config, config_size)?) };
+        Ok(handle.client.update_config(&config, None)?)
+    })
+}
+
+/// Starts new links that nobody can tie to the previous ones.
+///
+/// Call it when the operating system reports a wake or a change of network, and never because of a user's action.
+///
+/// # Safety
+///
+/// `client` is a running client.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn blindlist_notify_network_change(client: *const BlindlistClient) -> BlindlistCode {
+    // SAFETY: the caller's obligation.
+    run_guarded(|| unsafe { borrow_client(client) }.map(|handle| handle.client.checker().notify_network_change()))
 }
 
 /// Stops and frees `client`. Events that have not been received are discarded.
@@ -162,7 +188,7 @@ pub unsafe extern "C" fn blindlist_check_urls(
 ) -> BlindlistCode {
     run_guarded(|| {
         if events.is_null() {
-            return Err(report_null_pointer("events"));
+            return Err(Error::null_pointer("events"));
         }
         // SAFETY: the caller's obligations.
         let (handle, urls) = unsafe { (borrow_client(client)?, borrow_slice("urls", urls, url_count)?) };
@@ -199,14 +225,49 @@ pub unsafe extern "C" fn blindlist_submit_check(
         handle.pending_count.fetch_update(Relaxed, Relaxed, increment).map_err(|count| {
             Error::new(BlindlistCode::TooManyPendingChecks, format_args!("{count} checks are pending"))
         })?;
-        handle.client.checker().submit_check(read_clock(), CallerId(caller), check_id, url, &handle.event_sender);
+        handle.client.checker().submit_check(read_clock(), CallerId(caller), check_id, url, &handle.events);
+        Ok(())
+    })
+}
+
+/// Withdraws a submitted check. Its final event still follows, with `BLINDLIST_REFUSAL_CANCELLED` unless it finishes first.
+///
+/// # Safety
+///
+/// `client` is a running client.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn blindlist_cancel_check(
+    client: *const BlindlistClient,
+    caller: u64,
+    check_id: u64,
+) -> BlindlistCode {
+    run_guarded(|| {
+        // SAFETY: the caller's obligation.
+        unsafe { borrow_client(client) }?.client.checker().cancel_check(read_clock(), CallerId(caller), check_id);
+        Ok(())
+    })
+}
+
+/// Stores in `handle` what an event loop waits on: a file descriptor that is readable, or on Windows an event `HANDLE`
+/// that is signalled, exactly while `blindlist_receive_event` has an event. Only wait on it; it ends with the client.
+///
+/// # Safety
+///
+/// `client` is a running client, and `handle` is writable.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn blindlist_get_event_handle(
+    client: *const BlindlistClient,
+    handle: *mut isize,
+) -> BlindlistCode {
+    run_guarded(|| {
+        // SAFETY: the caller's obligations.
+        let (client, output) = unsafe { (borrow_client(client)?, borrow_output("handle", handle)?) };
+        output.write(client.events.get_handle().map_err(|error| Error::new(BlindlistCode::Io, error))?);
         Ok(())
     })
 }
 
 /// Waits up to `timeout_ms` for the next event of a submitted check, and stores it in `event`.
-///
-/// Concurrent calls run one after the other, so receive on one thread.
 ///
 /// # Safety
 ///
@@ -220,10 +281,10 @@ pub unsafe extern "C" fn blindlist_receive_event(
     run_guarded(|| {
         // SAFETY: the caller's obligations.
         let (handle, output) = unsafe { (borrow_client(client)?, borrow_output("event", event)?) };
-        let events = handle.events.lock().unwrap_or_else(PoisonError::into_inner);
-        let CheckEvent { check_id, update, .. } = events
-            .recv_timeout(Duration::from_millis(timeout_ms.into()))
-            .map_err(|_| Error::new(BlindlistCode::Timeout, format_args!("no event within {timeout_ms} ms")))?;
+        let CheckEvent { check_id, update, .. } = handle
+            .events
+            .receive_event(Duration::from_millis(timeout_ms.into()))
+            .ok_or_else(|| Error::new(BlindlistCode::Timeout, format_args!("no event within {timeout_ms} ms")))?;
         if matches!(update, CheckUpdate::Final(_)) {
             handle.pending_count.fetch_sub(1, Relaxed);
         }
@@ -260,8 +321,8 @@ pub unsafe extern "C" fn blindlist_get_status(
 
 /// Verifies and installs the static prefilter file at `path`, and stores the version that it leads to in `version`.
 ///
-/// Install the snapshot, then each following delta. Download them when `needs_filter_file` is set, and never because
-/// of a check: the time of a download is visible on the network.
+/// Only a program without `filter_sources` needs it. Install the snapshot, then each following delta. Download them
+/// when `needs_filter_file` is set, and never because of a check: the time of a download is visible on the network.
 ///
 /// # Safety
 ///
@@ -273,13 +334,10 @@ pub unsafe extern "C" fn blindlist_install_filter_file(
     version: *mut u64,
 ) -> BlindlistCode {
     run_guarded(|| {
-        if path.is_null() {
-            return Err(report_null_pointer("path"));
-        }
-        // SAFETY: the caller's obligations, and the check above.
+        // SAFETY: the caller's obligations.
         let (handle, path, output) =
-            unsafe { (borrow_client(client)?, CStr::from_ptr(path), borrow_output("version", version)?) };
-        let result = File::open(OsStr::from_bytes(path.to_bytes()))
+            unsafe { (borrow_client(client)?, copy_path("path", path)?, borrow_output("version", version)?) };
+        let result = File::open(path)
             .map_err(FilterError::Io)
             .and_then(|file| handle.client.checker().install_filter_file(read_clock(), file));
         output.write(result.map_err(|error| match error {

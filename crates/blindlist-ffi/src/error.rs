@@ -5,6 +5,8 @@ use std::ffi::{CString, c_char};
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use blindlist_client::StartError;
+
 /// The outcome of a call. A refused check is not an error: it is an event with `BLINDLIST_VERDICT_REFUSED`.
 #[repr(C)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,9 +15,9 @@ pub enum BlindlistCode {
     Ok = 0,
     /// A pointer is NULL, or a size is out of range.
     InvalidArgument = 1,
-    /// The configuration is malformed, wrongly signed or expired.
+    /// The configuration is malformed or wrongly signed.
     InvalidConfig = 2,
-    /// A file, the socket or the thread cannot be opened or created.
+    /// A file, the socket or a thread cannot be opened or created, or another client has the state directory.
     Io = 3,
     /// The prefilter file is malformed or not that of a saved version.
     InvalidFilterFile = 4,
@@ -35,6 +37,19 @@ pub(crate) struct Error {
 impl Error {
     pub fn new(code: BlindlistCode, message: impl Display) -> Self {
         Self { code, message: message.to_string() }
+    }
+
+    pub fn null_pointer(name: &str) -> Self {
+        Self::new(BlindlistCode::InvalidArgument, format_args!("{name} is NULL"))
+    }
+}
+
+impl From<StartError> for Error {
+    fn from(error: StartError) -> Self {
+        match error {
+            StartError::Config(_) => Self::new(BlindlistCode::InvalidConfig, error),
+            StartError::Io(_) => Self::new(BlindlistCode::Io, error),
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::ffi::c_char;
 
-use blindlist_client::{CheckResult, CheckUpdate, Match, ThreatType};
+use blindlist_client::{CheckResult, CheckUpdate, Match, Refusal, ThreatType};
 
 /// Text that is not NUL-terminated. In an event it is UTF-8.
 #[repr(C)]
@@ -70,6 +70,49 @@ pub enum BlindlistVerdict {
     Suspected = 3,
 }
 
+/// Why a check is refused. Each value is the code with which `reason` begins. Later releases may add values.
+#[repr(C)]
+#[allow(missing_docs, reason = "docs/protocol.md describes the codes")]
+pub enum BlindlistRefusal {
+    /// The event is not a refusal.
+    None = 0,
+    /// A cause that has no value of its own.
+    Other = 1,
+    QueueFull = 2,
+    TooManyLookups = 3,
+    UrlTooLong = 4,
+    InvalidUrl = 5,
+    Timeout = 6,
+    NoResponse = 7,
+    OperatorRefused = 8,
+    VerificationFailed = 9,
+    NoFreshVersion = 10,
+    ServiceFull = 11,
+    Stopped = 12,
+    Cancelled = 13,
+}
+
+impl BlindlistRefusal {
+    fn new(update: &CheckUpdate) -> Self {
+        let CheckUpdate::Final(CheckResult::Refused { reason, .. }) = update else { return Self::None };
+        match reason {
+            Refusal::QueueFull => Self::QueueFull,
+            Refusal::TooManyLookups { .. } => Self::TooManyLookups,
+            Refusal::UrlTooLong => Self::UrlTooLong,
+            Refusal::InvalidUrl(_) => Self::InvalidUrl,
+            Refusal::Timeout => Self::Timeout,
+            Refusal::NoResponse => Self::NoResponse,
+            Refusal::OperatorRefused => Self::OperatorRefused,
+            Refusal::VerificationFailed => Self::VerificationFailed,
+            Refusal::NoFreshVersion { .. } => Self::NoFreshVersion,
+            Refusal::ServiceFull => Self::ServiceFull,
+            Refusal::Stopped => Self::Stopped,
+            Refusal::Cancelled => Self::Cancelled,
+            _ => Self::Other,
+        }
+    }
+}
+
 /// An update of a check. It and everything that it points to are valid until `blindlist_free_event`.
 #[repr(C)]
 pub struct BlindlistEvent {
@@ -87,6 +130,8 @@ pub struct BlindlistEvent {
     pub match_count: usize,
     /// Empty unless the check is refused: a stable code, a colon and an explanation.
     pub reason: BlindlistText,
+    /// The code of `reason`.
+    pub refusal: BlindlistRefusal,
 }
 
 /// An event with the heap memory that it points to. `event` is first, so the two have one address.
@@ -99,6 +144,7 @@ struct OwnedEvent {
 /// Returns an event that the caller must pass to [`blindlist_free_event`].
 pub(crate) fn create_event(check_id: u64, update: CheckUpdate) -> *mut BlindlistEvent {
     use BlindlistVerdict::{Listed, NotListed, Refused, Suspected};
+    let refusal = BlindlistRefusal::new(&update);
     let (verdict, is_suspected, version, matches, reason) = match update {
         CheckUpdate::Suspected => (Suspected, true, 0, Vec::new(), String::new()),
         CheckUpdate::FirstMatch { version, found } => (Suspected, true, version, vec![found], String::new()),
@@ -121,6 +167,7 @@ pub(crate) fn create_event(check_id: u64, update: CheckUpdate) -> *mut Blindlist
         matches: views.as_ptr(),
         match_count: views.len(),
         reason: BlindlistText::new(&reason),
+        refusal,
     };
     Box::into_raw(Box::new(OwnedEvent { event, memory: (matches, views, reason) })).cast()
 }

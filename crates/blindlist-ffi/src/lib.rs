@@ -4,10 +4,14 @@
 
 #![allow(unsafe_code)]
 
+mod arguments;
 mod client;
 mod error;
 mod event;
+mod event_queue;
+mod options;
 
 pub use client::*;
 pub use error::{BlindlistCode, blindlist_get_last_error};
 pub use event::*;
+pub use options::BlindlistOptions;

@@ -1,11 +1,16 @@
 // Exercises the whole C ABI against a running cluster whose list is extension/test/list.jsonl.
 //
-// Usage: client_test CLIENT_TOML [FILTER_SNAPSHOT]
+// Usage: client_test CLIENT_TOML [FILTER_SNAPSHOT FILTER_SOURCE STATE_DIRECTORY]
 
 #include <blindlist.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#ifdef _WIN32
+#include <windows.h>
+#else
+#include <poll.h>
+#endif
 
 #define EXPECT(condition)                                                                                  \
   do {                                                                                                     \
@@ -28,15 +33,22 @@ static bool is_equal(BlindlistText text, const char *expected) {
   return text.size == strlen(expected) && has_prefix(text, expected);
 }
 
-static BlindlistClient *start_client(const char *path) {
-  static char config[MAX_CONFIG_SIZE];
+static char config[MAX_CONFIG_SIZE];
+static size_t config_size;
+
+static void read_config(const char *path) {
   FILE *file = fopen(path, "rb");
   EXPECT(file != NULL);
-  size_t size = fread(config, 1, sizeof config, file);
+  config_size = fread(config, 1, sizeof config, file);
   fclose(file);
-  BlindlistClient *client = NULL;
-  EXPECT(blindlist_start_client(config, size, &client) == BLINDLIST_CODE_OK);
-  return client;
+}
+
+static bool wait_for_handle(intptr_t handle, int timeout_ms) {
+#ifdef _WIN32
+  return WaitForSingleObject((HANDLE)handle, (DWORD)timeout_ms) == WAIT_OBJECT_0;
+#else
+  return poll(&(struct pollfd){.fd = (int)handle, .events = POLLIN}, 1, timeout_ms) == 1;
+#endif
 }
 
 static void wait_until_ready(const BlindlistClient *client, bool has_filter) {
@@ -60,6 +72,7 @@ static BlindlistEvent *receive_event(const BlindlistClient *client) {
 
 static void expect_phishing_match(const BlindlistEvent *event) {
   EXPECT(event->verdict == BLINDLIST_VERDICT_LISTED && event->version > 0 && event->match_count == 1);
+  EXPECT(event->refusal == BLINDLIST_REFUSAL_NONE);
   EXPECT(event->matches[0].threat_type == BLINDLIST_THREAT_TYPE_PHISHING);
   EXPECT(is_equal(event->matches[0].expression, "phishing.test/"));
   EXPECT(is_equal(event->matches[0].detail, "Imitates the sign-in page of Example Bank"));
@@ -78,6 +91,12 @@ static void test_invalid_arguments(const BlindlistClient *client, const char *co
   EXPECT(blindlist_submit_check(client, 0, 0, "a", SIZE_MAX) == BLINDLIST_CODE_INVALID_ARGUMENT);
   EXPECT(blindlist_install_filter_file(client, "", &version) == BLINDLIST_CODE_IO);
   EXPECT(blindlist_install_filter_file(client, config_path, &version) == BLINDLIST_CODE_INVALID_FILTER_FILE);
+  BlindlistOptions options = {0};
+  EXPECT(blindlist_start_client_with_options(config, config_size, &options, &other) == BLINDLIST_CODE_INVALID_ARGUMENT);
+  options = (BlindlistOptions){.struct_size = sizeof options, .filter_source_count = 1};
+  EXPECT(blindlist_start_client_with_options(config, config_size, &options, &other) == BLINDLIST_CODE_INVALID_ARGUMENT);
+  EXPECT(blindlist_update_config(client, "trust = 1", 9) == BLINDLIST_CODE_INVALID_CONFIG);
+  EXPECT(blindlist_update_config(client, config, config_size) == BLINDLIST_CODE_OK);
   blindlist_free_event(NULL);
   blindlist_stop_client(NULL);
 }
@@ -96,11 +115,13 @@ static void test_blocking_checks(const BlindlistClient *client) {
   memset(long_url, 'a', sizeof long_url);
   EXPECT(blindlist_check_url(client, 1, long_url, sizeof long_url, &event) == BLINDLIST_CODE_OK);
   EXPECT(event->verdict == BLINDLIST_VERDICT_REFUSED && has_prefix(event->reason, "url_too_long: "));
+  EXPECT(event->refusal == BLINDLIST_REFUSAL_URL_TOO_LONG);
   blindlist_free_event(event);
 
   const char *quoted_url = "<https://unlisted.test/>";
   EXPECT(blindlist_check_url(client, 1, quoted_url, strlen(quoted_url), &event) == BLINDLIST_CODE_OK);
   EXPECT(event->verdict == BLINDLIST_VERDICT_REFUSED && has_prefix(event->reason, "invalid_url: "));
+  EXPECT(event->refusal == BLINDLIST_REFUSAL_INVALID_URL);
   blindlist_free_event(event);
 }
 
@@ -122,6 +143,50 @@ static void test_asynchronous_check(const BlindlistClient *client, bool has_filt
   EXPECT(event->check_id == 77);
   expect_phishing_match(event);
   blindlist_free_event(event);
+}
+
+static void test_handle_and_cancellation(const BlindlistClient *client) {
+  intptr_t handle = 0;
+  EXPECT(blindlist_get_event_handle(client, &handle) == BLINDLIST_CODE_OK && !wait_for_handle(handle, 0));
+  // A check may finish before it is cancelled, but not that of each new caller.
+  bool is_cancelled = false;
+  for (uint64_t caller = 100; !is_cancelled; caller++) {
+    EXPECT(caller < 110);
+    EXPECT(blindlist_submit_check(client, caller, 78, LISTED_URL, strlen(LISTED_URL)) == BLINDLIST_CODE_OK);
+    EXPECT(blindlist_cancel_check(client, caller, 78) == BLINDLIST_CODE_OK);
+    for (bool is_final = false; !is_final;) {
+      BlindlistEvent *event = NULL;
+      EXPECT(wait_for_handle(handle, EVENT_TIMEOUT_MS));
+      EXPECT(blindlist_receive_event(client, 0, &event) == BLINDLIST_CODE_OK && event->check_id == 78);
+      is_final = event->verdict != BLINDLIST_VERDICT_SUSPECTED;
+      is_cancelled = event->refusal == BLINDLIST_REFUSAL_CANCELLED;
+      blindlist_free_event(event);
+    }
+    EXPECT(!wait_for_handle(handle, 0));
+  }
+}
+
+static void test_network_change(const BlindlistClient *client) {
+  BlindlistEvent *event = NULL;
+  EXPECT(blindlist_notify_network_change(client) == BLINDLIST_CODE_OK);
+  EXPECT(blindlist_check_url(client, 4, LISTED_URL, strlen(LISTED_URL), &event) == BLINDLIST_CODE_OK);
+  expect_phishing_match(event);
+  blindlist_free_event(event);
+}
+
+// The first client loads the prefilter from its second source. The next has no source and finds it on disk.
+static void test_state_directory(const char *filter_source, const char *state_directory) {
+  const char *sources[] = {"missing-directory", filter_source};
+  BlindlistOptions options = {.struct_size = sizeof options, .state_directory = state_directory, .filter_sources = sources};
+  for (int run = 0; run < 2; run++) {
+    BlindlistClient *client = NULL, *other = NULL;
+    options.filter_source_count = run == 0 ? 2 : 0;
+    EXPECT(blindlist_start_client_with_options(config, config_size, &options, &client) == BLINDLIST_CODE_OK);
+    EXPECT(blindlist_start_client_with_options(config, config_size, &options, &other) == BLINDLIST_CODE_IO);
+    wait_until_ready(client, true);
+    test_asynchronous_check(client, true);
+    blindlist_stop_client(client);
+  }
 }
 
 static void test_batch_larger_than_queue(const BlindlistClient *client) {
@@ -159,9 +224,11 @@ static void test_pending_limit(const BlindlistClient *client) {
 }
 
 int main(int argc, char **argv) {
-  EXPECT(argc == 2 || argc == 3);
-  bool has_filter = argc == 3;
-  BlindlistClient *client = start_client(argv[1]);
+  EXPECT(argc == 2 || argc == 5);
+  bool has_filter = argc == 5;
+  read_config(argv[1]);
+  BlindlistClient *client = NULL;
+  EXPECT(blindlist_start_client(config, config_size, &client) == BLINDLIST_CODE_OK);
   if (has_filter) {
     uint64_t version = 0;
     EXPECT(blindlist_install_filter_file(client, argv[2], &version) == BLINDLIST_CODE_OK && version > 0);
@@ -170,9 +237,12 @@ int main(int argc, char **argv) {
   test_invalid_arguments(client, argv[1]);
   test_blocking_checks(client);
   test_asynchronous_check(client, has_filter);
+  test_handle_and_cancellation(client);
+  test_network_change(client);
   test_batch_larger_than_queue(client);
   test_pending_limit(client);
   blindlist_stop_client(client);
+  if (has_filter) test_state_directory(argv[3], argv[4]);
   printf("client_test passed %s a prefilter\n", has_filter ? "with" : "without");
   return 0;
 }

@@ -21,5 +21,4 @@ pub use limits::{Limits, Verdict};
 pub use load::{LoadOptions, LoadSummary, MergeOptions, merge_load_records, run_load};
 pub use measurement::{Measurement, RunOptions};
 pub use replay::{CheckSpec, ReplayOptions, ReplaySummary, run_replay};
-pub use sessions::OpenFilterFile;
 pub use verify::{ExportFunction, Occurrences, Verification, VerifyOptions, Violation, export_version, verify_history};

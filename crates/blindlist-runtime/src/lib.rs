@@ -2,27 +2,50 @@
 //!
 //! Every role is a [`Node`]. It receives the time as an argument and reaches the outside only through the traits
 //! of this crate, so the same code runs on real sockets and in the simulator.
+//!
+//! Without features it has only those traits. `system` adds what a client needs of Windows, macOS, Linux, Android or
+//! iOS, and `server` adds the batching driver, the disk and the executor of Linux.
 
+#[cfg(feature = "system")]
 mod clock;
 mod disk;
+#[cfg(feature = "server")]
 mod driver;
+#[cfg(feature = "system")]
+mod driver_state;
 mod executor;
+#[cfg(feature = "server")]
 mod file_disk;
+#[cfg(feature = "system")]
 mod memory;
 mod node;
+#[cfg(feature = "system")]
+mod priority;
 mod random;
 #[cfg(feature = "simulation")]
 pub mod simulation;
+#[cfg(feature = "system")]
+mod socket_driver;
+#[cfg(feature = "server")]
 mod thread_executor;
 mod time;
 
-pub use clock::read_clock;
 pub use disk::{Bytes, Disk};
-pub use driver::{Driver, DriverCounters, MAX_DATAGRAM_SIZE, PartitionSwitch};
 pub use executor::{Executor, InlineExecutor, Job, Task};
-pub use file_disk::FileDisk;
-pub use memory::release_free_memory;
 pub use node::{Node, SocketIndex, Transmit};
 pub use random::{OsRandom, Random, SeededRandom};
-pub use thread_executor::{Priority, ThreadExecutor, count_cpus, lower_thread_priority, raise_thread_priority};
 pub use time::{Now, Time};
+#[cfg(feature = "system")]
+pub use {
+    clock::read_clock,
+    driver_state::{DriverCounters, MAX_DATAGRAM_SIZE, PartitionSwitch},
+    memory::release_free_memory,
+    priority::{lower_thread_priority, raise_thread_priority},
+    socket_driver::{DriverWaker, SocketDriver, Wakeup},
+};
+#[cfg(feature = "server")]
+pub use {
+    driver::Driver,
+    file_disk::FileDisk,
+    thread_executor::{Priority, ThreadExecutor, count_cpus},
+};

@@ -8,6 +8,6 @@ pub fn release_free_memory() {
     #[allow(unsafe_code, reason = "no safe wrapper of `malloc_trim` is among the dependencies")]
     // SAFETY: `malloc_trim` is thread-safe, has no preconditions and changes no allocation.
     unsafe {
-        nix::libc::malloc_trim(0);
+        libc::malloc_trim(0);
     }
 }

@@ -7,11 +7,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_client::{Checker, ClientNode, ClientOptions};
+use blindlist_client::{Checker, ClientNode, ClientOptions, FilterLoader};
 use blindlist_protocol::messages::client::{Admission, ResponseStatus};
 use blindlist_protocol::{Deployment, NodeId, Role, Trust};
 use blindlist_runtime::simulation::{HostContext, SimulatedDisk};
-use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
+use blindlist_runtime::{Disk, Node, Now, SocketIndex, Time, Transmit};
 use blindlist_scan::{Backend, Scanner};
 use blindlist_server::{Frontend, Publisher, Resources, StartError, Store, Worker, WorkerOptions};
 
@@ -85,8 +85,16 @@ impl Environment {
         }
         let config = self.deployment.get_client_config();
         let (node, checker) = ClientNode::new(&config, ClientOptions::default(), random, context.now)?;
-        let client =
-            ClientProcess { node, checker, bug, clock_lag: Duration::ZERO, last_time: context.now, refusal_time: None };
+        let filter_loader = RefCell::new(FilterLoader::new(vec![self.filter_disk.clone() as Arc<dyn Disk>]));
+        let client = ClientProcess {
+            node,
+            checker,
+            filter_loader,
+            bug,
+            clock_lag: Duration::ZERO,
+            last_time: context.now,
+            refusal_time: None,
+        };
         Ok(Process::Client(Box::new(client)))
     }
 }
@@ -138,6 +146,7 @@ impl Node for Process {
 pub(crate) struct ClientProcess {
     node: ClientNode,
     pub checker: Checker,
+    pub filter_loader: RefCell<FilterLoader<Arc<dyn Disk>>>,
     bug: Option<PlantedBug>,
     /// The suspended time that a faulty clock has not counted.
     clock_lag: Duration,

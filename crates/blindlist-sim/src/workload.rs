@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate};
-use blindlist_protocol::FilterFile;
 use blindlist_runtime::simulation::{HostId, draw_bool};
-use blindlist_runtime::{Disk, Random, Time};
+use blindlist_runtime::{Random, Time};
 use blindlist_url::hash_expression;
 
 use crate::Cluster;
@@ -108,21 +107,12 @@ impl Workload {
     }
 }
 
-/// Gives each client that asks for one the next static prefilter file, as an agent does.
+/// Runs the loader of static prefilter files of each running client.
 pub(crate) fn install_filter_files(cluster: &Cluster) {
-    let disk = &cluster.environment.filter_disk;
     for host in cluster.list_clients().into_iter().filter(|&host| cluster.get_running_since(host).is_some()) {
-        let Some(status) = cluster.get_client_status(host).filter(|status| status.needs_filter_file) else { continue };
         let Some(client) = cluster.get_client(host) else { continue };
         let now = client.read_clock(cluster.world.read_clock(host));
-        let install = |name: &str| client.checker.install_filter_file(now, &disk.read_file(name).ok()?[..]).ok();
-        let install_delta = |parent_number| {
-            let file = disk.read_file(&FilterFile::get_delta_name(parent_number)).ok()?;
-            client.checker.install_filter_delta(now, parent_number, &file[..]).ok()
-        };
-        let mut number = status.filter_version.and_then(install_delta).or_else(|| install(FilterFile::SNAPSHOT_NAME));
-        while let Some(parent_number) = number {
-            number = install_delta(parent_number);
-        }
+        // The publisher may not have written the files yet. The liveness checker sees a lasting failure.
+        let _ = client.filter_loader.borrow_mut().update_filter(&client.checker, || now);
     }
 }

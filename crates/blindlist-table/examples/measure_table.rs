@@ -2,14 +2,11 @@
 //!
 //! `measure_table table RECORD_COUNT` measures the server side. `measure_table small RECORD_COUNT` repeats the
 //! operations that the simulator performs on small tables. `measure_table filter RECORD_COUNT` measures the deltas of
-//! both kinds of prefilter. `measure_table client RECORD_COUNT located|unlocated` measures a client's prefilter in a
-//! child process, so that its peak memory excludes the table.
+//! both kinds of prefilter.
 
 use std::error::Error;
 use std::hint::black_box;
-use std::io::{BufReader, Read, Write};
 use std::ops::Range;
-use std::process::{Command, Stdio};
 use std::time::Instant;
 
 use blindlist_table::*;
@@ -23,7 +20,6 @@ const LOCATED: PrefilterFormat = PrefilterFormat { prefix_bits: 45, is_located: 
 /// Decreasing, so that the smallest delta of additions meets the highest load.
 const FILTER_CHANGE_COUNTS: [u64; 4] = [300_000, PEAK_CHANGE_COUNT, 1_000, 300];
 const UNLISTED_HASH_COUNT: u64 = 400_000_000;
-const CLIENT_DELTA_COUNT: u64 = 48;
 const PEAK_CHANGE_COUNT: u64 = 10_000;
 
 fn main() -> Result {
@@ -32,12 +28,7 @@ fn main() -> Result {
         ["table", record_count] => measure_table(record_count.parse()?),
         ["small", record_count] => measure_small_tables(record_count.parse()?),
         ["filter", record_count] => measure_filter_deltas(record_count.parse()?),
-        ["client", record_count, "located"] => send_filter_updates(record_count.parse()?, LOCATED),
-        ["client", record_count, "unlocated"] => send_filter_updates(record_count.parse()?, UNLOCATED),
-        ["client-process", record_count] => measure_client(record_count.parse()?),
-        _ => {
-            Err("usage: measure_table table|small|filter RECORD_COUNT, or client RECORD_COUNT located|unlocated".into())
-        }
+        _ => Err("usage: measure_table table|small|filter RECORD_COUNT".into()),
     }
 }
 
@@ -182,54 +173,4 @@ fn measure_verification(table: &Table, ids: Range<u64>) {
         let verified = verify_answer(geometry, &roots, rows, answer);
         verified.is_ok_and(|rows| rows.find_record(&record.hash()).as_ref() == Some(record))
     });
-}
-
-/// Sends a filter, and then each (digest, size, delta), to a child process that runs [`measure_client`].
-fn send_filter_updates(record_count: u64, format: PrefilterFormat) -> Result {
-    let mut table = build_table(record_count, record_count)?;
-    let mut state = PrefilterState::from_table(format, &table, &PopularSites::default())?;
-    let mut input = state.filter().encode();
-    println!("prefilter: {} bytes", input.len());
-    let mut ids = 0..record_count;
-    let mut append_delta = |applied: &Applied, table: &Table| -> Result {
-        let bytes = state.apply_delta(applied, table, None)?.delta().encode();
-        input.extend([&state.filter().digest()[..], &bytes.len().to_le_bytes(), &bytes].concat());
-        Ok(())
-    };
-    for _ in 0..CLIENT_DELTA_COUNT {
-        let (delta, _) = table.compute_delta(create_churn(&mut ids, PEAK_CHANGE_COUNT), false)?;
-        append_delta(&table.apply_delta(&delta, &SEED)?, &table)?;
-    }
-    let applied = table.apply_delta(&Delta::default(), &[2; 32])?;
-    append_delta(&applied, &table)?;
-    let mut command = Command::new(std::env::current_exe()?);
-    let mut child = command.args(["client-process", &record_count.to_string()]).stdin(Stdio::piped()).spawn()?;
-    child.stdin.take().ok_or("child has no stdin")?.write_all(&input)?;
-    if child.wait()?.success() { Ok(()) } else { Err("the client process failed".into()) }
-}
-
-fn measure_client(record_count: u64) -> Result {
-    let mut input = BufReader::with_capacity(1 << 16, std::io::stdin().lock());
-    let mut filter = measure("client read_from", || Prefilter::read_from(&mut input))?;
-    print_memory("client after load")?;
-    let mut apply_next_delta = || -> Result {
-        let (mut digest, mut size) = ([0; 32], 0_usize.to_le_bytes());
-        input.read_exact(&mut digest)?;
-        input.read_exact(&mut size)?;
-        let mut bytes = vec![0; usize::from_le_bytes(size)];
-        input.read_exact(&mut bytes)?;
-        Ok(filter.apply_delta(&PrefilterDelta::decode(&bytes)?, &digest)?)
-    };
-    let label = format!("client {CLIENT_DELTA_COUNT} deltas of {PEAK_CHANGE_COUNT} changes");
-    measure(&label, || (0..CLIENT_DELTA_COUNT).try_for_each(|_| apply_next_delta()))?;
-    print_memory("client after deltas")?;
-    measure("client reseed", apply_next_delta)?;
-    print_memory("client after reseed")?;
-    let first_id = CLIENT_DELTA_COUNT * PEAK_CHANGE_COUNT / 2;
-    let listed: Vec<_> = (first_id..first_id + record_count).take(1_000_000).map(create_hash).collect();
-    measure_each("locate (listed)", &listed, |hash| filter.locate(hash) != Location::Absent);
-    let unlisted: Vec<_> = (1 << 40..).take(4_000_000).map(create_hash).collect();
-    let count_matches = || unlisted.iter().filter(|hash| filter.contains(hash)).count();
-    println!("false matches: {}", measure("contains (4,000,000 unlisted)", count_matches));
-    Ok(())
 }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{DecodeError, FORMAT_HEADER_SIZE, Format, Reader, write_bytes};
+use crate::encoding::{DecodeError, FORMAT_HEADER_SIZE, Format, Reader, get_leading_bits, write_bytes};
 use crate::geometry::{CELLS_PER_ROW, Geometry, MAX_RECORDS};
 use crate::parallel;
 use crate::record::{Change, CompactRecord, MAX_COMPACT_SIZE};
@@ -249,9 +249,4 @@ pub(crate) fn sort_by_hash<'a>(count: usize, get_hash: impl Fn(usize) -> &'a [u8
         left.0.cmp(&right.0).then_with(compare_rest)
     });
     keys
-}
-
-/// Returns the first 64 bits of `hash` as an integer that orders like the hash.
-pub(crate) fn get_leading_bits(hash: &[u8; 32]) -> u64 {
-    u64::from_be_bytes(hash.as_chunks().0[0])
 }

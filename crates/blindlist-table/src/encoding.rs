@@ -108,3 +108,8 @@ pub(crate) fn xor_arrays<const N: usize>(left: &[u8; N], right: &[u8; N]) -> [u8
     xor_into(&mut result, right);
     result
 }
+
+/// Returns the first 64 bits of `hash` as an integer that orders like the hash.
+pub(crate) fn get_leading_bits(hash: &[u8; 32]) -> u64 {
+    u64::from_be_bytes(hash.as_chunks().0[0])
+}

@@ -1,38 +1,58 @@
 //! Cuckoo table, Merkle proofs, deltas and prefilter. `docs/table.md` specifies the formats and algorithms.
 
 #![forbid(unsafe_code)]
+#![cfg_attr(not(feature = "builder"), allow(dead_code, reason = "the builder is the only user of some helpers"))]
 
+#[cfg(feature = "builder")]
 mod buffer;
+#[cfg(feature = "builder")]
 mod delta;
 mod encoding;
 mod geometry;
 mod merkle;
+#[cfg(feature = "builder")]
+mod merkle_tree;
+#[cfg(feature = "builder")]
 mod metadata;
+#[cfg(feature = "builder")]
 mod parallel;
+#[cfg(feature = "builder")]
 mod placement;
 mod prefilter;
 mod proof;
 mod record;
+#[cfg(feature = "builder")]
 mod snapshot;
+#[cfg(feature = "builder")]
 mod table;
+#[cfg(feature = "builder")]
 mod update;
 
+#[cfg(feature = "builder")]
 pub use delta::{ChangeCounts, Delta, get_max_delta_size};
 pub use encoding::DecodeError;
 pub use geometry::{
     CELLS_PER_ROW, Geometry, GeometryError, LEAF_LEVELS, LEAF_ROWS, MAX_RECORDS, NODE_SIZE, ROW_SIZE, SUBTABLE_COUNT,
     Seed, get_candidate_rows,
 };
-pub use merkle::{Node, Roots, compute_root};
+pub use merkle::{Node, Roots};
+#[cfg(feature = "builder")]
+pub use merkle_tree::compute_root;
+#[cfg(feature = "builder")]
 pub use metadata::{
     METADATA_SHARD_COUNT, Metadata, MetadataKey, get_max_metadata_size, get_metadata_shard_index, write_metadata_entry,
 };
 pub use prefilter::{
-    Location, MAX_POPULAR_SITES, PREFIX_BITS_RANGE, PopularSites, Prefilter, PrefilterApplied, PrefilterDelta,
-    PrefilterError, PrefilterFormat, PrefilterState, ReadError, get_max_prefilter_delta_size, get_max_prefilter_size,
+    LayeredPrefilter, Location, MAX_POPULAR_SITES, PREFIX_BITS_RANGE, PopularSites, Prefilter, PrefilterDelta,
+    PrefilterError, PrefilterFormat, SharedBytes, get_max_prefilter_delta_size, get_max_prefilter_size,
 };
+#[cfg(feature = "builder")]
+pub use prefilter::{PrefilterApplied, PrefilterState};
 pub use proof::{VerifiedRow, VerifiedRows, VerifyError, verify_answer, verify_row};
 pub use record::{Change, MAX_DETAIL_SIZE, RECORD_SIZE, Record, RecordError, ThreatType};
+#[cfg(feature = "builder")]
 pub use snapshot::get_max_snapshot_size;
+#[cfg(feature = "builder")]
 pub use table::{Table, TableError};
+#[cfg(feature = "builder")]
 pub use update::{Applied, NodeDiff, RowDiff, TableDiff};

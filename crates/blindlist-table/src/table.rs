@@ -4,7 +4,8 @@ use std::fmt;
 
 use crate::buffer::Buffer;
 use crate::geometry::{CELLS_PER_ROW, Geometry, Row, SUBTABLE_COUNT, Seed, get_candidate_row_ids};
-use crate::merkle::{MerkleTree, Node, Roots};
+use crate::merkle::{Node, Roots};
+use crate::merkle_tree::MerkleTree;
 use crate::placement::{CellId, Placement, create_placement, find_cells};
 use crate::record::{Change, CompactRecord, RECORD_SIZE, Record};
 

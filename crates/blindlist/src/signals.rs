@@ -29,7 +29,7 @@ pub fn handle_signal(runtime: &Handle, kind: SignalKind, mut handler: impl FnMut
     Ok(())
 }
 
-/// Returns a flag that `SIGINT` and `SIGTERM` set instead of ending the process.
+/// Returns a flag that `SIGINT` and `SIGTERM` set instead of ending the process. They also unpark this thread.
 pub fn watch_interrupts() -> Result<Arc<AtomicBool>> {
     watch_interrupts_on(&start_runtime()?)
 }
@@ -38,8 +38,11 @@ pub fn watch_interrupts() -> Result<Arc<AtomicBool>> {
 pub fn watch_interrupts_on(runtime: &Handle) -> Result<Arc<AtomicBool>> {
     let flag = Arc::new(AtomicBool::new(false));
     for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
-        let flag = Arc::clone(&flag);
-        handle_signal(runtime, kind, move || flag.store(true, Ordering::Relaxed))?;
+        let (flag, thread) = (Arc::clone(&flag), std::thread::current());
+        handle_signal(runtime, kind, move || {
+            flag.store(true, Ordering::Relaxed);
+            thread.unpark();
+        })?;
     }
     Ok(flag)
 }

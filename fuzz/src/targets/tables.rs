@@ -124,8 +124,12 @@ pub fn create_prefilter_seeds() -> Vec<Vec<u8>> {
 
 /// Passes `input` to the decoders of prefilters, their deltas and popular-site sets, which differ in their magic.
 pub fn run_prefilter(input: &[u8]) -> bool {
+    let layered = blindlist_table::LayeredPrefilter::open(std::sync::Arc::new(input.to_vec()), &[]);
+    std::hint::black_box(
+        layered.iter().flat_map(|filter| (0..50).map(|index| filter.locate(&compute_hash(index)))).count(),
+    );
     let encode_filter = |filter: &Prefilter| {
-        assert_eq!(Prefilter::read_from(input).unwrap().digest(), filter.digest());
+        assert_eq!(layered.as_ref().unwrap().digest(), filter.digest());
         std::hint::black_box((0..50).filter(|&index| filter.contains(&compute_hash(index))).count());
         PREFILTERS.iter().for_each(|(_, delta, digest)| check_application(filter, delta, digest));
         filter.encode()

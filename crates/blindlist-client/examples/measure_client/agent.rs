@@ -1,13 +1,14 @@
-//! Memory and CPU share of a real agent process through start-up, deltas and a snapshot reload.
+//! Memory, CPU share and wake-ups of a real agent process, and the latency of an embedded client's checks, through
+//! start-up, deltas, a restart and a snapshot reload.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use blindlist_client::{CallerId, CheckResult, Client, ClientOptions, read_clock};
+use blindlist_client::{CallerId, CheckResult, CheckUpdate, Client, ClientOptions, read_clock};
 use blindlist_protocol::{DeploymentSpec, FilterFile, FilterFileKind, Profile};
 use blindlist_table::*;
 use blindlist_url::hash_expression;
@@ -15,10 +16,10 @@ use blindlist_url::hash_expression;
 use crate::frontend::MockService;
 use crate::{Result, read_cpu_time, wait_until};
 
-const PREFIX_BITS: u32 = 40;
-/// Additions only, which give the largest deltas.
-const CHANGE_COUNTS: [u64; 3] = [300, 10_000, 300_000];
-const CHECK_COUNT: usize = 200_000;
+/// Additions only, which give the largest deltas. The last nearly fills the toggled members, which slows a restart most.
+const CHANGE_COUNTS: [u64; 4] = [300, 10_000, 300_000, 50_000];
+const SAMPLE_INTERVAL: Duration = Duration::from_micros(500);
+const RESTART_COUNT: usize = 5;
 
 /// The agent process, which is killed on drop.
 struct Agent(Child);
@@ -30,48 +31,90 @@ impl Drop for Agent {
 }
 
 impl Agent {
-    /// Prints the CPU time and the memory after `wait_for_end` has returned.
-    fn measure_phase(&self, name: &str, wait_for_end: impl FnOnce() -> Result) -> Result {
+    fn start(binary: &str, directory: &Path) -> Result<Self> {
+        let mut command = Command::new(binary);
+        command.args(["agent", "--config"]).arg(directory.join("agent.toml"));
+        Ok(Self(command.env("STATE_DIRECTORY", directory.join("agent-state")).spawn()?))
+    }
+
+    /// Returns the times that any thread has gone to sleep.
+    fn count_wakeups(&self) -> Result<f64> {
+        let tasks = fs::read_dir(format!("/proc/{}/task", self.0.id()))?.flatten();
+        Ok(tasks.filter_map(|task| read_status_field(&task.path(), "voluntary_ctxt_switches:")).sum())
+    }
+
+    /// Samples the agent's memory and a check of an unlisted URL of 12 expressions by `client`, for `duration`.
+    fn measure_phase(&self, name: &str, client: &Client, duration: Duration) -> Result {
         let process = self.0.id().to_string();
-        let (start, start_cpu_time) = (Instant::now(), read_cpu_time(&process, "")?);
-        wait_for_end()?;
+        let read_megabytes =
+            |key| read_status_field(&Path::new("/proc").join(&process), key).unwrap_or(f64::NAN) * 1024e-6;
+        let (start, start_cpu_time, start_wakeups) =
+            (Instant::now(), read_cpu_time(&process, "")?, self.count_wakeups()?);
+        let (mut latencies, mut peak, mut unanswered_count) = (Vec::new(), 0_f64, 0);
+        while start.elapsed() < duration {
+            peak = peak.max(read_megabytes("RssAnon:"));
+            std::thread::sleep(SAMPLE_INTERVAL);
+            let url = format!("https://www.shop.site-{0}.example/articles/{0}.html?page=2", read_clock().time.0);
+            let (check_start, (sender, events)) = (Instant::now(), std::sync::mpsc::channel());
+            client.checker().submit_check(read_clock(), CallerId(0), 0, url.as_bytes(), &sender);
+            let update = events.try_recv().map(|event| event.update);
+            latencies.push(check_start.elapsed());
+            unanswered_count += usize::from(!matches!(update, Ok(CheckUpdate::Final(CheckResult::NotListed { .. }))));
+        }
+        latencies.sort_unstable();
+        let [p50, p99, p999] = [500, 990, 999].map(|per_mille| latencies[latencies.len() * per_mille / 1000]);
         let seconds = start.elapsed().as_secs_f64();
-        let cpu_seconds = read_cpu_time(&process, "")?.saturating_sub(start_cpu_time).as_secs_f64();
-        let status = fs::read_to_string(format!("/proc/{process}/status"))?;
-        let [resident, anonymous, peak] = ["VmRSS:", "RssAnon:", "VmHWM:"].map(|key| {
-            let kibibytes = status.split_whitespace().skip_while(|word| *word != key).nth(1);
-            kibibytes.and_then(|text| text.parse::<f64>().ok()).unwrap_or(f64::NAN) * 1024.0 / 1e6
-        });
         println!(
-            "{name}: {seconds:.1} s, CPU {:.1} ms ({:.3}%), resident {resident:.1} MB ({anonymous:.1} anonymous), peak {peak:.1} MB",
-            cpu_seconds * 1e3,
-            cpu_seconds / seconds * 100.0,
+            "{name}: CPU {:.3}%, {:.1} wake-ups a minute, private {:.1} MB (peak {peak:.1}), resident {:.1} MB; \
+             {} checks: p50 {p50:?}, p99 {p99:?}, p99.9 {p999:?}, {unanswered_count} not answered at once",
+            read_cpu_time(&process, "")?.saturating_sub(start_cpu_time).as_secs_f64() / seconds * 100.0,
+            (self.count_wakeups()? - start_wakeups) / seconds * 60.0,
+            read_megabytes("RssAnon:"),
+            read_megabytes("VmRSS:"),
+            latencies.len(),
         );
         Ok(())
     }
 }
 
-/// Returns whether the agent answers a check of an unlisted URL at once, and so from the prefilter of version `number`.
-fn is_filter_current(socket: &Path, number: u64) -> Result<bool> {
-    let mut stream = UnixStream::connect(socket)?;
-    stream.set_read_timeout(Some(Duration::from_millis(200)))?;
-    // A new URL each time, so that the cache cannot answer.
-    writeln!(stream, r#"{{"id":1,"url":"http://probe-{}.test/"}}"#, read_clock().time.0)?;
-    let result = BufReader::new(stream).lines().nth(1).ok_or("the agent closed the connection")??;
-    Ok(result.contains("not_listed") && result.contains(&format!(r#""version":{number}"#)))
+fn read_status_field(process_directory: &Path, key: &str) -> Option<f64> {
+    let status = fs::read_to_string(process_directory.join("status")).ok()?;
+    status.split_whitespace().skip_while(|word| *word != key).nth(1)?.parse().ok()
 }
 
-/// Adds `change_count` hashes to `hashes`, and returns the encoded prefilter delta.
-fn add_hashes(hashes: &mut Vec<[u8; 32]>, filter: &Prefilter, change_count: u64) -> Result<Vec<u8>> {
-    let candidates = (0..).map(|index| hash_expression(&format!("{}-{index}.test/", hashes.len())));
-    let added: Vec<_> = candidates.filter(|hash| !filter.contains(hash)).take(change_count as usize).collect();
-    let mut table = Table::new(Geometry::new(2 * change_count)?, [0; 32]);
-    let mut state = PrefilterState::from_table(filter.format(), &table, &PopularSites::default())?;
-    let records = added.iter().filter_map(|&hash| Record::new(hash, ThreatType::Malware, "").ok());
-    let (delta, _) = table.compute_delta(records.map(Change::Upsert).collect::<Vec<_>>(), false)?;
-    let applied = table.apply_delta(&delta, &[0; 32])?;
-    hashes.extend(added);
-    Ok(state.apply_delta(&applied, &table, None)?.delta().encode())
+/// Returns the agent's first event for `url`.
+fn read_first_event(directory: &Path, url: &str, timeout: Duration) -> Result<String> {
+    let mut stream = UnixStream::connect(directory.join("api.sock"))?;
+    stream.set_read_timeout(Some(timeout))?;
+    writeln!(stream, r#"{{"id":1,"url":"{url}"}}"#)?;
+    Ok(BufReader::new(stream).lines().nth(1).ok_or("the agent closed the connection")??)
+}
+
+/// Returns whether the agent answers a check of an unlisted URL at once, and so from the prefilter of version `number`.
+fn is_filter_current(directory: &Path, number: u64) -> bool {
+    // A new URL each time, so that the cache cannot answer.
+    let event = read_first_event(directory, &format!("probe-{}.test", read_clock().time.0), Duration::from_millis(200));
+    event.is_ok_and(|event| event.contains("not_listed") && event.contains(&format!(r#""version":{number}"#)))
+}
+
+fn create_record(index: u64) -> Record {
+    Record::new(hash_expression(&format!("{index}.test/")), ThreatType::Malware, "").expect("the detail fits")
+}
+
+/// Times starts of the agent without a served version or static files, until it suspects a listed URL.
+fn measure_restarts(binary: &str, directory: &Path) -> Result {
+    fs::rename(directory.join("files"), directory.join("hidden"))?;
+    for _ in 0..RESTART_COUNT {
+        let (start, _agent) = (Instant::now(), Agent::start(binary, directory)?);
+        let event = loop {
+            match read_first_event(directory, "1.test", Duration::from_secs(10)) {
+                Err(_) if start.elapsed() < Duration::from_secs(10) => std::thread::sleep(Duration::from_millis(1)),
+                result => break result?,
+            }
+        };
+        println!("restart: after {:?}: {event}", start.elapsed());
+    }
+    Ok(fs::rename(directory.join("hidden"), directory.join("files"))?)
 }
 
 pub fn measure_agent(max_records: u64, tick_ms: u32, binary: &str) -> Result {
@@ -79,74 +122,53 @@ pub fn measure_agent(max_records: u64, tick_ms: u32, binary: &str) -> Result {
     // As in the profile, so that a shorter tick sends the same deltas through the lane.
     spec.generation.freshness_ms = 20 * tick_ms;
     let mut service = MockService::start(&spec)?;
-    let (directory, tick) = (tempfile::tempdir()?, Duration::from_millis(tick_ms.into()));
-    let get_path = |name: &str| directory.path().join(name);
+    let (root, tick) = (tempfile::tempdir()?, Duration::from_millis(tick_ms.into()));
+    let (directory, files) = (root.path(), root.path().join("files"));
     let write_file = |name: &str, kind, version, payload: &[u8]| {
         let contents = FilterFile { kind, version, payload }.encode();
         println!("  {name}: {} bytes", contents.len());
-        fs::write(get_path("temporary"), contents).and_then(|()| fs::rename(get_path("temporary"), get_path(name)))
+        fs::write(files.join("temporary"), contents)
+            .and_then(|()| fs::rename(files.join("temporary"), files.join(name)))
     };
-    let wait_for_version =
-        |number| wait_until(20 * tick, || is_filter_current(&get_path("api.sock"), number).unwrap_or(false));
-
-    let base_count = max_records.saturating_sub(CHANGE_COUNTS.iter().sum());
-    let mut hashes: Vec<_> = (0..base_count).map(|index| hash_expression(&format!("{index}.test/"))).collect();
-    let mut filter = Prefilter::build(PREFIX_BITS, hashes.iter().copied())?;
-    let version = service.sign_version(Some(filter.digest()), &[]);
-    write_file(FilterFile::SNAPSHOT_NAME, FilterFileKind::Snapshot, version.clone(), &filter.encode())?;
+    let wait_for_version = |number| wait_until(20 * tick, || is_filter_current(directory, number));
+    let mut indices = 0..max_records;
+    let base_count = max_records.saturating_sub(CHANGE_COUNTS.iter().sum()) as usize;
+    let mut table =
+        Table::build(Geometry::new(max_records)?, [0; 32], indices.by_ref().take(base_count).map(create_record))?;
+    let format = spec.generation.get_prefilter_format().ok_or("the profile has no prefilter")?;
+    let mut state = PrefilterState::from_table(format, &table, &PopularSites::default())?;
+    let version = service.sign_version(Some(state.filter().digest()), &[]);
+    fs::create_dir(&files)?;
+    write_file(FilterFile::SNAPSHOT_NAME, FilterFileKind::Snapshot, version.clone(), &state.filter().encode())?;
     service.list_version(version, Vec::new(), 0);
-    measure_checks(&service, &get_path(FilterFile::SNAPSHOT_NAME))?;
 
-    fs::write(get_path("client.toml"), toml::to_string(&service.deployment.get_client_config())?)?;
-    let settings =
-        "client_file = 'client.toml'\napi_socket = 'api.sock'\nfilter_source = '.'\nbind_address = '127.0.0.1:0'";
-    fs::write(get_path("agent.toml"), settings)?;
-    let agent = Agent(Command::new(binary).args(["agent", "--config"]).arg(get_path("agent.toml")).spawn()?);
-    let wait_for_ticks = |count: u32| {
-        std::thread::sleep(count * tick);
-        Ok(())
-    };
-    agent.measure_phase("start-up", || wait_for_version(1))?;
-    wait_for_ticks(1)?;
-    agent.measure_phase("idle", || wait_for_ticks(2))?;
+    let config = service.deployment.get_client_config();
+    let (state_directory, filter_sources) = (Some(directory.join("state")), vec![files.display().to_string()]);
+    let client = Client::start(&config, ClientOptions { state_directory, filter_sources, ..ClientOptions::default() })?;
+    fs::write(directory.join("client.toml"), toml::to_string(&config)?)?;
+    let settings = "client_file = 'client.toml'\napi_socket = 'api.sock'\nfilter_source = 'files'";
+    fs::write(directory.join("agent.toml"), settings)?;
+    let agent = Agent::start(binary, directory)?;
+    agent.measure_phase("start-up", &client, tick)?;
+    agent.measure_phase("idle", &client, 2 * tick)?;
     for (parent_number, change_count) in (1..).zip(CHANGE_COUNTS) {
-        let delta = add_hashes(&mut hashes, &filter, change_count)?;
-        filter = Prefilter::build(PREFIX_BITS, hashes.iter().copied())?;
-        let version = service.sign_version(Some(filter.digest()), &delta);
+        let changes = indices.by_ref().take(change_count as usize).map(|index| Change::Upsert(create_record(index)));
+        let (delta, _) = table.compute_delta(changes.collect::<Vec<_>>(), false)?;
+        let delta = state.apply_delta(&table.apply_delta(&delta, &[0; 32])?, &table, None)?.delta().encode();
+        let version = service.sign_version(Some(state.filter().digest()), &delta);
         write_file(&FilterFile::get_delta_name(parent_number), FilterFileKind::Delta, version.clone(), &delta)?;
         service.list_version(version, delta, 1);
-        // No probe runs within the phase, because it would add to the CPU time.
-        agent.measure_phase(&format!("{change_count} changes"), || wait_for_ticks(5))?;
+        agent.measure_phase(&format!("{change_count} changes"), &client, 5 * tick)?;
         wait_for_version(parent_number + 1)?;
     }
-    // The agent's version retires and a delta is missing, as after a long suspend.
-    service.sign_version(Some(filter.digest()), &[]);
-    let version = service.sign_version(Some(filter.digest()), &[]);
-    write_file(FilterFile::SNAPSHOT_NAME, FilterFileKind::Snapshot, version.clone(), &filter.encode())?;
-    service.list_version(version, Vec::new(), 0);
-    agent.measure_phase("snapshot reload", || wait_for_ticks(5).and_then(|()| wait_for_version(6)))
-}
+    drop(agent);
+    service.list_no_version();
+    measure_restarts(binary, directory)?;
 
-/// Times checks of unlisted URLs with 12 expressions each, through the library.
-fn measure_checks(service: &MockService, snapshot_path: &Path) -> Result {
-    let client = Client::start(&service.deployment.get_client_config(), ClientOptions::default())?;
-    client.checker().install_filter_file(read_clock(), File::open(snapshot_path)?)?;
-    wait_until(Duration::from_secs(60), || {
-        let status = client.checker().get_status(read_clock());
-        status.version.is_some() && status.filter_version == status.version
-    })?;
-    let (mut durations, mut match_count) = (Vec::new(), 0);
-    for index in 0..CHECK_COUNT {
-        let url = format!("https://www.shop.site-{index}.example/articles/{index}.html?page=2");
-        let (start, (sender, events)) = (Instant::now(), std::sync::mpsc::channel());
-        client.checker().submit_check(read_clock(), CallerId(0), 0, url.as_bytes(), &sender);
-        let update = events.try_recv().map(|event| event.update);
-        durations.push(start.elapsed());
-        let is_unlisted = matches!(update, Ok(blindlist_client::CheckUpdate::Final(CheckResult::NotListed { .. })));
-        match_count += usize::from(!is_unlisted);
-    }
-    durations.sort_unstable();
-    let [p50, p99, p999] = [500, 990, 999].map(|per_mille| durations[CHECK_COUNT * per_mille / 1000]);
-    println!("{CHECK_COUNT} unlisted checks: p50 {p50:?}, p99 {p99:?}, p99.9 {p999:?}; {match_count} needed a slot");
-    Ok(())
+    // The stored version has retired and a delta is missing, as after a long time offline.
+    service.sign_version(Some(state.filter().digest()), &[]);
+    let version = service.sign_version(Some(state.filter().digest()), &[]);
+    write_file(FilterFile::SNAPSHOT_NAME, FilterFileKind::Snapshot, version.clone(), &state.filter().encode())?;
+    service.list_version(version, Vec::new(), 0);
+    Agent::start(binary, directory)?.measure_phase("snapshot reload", &client, 2 * tick)
 }

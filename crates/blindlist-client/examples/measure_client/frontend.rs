@@ -90,6 +90,10 @@ impl MockService {
         }
     }
 
+    pub fn list_no_version(&self) {
+        self.versions.write().expect("no frontend panics").clear();
+    }
+
     /// Lists `version`, and retires all but the newest `predecessor_count` of the others.
     pub fn list_version(&self, version: CertifiedManifest, delta: Vec<u8>, predecessor_count: usize) {
         let mut versions = self.versions.write().expect("no frontend panics");

@@ -3,7 +3,7 @@
 //! ```text
 //! measure_client bytes RECORDS                    link bytes of profile `fleet`, by tick and lane size
 //! measure_client cpu RECORDS SLOTS_PER_TICK       CPU time per slot in profile `reference`
-//! measure_client agent RECORDS TICK_MS BINARY     memory and CPU share of `BINARY agent` in profile `fleet`
+//! measure_client agent RECORDS TICK_MS BINARY     memory, CPU share and wake-ups of `BINARY agent` in profile `fleet`
 //! ```
 
 mod agent;

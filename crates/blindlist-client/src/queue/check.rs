@@ -1,13 +1,12 @@
 //! One link check: its expressions, its progress and its result.
 
-use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use blindlist_runtime::Time;
 use blindlist_url::{CanonicalUrl, CheckTarget, UrlDefect, hash_expression};
 
 use super::{Answer, Hash};
-use crate::{CallerId, CheckEvent, CheckResult, CheckUpdate, Match, Refusal};
+use crate::{CallerId, CheckEvent, CheckResult, CheckUpdate, EventSink, Match, Refusal};
 
 /// A check weighs one more for each this many bytes of its URL, so that the weight limit bounds memory.
 const BYTES_PER_WEIGHT: usize = 1024;
@@ -21,9 +20,9 @@ struct FilterAge {
 
 /// A URL and its progress.
 pub(crate) struct Check {
-    id: u64,
+    pub(super) id: u64,
     pub(super) caller: CallerId,
-    events: Sender<CheckEvent>,
+    events: Box<dyn EventSink>,
     defect: Option<UrlDefect>,
     /// `None` for text without a host, which has no expressions.
     url: Option<CanonicalUrl>,
@@ -52,13 +51,13 @@ impl Check {
         caller: CallerId,
         CheckTarget { url, defect }: CheckTarget,
         deadline: Time,
-        events: Sender<CheckEvent>,
+        events: impl EventSink,
     ) -> Self {
         let expressions = url.iter().flat_map(CanonicalUrl::get_expressions);
         Self {
             id,
             caller,
-            events,
+            events: Box::new(events),
             defect,
             hashes: expressions.map(|expression| hash_expression(&expression)).collect(),
             url,
@@ -132,7 +131,6 @@ impl Check {
     }
 
     fn send_update(&self, time: Time, update: CheckUpdate) {
-        // Ignore `SendError`: the receiver was dropped.
-        let _ = self.events.send(CheckEvent { check_id: self.id, time, update });
+        self.events.send_event(CheckEvent { check_id: self.id, time, update });
     }
 }

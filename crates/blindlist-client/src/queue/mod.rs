@@ -204,10 +204,28 @@ impl CheckQueue {
             check.send_refusal(now, reason);
         }
         if self.checks.len() < check_count {
-            let is_waiting = |waiter: &Waiter| is_waiting(&self.checks, waiter);
-            self.unplanned.retain(is_waiting);
-            self.callers.values_mut().for_each(|caller| caller.prune_queue(self.version.number, is_waiting));
+            self.prune_waiters();
         }
+    }
+
+    /// Returns the earliest deadline of a check.
+    pub fn get_next_deadline(&self) -> Option<Time> {
+        self.checks.first_key_value().map(|(_, check)| check.deadline)
+    }
+
+    /// Refuses the oldest check of `caller` with `check_id`, if there is one, and withdraws its unsent lookups.
+    pub fn cancel_check(&mut self, now: Time, caller: CallerId, check_id: u64) {
+        let entry = self.checks.iter().find(|(_, check)| check.caller == caller && check.id == check_id);
+        if let Some(check) = entry.map(|(&serial, _)| serial).and_then(|serial| self.remove_check(serial)) {
+            check.send_refusal(now, Refusal::Cancelled);
+            self.prune_waiters();
+        }
+    }
+
+    fn prune_waiters(&mut self) {
+        let is_waiting = |waiter: &Waiter| is_waiting(&self.checks, waiter);
+        self.unplanned.retain(is_waiting);
+        self.callers.values_mut().for_each(|caller| caller.prune_queue(self.version.number, is_waiting));
     }
 
     /// Makes room for the caller of `check`, or returns why its `targets` cannot be queued.

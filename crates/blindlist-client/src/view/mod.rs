@@ -35,6 +35,8 @@ pub(crate) struct ListView {
     filter_valid_until: Time,
     /// Whether the link thread has passed on files that `filter` does not yet include.
     is_filter_updating: bool,
+    /// Until this time checks wait for the version's prefilter to be loaded, rather than look up every expression.
+    filter_deadline: Time,
 }
 
 impl ListView {
@@ -51,7 +53,7 @@ impl ListView {
     }
 
     pub fn get_filter_number(&self) -> Option<u64> {
-        self.filter.as_ref().map(|filter| filter.id.number)
+        self.filter.as_ref().map(|filter| filter.version.id().number)
     }
 
     pub fn is_filter_updating(&self) -> bool {
@@ -76,6 +78,11 @@ impl ListView {
         self.finish_change();
     }
 
+    /// Call [`set_version`](Self::set_version) afterwards.
+    pub fn set_filter_deadline(&mut self, deadline: Time) {
+        self.filter_deadline = deadline;
+    }
+
     /// Returns the previous prefilter, so that the caller frees it without holding a lock.
     pub fn replace_filter(&mut self, filter: Option<VersionedFilter>, is_updating: bool) -> Option<VersionedFilter> {
         let previous = std::mem::replace(&mut self.filter, filter);
@@ -88,18 +95,26 @@ impl ListView {
     ///
     /// The link thread must not call this: a cache miss or a page fault would delay it according to the URL.
     pub fn plan_check(&self, now: Now, check: &mut Check) -> CheckPlan {
-        let locate = |hash| self.filter.as_ref().map_or(Location::Absent, |filter| filter.contents.locate(hash));
-        let (matches, unmatched): (Vec<_>, Vec<_>) = (check.get_hashes().iter().map(|hash| (*hash, locate(hash))))
-            .partition(|(_, location)| *location != Location::Absent);
+        let locate = |hash| self.filter.as_ref().map_or(Some(Location::Absent), |filter| filter.contents.locate(hash));
+        let Some(locations) = check.get_hashes().iter().map(locate).collect::<Option<Vec<_>>>() else {
+            self.filter.iter().for_each(|filter| filter.contents.mark_damaged());
+            return Self { filter: None, ..self.clone() }.plan_check(now, check);
+        };
+        let (matches, unmatched): (Vec<_>, Vec<_>) =
+            check.get_hashes().iter().copied().zip(locations).partition(|(_, location)| *location != Location::Absent);
         if let Some(filter) = &self.filter {
-            check.set_filter_age(now.time, Duration::from_secs(now.unix_seconds.saturating_sub(filter.issue_time)));
+            check.set_filter_age(
+                now.time,
+                Duration::from_secs(now.unix_seconds.saturating_sub(filter.version.manifest().issue_time)),
+            );
         }
         if !matches.is_empty() {
             check.report_suspected(now.time);
         } else if let Some(version) = self.get_fresh_filter_number(now.time) {
             return CheckPlan::NotListed { version };
         }
-        if now.time >= self.version.valid_until || self.is_filter_updating && !self.is_filter_current() {
+        let is_filter_expected = self.is_filter_updating || now.time < self.filter_deadline;
+        if now.time >= self.version.valid_until || is_filter_expected && !self.is_filter_current() {
             return CheckPlan::Wait;
         }
         let mut targets = Vec::new();
@@ -134,7 +149,7 @@ impl ListView {
 
     /// Compares digests, so that the prefilter of another manifest with the version's number proves nothing.
     fn is_filter_current(&self) -> bool {
-        self.filter.as_ref().is_some_and(|filter| Some(filter.id) == self.version_id)
+        self.filter.as_ref().is_some_and(|filter| Some(filter.version.id()) == self.version_id)
     }
 
     /// While its successor is computed, a prefilter keeps the validity that it had as the current one.

@@ -1,10 +1,13 @@
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, LazyLock, mpsc};
 
-use blindlist_protocol::Digest;
+use blindlist_protocol::*;
+use blindlist_runtime::SeededRandom;
 use blindlist_table::Prefilter;
 use blindlist_url::{CheckTarget, hash_expression};
 
 use super::*;
+use crate::filter::FilterContents;
+use crate::store::Snapshot;
 use crate::{CallerId, CheckUpdate};
 
 const VALID_UNTIL: Time = Time(1000);
@@ -16,13 +19,42 @@ enum Outcome {
     Wait,
 }
 
-fn create_id(number: u64, content: &[u8]) -> VersionId {
-    VersionId { number, digest: Digest::compute(content) }
+static DEPLOYMENT: LazyLock<Deployment> = LazyLock::new(|| {
+    let spec = DeploymentSpec::with_load(Profile::Small, 1000, 200, 1, 32).unwrap();
+    let mut ports = 1000..;
+    let allocate_address = |_, _| ([127, 0, 0, 1], ports.next().unwrap()).into();
+    Deployment::generate(&spec, u64::MAX, &mut SeededRandom::new(0), allocate_address).unwrap()
+});
+
+/// Returns the prefilter of one listed site. Versions with one `number` differ in their `history`.
+fn create_filter(number: u64, history: &[u8]) -> Option<VersionedFilter> {
+    let (trust, zero) = (Trust::new(&DEPLOYMENT.trust).unwrap(), Digest::default());
+    let filter = Prefilter::build(40, [hash_expression("listed.test/")]).unwrap();
+    let manifest = Manifest {
+        generation: trust.generation_digest(),
+        number,
+        epoch: 0,
+        parent: VersionId::default(),
+        issue_time: 0,
+        seed: zero,
+        roots: [zero; 2],
+        record_count: 1,
+        delta: Digest::compute(history),
+        filter: Some(FilterDigests {
+            filter: ByteArray(filter.digest()),
+            delta: zero,
+            delta_size: 0,
+            popular_sites: zero,
+        }),
+    };
+    let signed = Delegated::sign(manifest, &DEPLOYMENT.secrets[&NodeId::new_publisher(0)]);
+    let version = IssuedVersion::verify(&signed, &trust, 0).unwrap().confirm(|_, _| true).unwrap();
+    let contents = FilterContents::open(&version, Snapshot { id: 0, bytes: Arc::new(filter.encode()) }, &[]).unwrap();
+    Some(VersionedFilter { version: version.into(), signed_manifest: signed.into(), contents: contents.into() })
 }
 
-fn create_filter(id: VersionId) -> Option<VersionedFilter> {
-    let contents = Arc::new(Prefilter::build(40, [hash_expression("listed.test/")]).unwrap());
-    Some(VersionedFilter { id, issue_time: 0, contents })
+fn create_id(number: u64, history: &[u8]) -> VersionId {
+    create_filter(number, history).unwrap().version.id()
 }
 
 fn set_version(view: &mut ListView, id: VersionId, has_new_files: bool) {
@@ -48,24 +80,24 @@ fn plan_checks(view: &ListView, time: Time) -> [Outcome; 2] {
 #[test]
 fn prefilter_answers_until_its_successor_replaces_it() {
     let mut view = ListView::default();
-    view.replace_filter(create_filter(create_id(1, b"")), false);
+    view.replace_filter(create_filter(1, b""), false);
     set_version(&mut view, create_id(1, b""), false);
     assert_eq!(plan_checks(&view, Time(1)), [Outcome::LookupCount(1), Outcome::NotListed(1)]);
     set_version(&mut view, create_id(2, b""), true);
     assert_eq!(view.get_fresh_version(Time(1)), Some(1));
     assert_eq!(plan_checks(&view, Time(1)), [Outcome::Wait, Outcome::NotListed(1)]);
     assert_eq!(plan_checks(&view, VALID_UNTIL), [Outcome::Wait, Outcome::Wait]);
-    view.replace_filter(create_filter(create_id(2, b"")), false);
+    view.replace_filter(create_filter(2, b""), false);
     assert_eq!(plan_checks(&view, Time(1)), [Outcome::LookupCount(1), Outcome::NotListed(2)]);
     assert_eq!(plan_checks(&view, VALID_UNTIL), [Outcome::Wait, Outcome::Wait]);
 }
 
 #[test]
 fn prefilter_of_another_manifest_proves_nothing() {
-    for filter_id in [create_id(1, b""), create_id(2, b"rival"), create_id(3, b"")] {
+    for (number, history) in [(1, ""), (2, "rival"), (3, "")] {
         let mut view = ListView::default();
-        view.replace_filter(create_filter(filter_id), false);
+        view.replace_filter(create_filter(number, history.as_bytes()), false);
         set_version(&mut view, create_id(2, b""), false);
-        assert_eq!(plan_checks(&view, Time(1)), [Outcome::LookupCount(2), Outcome::LookupCount(2)], "{filter_id:?}");
+        assert_eq!(plan_checks(&view, Time(1)), [Outcome::LookupCount(2), Outcome::LookupCount(2)], "number={number}");
     }
 }

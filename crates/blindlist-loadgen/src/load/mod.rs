@@ -19,7 +19,7 @@ use crate::clock::RunClock;
 use crate::error::check_input;
 use crate::measurement::measure_streams;
 use crate::outputs::check_output_paths;
-use crate::sessions::{OpenFilterFile, SessionPool};
+use crate::sessions::SessionPool;
 use crate::synthetic::{SyntheticList, Traffic, TrafficOptions};
 use crate::updater::{Updater, join_updater};
 use crate::workload::{count_periodic_offsets, iter_periodic_offsets};
@@ -55,11 +55,7 @@ pub struct LoadOptions {
 }
 
 /// Runs the sessions and the updates of `options`.
-pub fn run_load(
-    options: &LoadOptions,
-    open_filter_file: OpenFilterFile,
-    interrupt: &AtomicBool,
-) -> Result<LoadSummary, LoadError> {
+pub fn run_load(options: &LoadOptions, interrupt: &AtomicBool) -> Result<LoadSummary, LoadError> {
     let LoadOptions { list, initial_step, ref run, .. } = *options;
     let config_path =
         run.client_config.as_ref().ok_or(LoadError::InvalidInput("--client-config is required".into()))?;
@@ -75,7 +71,7 @@ pub fn run_load(
 
     let connect = |socket_path| Updater::connect(socket_path, initial_step, None, run.get_timeout(), interrupt);
     let mut updater = run.publisher_socket.clone().map(connect).transpose()?;
-    let mut pool = SessionPool::start(&config, options.clients as usize, run, open_filter_file)?;
+    let mut pool = SessionPool::start(&config, options.clients as usize, run)?;
     pool.wait_until_ready(updater.as_ref().and_then(Updater::get_newest_version).unwrap_or(1), run, interrupt)?;
     let (clock, duration) = (RunClock::new(run.start_unix_ms)?, Duration::from_millis(options.traffic.duration_ms));
     let updates = (initial_step + 1..)

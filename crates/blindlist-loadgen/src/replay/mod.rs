@@ -27,7 +27,7 @@ use crate::history::{Event, HistoryFile};
 use crate::limits::DEFAULT_MAX_SHARE;
 use crate::measurement::measure_streams;
 use crate::outputs::check_output_paths;
-use crate::sessions::{OpenFilterFile, SessionPool};
+use crate::sessions::SessionPool;
 use crate::updater::{Updater, join_updater};
 use crate::verify::{export_version, is_list_after_source};
 use crate::workload::Workload;
@@ -87,7 +87,6 @@ pub fn run_replay(
     options: &ReplayOptions,
     profile: Profile,
     check_spec: CheckSpec,
-    open_filter_file: OpenFilterFile,
     interrupt: &Arc<AtomicBool>,
 ) -> Result<ReplaySummary, LoadError> {
     let mut workload = Workload::read(&options.workload_dir)?;
@@ -123,7 +122,7 @@ pub fn run_replay(
     workload.settings.freshness_ms.get_or_insert(generation.freshness_ms);
 
     // The pool validates the client configuration, so it starts before the updater replaces the list.
-    let mut pool = SessionPool::start(&config, clients.len(), &run, open_filter_file)?;
+    let mut pool = SessionPool::start(&config, clients.len(), &run)?;
     let list = cluster.is_none().then_some(&workload.sources[0].changes[..]);
     let connect = |socket_path| Updater::connect(socket_path, 0, list, run.get_timeout(), interrupt);
     let updater = run.publisher_socket.clone().map(connect).transpose()?;

@@ -1,24 +1,18 @@
 //! Installation of static prefilter files in the sessions that need them.
 
 use std::collections::BTreeMap;
-use std::io::Read;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 
-use blindlist_client::{Checker, VerifiedFilterFile};
-use blindlist_protocol::FilterFile;
+use blindlist_client::{Checker, FilterLoader, Mirror, VerifiedFilterFile};
 use blindlist_runtime::read_clock;
 
 use super::{Checkers, get_poll_interval};
 use crate::clock::sleep_for;
 
-/// Opens a static prefilter file, given the value of `--filter-source` and the file's name.
-pub type OpenFilterFile = fn(&str, &str) -> Option<Box<dyn Read>>;
-
 /// Reads and verifies each file once for all sessions.
 pub(super) struct FilterInstaller {
-    source: String,
-    open_file: OpenFilterFile,
+    loader: FilterLoader<Mirror>,
     checkers: Checkers,
     snapshot: Option<VerifiedFilterFile>,
     /// By the number of the version that they apply to.
@@ -26,8 +20,8 @@ pub(super) struct FilterInstaller {
 }
 
 impl FilterInstaller {
-    pub fn new(source: String, open_file: OpenFilterFile, checkers: Checkers) -> Self {
-        Self { source, open_file, checkers, snapshot: None, deltas: BTreeMap::new() }
+    pub fn new(source: &str, checkers: Checkers) -> Self {
+        Self { loader: FilterLoader::new(vec![Mirror::new(source)]), checkers, snapshot: None, deltas: BTreeMap::new() }
     }
 
     pub fn run(mut self, stop: &AtomicBool) {
@@ -45,22 +39,27 @@ impl FilterInstaller {
     }
 
     fn fetch_new_files(&mut self, checker: &Checker) {
-        let fetch_file = |name: &str| {
-            let file = (self.open_file)(&self.source, name)?;
-            checker.verify_filter_file(read_clock(), file).inspect_err(|error| tracing::warn!("{name}: {error}")).ok()
-        };
         let known_number = self.deltas.values().last().into_iter().chain(&self.snapshot).map(get_number).max();
-        let mut number = known_number;
-        while let Some((parent, delta)) = number.and_then(|parent| {
-            Some((parent, fetch_file(&FilterFile::get_delta_name(parent)).filter(|delta| get_number(delta) > parent)?))
-        }) {
-            number = Some(get_number(&delta));
-            self.deltas.insert(parent, delta);
+        // With an old snapshot, each new session would apply the later deltas to it.
+        if self.fetch_files(checker, known_number) && self.snapshot.as_ref().map(get_number) <= known_number {
+            self.fetch_files(checker, None);
         }
-        // With an old snapshot, each new session would copy the filter to apply the deltas to it.
-        if known_number.is_none() || number != known_number {
-            self.snapshot = fetch_file(FilterFile::SNAPSHOT_NAME).or(self.snapshot.take());
+    }
+
+    /// Fetches what follows the version `number`, and returns whether there was anything.
+    fn fetch_files(&mut self, checker: &Checker, number: Option<u64>) -> bool {
+        let mut files = Vec::new();
+        let result = self.loader.fetch_files(checker, read_clock(), number, true, &mut files);
+        if let Err(error @ blindlist_client::LoadError::File { .. }) = &result {
+            tracing::warn!("{error}");
         }
+        for file in files {
+            match file.get_parent_number() {
+                Some(parent_number) => drop(self.deltas.insert(parent_number, file)),
+                None => self.snapshot = Some(file),
+            }
+        }
+        result.is_ok()
     }
 
     fn install_files(&self, checker: &Checker, filter_version: Option<u64>) {

@@ -15,7 +15,6 @@ use blindlist_protocol::Generation;
 use blindlist_runtime::{Driver, DriverCounters, OsRandom, read_clock};
 
 use self::filters::FilterInstaller;
-pub use self::filters::OpenFilterFile;
 use self::multiplexer::{Multiplexer, Ramp};
 use crate::clock::sleep_for;
 use crate::error::check_input;
@@ -39,12 +38,7 @@ pub(crate) struct SessionPool {
 
 impl SessionPool {
     /// Starts `session_count` sessions at the admission rate of `options`.
-    pub fn start(
-        config: &ClientConfig,
-        session_count: usize,
-        options: &RunOptions,
-        open_filter_file: OpenFilterFile,
-    ) -> Result<Self, LoadError> {
+    pub fn start(config: &ClientConfig, session_count: usize, options: &RunOptions) -> Result<Self, LoadError> {
         let client_options = ClientOptions::default();
         // With this check done, the creation of a session fails only if a signature expires during the ramp.
         ClientNode::new(config, client_options.clone(), Box::new(OsRandom), read_clock())?;
@@ -68,8 +62,7 @@ impl SessionPool {
             pool.start_link_thread(config, &client_options, ramp, thread_index, thread_count)?;
         }
         if let Some(source) = filter_source {
-            let (installer, stop) =
-                (FilterInstaller::new(source, open_filter_file, Arc::clone(&pool.checkers)), Arc::clone(&pool.stop));
+            let (installer, stop) = (FilterInstaller::new(&source, Arc::clone(&pool.checkers)), Arc::clone(&pool.stop));
             pool.spawn_thread("filters".into(), move || {
                 installer.run(&stop);
                 Ok(())

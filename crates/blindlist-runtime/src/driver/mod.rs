@@ -10,8 +10,8 @@ use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use rustix::event::epoll;
@@ -22,10 +22,7 @@ use self::receive::{MESSAGES_PER_RECEIVE, ReceiveBuffers};
 use self::send::{SendBatch, Sender};
 use self::socket::Socket;
 use crate::clock::{convert_to_timespec, read_time};
-use crate::{Node, SocketIndex, Time, read_clock};
-
-/// Largest datagram that the driver sends or receives, in bytes.
-pub const MAX_DATAGRAM_SIZE: usize = 65_000;
+use crate::{DriverCounters, MAX_DATAGRAM_SIZE, Node, PartitionSwitch, SocketIndex, Time, read_clock};
 
 const DEFAULT_MAX_WAIT: Duration = Duration::from_millis(50);
 /// While receives are frequent, the datagrams that arrive within this interval after one share a wake-up.
@@ -38,41 +35,6 @@ const DRAIN_ALLOWANCE: Duration = Duration::from_micros(500);
 const MAX_EXTRA_DRAIN_ALLOWANCE: Duration = Duration::from_millis(20);
 const TIMER_TOKEN: u64 = u64::MAX;
 const MAX_EVENT_COUNT: usize = 256;
-
-/// Totals since [`Driver::bind`], readable from any thread.
-#[derive(Debug, Default)]
-pub struct DriverCounters {
-    /// Datagrams that the kernel accepted.
-    pub sent_datagrams: AtomicU64,
-    /// Payload bytes of `sent_datagrams`.
-    pub sent_bytes: AtomicU64,
-    /// Datagrams passed to the node.
-    pub received_datagrams: AtomicU64,
-    /// Payload bytes of `received_datagrams`.
-    pub received_bytes: AtomicU64,
-    /// Datagrams that the kernel refused, for example because the send buffer was full or no route exists.
-    pub send_errors: AtomicU64,
-    /// Packets that the kernel dropped because a receive buffer was full. One packet may hold several datagrams.
-    pub socket_drops: AtomicU64,
-    /// Largest delay from a deadline to its timeout call. A reader may reset it with `swap(0, ..)`.
-    pub max_lateness_nanoseconds: AtomicU64,
-}
-
-/// Makes a driver discard all datagrams in both directions, to inject a network partition without privileges.
-#[derive(Clone, Debug, Default)]
-pub struct PartitionSwitch(Arc<AtomicBool>);
-
-impl PartitionSwitch {
-    /// Starts or ends the partition.
-    pub fn set_partitioned(&self, is_partitioned: bool) {
-        self.0.store(is_partitioned, Relaxed);
-    }
-
-    /// Returns whether datagrams are being discarded.
-    pub fn is_partitioned(&self) -> bool {
-        self.0.load(Relaxed)
-    }
-}
 
 /// Owns a node's sockets and calls its handlers.
 pub struct Driver {
@@ -120,11 +82,6 @@ impl Driver {
             counters: Arc::default(),
             partition: PartitionSwitch::default(),
         })
-    }
-
-    /// Makes this driver add to `counters` and follow `partition`, which another driver of the process may use too.
-    pub fn share_state(&mut self, counters: Arc<DriverCounters>, partition: PartitionSwitch) {
-        (self.counters, self.partition) = (counters, partition);
     }
 
     /// Returns the bound addresses, by socket index.

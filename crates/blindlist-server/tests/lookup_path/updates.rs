@@ -4,12 +4,13 @@
 
 use std::time::Duration;
 
-use blindlist_client::FilterError;
+use blindlist_client::{FilterError, FilterLoader};
 use blindlist_protocol::{FilterFile, FilterFileKind};
 use blindlist_table::{Change, Geometry, Record, Table, ThreatType};
 use blindlist_url::hash_expression;
 
 use crate::cluster::{Cluster, HOSTS_PER_VERSION, SECOND, create_record};
+use crate::downloads::TestMirror;
 use crate::start_fleet;
 
 const CLIENT_COUNT: usize = 8;
@@ -67,7 +68,11 @@ impl Fleet {
                 && *seconds > DOWNLOAD_START_SECONDS + file.len().div_ceil(DOWNLOAD_BYTES_PER_SECOND)
             {
                 let (host, checker) = &self.cluster.clients[client_index];
-                checker.install_filter_file(self.cluster.world.read_clock(*host), file.as_slice()).unwrap();
+                let mirror = TestMirror::default();
+                mirror.0.borrow_mut().files.insert(FilterFile::get_delta_name(status.version.unwrap()), file.clone());
+                FilterLoader::new(vec![mirror])
+                    .update_filter(checker, || self.cluster.world.read_clock(*host))
+                    .unwrap();
                 (*seconds, self.download_size) = (0, file.len());
             }
         }

@@ -165,3 +165,19 @@ fn rekeys_change_no_tick_and_cause_no_refusal() -> TestResult {
     assert!(store.replica.links.handshakes_completed > 2 * store.replica.peers.len() as u64);
     simulation.finish()
 }
+
+#[test]
+fn clients_that_start_without_a_network_back_off_and_recover() -> TestResult {
+    for outage_seconds in [16, 17, 25] {
+        let mut parameters = Parameters { load: 0.5, ..Parameters::default() };
+        parameters.use_long_tick();
+        let mut simulation = Simulation::start(outage_seconds.into(), parameters)?;
+        simulation.allow_refusals(true);
+        let clients = simulation.cluster().list_clients();
+        simulation.start_fault(Fault::Hosts(clients.clone(), HostFault::Isolate));
+        simulation.run_with_fault(crash_hosts(&clients, DiskFault::Current), SECOND)?;
+        simulation.run_for(outage_seconds * SECOND)?;
+        simulation.finish()?;
+    }
+    Ok(())
+}

@@ -1,14 +1,13 @@
 //! One block of the member set: an Elias-Fano encoding of the suffixes that share a block index.
 
-use std::io::Read;
-use std::ops::RangeInclusive;
+use std::ops::{Deref, RangeInclusive};
 use std::sync::Arc;
 
 use super::bits::{WORD_BITS, Word, get_low_mask, load_word, pack_fields, read_field, select_bit, set_bits};
-use super::stream::ReadError;
 use crate::encoding::DecodeError;
 
 const DIGEST_DOMAIN: &[u8; 28] = b"blindlist prefilter block v1";
+pub(super) const NOT_CANONICAL: DecodeError = DecodeError::Invalid("block is not a canonical Elias-Fano set");
 
 /// The sizes that follow from a block's entry count and suffix width.
 #[derive(Clone, Copy)]
@@ -42,11 +41,10 @@ pub(super) struct Entry {
 
 /// A sorted set of integers below `2^suffix_bits`. The owner stores `suffix_bits`, which all blocks share.
 #[derive(Clone, Default)]
-pub(super) struct Block {
+pub(super) struct Block<Words = Arc<[Word]>> {
     count: u32,
     /// The high vector, in which entry `i` sets bit `i + (suffix >> low_bits)`, and then the packed low bits.
-    /// Clones share it, so that a delta applied to a clone of a filter copies only the blocks that it changes.
-    words: Arc<[Word]>,
+    words: Words,
 }
 
 impl Block {
@@ -63,29 +61,24 @@ impl Block {
         pack_fields(low_words, layout.low_bits, values.iter().map(|value| value & low_mask));
         Self { count, words: words.into() }
     }
+}
 
-    /// Reads the words of `count` entries and checks that they are the canonical encoding of a set.
-    /// `scratch` is overwritten.
-    pub(super) fn read_from(
-        reader: &mut impl Read,
-        count: u32,
-        suffix_bits: u32,
-        scratch: &mut Vec<u64>,
-    ) -> Result<Self, ReadError> {
-        let size = Layout::new(count, suffix_bits).word_count * size_of::<Word>();
-        // The buffer grows with the bytes that are present, not with the claimed count.
-        let mut bytes = Vec::with_capacity(size.min(1 << 16));
-        if reader.take(size as u64).read_to_end(&mut bytes)? < size {
-            return Err(DecodeError::Truncated.into());
-        }
-        let block = Self { count, words: bytes.as_chunks().0.into() };
-        if block.is_canonical(suffix_bits, scratch) {
-            Ok(block)
-        } else {
-            Err(DecodeError::Invalid("block is not a canonical Elias-Fano set").into())
-        }
+impl<'a> Block<&'a [Word]> {
+    /// Returns the block of `count` entries whose words start `bytes`, or `None` if `bytes` is too short.
+    pub(super) fn borrow(bytes: &'a [u8], count: u32, suffix_bits: u32) -> Option<Self> {
+        Some(Self { count, words: bytes.as_chunks().0.get(..Layout::new(count, suffix_bits).word_count)? })
     }
 
+    /// Copies the block if it is the canonical encoding of a set. `values` is overwritten.
+    pub(super) fn copy_canonical(&self, suffix_bits: u32, values: &mut Vec<u64>) -> Result<Block, DecodeError> {
+        values.clear();
+        self.append_values(suffix_bits, 0, values);
+        let copy = self.is_set(suffix_bits, values).then(|| Block::new(values, suffix_bits));
+        copy.filter(|copy| *copy.words == *self.words).ok_or(NOT_CANONICAL)
+    }
+}
+
+impl<Words: Deref<Target = [Word]>> Block<Words> {
     pub(super) fn len(&self) -> usize {
         self.count as usize
     }
@@ -158,12 +151,13 @@ impl Block {
         (high as u64).unbounded_shl(layout.low_bits) | low
     }
 
-    fn is_canonical(&self, suffix_bits: u32, values: &mut Vec<u64>) -> bool {
-        values.clear();
-        self.append_values(suffix_bits, 0, values);
+    /// Returns whether `values`, which [`Block::append_values`] produced, are the entries of a valid block.
+    pub(super) fn is_set(&self, suffix_bits: u32, values: &[u64]) -> bool {
+        let layout = Layout::new(self.count, suffix_bits);
+        let max_high = get_low_mask(suffix_bits - layout.low_bits);
+        let last_bit = || select_bit(&self.words[..layout.high_word_count], true, self.len() - 1);
         values.len() == self.len()
             && values.is_sorted_by(|left, right| left < right)
-            && values.last().is_none_or(|&last| last <= get_low_mask(suffix_bits))
-            && Self::new(values, suffix_bits).words == self.words
+            && (values.is_empty() || last_bit().is_some_and(|bit| (bit + 1 - self.len()) as u64 <= max_high))
     }
 }

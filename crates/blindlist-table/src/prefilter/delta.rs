@@ -2,10 +2,10 @@
 
 use std::fmt;
 
-use super::MAX_POPULAR_SITES;
 use super::format::{HEADER_SIZE, Magics, PrefilterFormat};
+use super::hash_list::{read_hashes, write_hashes};
 use super::rice::{SEQUENCE_HEADER_SIZE, Sequence};
-use super::stream::{ReadError, read_hashes, write_hashes};
+use super::{MAX_POPULAR_SITES, PrefilterError};
 use crate::encoding::{DecodeError, Format, Reader};
 use crate::geometry::{Geometry, MAX_RECORDS};
 
@@ -53,6 +53,13 @@ impl PrefilterDelta {
         self.moved_ranks.len()
     }
 
+    /// Fails unless the delta can apply to a filter of `format` with `member_count` members.
+    pub(super) fn check_base(&self, format: PrefilterFormat, member_count: usize) -> Result<(), PrefilterError> {
+        let max_rank = self.removed_ranks.last().max(self.moved_ranks.last());
+        let is_valid = self.format == format && max_rank.is_none_or(|rank| rank < member_count as u64);
+        if is_valid { Ok(()) } else { Err(PrefilterError::DeltaMismatch) }
+    }
+
     /// Returns the canonical encoding.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = self.format.encode_header(&MAGICS);
@@ -76,8 +83,7 @@ impl PrefilterDelta {
         let removed_ranks = Sequence::read_from(&mut reader, MAX_RECORDS)?;
         let moved_ranks =
             if format.is_located { Sequence::read_from(&mut reader, MAX_RECORDS)? } else { Sequence::default() };
-        let toggled_exemptions =
-            read_hashes(&mut reader.0, MAX_TOGGLED_EXEMPTIONS).map_err(ReadError::into_decode_error)?;
+        let toggled_exemptions = read_hashes(&mut reader, MAX_TOGGLED_EXEMPTIONS)?;
         reader.finish()?;
         Ok(Self { format, added_members, removed_ranks, moved_ranks, toggled_exemptions })
     }

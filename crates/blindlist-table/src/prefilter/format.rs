@@ -5,8 +5,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use super::PrefilterError;
-use crate::delta::get_leading_bits;
-use crate::encoding::{DecodeError, FORMAT_HEADER_SIZE, Format};
+use crate::encoding::{DecodeError, FORMAT_HEADER_SIZE, Format, get_leading_bits};
 
 /// The supported values of `prefix_bits`. The maximum of a located filter is one less.
 pub const PREFIX_BITS_RANGE: RangeInclusive<u32> = 1..=64;

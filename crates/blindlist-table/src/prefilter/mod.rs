@@ -5,25 +5,25 @@ mod bits;
 mod block;
 mod delta;
 mod format;
+mod hash_list;
+mod layered;
 mod popular_sites;
 mod rice;
 mod set;
 mod snapshot;
+#[cfg(feature = "builder")]
 mod state;
-mod stream;
 
 use std::fmt;
 
 pub use delta::{PrefilterDelta, get_max_prefilter_delta_size};
 pub use format::{PREFIX_BITS_RANGE, PrefilterFormat};
+pub use layered::{LayeredPrefilter, SharedBytes};
 pub use popular_sites::{MAX_POPULAR_SITES, PopularSites};
 use set::MemberSet;
 pub use snapshot::get_max_prefilter_size;
+#[cfg(feature = "builder")]
 pub use state::{PrefilterApplied, PrefilterState};
-pub use stream::ReadError;
-
-use crate::geometry::MAX_RECORDS;
-use crate::parallel;
 
 const UNLOCATED_DIGEST_CONTEXT: &str = "blindlist prefilter digest v1";
 const LOCATED_DIGEST_CONTEXT: &str = "blindlist located prefilter digest v1";
@@ -73,13 +73,14 @@ pub struct Prefilter {
 
 impl Prefilter {
     /// Returns the unlocated filter of the records with `hashes`, without exemptions.
+    #[cfg(feature = "builder")]
     pub fn build(prefix_bits: u32, hashes: impl IntoIterator<Item = [u8; 32]>) -> Result<Self, PrefilterError> {
         let prefix_bits = u8::try_from(prefix_bits).map_err(|_| PrefilterError::InvalidPrefixBits(prefix_bits))?;
         let format = PrefilterFormat { prefix_bits, is_located: false }.validate()?;
         let mut members: Vec<u64> = hashes.into_iter().map(|hash| format.get_member(&hash, 0)).collect();
-        parallel::sort_by(&mut members, u64::cmp);
+        crate::parallel::sort_by(&mut members, u64::cmp);
         members.dedup();
-        check_hash_count(members.len(), MAX_RECORDS as usize)?;
+        check_hash_count(members.len(), crate::MAX_RECORDS as usize)?;
         Ok(Self::from_parts(format, MemberSet::new(format.member_bits(), &members), Vec::new()))
     }
 
@@ -90,13 +91,8 @@ impl Prefilter {
 
     /// Returns the sub-tables that can hold the record with `hash`.
     pub fn locate(&self, hash: &[u8; 32]) -> Location {
-        let mut members = self.members.iter_range(self.format.get_candidate_members(hash));
-        match members.next() {
-            None => Location::Absent,
-            Some(_) if self.exemptions.binary_search(hash).is_ok() => Location::Absent,
-            Some(member) if self.format.is_located && members.next().is_none() => Location::Subtable(member as u8 & 1),
-            Some(_) => Location::Unknown,
-        }
+        let members = self.members.iter_range(self.format.get_candidate_members(hash));
+        get_location(self.format, &self.exemptions, hash, members)
     }
 
     /// Returns the kind of the filter and the width of a prefix.
@@ -121,10 +117,7 @@ impl Prefilter {
 
     /// Applies `delta` in place if the result has `expected_digest`. On error the filter is unchanged.
     pub fn apply_delta(&mut self, delta: &PrefilterDelta, expected_digest: &[u8; 32]) -> Result<(), PrefilterError> {
-        let max_rank = delta.removed_ranks.last().max(delta.moved_ranks.last());
-        if delta.format != self.format || max_rank.is_some_and(|rank| rank >= self.members.len() as u64) {
-            return Err(PrefilterError::DeltaMismatch);
-        }
+        delta.check_base(self.format, self.members.len())?;
         let toggled_members = self.update_members(delta);
         self.toggle_exemptions(&delta.toggled_exemptions);
         if self.digest != *expected_digest {
@@ -163,11 +156,30 @@ impl Prefilter {
     }
 
     fn update_digest(&mut self) {
-        let context = if self.format.is_located { LOCATED_DIGEST_CONTEXT } else { UNLOCATED_DIGEST_CONTEXT };
-        let mut hasher = blake3::Hasher::new_derive_key(context);
-        hasher.update(self.members.block_digests().as_flattened()).update(self.exemptions.as_flattened());
-        hasher.update(&(self.exemptions.len() as u32).to_le_bytes()).update(&[self.format.prefix_bits]);
-        self.digest = hasher.finalize().into();
+        self.digest = compute_digest(self.format, self.members.block_digests(), &self.exemptions);
+    }
+}
+
+fn compute_digest(format: PrefilterFormat, block_digests: &[[u8; 32]], exemptions: &[[u8; 32]]) -> [u8; 32] {
+    let context = if format.is_located { LOCATED_DIGEST_CONTEXT } else { UNLOCATED_DIGEST_CONTEXT };
+    let mut hasher = blake3::Hasher::new_derive_key(context);
+    hasher.update(block_digests.as_flattened()).update(exemptions.as_flattened());
+    hasher.update(&(exemptions.len() as u32).to_le_bytes()).update(&[format.prefix_bits]);
+    hasher.finalize().into()
+}
+
+/// Returns the location of `hash` in a filter that holds `members` of its candidate members.
+fn get_location(
+    format: PrefilterFormat,
+    exemptions: &[[u8; 32]],
+    hash: &[u8; 32],
+    mut members: impl Iterator<Item = u64>,
+) -> Location {
+    match members.next() {
+        None => Location::Absent,
+        Some(_) if exemptions.binary_search(hash).is_ok() => Location::Absent,
+        Some(member) if format.is_located && members.next().is_none() => Location::Subtable(member as u8 & 1),
+        Some(_) => Location::Unknown,
     }
 }
 

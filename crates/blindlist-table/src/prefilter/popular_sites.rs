@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use super::stream::{ReadError, read_hashes, write_hashes};
+use super::hash_list::{read_hashes, write_hashes};
 use super::{PrefilterError, PrefilterFormat, check_hash_count};
 use crate::encoding::{DecodeError, FORMAT_HEADER_SIZE, Format};
 
@@ -45,7 +45,7 @@ impl PopularSites {
     /// Decodes the output of [`PopularSites::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = POPULAR_SITES_FORMAT.open_reader(bytes)?;
-        let hashes = read_hashes(&mut reader.0, MAX_POPULAR_SITES).map_err(ReadError::into_decode_error)?;
+        let hashes = read_hashes(&mut reader, MAX_POPULAR_SITES)?;
         reader.finish()?;
         Ok(Self(hashes.into()))
     }

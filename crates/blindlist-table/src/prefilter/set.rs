@@ -4,7 +4,6 @@ use std::ops::RangeInclusive;
 
 use super::block::Block;
 use super::toggle_sorted;
-use crate::parallel;
 
 /// Upper bound of the mean number of members in a block. Smaller blocks make lookups and deltas faster; each block
 /// costs about 64 bytes of memory beside its entries.
@@ -55,9 +54,10 @@ impl MemberSet {
     }
 
     /// Returns the number of smaller members for each of `members`, which must be in the set.
+    #[cfg(feature = "builder")]
     pub(super) fn get_ranks(&self, members: &[u64]) -> Vec<u64> {
         let first_ranks = self.list_first_ranks();
-        parallel::map_items(members, |&member| {
+        crate::parallel::map_items(members, |&member| {
             let block_index = self.get_block_index(member);
             let entry = self.blocks[block_index].iter_range(self.suffix_bits(), member..=member).next();
             first_ranks[block_index] + entry.expect("member is in the set").index as u64
@@ -105,27 +105,14 @@ impl MemberSet {
             }
             self.decode_block(block_index, &mut values);
             while let Some(rank) = ranks.next_if(|&rank| rank < end_rank) {
-                let index = (rank - first_rank) as usize;
-                let flipped = values[index] ^ 1;
-                if ![index.wrapping_sub(1), index + 1].iter().any(|&other| values.get(other) == Some(&flipped)) {
-                    values[index] = flipped;
-                }
+                flip_lowest_bit(&mut values, (rank - first_rank) as usize);
             }
             self.replace_block(block_index, &values);
         }
     }
 
     fn from_sorted(member_bits: u32, block_bits: u32, members: impl Iterator<Item = u64>) -> Self {
-        let suffix_bits = member_bits - block_bits;
-        let (mut members, mut values) = (members.peekable(), Vec::new());
-        let create_block = |block_index| {
-            values.clear();
-            while let Some(member) = members.next_if(|member| member.unbounded_shr(suffix_bits) == block_index) {
-                values.push(member);
-            }
-            Block::new(&values, suffix_bits)
-        };
-        Self::from_blocks(member_bits, (0..1 << block_bits).map(create_block).collect())
+        Self::from_blocks(member_bits, encode_blocks(member_bits, block_bits, members).collect())
     }
 
     /// Changes the block count to `2^block_bits`. Each old block is freed once read, so memory use does not double.
@@ -169,12 +156,37 @@ impl MemberSet {
     }
 }
 
+/// Partitions the strictly increasing `members` into `2^block_bits` blocks.
+pub(super) fn encode_blocks(
+    member_bits: u32,
+    block_bits: u32,
+    members: impl Iterator<Item = u64>,
+) -> impl Iterator<Item = Block> {
+    let suffix_bits = member_bits - block_bits;
+    let (mut members, mut values) = (members.peekable(), Vec::new());
+    (0..1 << block_bits).map(move |block_index| {
+        values.clear();
+        while let Some(member) = members.next_if(|member| member.unbounded_shr(suffix_bits) == block_index) {
+            values.push(member);
+        }
+        Block::new(&values, suffix_bits)
+    })
+}
+
+/// Inverts bit 0 of the element `index` of the strictly increasing `values`, unless the result is an element too.
+pub(super) fn flip_lowest_bit(values: &mut [u64], index: usize) {
+    let flipped = values[index] ^ 1;
+    if ![index.wrapping_sub(1), index + 1].iter().any(|&other| values.get(other) == Some(&flipped)) {
+        values[index] = flipped;
+    }
+}
+
 /// Returns log2 of the number of blocks in a set of `count` members.
 pub(super) fn get_block_bits(count: usize) -> u32 {
     count.div_ceil(MAX_MEAN_BLOCK_LENGTH).next_power_of_two().ilog2()
 }
 
 /// Returns the smallest member that a block can hold.
-fn get_base(block_index: usize, suffix_bits: u32) -> u64 {
+pub(super) fn get_base(block_index: usize, suffix_bits: u32) -> u64 {
     (block_index as u64).unbounded_shl(suffix_bits)
 }

@@ -1,6 +1,9 @@
 //! The prefilter, its deltas and the popular-site rule.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::Cursor;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use blindlist_table::*;
 use proptest::prelude::*;
@@ -38,13 +41,39 @@ struct Fixture {
     table: Table,
     state: PrefilterState,
     client: Prefilter,
+    layered: LayeredPrefilter,
+    /// The snapshot of `layered`, and its changes with each delta since.
+    stored: (SharedBytes, Vec<PrefilterDelta>),
 }
 
 impl Fixture {
     fn new(format: PrefilterFormat, table: Table, popular_sites: &PopularSites) -> Self {
         let state = PrefilterState::from_table(format, &table, popular_sites).unwrap();
         let client = Prefilter::decode(&state.filter().encode()).unwrap();
-        Self { table, state, client }
+        let snapshot: SharedBytes = Arc::new(client.encode());
+        let layered = LayeredPrefilter::open(Arc::clone(&snapshot), &[]).unwrap();
+        Self { table, state, client, layered, stored: (snapshot, Vec::new()) }
+    }
+
+    /// Applies `delta` to `layered`, which must then equal `client`, also after a restart.
+    fn update_layered_filter(&mut self, delta: &PrefilterDelta) {
+        assert!(!matches!(self.layered.apply_delta(delta, &[0; 32]), Ok(Some(_))), "a wrong digest was accepted");
+        let mut snapshot = Cursor::new(Vec::new());
+        self.layered.write_successor(delta, &mut snapshot).unwrap();
+        assert!(*snapshot.get_ref() == self.client.encode(), "the written snapshot is not the canonical one");
+        let successor = self.layered.apply_delta(delta, &self.client.digest()).unwrap();
+        match &successor {
+            Some(successor) => {
+                self.stored
+                    .1
+                    .push(PrefilterDelta::decode(&successor.get_changes(Some(&self.layered)).encode()).unwrap());
+            }
+            None => self.stored = (Arc::new(snapshot.into_inner()), Vec::new()),
+        }
+        let reopened = LayeredPrefilter::open(Arc::clone(&self.stored.0), &self.stored.1).unwrap();
+        let merged = LayeredPrefilter::open(Arc::clone(&self.stored.0), &[reopened.get_changes(None)]).unwrap();
+        assert_eq!([reopened.digest(), merged.digest()], [self.client.digest(); 2]);
+        self.layered = successor.unwrap_or(reopened);
     }
 
     fn publish_changes(&mut self, changes: Vec<Change>, popular_sites: Option<&PopularSites>) -> PrefilterDelta {
@@ -70,6 +99,7 @@ impl Fixture {
         assert_eq!(self.client.apply_delta(&filter_delta, &[0; 32]), Err(PrefilterError::DigestMismatch));
         assert!((self.client.encode(), self.client.digest()) == previous, "a failed delta modified the filter");
         self.client.apply_delta(&filter_delta, &self.state.filter().digest()).unwrap();
+        self.update_layered_filter(&filter_delta);
         filter_delta
     }
 
@@ -93,6 +123,7 @@ impl Fixture {
                 Some(_) => Location::Unknown,
             };
             assert_eq!(self.client.locate(&hash), expected);
+            assert_eq!(self.layered.locate(&hash), Some(expected));
             assert_eq!(self.client.contains(&hash), expected != Location::Absent);
         }
     }
@@ -296,6 +327,41 @@ fn located_delta_of_another_filter_changes_nothing() {
             let previous = filter.encode();
             assert_eq!(filter.apply_delta(&delta, &fixture.client.digest()), Err(expected));
             assert!(filter.encode() == previous, "a failed delta modified the filter");
+        }
+    }
+}
+
+/// A snapshot that changes from its first to its second contents, as a mapped file can.
+struct ChangingSnapshot([Vec<u8>; 2], AtomicBool);
+
+impl AsRef<[u8]> for ChangingSnapshot {
+    fn as_ref(&self) -> &[u8] {
+        &self.0[usize::from(self.1.load(Ordering::Relaxed))]
+    }
+}
+
+#[test]
+fn flipped_bit_in_a_snapshot_never_changes_a_location() {
+    let mut fixture = Fixture::new(create_format(45, true), build_table(100, 30), &PopularSites::default());
+    fixture.publish_changes(vec![Change::Delete(create_hash(3)), Change::Upsert(create_record(50, 0))], None);
+    let (intact, changes) = ((*fixture.stored.0).as_ref().to_vec(), &fixture.stored.1);
+    assert_eq!(changes.len(), 1);
+    for bit in 0..8 * intact.len() {
+        let mut damaged = intact.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        let opened_after = LayeredPrefilter::open(Arc::new(damaged.clone()), changes).ok();
+        let snapshot = Arc::new(ChangingSnapshot([intact.clone(), damaged], false.into()));
+        let opened_before = LayeredPrefilter::open(snapshot.clone(), changes).unwrap();
+        snapshot.1.store(true, Ordering::Relaxed);
+        for filter in
+            opened_after.iter().filter(|filter| filter.digest() == fixture.client.digest()).chain([&opened_before])
+        {
+            for hash in (0..60).map(create_hash) {
+                assert!(
+                    filter.locate(&hash).is_none_or(|location| location == fixture.client.locate(&hash)),
+                    "bit={bit}"
+                );
+            }
         }
     }
 }

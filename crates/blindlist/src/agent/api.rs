@@ -10,14 +10,13 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
 use anyhow::Result;
-use blindlist_client::{CallerId, CheckEvent, CheckReport, CheckResult, CheckUpdate, Refusal};
+use blindlist_client::{CallerId, CheckEvent, CheckReport, CheckResult, CheckUpdate, Checker, Refusal};
 use blindlist_cluster::agent_api::{Event, Request};
 use blindlist_cluster::local_socket::{MAX_LINE_SIZE, write_message};
 use blindlist_runtime::{lower_thread_priority, read_clock};
 use serde::Deserialize;
 
 use super::backlog::{Backlog, Reservation};
-use super::clients::ActiveChecker;
 use crate::service::{LocalConnection, RequestGuard, serve_local_api};
 
 const MAX_CONNECTIONS: usize = 256;
@@ -52,18 +51,18 @@ struct RequestId {
 }
 
 /// Takes checks at the Unix socket `path`.
-pub(super) fn serve_checks(path: &Path, checker: ActiveChecker) -> Result<()> {
+pub(super) fn serve_checks(path: &Path, checker: Checker) -> Result<()> {
     let total_byte_count = AtomicUsize::new(0);
     serve_local_api(path, MAX_CONNECTIONS, move |connection| {
         serve_connection(connection, &checker, &Backlog::new(&total_byte_count))
     })
 }
 
-fn serve_connection(connection: &Arc<LocalConnection>, checker: &ActiveChecker, backlog: &Backlog) -> io::Result<()> {
+fn serve_connection(connection: &Arc<LocalConnection>, checker: &Checker, backlog: &Backlog) -> io::Result<()> {
     let mut stream = &connection.socket;
     lower_thread_priority();
-    let queue_capacity = checker.get_status().0.queue_capacity;
-    let check_timeout_ms = checker.get_checker().get_check_timeout().as_millis() as u64;
+    let queue_capacity = checker.get_status(read_clock()).queue_capacity;
+    let check_timeout_ms = checker.get_check_timeout().as_millis() as u64;
     write_message(&mut stream, &Event::Hello { queue_capacity, check_timeout_ms })?;
 
     let pending = &PendingChecks::default();
@@ -83,7 +82,7 @@ fn serve_connection(connection: &Arc<LocalConnection>, checker: &ActiveChecker, 
 
 fn read_requests<'a>(
     connection: &Arc<LocalConnection>,
-    checker: &ActiveChecker,
+    checker: &Checker,
     events: mpsc::Sender<CheckEvent>,
     backlog: &'a Backlog,
     pending: &PendingChecks<'a>,
@@ -99,7 +98,7 @@ fn read_requests<'a>(
             RequestLine::Accepted(Request { id, url, caller }) => {
                 pending.lock().insert(check_id, PendingCheck { id, url: url.to_text(), reservation, guard });
                 let caller = CallerId(caller_hasher.hash_one(&caller));
-                checker.get_checker().submit_check(read_clock(), caller, check_id, url.as_bytes(), &events);
+                checker.submit_check(read_clock(), caller, check_id, url.as_bytes(), &events);
             }
             RequestLine::Discarded(RequestId { id }) => {
                 pending.lock().insert(check_id, PendingCheck { id, url: String::new(), reservation, guard });

@@ -4,13 +4,12 @@ use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate};
+use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate, Checker};
 use blindlist_cluster::config::CanarySection;
 use blindlist_runtime::{OsRandom, Random, lower_thread_priority, read_clock};
 use blindlist_url::CanonicalUrl;
 use serde::Serialize;
 
-use super::clients::ActiveChecker;
 use crate::service::spawn_thread;
 
 #[derive(Clone, Copy, Default, Serialize)]
@@ -33,7 +32,7 @@ pub struct Canary(Arc<Mutex<CanaryReport>>);
 
 impl Canary {
     /// Starts to check the URLs of `section` in turn, one in each interval, however long earlier checks take.
-    pub fn start(section: CanarySection, checker: ActiveChecker) -> Result<Self> {
+    pub fn start(section: CanarySection, checker: Checker) -> Result<Self> {
         ensure!(
             !section.listed.is_empty() && !section.unlisted.is_empty(),
             "canary.listed or canary.unlisted is empty"
@@ -60,7 +59,7 @@ impl Canary {
                 std::thread::sleep(next_time.saturating_duration_since(Instant::now()));
                 // A new caller has an empty cache, so the check goes to the operators.
                 let caller = CallerId(OsRandom.next_u64());
-                checker.get_checker().submit_check(read_clock(), caller, check_id, url.as_bytes(), &sender);
+                checker.submit_check(read_clock(), caller, check_id, url.as_bytes(), &sender);
             }
         })?;
         Ok(canary)

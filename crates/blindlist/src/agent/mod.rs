@@ -3,30 +3,28 @@
 mod api;
 mod backlog;
 mod canary;
-mod clients;
-pub mod filter_loader;
 mod native_messaging;
 mod safe_browsing;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::Result;
-use blindlist_client::ClientStatus;
+use anyhow::{Result, ensure};
+use blindlist_client::{Checker, Client, ClientConfig, ClientOptions, ClientStatus, read_clock};
 use blindlist_cluster::ProcessName;
-use blindlist_cluster::config::AgentFile;
+use blindlist_cluster::config::{AgentFile, read_toml};
 use blindlist_cluster::management::Health;
 use serde_json::json;
 
 use self::canary::Canary;
-use self::clients::{ActiveChecker, ClientSettings, ClientSupervisor, PreparedClient};
 pub use self::native_messaging::relay_messages;
 pub use self::safe_browsing::FIND_PATH;
 use crate::service::Service;
 
-const SUPERVISION_INTERVAL: Duration = Duration::from_millis(250);
+/// Without a `SIGHUP`, the configuration is read this often, or once in a tick if that is longer.
+const MIN_RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -38,14 +36,23 @@ pub struct Arguments {
 pub fn run_agent(arguments: Arguments) -> Result<()> {
     backlog::fix_mmap_threshold();
     let file = AgentFile::read(&arguments.config)?;
-    let settings = ClientSettings::read(&file)?;
-    let bind_address = file.bind_address.unwrap_or_else(|| settings.choose_bind_address());
-    let service = Service::new(ProcessName::Agent, &[bind_address], file.partition_file)?;
+    let config = read_client_config(&file)?;
+    let service = Service::new(ProcessName::Agent, &[], file.partition_file)?;
     let reload_flag = Arc::new(AtomicBool::new(false));
-    let handler_flag = Arc::clone(&reload_flag);
-    service.handle_reload(move || handler_flag.store(true, Ordering::Relaxed))?;
-    let client = PreparedClient::new(settings, &arguments.config)?;
-    let checker = client.create_active_checker();
+    let (handler_flag, main_thread) = (Arc::clone(&reload_flag), std::thread::current());
+    service.handle_reload(move || {
+        handler_flag.store(true, Ordering::Relaxed);
+        main_thread.unpark();
+    })?;
+    let options = ClientOptions {
+        state_directory: file.state_directory.or_else(|| std::env::var_os("STATE_DIRECTORY").map(PathBuf::from)),
+        filter_sources: file.filter_source.into_iter().chain(file.filter_mirrors).collect(),
+        bind_address: file.bind_address,
+        ..ClientOptions::default()
+    };
+    let (counters, partition) = service.get_driver_state();
+    let client = Client::start_in_daemon(&config, options, counters, partition)?;
+    let checker = client.checker();
     api::serve_checks(&file.api_socket, checker.clone())?;
     if let Some(address) = file.safe_browsing_address {
         safe_browsing::serve_safe_browsing(address, &file.api_socket, checker.clone())?;
@@ -56,19 +63,42 @@ pub fn run_agent(arguments: Arguments) -> Result<()> {
         file.management_address,
         Box::new(move || describe_status(&status_checker, canary.as_ref())),
     )?;
-    let (driver, stop_flag) = service.into_parts();
-    let mut supervisor = ClientSupervisor::start(arguments.config, client, checker, driver)?;
-    while !stop_flag.load(Ordering::Relaxed) {
-        std::thread::sleep(SUPERVISION_INTERVAL);
-        supervisor.supervise_clients(reload_flag.swap(false, Ordering::Relaxed))?;
+    let (stop_flag, mut reload_error) = (service.into_stop_flag(), None);
+    loop {
+        std::thread::park_timeout(MIN_RELOAD_INTERVAL.max(checker.get_generation().request_interval()));
+        if stop_flag.load(Ordering::Relaxed) {
+            tracing::info!("agent stopped");
+            return Ok(());
+        }
+        ensure!(client.is_running(), "the link thread has ended");
+        let is_requested = reload_flag.swap(false, Ordering::Relaxed);
+        let error = reload_config(&client, &arguments.config).err().map(|error| format!("{error:#}"));
+        if let Some(error) = error.as_ref().filter(|_| is_requested || error != reload_error) {
+            tracing::warn!("kept the previous configuration: {error}");
+        }
+        reload_error = error;
     }
-    tracing::info!("agent stopped");
-    Ok(())
+}
+
+fn read_client_config(file: &AgentFile) -> Result<ClientConfig> {
+    let config: ClientConfig = read_toml(&file.client_file)?;
+    let has_prefilter = config.trust.generation.get_unverified().prefilter_bits.is_some();
+    ensure!(
+        !has_prefilter || file.filter_source.is_some(),
+        "the generation has a prefilter, so filter_source is required"
+    );
+    Ok(config)
+}
+
+fn reload_config(client: &Client, config_path: &Path) -> Result<()> {
+    let file = AgentFile::read(config_path)?;
+    let config = read_client_config(&file)?;
+    Ok(client.update_config(&config, Some(file.filter_source.into_iter().chain(file.filter_mirrors).collect()))?)
 }
 
 /// Leaves out `queued_lookups`: it shows the user's activity, and every local user can read the endpoint.
-fn describe_status(checker: &ActiveChecker, canary: Option<&Canary>) -> (Health, serde_json::Value) {
-    let (status, generation) = checker.get_status();
+fn describe_status(checker: &Checker, canary: Option<&Canary>) -> (Health, serde_json::Value) {
+    let (status, generation) = (checker.get_status(read_clock()), checker.get_generation());
     let ClientStatus { version, is_connected, queue_capacity, filter_version, needs_filter_file, slots, .. } = &status;
     let can_answer =
         if generation.prefilter_bits.is_some() { filter_version == version } else { slots.on_time + slots.late > 0 };

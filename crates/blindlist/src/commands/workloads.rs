@@ -1,7 +1,6 @@
 //! `workload`, `replay`, `verify-history`, `load` and `merge-load`. `docs/workloads.md` describes them.
 
-use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -16,7 +15,6 @@ use blindlist_scan::Backend;
 use serde::Serialize;
 
 use super::spec::ProfileArgument;
-use crate::agent::filter_loader::FilterSource;
 use crate::capacity::{check_link_cpus, find_scan_shortfall};
 use crate::machine::check_memory;
 use crate::output::{print_json, print_progress};
@@ -61,7 +59,7 @@ pub fn run_workload(arguments: WorkloadArguments) -> Result<ExitCode> {
 pub fn run_replay(arguments: ReplayArguments) -> Result<ExitCode> {
     let (profile, interrupt) = (arguments.profile.into(), watch_interrupts()?);
     let check_spec = |spec: &_| check_machine(spec).map_err(|error| format!("{error:#}"));
-    let summary = blindlist_loadgen::run_replay(&arguments.options, profile, check_spec, open_filter_file, &interrupt)?;
+    let summary = blindlist_loadgen::run_replay(&arguments.options, profile, check_spec, &interrupt)?;
     print_summary(&summary, &summary.verdict)
 }
 
@@ -75,7 +73,7 @@ pub fn run_verify_history(arguments: VerifyArguments) -> Result<ExitCode> {
 }
 
 pub fn run_load(options: LoadOptions) -> Result<ExitCode> {
-    let summary = blindlist_loadgen::run_load(&options, open_filter_file, &*watch_interrupts()?)?;
+    let summary = blindlist_loadgen::run_load(&options, &*watch_interrupts()?)?;
     print_summary(&summary, &summary.verdict)
 }
 
@@ -94,10 +92,6 @@ fn check_machine(spec: &DeploymentSpec) -> Result<()> {
         print_progress(format_args!("warning: {shortfall}"));
     }
     Ok(())
-}
-
-fn open_filter_file(source: &str, name: &str) -> Option<Box<dyn Read>> {
-    FilterSource::new(source, Path::new("")).open_file(name).ok()
 }
 
 fn print_summary(summary: &impl Serialize, verdict: &Verdict) -> Result<ExitCode> {

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use blindlist_cluster::{OWNER_VARIABLE, ProcessIdentity, ProcessName, ProcessState};
-use blindlist_runtime::{Driver, Node, raise_thread_priority};
+use blindlist_runtime::{Driver, DriverCounters, Node, PartitionSwitch, raise_thread_priority};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Handle;
 use tokio::signal::unix::SignalKind;
@@ -101,9 +101,14 @@ impl Service {
         Ok(())
     }
 
-    /// Returns the sockets and the flag that a signal sets, for a process that runs its nodes on other threads.
-    pub fn into_parts(self) -> (Driver, Arc<AtomicBool>) {
-        (self.driver, self.stop_flag)
+    /// Returns what the management endpoint reports and the partition signal sets, for a node with its own driver.
+    pub fn get_driver_state(&self) -> (Arc<DriverCounters>, PartitionSwitch) {
+        (self.driver.get_counters(), self.driver.get_partition_switch())
+    }
+
+    /// Returns the flag that a signal sets. The thread that created the service is unparked then.
+    pub fn into_stop_flag(self) -> Arc<AtomicBool> {
+        self.stop_flag
     }
 
     fn watch_owner(&self) -> Result<()> {
@@ -111,12 +116,13 @@ impl Service {
         let owner = pid.parse().ok().and_then(ProcessIdentity::find);
         let owner =
             owner.with_context(|| format!("{OWNER_VARIABLE} is {pid:?}; expected the pid of a running process"))?;
-        let stop_flag = Arc::clone(&self.stop_flag);
+        let (stop_flag, thread) = (Arc::clone(&self.stop_flag), std::thread::current());
         self.runtime.spawn(async move {
             while owner.get_state() != ProcessState::Stopped {
                 tokio::time::sleep(OWNER_POLL_INTERVAL).await;
             }
             stop_flag.store(true, Ordering::Relaxed);
+            thread.unpark();
         });
         Ok(())
     }

@@ -10,5 +10,6 @@ mod idle_connections;
 mod lifecycle;
 mod offline;
 mod prefilter;
+mod state_directory;
 mod urls;
 mod workloads;

@@ -16,6 +16,10 @@ use crate::cluster::SendRecord;
 /// A client with a longer tick asks for admission at this pace, for at most `JOIN_TIMEOUT`.
 const JOIN_INTERVAL: Duration = Duration::from_millis(250);
 const JOIN_TIMEOUT: Duration = Duration::from_millis(15_500);
+/// After that, a client without a session makes each gap a quarter longer than the last, until it reaches its tick.
+const RETRY_GROWTH_DIVISOR: u32 = 4;
+/// The send windows of the three requests around two such gaps.
+const MAX_RETRY_ERROR: Duration = Duration::from_millis(46);
 /// A refused client sends nothing for between one and two times this, or its tick if that is longer.
 const BACKOFF_TIME: Duration = Duration::from_secs(2);
 /// From a refusal to the backoff: a client waits for a newer directory, for a silent member and for a lease conflict.
@@ -30,9 +34,30 @@ struct RequestLink {
     copy_count: u8,
     /// When the client began to ask for admission, until it sends at its normal pace.
     join_start: Option<Time>,
+    /// Whether the request of `previous` belonged to a session.
+    was_sealed: bool,
+    /// The gap before `previous`, unless the client has started or paused since.
+    previous_gap: Option<Duration>,
+    /// Whether that gap was a retry's, and whether the client has returned from retries to the join pace before.
+    is_retrying: bool,
+    has_retried: bool,
 }
 
 impl RequestLink {
+    fn start_joining(&mut self, time: Time) {
+        (self.join_start, self.previous_gap, self.is_retrying, self.has_retried) = (Some(time), None, false, false);
+    }
+
+    /// Returns the range of the next gap if the client may be retrying. Its first gap after a pause has no predecessor.
+    fn find_retry_range(&self, interval: Duration) -> Option<RangeInclusive<Duration>> {
+        let shortest = *get_gap_range(JOIN_INTERVAL).end();
+        let (start, end) =
+            self.previous_gap.map(|gap| gap + gap / RETRY_GROWTH_DIVISOR).map_or((shortest, interval), |gap| {
+                (shortest.max(gap.saturating_sub(MAX_RETRY_ERROR)), gap.min(interval) + MAX_RETRY_ERROR)
+            });
+        (!self.was_sealed && !self.has_retried && self.join_start.is_some()).then_some(start..=end)
+    }
+
     /// Checks that the second member of a group gets each request once, the generation's stagger after the first.
     fn check_second_copy(&mut self, generation: &Generation, tick: Tick) -> Result<(), String> {
         self.copy_count += 1;
@@ -102,9 +127,11 @@ impl RequestChecker {
             return Err(format!("the previous tick went to {copy_count} frontends"));
         }
         let interval = generation.request_interval();
+        let retry_range = link.find_retry_range(interval);
+        link.was_sealed = send.header.is_sealed();
         let previous = link.previous.replace(tick).filter(|previous| previous.running_since == tick.running_since);
         let Some(previous) = previous else {
-            link.join_start = Some(tick.time);
+            link.start_joining(tick.time);
             return self.counts.check_gap(Duration::ZERO, None);
         };
         let gap = tick.local_time - previous.local_time;
@@ -113,12 +140,18 @@ impl RequestChecker {
         // A client that wakes sends the request that is due at once, and may find only then that its lease has ended.
         let was_late = previous.time - previous.running_since <= interval.min(JOIN_INTERVAL) / 8;
         if is_backoff || was_late {
-            link.join_start = Some(tick.time);
+            link.start_joining(tick.time);
             return self.counts.check_gap(gap, None);
         }
         let Some(join_start) = link.join_start.filter(|_| interval > JOIN_INTERVAL) else {
             return self.counts.check_gap(gap, Some(get_gap_range(interval)));
         };
+        link.previous_gap = Some(gap);
+        if retry_range.as_ref().is_some_and(|range| range.contains(&gap)) {
+            (link.join_start, link.is_retrying) = (Some(tick.time), true);
+            return self.counts.check_gap(gap, retry_range);
+        }
+        link.has_retried |= std::mem::take(&mut link.is_retrying);
         if get_gap_range(JOIN_INTERVAL).contains(&gap) && previous.time - join_start <= JOIN_TIMEOUT {
             return self.counts.check_gap(gap, Some(get_gap_range(JOIN_INTERVAL)));
         }

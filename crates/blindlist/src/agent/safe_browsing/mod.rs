@@ -17,7 +17,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
-use blindlist_client::CheckStatus;
+use blindlist_client::{CheckStatus, Checker};
 use blindlist_cluster::agent_api::CheckStream;
 use blindlist_runtime::{lower_thread_priority, read_clock};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -27,7 +27,6 @@ use self::common::{Answers, CacheDuration};
 use self::error::ApiError;
 use self::v4::{FindRequest, FindResponse};
 use self::v5::SearchRequest;
-use super::clients::ActiveChecker;
 use crate::service::{check_request_source, serve_http, spawn_thread};
 
 /// The path of the v4 method.
@@ -44,13 +43,13 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct Endpoint {
     api_socket: PathBuf,
-    checker: ActiveChecker,
+    checker: Checker,
     permits: Arc<Semaphore>,
     batch_permits: Arc<Semaphore>,
 }
 
 /// Serves both methods at `address`, by way of the agent's own API at `api_socket`.
-pub(super) fn serve_safe_browsing(address: SocketAddr, api_socket: &Path, checker: ActiveChecker) -> Result<()> {
+pub(super) fn serve_safe_browsing(address: SocketAddr, api_socket: &Path, checker: Checker) -> Result<()> {
     ensure!(address.ip().is_loopback(), "safe_browsing_address is {address}; expected a loopback address");
     let listener =
         TcpListener::bind(address).with_context(|| format!("cannot bind safe_browsing_address {address}"))?;
@@ -147,7 +146,7 @@ impl Endpoint {
         urls: Vec<String>,
         is_cancelled: impl Fn() -> bool,
     ) -> Result<Answers, ApiError> {
-        let (_, first_generation) = self.checker.get_status();
+        let first_generation = self.checker.get_generation();
         let mut reports = Vec::new();
         for (index, report) in CheckStream::from_urls(&self.api_socket, urls).enumerate() {
             if report.status == CheckStatus::Refused || is_cancelled() {
@@ -155,11 +154,11 @@ impl Endpoint {
             }
             reports.push(report);
         }
-        let checker = self.checker.get_checker();
-        // Version numbers are comparable only within one generation.
-        let is_same_generation = self.checker.get_status().1 == first_generation;
         let versions: BTreeSet<_> = reports.iter().filter_map(|report| report.version).collect();
-        let validity = versions.into_iter().map(|version| checker.get_remaining_validity(read_clock(), version)).min();
+        let validity =
+            versions.into_iter().map(|version| self.checker.get_remaining_validity(read_clock(), version)).min();
+        // Version numbers are comparable only within one generation.
+        let is_same_generation = self.checker.get_generation() == first_generation;
         let cache_duration = CacheDuration::new(validity.filter(|_| is_same_generation).unwrap_or_default());
         Ok(Answers { reports, cache_duration })
     }

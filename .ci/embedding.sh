@@ -1,0 +1,44 @@
+# shellcheck shell=bash disable=SC2034
+# What the checks `embedding` and `portability` share. The working directory is the repository.
+build_directory=${CARGO_TARGET_DIR:-$PWD/target}/debug
+work_directory=$(mktemp -d)
+cluster_directory=$work_directory/cluster
+client_file=$cluster_directory/public/client.toml
+flags=(-Wall -Wextra -Wpedantic -Werror -I crates/blindlist-ffi/include)
+test_source=crates/blindlist-ffi/tests/client_test.c
+example_source=crates/blindlist-ffi/examples/check_urls.c
+export BLINDLIST_OWNER_PID=$$
+
+stop_cluster() {
+  [ ! -d "$cluster_directory" ] || "$build_directory/blindlist" cluster down --dir "$cluster_directory"
+  rm -rf "$cluster_directory"
+}
+trap 'stop_cluster; rm -rf "$work_directory"' EXIT
+
+start_cluster() {
+  stop_cluster
+  "$build_directory/blindlist" cluster up --dir "$cluster_directory" --list extension/test/list.jsonl "$@"
+}
+
+start_fleet() {
+  start_cluster --profile fleet --tick-ms 5000 --clients 16
+}
+
+# The arguments of both functions are the command that starts the program.
+run_test_with_prefilter() {
+  "$@" "$client_file" "$cluster_directory/filters/filter.snapshot" "$cluster_directory/filters" \
+    "$(mktemp -d -p "$work_directory")"
+}
+
+# The second run has no source of prefilter files, so it depends on the state directory of the first.
+run_example() {
+  local state_directory filter_source
+  state_directory=$(mktemp -d -p "$work_directory")
+  for filter_source in "$cluster_directory/filters" "$work_directory/missing"; do
+    "$@" "$client_file" "$state_directory" "$filter_source" https://phishing.test/login https://www.unlisted.test/a/b?c |
+      tr -d '\r' | sort | diff - <(printf '%s\n' \
+      'https://phishing.test/login: listed; show the warning' \
+      'https://phishing.test/login: suspected; show the warning' \
+      'https://www.unlisted.test/a/b?c: not listed; open the page')
+  done
+}

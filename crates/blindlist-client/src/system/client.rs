@@ -1,0 +1,220 @@
+//! A client on its own threads: one connection that answers, and during a change of configuration another beside it.
+//!
+//! Each connection has its own threads and socket, so the queue of one cannot delay a send of the other. When one
+//! starts, takes over and stops depends on the clock, on the configuration and on received messages, never on a check.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use blindlist_protocol::{ClientConfig, ConfigError, Trust};
+use blindlist_runtime::{DriverCounters, PartitionSwitch, Time, read_clock};
+
+use super::connection::{Connection, DaemonState};
+use super::state_directory::StateDirectory;
+use crate::shared::lock;
+use crate::{CallerId, CheckResult, CheckUpdate, Checker, ClientOptions, Refusal};
+
+/// A change of configuration advances this often, or eight times in a tick if that is less often.
+const MIN_CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Why a client cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The configuration is not usable.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// The state directory, the socket or a thread cannot be created.
+    #[error("cannot start the client: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// A running client. Dropping it stops its links and refuses its unfinished checks.
+pub struct Client {
+    checker: Checker,
+    /// `None` once the client is dropped.
+    connections: Arc<Mutex<Option<Connections>>>,
+}
+
+impl Client {
+    /// Opens the links to both operators, and returns without waiting for them or for the stored prefilter.
+    ///
+    /// Checks may be submitted at once, and wait up to 3 s for the first version.
+    pub fn start(config: &ClientConfig, options: ClientOptions) -> Result<Self, StartError> {
+        Self::start_connection(config, options, DaemonState::default())
+    }
+
+    /// Like [`start`](Self::start), for a daemon: the link thread asks for real-time priority, adds to `counters`
+    /// and follows `partition`.
+    pub fn start_in_daemon(
+        config: &ClientConfig,
+        options: ClientOptions,
+        counters: Arc<DriverCounters>,
+        partition: PartitionSwitch,
+    ) -> Result<Self, StartError> {
+        Self::start_connection(config, options, DaemonState { counters, partition, has_realtime_priority: true })
+    }
+
+    fn start_connection(
+        config: &ClientConfig,
+        options: ClientOptions,
+        daemon: DaemonState,
+    ) -> Result<Self, StartError> {
+        let trust = Trust::new(&config.trust)?;
+        let directory = options.state_directory.as_deref().map(StateDirectory::open).transpose()?;
+        let store = directory.as_ref().map(|directory| Arc::new(directory.open_store(&trust)));
+        store.as_ref().inspect(|store| store.remove_unused_files());
+        let active = Connection::start(config, options.clone(), store, daemon.clone())?;
+        let checker = Checker::new(Arc::clone(&active.shared));
+        let connections = Connections {
+            checker: checker.clone(),
+            active,
+            candidate: None,
+            previous: None,
+            newest_version: None,
+            has_change_thread: false,
+            options,
+            daemon,
+            directory,
+        };
+        connections.remove_other_generations();
+        Ok(Self { checker, connections: Arc::new(Mutex::new(Some(connections))) })
+    }
+
+    /// Returns the handle for checks that do not block, for the status and for prefilter files.
+    pub fn checker(&self) -> &Checker {
+        &self.checker
+    }
+
+    /// Checks `url` and blocks until the final result.
+    pub fn check_url(&self, caller: CallerId, url: impl AsRef<[u8]>) -> CheckResult {
+        let (sender, receiver) = mpsc::channel();
+        self.checker.submit_check(read_clock(), caller, 0, url.as_ref(), &sender);
+        drop(sender);
+        let result = receiver.iter().find_map(|event| match event.update {
+            CheckUpdate::Final(result) => Some(result),
+            CheckUpdate::Suspected | CheckUpdate::FirstMatch { .. } => None,
+        });
+        result.unwrap_or(CheckResult::Refused { reason: Refusal::Stopped, suspected: false })
+    }
+
+    /// Moves to `config`, such as that of a new generation, without a gap in the answers. It does not block.
+    ///
+    /// New links start beside the current ones, and take over once they have verified a slot and hold the prefilter.
+    /// Passing the current configuration cancels the move. `filter_sources`, if given, replaces those of the options.
+    pub fn update_config(&self, config: &ClientConfig, filter_sources: Option<Vec<String>>) -> Result<(), StartError> {
+        let mut guard = lock(&self.connections);
+        let connections = guard.as_mut().expect("only `drop` takes the connections");
+        connections.set_candidate(config, filter_sources)?;
+        if connections.candidate.is_some() && !connections.has_change_thread {
+            let handle = Arc::downgrade(&self.connections);
+            thread::Builder::new().name("blindlist-change".into()).spawn(move || complete_change(&handle))?;
+            connections.has_change_thread = true;
+        }
+        Ok(())
+    }
+
+    /// Returns false if the link thread has ended after an error of the operating system. Every check is then refused.
+    pub fn is_running(&self) -> bool {
+        !self.checker.get_shared().is_stopped()
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        lock(&self.connections).take();
+    }
+}
+
+struct Connections {
+    checker: Checker,
+    active: Connection,
+    /// Takes over once it can answer.
+    candidate: Option<Connection>,
+    /// Finishes its checks until the given time.
+    previous: Option<(Connection, Time)>,
+    /// The newest version that `active` has used during a change.
+    newest_version: Option<u64>,
+    has_change_thread: bool,
+    options: ClientOptions,
+    daemon: DaemonState,
+    /// Last, so that it stays locked until the connections have stopped.
+    directory: Option<StateDirectory>,
+}
+
+impl Connections {
+    fn iter_all(&self) -> impl Iterator<Item = &Connection> {
+        [&self.active].into_iter().chain(&self.candidate).chain(self.previous.as_ref().map(|(previous, _)| previous))
+    }
+
+    fn set_candidate(&mut self, config: &ClientConfig, filter_sources: Option<Vec<String>>) -> Result<(), StartError> {
+        let filter_sources = filter_sources.unwrap_or_else(|| self.options.filter_sources.clone());
+        let has_sources = |connection: &Connection| connection.filter_sources == filter_sources;
+        let is_same = |connection: &Connection| connection.config == *config && has_sources(connection);
+        let is_same_service = self.active.config.trust == config.trust && has_sources(&self.active);
+        let status = self.active.get_status();
+        self.newest_version = self.newest_version.max(status.version);
+        // A connected client gets new directories through its lane, and needs no second lease for them.
+        if is_same(&self.active) || is_same_service && status.is_connected {
+            self.candidate = None;
+        } else if !self.candidate.as_ref().is_some_and(is_same) {
+            let trust = Trust::new(&config.trust)?;
+            let is_same_generation =
+                |other: &&Connection| other.shared.trust.generation_digest() == trust.generation_digest();
+            let store = match self.iter_all().find(is_same_generation) {
+                Some(other) => other.store.clone(),
+                None => self.directory.as_ref().map(|directory| Arc::new(directory.open_store(&trust))),
+            };
+            let bind_address = self.options.bind_address.map(|address| SocketAddr::new(address.ip(), 0));
+            let options = ClientOptions { filter_sources, bind_address, ..self.options.clone() };
+            self.candidate = Some(Connection::start(config, options, store, self.daemon.clone())?);
+            tracing::info!("connecting to generation {}", trust.generation().number);
+        }
+        Ok(())
+    }
+
+    /// Takes the next step of a change, and returns whether the change is unfinished.
+    fn advance_change(&mut self, now: Time) -> bool {
+        self.newest_version = self.newest_version.max(self.active.get_status().version);
+        self.previous.take_if(|(_, stop_time)| now >= *stop_time);
+        let can_take_over = |candidate: &mut Connection| {
+            let status = candidate.get_status();
+            // Version numbers are comparable only within one generation.
+            let is_older = candidate.shared.trust.generation() == self.active.shared.trust.generation()
+                && status.version < self.newest_version;
+            self.previous.is_none() && candidate.can_answer(&status) && !is_older
+        };
+        if let Some(candidate) = self.candidate.take_if(can_take_over) {
+            tracing::info!("answering from generation {}", candidate.shared.trust.generation().number);
+            self.checker.set_shared(Arc::clone(&candidate.shared));
+            self.options.filter_sources.clone_from(&candidate.filter_sources);
+            let previous = std::mem::replace(&mut self.active, candidate);
+            // A fixed time, because stopping after the last check would show when that was.
+            let stop_time = now + 2 * previous.shared.timeout;
+            (self.previous, self.newest_version) = (Some((previous, stop_time)), None);
+        }
+        self.has_change_thread = self.candidate.is_some() || self.previous.is_some();
+        if !self.has_change_thread {
+            self.remove_other_generations();
+        }
+        self.has_change_thread
+    }
+
+    fn remove_other_generations(&self) {
+        let stores: Vec<_> = self.iter_all().filter_map(|connection| connection.store.as_deref()).collect();
+        self.directory.as_ref().inspect(|directory| directory.remove_other_generations(&stores));
+    }
+}
+
+/// Advances the change until it is complete or the client is dropped.
+fn complete_change(handle: &Weak<Mutex<Option<Connections>>>) {
+    let advance = |connections: &mut Connections| {
+        let interval = connections.active.shared.trust.generation().request_interval() / 8;
+        connections.advance_change(read_clock().time).then_some(interval.max(MIN_CHANGE_POLL_INTERVAL))
+    };
+    while let Some(interval) = handle.upgrade().and_then(|connections| lock(&connections).as_mut().and_then(advance)) {
+        thread::sleep(interval);
+    }
+}

@@ -1,0 +1,159 @@
+//! The links to one generation, with their socket and threads.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+
+use blindlist_protocol::ClientConfig;
+use blindlist_runtime::{
+    DriverCounters, OsRandom, PartitionSwitch, SocketDriver, Wakeup, raise_thread_priority, read_clock,
+};
+
+use super::filter_threads::{LoaderTask, spawn_worker};
+use super::snapshot_file::TemporaryStore;
+use super::state_directory::GenerationStore;
+use super::{Mirror, StartError};
+use crate::shared::Shared;
+use crate::store::ClientStore;
+use crate::{Checker, ClientNode, ClientOptions, ClientStatus};
+
+/// In a filter source, stands for the number of the generation.
+const GENERATION_PLACEHOLDER: &str = "{generation}";
+
+/// What a daemon shares with every connection of its client.
+#[derive(Clone, Default)]
+pub(super) struct DaemonState {
+    pub counters: Arc<DriverCounters>,
+    pub partition: PartitionSwitch,
+    pub has_realtime_priority: bool,
+}
+
+/// Dropping it stops the links and refuses the unfinished checks.
+pub(super) struct Connection {
+    pub config: ClientConfig,
+    pub filter_sources: Vec<String>,
+    pub shared: Arc<Shared>,
+    pub store: Option<Arc<GenerationStore>>,
+    /// The filter worker and the link thread.
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Connection {
+    pub fn start(
+        config: &ClientConfig,
+        options: ClientOptions,
+        store: Option<Arc<GenerationStore>>,
+        daemon: DaemonState,
+    ) -> Result<Self, StartError> {
+        let (bind_address, filter_sources) = (options.bind_address, options.filter_sources.clone());
+        let client_store: Arc<dyn ClientStore> = match store.clone() {
+            Some(store) => store,
+            None => Arc::new(TemporaryStore::default()),
+        };
+        let (node, _) = ClientNode::with_store(config, options, client_store, Box::new(OsRandom), read_clock())?;
+        let groups = config.directories.iter().flat_map(|directory| &directory.get_unverified().groups);
+        let frontends: Vec<_> = groups.flat_map(|group| &group.frontends).copied().collect();
+        let bind_address = bind_address.unwrap_or_else(|| get_wildcard_address(&frontends));
+        let driver = SocketDriver::bind(bind_address, frontends[0], daemon.counters, daemon.partition)?;
+
+        let shared = Arc::clone(&node.shared);
+        let waker = driver.get_waker();
+        shared.link_thread.register_thread(move || waker.wake_driver());
+        let threads = vec![spawn_worker(&shared)?];
+        let mut connection = Self { config: config.clone(), filter_sources, shared, store, threads };
+        let has_new_network = Arc::default();
+        let has_loader = connection.start_loader(Arc::clone(&has_new_network))?;
+        let link = LinkTask { node, driver, has_loader, has_new_network };
+        connection.threads.push(thread::Builder::new().name("blindlist-link".into()).spawn(move || {
+            if daemon.has_realtime_priority {
+                raise_thread_priority();
+            }
+            link.run().unwrap_or_else(|error| tracing::error!("the socket driver failed: {error}"));
+        })?);
+        Ok(connection)
+    }
+
+    pub fn get_status(&self) -> ClientStatus {
+        Checker::new(Arc::clone(&self.shared)).get_status(read_clock())
+    }
+
+    /// Returns whether `status` has a fresh version, a verified slot and, if the generation has one, the prefilter.
+    pub fn can_answer(&self, status: &ClientStatus) -> bool {
+        let has_filter =
+            self.shared.trust.generation().prefilter_bits.is_none() || status.filter_version == status.version;
+        status.version.is_some() && status.slots.on_time + status.slots.late > 0 && has_filter
+    }
+
+    /// Returns whether there is anything to load.
+    fn start_loader(&self, has_new_network: Arc<AtomicBool>) -> io::Result<bool> {
+        let generation = self.shared.trust.generation();
+        if generation.prefilter_bits.is_none() || self.filter_sources.is_empty() && self.store.is_none() {
+            return Ok(false);
+        }
+        let create_mirror =
+            |source: &String| Mirror::new(&source.replace(GENERATION_PLACEHOLDER, &generation.number.to_string()));
+        let mirrors = self.filter_sources.iter().map(create_mirror).collect();
+        LoaderTask { shared: Arc::clone(&self.shared), store: self.store.clone(), mirrors, has_new_network }
+            .spawn_thread()?;
+        Ok(true)
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.shared.stop_threads();
+        // However the link thread ended, dropping its node has refused the unfinished checks.
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+/// What the link thread owns.
+struct LinkTask {
+    node: ClientNode,
+    driver: SocketDriver,
+    has_loader: bool,
+    has_new_network: Arc<AtomicBool>,
+}
+
+impl LinkTask {
+    fn run(mut self) -> io::Result<()> {
+        let shared = Arc::clone(&self.node.shared);
+        self.expect_filter();
+        while !shared.is_stopped() {
+            let was_unstarted = self.node.is_unstarted();
+            let wakeup = self.driver.run_once(&mut self.node)?;
+            let has_change =
+                shared.has_network_change.swap(false, Ordering::Relaxed) || wakeup == Wakeup::NetworkChanged;
+            if has_change {
+                self.node.handle_network_change(read_clock().time);
+            } else if wakeup == Wakeup::Requested {
+                self.node.request_exchange(read_clock().time);
+            }
+            if self.node.is_unstarted() && (has_change || !was_unstarted) {
+                // Links on the previous port are better than none.
+                self.driver.change_port().unwrap_or_else(|error| tracing::warn!("cannot change the port: {error}"));
+                self.expect_filter();
+                self.has_new_network.store(true, Ordering::Relaxed);
+                shared.filter_loader.notify_thread();
+            }
+        }
+        Ok(())
+    }
+
+    fn expect_filter(&mut self) {
+        if self.has_loader {
+            self.node.expect_filter(read_clock().time);
+        }
+    }
+}
+
+/// Returns the wildcard address of the family that reaches all `frontends`. Not every machine has IPv6.
+fn get_wildcard_address(frontends: &[SocketAddr]) -> SocketAddr {
+    if frontends.iter().all(SocketAddr::is_ipv4) {
+        (Ipv4Addr::UNSPECIFIED, 0).into()
+    } else {
+        (Ipv6Addr::UNSPECIFIED, 0).into()
+    }
+}

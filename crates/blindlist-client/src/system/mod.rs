@@ -1,0 +1,13 @@
+//! The client on an operating system: threads, a socket, files and downloads.
+
+mod batch;
+mod client;
+mod connection;
+mod filter_log;
+mod filter_threads;
+mod mirror;
+mod snapshot_file;
+mod state_directory;
+
+pub use client::{Client, StartError};
+pub use mirror::Mirror;

@@ -1,0 +1,109 @@
+//! The events that the program has not received, and the handle that shows an event loop whether there are any.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use blindlist_client::{CheckEvent, EventSink};
+
+#[derive(Default)]
+struct QueueState {
+    events: VecDeque<CheckEvent>,
+    /// Set exactly while `events` is not empty. It exists once the program has asked for it.
+    signal: Option<Signal>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct EventQueue(Arc<(Mutex<QueueState>, Condvar)>);
+
+impl EventQueue {
+    pub fn receive_event(&self, timeout: Duration) -> Option<CheckEvent> {
+        let result = self.0.1.wait_timeout_while(self.lock_state(), timeout, |state| state.events.is_empty());
+        let (mut state, _) = result.unwrap_or_else(PoisonError::into_inner);
+        let event = state.events.pop_front()?;
+        state.signal.as_ref().filter(|_| state.events.is_empty()).inspect(|signal| signal.clear());
+        Some(event)
+    }
+
+    pub fn get_handle(&self) -> io::Result<isize> {
+        let mut state = self.lock_state();
+        if let Some(signal) = &state.signal {
+            return Ok(signal.get_handle());
+        }
+        let signal = Signal::new()?;
+        if !state.events.is_empty() {
+            signal.set();
+        }
+        Ok(state.signal.insert(signal).get_handle())
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, QueueState> {
+        self.0.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl EventSink for EventQueue {
+    fn send_event(&self, event: CheckEvent) {
+        let mut state = self.lock_state();
+        state.signal.as_ref().filter(|_| state.events.is_empty()).inspect(|signal| signal.set());
+        state.events.push_back(event);
+        self.0.1.notify_one();
+    }
+}
+
+/// A pipe that holds one byte or none, so no call on it blocks or fails.
+#[cfg(unix)]
+struct Signal(io::PipeReader, io::PipeWriter);
+
+#[cfg(unix)]
+impl Signal {
+    fn new() -> io::Result<Self> {
+        io::pipe().map(|(reader, writer)| Self(reader, writer))
+    }
+
+    fn get_handle(&self) -> isize {
+        std::os::fd::AsRawFd::as_raw_fd(&self.0) as isize
+    }
+
+    fn set(&self) {
+        let _ = io::Write::write_all(&mut &self.1, &[0]);
+    }
+
+    fn clear(&self) {
+        let _ = io::Read::read_exact(&mut &self.0, &mut [0]);
+    }
+}
+
+#[cfg(windows)]
+use std::os::windows::io::{AsRawHandle, HandleOrNull, OwnedHandle};
+
+#[cfg(windows)]
+use windows_sys::Win32::System::Threading::{CreateEventW, ResetEvent, SetEvent};
+
+/// A manual-reset event.
+#[cfg(windows)]
+struct Signal(OwnedHandle);
+
+#[cfg(windows)]
+impl Signal {
+    fn new() -> io::Result<Self> {
+        // SAFETY: both pointers may be NULL, and the result is NULL or a handle that nothing else owns.
+        let handle = unsafe { HandleOrNull::from_raw_handle(CreateEventW(std::ptr::null(), 1, 0, std::ptr::null())) };
+        handle.try_into().map(Self).map_err(|_| io::Error::last_os_error())
+    }
+
+    fn get_handle(&self) -> isize {
+        self.0.as_raw_handle() as isize
+    }
+
+    fn set(&self) {
+        // SAFETY: the handle is an open event.
+        unsafe { SetEvent(self.0.as_raw_handle()) };
+    }
+
+    fn clear(&self) {
+        // SAFETY: the handle is an open event.
+        unsafe { ResetEvent(self.0.as_raw_handle()) };
+    }
+}

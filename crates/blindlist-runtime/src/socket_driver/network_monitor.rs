@@ -1,0 +1,83 @@
+//! Detection of a new local address and of a suspend, before the next send.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::time::{Duration, Instant};
+
+use mio::{Registry, Token};
+
+use crate::Time;
+use crate::clock::read_time;
+
+pub(super) const TOKEN: Token = Token(3);
+/// Without a notification, the address is read at the first wake-up after this long.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A smaller difference between the two clocks is not taken as a suspend.
+const MIN_SUSPEND_TIME: Duration = Duration::from_secs(2);
+
+pub(super) struct NetworkMonitor {
+    peer: SocketAddr,
+    /// `None` while there is no route to `peer`.
+    local_address: Option<IpAddr>,
+    /// The last check by the clock that includes suspend, and by `Instant`, which does so only on Windows.
+    check_times: (Time, Instant),
+    is_notified: bool,
+    /// Receives the kernel's address and route changes. A sandbox may forbid it.
+    #[cfg(target_os = "linux")]
+    netlink: Option<std::os::fd::OwnedFd>,
+}
+
+impl NetworkMonitor {
+    #[cfg_attr(not(target_os = "linux"), expect(unused_variables, reason = "only Linux has a socket to register"))]
+    pub fn new(registry: &Registry, peer: SocketAddr) -> Self {
+        Self {
+            #[cfg(target_os = "linux")]
+            netlink: subscribe_to_changes(registry).ok(),
+            peer,
+            local_address: find_local_address(peer),
+            check_times: (read_time(), Instant::now()),
+            is_notified: false,
+        }
+    }
+
+    pub fn handle_notification(&mut self) {
+        #[cfg(target_os = "linux")]
+        if let Some(netlink) = &self.netlink {
+            // `NOBUFS` reports lost messages, whose contents do not matter.
+            while matches!(rustix::io::read(netlink, &mut [0; 64]), Ok(_) | Err(rustix::io::Errno::NOBUFS)) {}
+        }
+        self.is_notified = true;
+    }
+
+    /// Returns whether the device has got another address or has been suspended since the last check.
+    pub fn detect_change(&mut self) -> bool {
+        let (time, (previous_time, previous_instant)) = (read_time(), self.check_times);
+        if !std::mem::take(&mut self.is_notified) && time - previous_time < CHECK_INTERVAL {
+            return false;
+        }
+        self.check_times = (time, Instant::now());
+        let was_suspended = time - previous_time > self.check_times.1 - previous_instant + MIN_SUSPEND_TIME;
+        let previous_address = std::mem::replace(&mut self.local_address, find_local_address(self.peer));
+        was_suspended || self.local_address.is_some() && self.local_address != previous_address
+    }
+}
+
+/// Returns the source address of datagrams to `peer`, without sending one.
+fn find_local_address(peer: SocketAddr) -> Option<IpAddr> {
+    let wildcard: IpAddr = if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((wildcard, 0)).ok()?;
+    socket.connect(peer).and_then(|()| socket.local_addr()).ok().map(|address| address.ip())
+}
+
+#[cfg(target_os = "linux")]
+fn subscribe_to_changes(registry: &Registry) -> std::io::Result<std::os::fd::OwnedFd> {
+    use std::os::fd::AsRawFd;
+
+    use rustix::net::{AddressFamily, SocketFlags, SocketType, netlink};
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    let socket = rustix::net::socket_with(AddressFamily::NETLINK, SocketType::RAW, flags, None)?;
+    let groups =
+        libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV4_ROUTE | libc::RTMGRP_IPV6_IFADDR | libc::RTMGRP_IPV6_ROUTE;
+    rustix::net::bind(&socket, &netlink::SocketAddrNetlink::new(0, groups as u32))?;
+    registry.register(&mut mio::unix::SourceFd(&socket.as_raw_fd()), TOKEN, mio::Interest::READABLE)?;
+    Ok(socket)
+}

@@ -1,0 +1,131 @@
+//! The hashes of a whole Merkle tree, and their updates.
+
+use crate::buffer::Buffer;
+use crate::encoding::xor_arrays;
+use crate::geometry::{Geometry, LEAF_ROWS, ROW_SIZE, Row, get_child_indices, get_parent_index};
+use crate::merkle::{EMPTY_HASH, Node, hash_position};
+use crate::parallel;
+use crate::update::NodeDiff;
+
+/// Returns the root of `subtable` that follows from some of its `rows`, with their indices, and their ancestors.
+///
+/// `get_stored_value` maps a level and an index to the XOR of that node's children. The result is `None` without rows,
+/// and if a stored value contradicts the rows.
+pub fn compute_root<'a>(
+    geometry: Geometry,
+    subtable: usize,
+    rows: impl Iterator<Item = (u32, &'a [u8; ROW_SIZE])>,
+    get_stored_value: impl Fn(u32, u32) -> Node,
+) -> Option<Node> {
+    let mut hashes: Vec<(u32, Node)> = rows.map(|(index, row)| (index, hash_row(subtable, index, row))).collect();
+    for level in 1..=geometry.depth() {
+        hashes.sort_unstable_by_key(|&(index, _)| get_parent_index(level, index));
+        let get_parent = |child: &(u32, Node)| get_parent_index(level, child.0);
+        let hash_parent = |children: &[(u32, Node)]| {
+            let ((index, is_right), hash) = (get_parent(&children[0]), children[0].1);
+            let sibling = xor_arrays(&hash, &get_stored_value(level, index));
+            let pair = if is_right { [sibling, hash] } else { [hash, sibling] };
+            let is_consistent = children.get(1).is_none_or(|right| right.1 == sibling);
+            is_consistent.then(|| (index, hash_children(subtable, level, index, pair)))
+        };
+        let families = hashes.chunk_by(|left, right| get_parent(left).0 == get_parent(right).0);
+        hashes = families.map(hash_parent).collect::<Option<_>>()?;
+    }
+    hashes.first().map(|&(_, root)| root)
+}
+
+/// The hashes of all nodes of one sub-table.
+#[derive(Clone)]
+pub(crate) struct MerkleTree {
+    subtable: usize,
+    /// Level 0 holds the row hashes; the last level holds the root.
+    levels: Vec<Buffer<Node>>,
+}
+
+impl MerkleTree {
+    /// Returns the tree of an empty sub-table.
+    pub(crate) fn new(geometry: Geometry, subtable: usize) -> Self {
+        let create_level = |level| Buffer::new_zeroed(geometry.get_node_count(level) as usize);
+        Self { subtable, levels: (0..=geometry.depth()).map(create_level).collect() }
+    }
+
+    /// Computes every hash from the sub-table's `rows`.
+    pub(crate) fn hash_all_rows(&mut self, rows: &[Row]) {
+        let subtable = self.subtable;
+        fill_level(&mut self.levels[0], |index| hash_row(subtable, index, &rows[index as usize]));
+        for level in 1..self.levels.len() {
+            let (lower_levels, upper_levels) = self.levels.split_at_mut(level);
+            let children: &[Node] = &lower_levels[level - 1];
+            fill_level(&mut upper_levels[0], |index| hash_node(subtable, level as u32, index, children));
+        }
+    }
+
+    /// Rehashes the rows at `row_indices` and their ancestors. Returns the sorted changes of the stored values.
+    pub(crate) fn rehash_rows(&mut self, rows: &[Row], row_indices: Vec<u32>) -> Vec<NodeDiff> {
+        let subtable = self.subtable;
+        let mut node_diffs = Vec::new();
+        let mut indices = row_indices;
+        let mut hashes = parallel::map_items(&indices, |&index| hash_row(subtable, index, &rows[index as usize]));
+        for level in 1..self.levels.len() as u32 {
+            let mut parents: Vec<u32> = indices.iter().map(|&index| get_parent_index(level, index).0).collect();
+            parents.sort_unstable();
+            parents.dedup();
+            let old_values = parallel::map_items(&parents, |&index| self.get_stored_value(level, index));
+            self.set_hashes(level - 1, &indices, &hashes);
+            for (&index, old_value) in parents.iter().zip(&old_values) {
+                let difference = xor_arrays(old_value, &self.get_stored_value(level, index));
+                node_diffs.push(NodeDiff { subtable, level, index, difference });
+            }
+            let children: &[Node] = &self.levels[level as usize - 1];
+            hashes = parallel::map_items(&parents, |&index| hash_node(subtable, level, index, children));
+            indices = parents;
+        }
+        self.set_hashes(self.levels.len() as u32 - 1, &indices, &hashes);
+        node_diffs
+    }
+
+    pub(crate) fn root(&self) -> Node {
+        self.levels[self.levels.len() - 1][0]
+    }
+
+    /// Returns `left_hash XOR right_hash` of an internal node, or the row hash at `level` 0.
+    pub(crate) fn get_stored_value(&self, level: u32, index: u32) -> Node {
+        if level == 0 {
+            return self.levels[0][index as usize];
+        }
+        let [left, right] = get_child_hashes(level, index, &self.levels[level as usize - 1]);
+        xor_arrays(&left, &right)
+    }
+
+    fn set_hashes(&mut self, level: u32, indices: &[u32], hashes: &[Node]) {
+        let nodes: &mut [Node] = &mut self.levels[level as usize];
+        for (&index, hash) in indices.iter().zip(hashes) {
+            nodes[index as usize] = *hash;
+        }
+    }
+}
+
+fn fill_level(nodes: &mut [Node], compute_hash: impl Fn(u32) -> Node + Sync) {
+    let is_parallel = parallel::is_large(nodes.len());
+    parallel::map_chunks(nodes, LEAF_ROWS, is_parallel, |first_index, chunk| {
+        for (index, node) in (first_index as u32..).zip(chunk) {
+            *node = compute_hash(index);
+        }
+    });
+}
+
+fn get_child_hashes(level: u32, index: u32, children: &[Node]) -> [Node; 2] {
+    get_child_indices(level, index).map(|child| children.get(child as usize).copied().unwrap_or(EMPTY_HASH))
+}
+
+fn hash_row(subtable: usize, index: u32, row: &Row) -> Node {
+    if *row == [0; ROW_SIZE] { EMPTY_HASH } else { hash_position(subtable, 0, index, row) }
+}
+
+fn hash_node(subtable: usize, level: u32, index: u32, children: &[Node]) -> Node {
+    hash_children(subtable, level, index, get_child_hashes(level, index, children))
+}
+
+fn hash_children(subtable: usize, level: u32, index: u32, hashes: [Node; 2]) -> Node {
+    if hashes == [EMPTY_HASH; 2] { EMPTY_HASH } else { hash_position(subtable, level, index, hashes.as_flattened()) }
+}
