@@ -36,6 +36,9 @@ Fitting the fixed time and the time per key by regression was not built: a stead
   slow step, and publishing at once, left none counted as failed. The price is a lower share for a worker that pauses for 200 ms in every second: 260 keys/s instead of 350.
 - **Silence is not the only failure.** A worker whose scan hangs, or that receives nothing, keeps sending its status, and routing is stable, so the same
   clients would have lost every slot. It now reports a speed of 0, and neither fault costs a slot.
+- **All ten workers stalling for 0.6 to 0.9 s** at 0.8 then cost 835 slots, since the first to recover got everything. More stalled workers than spares now keep
+  their keys for 20 ticks. That leaves 287, a quarter of the slots that arrived in the stall.
+- **A timeout of four batch ticks** left no time for a repeated key, so each tolerated fault cost its slots, and one seed lost a check to three in a row. A pool now needs seven.
 - **A link is a queue too.** With more workers down than there are spares, a link in order of arrival made every key late. It now sends by priority.
 - **Overload** at 1.5 times the summed speeds verifies 0.87 of them, which is 93% of the capacity. With independent priorities at the two operators it was 65% of the capacity.
 - **Slices.** With 0.15 s fixed and one of ten workers killed at 0.8, the remaining load is 0.889 against a capacity of 0.877, 0.904 and 0.918 for 2, 4 and 8 slices.

@@ -31,7 +31,7 @@ pub struct OperatorSettings {
     pub batch_interval_ms: u32,
     /// The least time from forwarding a request to its response.
     pub reply_delay_ms: u32,
-    /// A slot that cannot be decoded this long after it was forwarded is refused.
+    /// A slot that cannot be decoded this long after it was forwarded is refused. A pool needs 7 batch intervals.
     pub reply_timeout_ms: u32,
     /// The tick of the links between stores and the operator's workers and frontends.
     pub control_interval_ms: u32,
@@ -130,6 +130,9 @@ impl OperatorSettings {
         } else {
             check_range("data_shards of a pool", self.data_shards, 1..=1)?;
             check_range("parity_shards of a pool", self.parity_shards, 0..=self.pool_workers - 1)?;
+            // A worker is silent in its fourth tick without a status, and another needs three to answer its keys.
+            let min_timeout_ms = self.batch_interval_ms.saturating_mul(7);
+            check_range("reply_timeout_ms of a pool", self.reply_timeout_ms, min_timeout_ms..=u32::MAX)?;
         }
         check_range("row_ranges", self.row_ranges, 1..=64)?;
         check_range("groups_per_cell", self.groups_per_cell, 1..=256)?;

@@ -129,6 +129,9 @@ impl Parameters {
         (settings.pool_workers, settings.data_shards, settings.parity_shards) = (worker_count, 1, spare_count);
         // The table is four slices of the default coding.
         settings.worker_lane_bytes *= 4;
+        // A key must outlast the silence of its first worker.
+        (settings.batch_interval_ms, settings.reply_timeout_ms) = (125, 1250);
+        self.spec.generation.deadline_ms = 1750;
     }
 
     /// Switches to a tick of several batches, one frontend per client and a prefilter.

@@ -14,8 +14,7 @@ fn list_frontend_reports(simulation: &Simulation) -> Vec<FrontendReport> {
 #[test]
 fn repeated_keys_change_no_link_and_cost_no_check() -> TestResult {
     let mut parameters = create_pool_parameters();
-    // A key's timeout must outlast the three ticks after which a worker is silent.
-    (parameters.spec.settings.batch_interval_ms, parameters.spec.settings.datagram_size) = (125, 1200);
+    parameters.spec.settings.datagram_size = 1200;
     let mut simulation = start_with_updates(1, parameters)?;
     simulation.allow_refusals(false);
     for worker in simulation.cluster().list_nodes(Operator::A, Role::Worker) {

@@ -10,10 +10,15 @@ use crate::operator_links::MAX_SILENT_TICKS;
 
 /// How long a worker that returned wrong data is left out before its answers are tried again.
 const EXCLUSION_TIME: Duration = Duration::from_secs(60);
+/// For this many batch ticks, more stalled workers than a pool can spare are taken to have a common, passing cause.
+const MAX_COMMON_STALL_TICKS: u32 = 20;
 
 #[derive(Clone, Default)]
 struct WorkerState {
+    /// Its speed is the last one other than 0.
     status: WorkerStatus,
+    /// The ticks for which the worker has reported a speed of 0, if it does.
+    stalled_tick_count: Option<u32>,
     /// Only ticks that ran count, so that a frontend does not take its own pause for that of every worker.
     silent_tick_count: u32,
     excluded_until: Time,
@@ -35,8 +40,8 @@ pub(in crate::frontend) struct WorkerHealth {
     workers: Vec<WorkerState>,
     /// The usable workers of the weakest set, as of the last tick.
     min_usable_count: usize,
-    /// The least speed of a usable worker: 1 in a pool, unless no worker reports a speed, as after the frontend's pause.
-    min_speed: u32,
+    /// A worker that has stalled for this many ticks is unusable.
+    max_stalled_ticks: u32,
     now: Time,
     /// How often answers disagreed with too few others to name the wrong one.
     pub inconsistency_count: u64,
@@ -45,7 +50,14 @@ pub(in crate::frontend) struct WorkerHealth {
 impl WorkerHealth {
     pub fn new(assignment: WorkerAssignment) -> Self {
         let workers = vec![WorkerState::default(); assignment.get_worker_count()];
-        Self { assignment, workers, min_usable_count: 0, min_speed: 0, now: Time::default(), inconsistency_count: 0 }
+        Self {
+            assignment,
+            workers,
+            min_usable_count: 0,
+            max_stalled_ticks: u32::MAX,
+            now: Time::default(),
+            inconsistency_count: 0,
+        }
     }
 
     pub fn get_worker_count(&self) -> usize {
@@ -54,7 +66,10 @@ impl WorkerHealth {
 
     pub fn handle_status(&mut self, worker_index: usize, status: WorkerStatus) {
         let worker = &mut self.workers[worker_index];
-        (worker.status, worker.silent_tick_count) = (status, 0);
+        let is_stalled = status.speed == 0;
+        worker.stalled_tick_count = is_stalled.then(|| worker.stalled_tick_count.unwrap_or(0));
+        let speed = if is_stalled { worker.status.speed } else { status.speed };
+        (worker.status, worker.silent_tick_count) = (WorkerStatus { speed, ..status }, 0);
     }
 
     /// Runs once in every batch tick.
@@ -62,10 +77,9 @@ impl WorkerHealth {
         self.now = now;
         for worker in &mut self.workers {
             worker.silent_tick_count = worker.silent_tick_count.saturating_add(1);
+            worker.stalled_tick_count = worker.stalled_tick_count.map(|count| MAX_COMMON_STALL_TICKS.min(count + 1));
         }
-        self.min_speed = 0;
-        let has_speed = self.iter_sets().flatten().any(|status| status.speed > 0);
-        self.min_speed = u32::from(self.assignment.is_pool() && has_speed);
+        self.max_stalled_ticks = self.choose_stall_limit();
         self.min_usable_count = self.iter_sets().map(Iterator::count).min().unwrap_or(0);
     }
 
@@ -108,8 +122,8 @@ impl WorkerHealth {
 
     /// Returns the status of a worker that is neither silent, empty, stalled nor left out.
     pub(super) fn get_usable_status(&self, worker_index: usize) -> Option<&WorkerStatus> {
-        self.get_responsive_status(worker_index)
-            .filter(|status| status.speed >= self.min_speed && !self.is_excluded(worker_index))
+        let is_stalled = self.workers[worker_index].stalled_tick_count >= Some(self.max_stalled_ticks);
+        self.get_responsive_status(worker_index).filter(|_| !is_stalled && !self.is_excluded(worker_index))
     }
 
     pub(super) fn is_excluded(&self, worker_index: usize) -> bool {
@@ -121,6 +135,21 @@ impl WorkerHealth {
             tracing::error!(worker_index, "a worker of this cell returned wrong data and is left out");
         }
         self.workers[worker_index].excluded_until = self.now + EXCLUSION_TIME;
+    }
+
+    /// Returns the ticks after which the keys of a stalled worker go to others, which must be able to take them.
+    fn choose_stall_limit(&self) -> u32 {
+        let candidates = (0..self.workers.len())
+            .filter(|&index| self.get_responsive_status(index).is_some() && !self.is_excluded(index));
+        let stalls = candidates.map(|index| self.workers[index].stalled_tick_count);
+        let recent_count = stalls.clone().flatten().filter(|&count| count < MAX_COMMON_STALL_TICKS).count();
+        if !self.assignment.is_pool() || stalls.clone().all(|count| count.is_some()) {
+            u32::MAX
+        } else if recent_count > self.workers.len() - self.assignment.get_required_count() {
+            MAX_COMMON_STALL_TICKS
+        } else {
+            0
+        }
     }
 
     /// Returns the statuses of the usable workers of each set.

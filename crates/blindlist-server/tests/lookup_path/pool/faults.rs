@@ -118,3 +118,20 @@ fn lost_datagram_of_a_worker_costs_no_slot_or_one_if_a_member_is_down() {
     let outcomes = pool.run_for(3 * TICK);
     assert!((1..=LOSS_COUNT).contains(&outcomes.failed_count), "{outcomes:?}");
 }
+
+/// If the keys of all stalled workers went to the first that recovers, its link would lose nearly all of them.
+#[test]
+fn stall_of_every_worker_at_once_costs_under_a_third_of_the_slots_in_it() {
+    let mut pool = Pool::start(PoolParameters::new(&[200.0; 10], 0.8), 7);
+    pool.run_for(TICK);
+    let outcomes = pool.measure_outcomes(|pool| {
+        for worker_index in 0..10 {
+            let duration = SECOND * (60 + 3 * worker_index as u32) / 100;
+            pool.cluster.world.set_job_duration(pool.get_worker(worker_index), duration..=duration);
+        }
+        pool.run_for(SECOND / 4);
+        (0..10).for_each(|worker_index| pool.set_speed(Operator::A, worker_index, 200.0));
+        pool.run_for(2 * TICK);
+    });
+    assert!((outcomes.failed_count as f64) < 0.75 * pool.parameters.slot_rate / 3.0, "{outcomes:?}");
+}
