@@ -38,3 +38,6 @@ Loopback, on a machine with heavy other load. Four hosts per operator from `plan
 | `rolling-restart`, with restarted workers unnoticed | 3,000, 5 s | 8, 91 s | 325 of 78,000 |
 | `rolling-restart`, three runs | 3,000, 5 s | 8, 78 to 90 s | 0 of 69,000 each |
 | `rolling-restart` | 18,000, 30 s | 4, 181 s | 268 of 197,874, none at a restart: all in two stalls of the load generator of 335 and 411 ms |
+| The same again | 18,000, 30 s | 4, 181 s | 175 of 174,057, all in flight when the first host stopped. The load generator had just stalled for 119 ms; the cause is not established |
+
+Both runs at the 30 s tick are just below 99.9%, and should be repeated on separate machines.
