@@ -1,5 +1,5 @@
 //! Measures the `gf2p8affineqb` issue limit with all threads running at once, and what the scan's innermost loop and
-//! the memory reach beside it. Needs AVX-512 and GFNI.
+//! the memory reach beside it. On a CPU without AVX-512 and GFNI, the limit is that of `vpshufb` with `vpxor`.
 //!
 //! rustc -O --edition 2024 experiments/issue_limit.rs -o issue_limit && ./issue_limit THREADS
 
@@ -73,11 +73,26 @@ fn run_innermost_loop(operands: &Operands) -> usize {
     32 * 64 * 500
 }
 
+/// A lookup multiplies 4 rows by 32 keys, so 4 of them count as one `gf2p8affineqb`.
+fn run_lookups(operands: &Operands) -> usize {
+    // SAFETY: `main` checked the instructions, and the loads stay within `operands`.
+    unsafe {
+        asm!(
+            "vmovdqa ymm13, [rsi]", "vmovdqa ymm14, [rsi+32]",
+            "2:", ".rept 2", ".irp r,0,1,2,3,4,5,6,7,8,9,10,11",
+            "vpshufb ymm12, ymm13, ymm14", "vpxor ymm\\r, ymm\\r, ymm12",
+            ".endr", ".endr", "dec rcx", "jnz 2b",
+            inout("rcx") 50_000u64 => _, in("rsi") operands.0.as_ptr(), clobber_abi("C"),
+        );
+    }
+    24 * 50_000 / 4
+}
+
 fn read_stream(bytes: &Vec<u8>) -> usize {
     // SAFETY: `main` checked the instructions, and `bytes` has `STREAM_SIZE` bytes.
     unsafe {
         asm!(
-            "2:", "vpxorq zmm0, zmm0, [rsi]", "add rsi, 64", "dec rcx", "jnz 2b",
+            "2:", "vpxor ymm0, ymm0, [rsi]", "vpxor ymm1, ymm1, [rsi+32]", "add rsi, 64", "dec rcx", "jnz 2b",
             inout("rcx") STREAM_SIZE / 64 => _, inout("rsi") bytes.as_ptr() => _, clobber_abi("C"),
         );
     }
@@ -85,11 +100,15 @@ fn read_stream(bytes: &Vec<u8>) -> usize {
 }
 
 fn main() {
-    assert!(is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("gfni"), "the CPU lacks AVX-512 or GFNI");
+    assert!(is_x86_feature_detected!("avx2"), "the CPU lacks AVX2");
     let thread_count =
         std::env::args().nth(1).and_then(|count| count.parse().ok()).expect("usage: issue_limit THREADS");
     let get_slot_rate = |run_work| measure_rate(thread_count, create_operands, run_work) * SLOTS_PER_INSTRUCTION;
-    println!("issue limit: {:.0} slots/s at 1M records", get_slot_rate(run_instruction));
-    println!("innermost loop: {:.0} slots/s at 1M records", get_slot_rate(run_innermost_loop));
+    if is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("gfni") {
+        println!("issue limit: {:.0} slots/s at 1M records", get_slot_rate(run_instruction));
+        println!("innermost loop: {:.0} slots/s at 1M records", get_slot_rate(run_innermost_loop));
+    } else {
+        println!("issue limit: {:.0} slots/s at 1M records", get_slot_rate(run_lookups));
+    }
     println!("memory reads: {:.0} GB/s", measure_rate(thread_count, || vec![1; STREAM_SIZE], read_stream) / 1e9);
 }

@@ -1,4 +1,4 @@
-//! Times the operations around the scan, for 13 + 3 coding: key generation, decoding, slice encoding and patching.
+//! Times the operations around the scan: key generation, decoding, and converting and patching slices.
 //!
 //! `cargo run --release -p blindlist-scan --example bench_coding -- RECORDS`
 
@@ -6,8 +6,10 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use blindlist_dpf::{Prg, generate_keys, get_key_size};
-use blindlist_scan::{Backend, Coding, Decoder, Slice, encode_slice, encode_slice_patch};
-use blindlist_table::{Change, Geometry, Record, Table, ThreatType};
+use blindlist_scan::{Backend, Coding, Decoder, Overlay, Slice, encode_slice, encode_slice_patch};
+use blindlist_table::{Change, Geometry, MAX_DETAIL_SIZE, Record, Table, ThreatType};
+
+const CHANGE_COUNTS: [u64; 2] = [300_000, 10_000];
 
 /// Prints the median and the range of 7 samples of `call_count` calls each.
 fn measure<R>(name: &str, call_count: u32, mut function: impl FnMut() -> R) {
@@ -37,16 +39,34 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     answers[0] = 1;
     measure("decode with a wrong shard", 10_000, || decoder.decode(&answers, 0xffff, &mut output).unwrap());
 
-    let mut table = Table::new(geometry, [0; 32]);
-    let build_change = |index: u8| Record::new([index + 1; 32], ThreatType::Malware, "").map(Change::Upsert);
-    let (delta, _) = table.compute_delta((0..250).map(build_change).collect::<Result<_, _>>()?, false)?;
-    let diff = table.apply_delta(&delta, &table.seed())?.into_diff().ok_or("RECORDS is too small for a patch")?;
-    let spec = coding.get_slice_spec(15);
-    measure("encode a parity slice", 1, || encode_slice(&table, &spec));
-    let (encoded, patch) = (encode_slice(&table, &spec), encode_slice_patch(&diff, &spec));
-    measure("load a slice", 1, || Slice::load(Backend::detect(), spec, &encoded).unwrap());
-    let slice = Slice::load(Backend::detect(), spec, &encoded)?;
-    measure("copy and patch 250 changes", 1, || slice.with_patch(&patch).unwrap());
-    measure("encode a loaded slice", 1, || slice.encode());
+    let mut table =
+        Table::build(geometry, [0; 32], (CHANGE_COUNTS.iter().sum()..geometry.max_records()).map(create_record))?;
+    measure("encode a parity slice", 1, || encode_slice(&table, &coding.get_slice_spec(15)));
+
+    println!("a quarter of the table, in whole rows:");
+    let (backend, spec) = (Backend::detect(), Coding::new(geometry, 1, 0, 2)?.get_slice_spec(0));
+    let encoded = encode_slice(&table, &spec);
+    measure("load", 1, || Slice::load(backend, spec, &encoded).unwrap());
+    measure("load from a reader", 1, || Slice::read_encoded(backend, spec, &encoded[..]).unwrap());
+    let mut slice = Slice::load(backend, spec, &encoded)?;
+    measure("encode", 1, || slice.encode());
+    measure("encode to a writer", 1, || slice.write_encoded(std::io::sink()).unwrap());
+    let mut new_records = (0..).map(create_record);
+    for change_count in CHANGE_COUNTS {
+        let changes = new_records.by_ref().take(change_count as usize).map(Change::Upsert).collect();
+        let (delta, _) = table.compute_delta(changes, false)?;
+        let diff = table.apply_delta(&delta, &table.seed())?.into_diff().ok_or("RECORDS is too small for a patch")?;
+        let patch = encode_slice_patch(&diff, &spec);
+        measure(&format!("patch {change_count} additions"), 1, || slice.apply_patches(&[&patch]).unwrap());
+        measure("  create their overlay", 1, || Overlay::new(backend, spec, &[&patch]).unwrap());
+        let overlay = Overlay::new(backend, spec, &[&patch])?;
+        println!("  it has {} rows in {} bytes", overlay.count_rows(), overlay.memory_size());
+    }
     Ok(())
+}
+
+fn create_record(index: u64) -> Record {
+    let hash = std::array::from_fn(|byte| (index + 1).to_le_bytes()[byte % 8]);
+    Record::new(hash, ThreatType::Malware, &"x".repeat(MAX_DETAIL_SIZE))
+        .expect("the detail is printable and not too long")
 }

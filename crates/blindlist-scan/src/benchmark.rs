@@ -3,13 +3,15 @@
 use std::time::{Duration, Instant};
 
 use blindlist_dpf::{Prg, generate_keys, get_key_size};
-use blindlist_table::{Geometry, ROW_SIZE, Record, SUBTABLE_COUNT, Table, ThreatType, verify_answer};
+use blindlist_table::{Change, Geometry, ROW_SIZE, Record, Roots, SUBTABLE_COUNT, Table, ThreatType, verify_answer};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::{Backend, Coding, Decoder, Scanner, Slice, encode_slice};
+use crate::{
+    Backend, Coding, DecodeError, Decoder, KeyRun, Overlay, Scanner, Slice, SliceSpec, encode_slice, encode_slice_patch,
+};
 
 /// Bounds the memory of the keys and answers to about 1 GB.
 const MAX_BATCH_SIZE: usize = 1 << 16;
@@ -23,13 +25,22 @@ pub struct BenchmarkOptions {
     pub parity_shard_count: usize,
     /// See [`Coding::new`]. The default is 1.
     pub range_count: usize,
+    /// Half of the slots use a second version, which adds this many of the records and is scanned as an [`Overlay`].
+    /// The default, 0, gives one version.
+    pub change_count: u64,
     /// Rounds repeat until the scans have taken this long. A round scans one batch for each operator.
     pub min_duration: Duration,
 }
 
 impl Default for BenchmarkOptions {
     fn default() -> Self {
-        Self { data_shard_count: 1, parity_shard_count: 0, range_count: 1, min_duration: Duration::from_secs(3) }
+        Self {
+            data_shard_count: 1,
+            parity_shard_count: 0,
+            range_count: 1,
+            change_count: 0,
+            min_duration: Duration::from_secs(3),
+        }
     }
 }
 
@@ -50,6 +61,8 @@ pub struct BenchmarkReport {
     pub backend: Backend,
     /// Records in the table.
     pub record_count: u64,
+    /// Records that only the second version has, or 0 with one version.
+    pub change_count: u64,
     /// Slots in a batch.
     pub batch_size: usize,
     /// Threads that scanned.
@@ -64,6 +77,8 @@ pub struct BenchmarkReport {
 pub enum BenchmarkError {
     #[error("batch_size is {0}, expected 1 to {MAX_BATCH_SIZE}")]
     BatchSize(usize),
+    #[error("change_count is {0}, which is too many for a patch of this table")]
+    ChangeCount(u64),
     #[error(transparent)]
     Geometry(#[from] blindlist_table::GeometryError),
     #[error(transparent)]
@@ -73,14 +88,14 @@ pub enum BenchmarkError {
     #[error(transparent)]
     Slice(#[from] crate::SliceError),
     #[error("the scan gave a wrong answer: {0}")]
-    Decode(#[from] crate::DecodeError),
+    Decode(#[from] DecodeError),
     #[error("the scan gave a wrong answer: {0}")]
     Verify(#[from] blindlist_table::VerifyError),
 }
 
 /// Times batches of `batch_size` slots against every slice of a table of `record_count` records.
 ///
-/// Only [`Scanner::scan`] is timed. Every round has new keys.
+/// Only [`Scanner::scan_runs`] is timed. Every round has new keys.
 pub fn run_benchmark(
     record_count: u64,
     batch_size: usize,
@@ -97,23 +112,21 @@ pub fn run_benchmark(
     let geometry = Geometry::new(record_count)?;
     let coding = Coding::new(geometry, options.data_shard_count, options.parity_shard_count, options.range_count)?;
     let mut random = ChaCha8Rng::seed_from_u64(record_count);
-    let table = Table::build(geometry, draw_bytes(&mut random), (0..record_count).map(|_| draw_record(&mut random)))?;
-    let load_slice = |index| {
-        Slice::load(backend, coding.get_slice_spec(index), &encode_slice(&table, &coding.get_slice_spec(index)))
-    };
-    let slices = (0..coding.worker_count()).into_par_iter().map(load_slice).collect::<Result<Vec<_>, _>>()?;
-    let roots = table.roots();
-    drop(table);
+    let (slices, versions) = build_versions(coding, backend, options.change_count, &mut random)?;
 
     let scanner = Scanner::new(thread_count, || {});
     let mut durations = Vec::new();
     while durations.is_empty() || durations.iter().sum::<Duration>() < options.min_duration {
-        let mut round = Round::new(coding, batch_size, &mut random);
+        let create_run =
+            |(index, version)| Run::new(coding, version, (batch_size + index) / versions.len(), &mut random);
+        let mut runs: Vec<Run> = versions.iter().enumerate().map(create_run).collect();
         for operator in 0..2 {
-            durations.push(round.answer_keys(&scanner, &slices, operator)?);
+            durations.push(answer_keys(&scanner, &slices, &mut runs, operator)?);
         }
-        for (&rows, answer) in round.rows.iter().zip(round.answers.chunks(geometry.answer_size())) {
-            verify_answer(geometry, &roots, rows, answer)?;
+        for run in &runs {
+            for (&rows, answer) in run.rows.iter().zip(run.answers.chunks(geometry.answer_size())) {
+                verify_answer(geometry, &run.version.roots, rows, answer)?;
+            }
         }
     }
     durations.sort_unstable();
@@ -126,71 +139,123 @@ pub fn run_benchmark(
         scanned_bytes: slices.iter().map(|slice| slice.memory_size() as u64).sum(),
         backend,
         record_count,
+        change_count: options.change_count,
         batch_size,
         thread_count: scanner.thread_count(),
         verified_lookups: durations.len() / 2 * batch_size,
     })
 }
 
-/// One batch of lookups of random rows.
-struct Round {
+/// One version of the table.
+struct Version {
+    roots: Roots,
+    /// One for each slice, or none if the slices hold this version.
+    overlays: Vec<Overlay>,
+}
+
+/// Returns the slices of a table that lacks `change_count` records, its version, and the version that has them.
+fn build_versions(
     coding: Coding,
+    backend: Backend,
+    change_count: u64,
+    random: &mut ChaCha8Rng,
+) -> Result<(Vec<Slice>, Vec<Version>), BenchmarkError> {
+    let geometry = coding.geometry();
+    let base_count =
+        geometry.max_records().checked_sub(change_count).ok_or(BenchmarkError::ChangeCount(change_count))?;
+    let mut table = Table::build(geometry, draw_bytes(random), (0..base_count).map(|_| draw_record(random)))?;
+    let specs: Vec<_> = (0..coding.worker_count()).map(|index| coding.get_slice_spec(index)).collect();
+    let load_slice = |spec: &SliceSpec| Slice::load(backend, *spec, &encode_slice(&table, spec));
+    let slices = specs.iter().map(load_slice).collect::<Result<_, _>>()?;
+    let mut versions = vec![Version { roots: table.roots(), overlays: Vec::new() }];
+    if change_count > 0 {
+        let changes = (0..change_count).map(|_| Change::Upsert(draw_record(random))).collect();
+        let (delta, _) = table.compute_delta(changes, false)?;
+        let diff =
+            table.apply_delta(&delta, &table.seed())?.into_diff().ok_or(BenchmarkError::ChangeCount(change_count))?;
+        let create_overlay = |spec: &SliceSpec| Overlay::new(backend, *spec, &[&encode_slice_patch(&diff, spec)]);
+        let overlays = specs.par_iter().map(create_overlay).collect::<Result<_, _>>()?;
+        versions.push(Version { roots: table.roots(), overlays });
+    }
+    Ok((slices, versions))
+}
+
+/// The lookups of random rows that one version has in a batch.
+struct Run<'a> {
+    version: &'a Version,
     prg: Prg,
     rows: Vec<[u32; SUBTABLE_COUNT]>,
     /// For each sub-table, the concatenated keys of each operator.
     keys: [[Vec<u8>; 2]; SUBTABLE_COUNT],
+    /// For each shard of the current partition, its concatenated answers.
+    shard_answers: Vec<Vec<u8>>,
     /// For each lookup, the XOR of the shares so far.
     answers: Vec<u8>,
 }
 
-impl Round {
-    fn new(coding: Coding, batch_size: usize, random: &mut ChaCha8Rng) -> Self {
+impl<'a> Run<'a> {
+    fn new(coding: Coding, version: &'a Version, slot_count: usize, random: &mut ChaCha8Rng) -> Self {
         let row_count = coding.geometry().row_count();
         let (prg, key_size) = (Prg::derive(&draw_bytes(random)), get_key_size(row_count));
         let rows: Vec<_> =
-            (0..batch_size).map(|_| [(); SUBTABLE_COUNT].map(|()| random.next_u32() % row_count)).collect();
+            (0..slot_count).map(|_| [(); SUBTABLE_COUNT].map(|()| random.next_u32() % row_count)).collect();
         let keys = std::array::from_fn(|subtable| {
-            let mut keys = [(); 2].map(|()| vec![0; batch_size * key_size]);
+            let mut keys = [(); 2].map(|()| vec![0; slot_count * key_size]);
             for (index, rows) in rows.iter().enumerate() {
                 let pair = keys.each_mut().map(|keys| &mut keys[index * key_size..][..key_size]);
                 generate_keys(&prg, row_count, rows[subtable], &[draw_bytes(random), draw_bytes(random)], pair);
             }
             keys
         });
-        Self { coding, prg, rows, keys, answers: vec![0; batch_size * coding.geometry().answer_size()] }
+        // The nonzero value makes the page faults happen here, outside the timed scans.
+        let shard_answers = vec![vec![1; slot_count * coding.slice_answer_size()]; coding.shard_count()];
+        Self { version, prg, rows, keys, shard_answers, answers: vec![0; slot_count * coding.geometry().answer_size()] }
     }
 
-    /// Adds one operator's shares to `self.answers`, and returns the time that its scans took.
-    fn answer_keys(
-        &mut self,
-        scanner: &Scanner,
-        slices: &[Slice],
-        operator: usize,
-    ) -> Result<Duration, BenchmarkError> {
-        let (geometry, slice_answer_size) = (self.coding.geometry(), self.coding.slice_answer_size());
-        // The nonzero value makes the page faults happen here, outside the timed scans.
-        let mut shard_answers = vec![vec![1; self.rows.len() * slice_answer_size]; self.coding.shard_count()];
-        let mut decoder = Decoder::new(self.coding);
-        let mut duration = Duration::ZERO;
-        for partition in slices.chunks(self.coding.shard_count()) {
-            let subtable = partition[0].spec().subtable();
-            let start = Instant::now();
-            for (slice, answers) in partition.iter().zip(&mut shard_answers) {
-                scanner.scan(slice, &self.prg, &self.keys[subtable][operator], answers);
-            }
-            duration += start.elapsed();
-            for (index, answer) in self.answers.chunks_mut(geometry.answer_size()).enumerate() {
-                let parts: Vec<&[u8]> =
-                    shard_answers.iter().map(|all| &all[index * slice_answer_size..][..slice_answer_size]).collect();
-                let output =
-                    &mut answer[subtable * geometry.subtable_answer_size()..][..geometry.subtable_answer_size()];
-                if decoder.decode(&parts.concat(), u64::MAX, output)?.faulty_shards != 0 {
-                    return Err(crate::DecodeError::Inconsistent.into());
-                }
+    fn get_key_run(&mut self, spec: SliceSpec, operator: usize) -> KeyRun<'_> {
+        KeyRun {
+            prg: &self.prg,
+            overlay: self.version.overlays.get(spec.worker_index()),
+            keys: &self.keys[spec.subtable()][operator],
+            answers: &mut self.shard_answers[spec.shard()],
+        }
+    }
+
+    /// Adds the share of the partition of `spec`, whose shards have all answered, to `self.answers`.
+    fn decode_partition(&mut self, spec: SliceSpec) -> Result<(), DecodeError> {
+        let (geometry, size) = (spec.coding().geometry(), spec.coding().slice_answer_size());
+        let mut decoder = Decoder::new(spec.coding());
+        for (index, answer) in self.answers.chunks_mut(geometry.answer_size()).enumerate() {
+            let parts: Vec<&[u8]> = self.shard_answers.iter().map(|all| &all[index * size..][..size]).collect();
+            let output =
+                &mut answer[spec.subtable() * geometry.subtable_answer_size()..][..geometry.subtable_answer_size()];
+            if decoder.decode(&parts.concat(), u64::MAX, output)?.faulty_shards != 0 {
+                return Err(DecodeError::Inconsistent);
             }
         }
-        Ok(duration)
+        Ok(())
     }
+}
+
+/// Adds one operator's shares to the answers of `runs`, and returns the time that its scans took.
+fn answer_keys(
+    scanner: &Scanner,
+    slices: &[Slice],
+    runs: &mut [Run],
+    operator: usize,
+) -> Result<Duration, DecodeError> {
+    let mut duration = Duration::ZERO;
+    for partition in slices.chunk_by(|first, second| first.spec().partition() == second.spec().partition()) {
+        let start = Instant::now();
+        for slice in partition {
+            let mut key_runs: Vec<KeyRun> =
+                runs.iter_mut().map(|run| run.get_key_run(slice.spec(), operator)).collect();
+            scanner.scan_runs(slice, &mut key_runs);
+        }
+        duration += start.elapsed();
+        runs.iter_mut().try_for_each(|run| run.decode_partition(partition[0].spec()))?;
+    }
+    Ok(duration)
 }
 
 fn draw_bytes<const N: usize>(random: &mut ChaCha8Rng) -> [u8; N] {

@@ -2,8 +2,8 @@
 
 use blindlist_dpf::{Prg, evaluate_key, get_key_size};
 use blindlist_scan::{
-    Backend, BenchmarkOptions, Coding, DecodeError, Decoder, KeyRun, Overlay, Scanner, Slice, SliceSpec, encode_slice,
-    encode_slice_patch, patch_encoded_slice, run_benchmark,
+    Backend, BenchmarkError, BenchmarkOptions, Coding, DecodeError, Decoder, KeyRun, Overlay, Scanner, Slice,
+    SliceSpec, encode_slice, encode_slice_patch, patch_encoded_slice, run_benchmark,
 };
 use blindlist_table::{Change, Geometry, Record, Table, TableDiff, ThreatType};
 use proptest::prelude::*;
@@ -364,15 +364,18 @@ fn large_runs_with_overlays_match_patched_slices() {
 #[test]
 fn lookups_verify_against_the_merkle_roots() {
     for backend in Backend::list_supported() {
-        for (data_shard_count, parity_shard_count, range_count) in [(1, 0, 1), (13, 3, 2), (2, 1, 5)] {
+        for (data_shard_count, parity_shard_count, range_count, change_count) in
+            [(1, 0, 1, 0), (13, 3, 2, 0), (2, 1, 5, 0), (1, 0, 2, 300), (13, 3, 1, 20)]
+        {
             let options = BenchmarkOptions {
                 data_shard_count,
                 parity_shard_count,
                 range_count,
+                change_count,
                 min_duration: Default::default(),
             };
-            let report = run_benchmark(5 * RECORDS_PER_LEAF, 70, 2, backend, options).unwrap();
-            assert_eq!(report.verified_lookups, 70);
+            let report = run_benchmark(5 * RECORDS_PER_LEAF, 71, 2, backend, options).unwrap();
+            assert_eq!(report.verified_lookups, 71);
         }
     }
 }
@@ -416,6 +419,11 @@ fn invalid_parameters_are_rejected() {
     let geometry = Geometry::new(2 * RECORDS_PER_LEAF).unwrap();
     for (data, parity, range_count) in [(0, 1, 1), (60, 5, 1), (1, usize::MAX, 1), (1, 0, 0), (1, 0, 3)] {
         assert!(Coding::new(geometry, data, parity, range_count).is_err(), "{data}+{parity} range_count={range_count}");
+    }
+    for change_count in [4000, 5001] {
+        let result =
+            run_benchmark(5000, 1, 1, Backend::Portable, BenchmarkOptions { change_count, ..Default::default() });
+        assert!(matches!(result, Err(BenchmarkError::ChangeCount(_))), "change_count={change_count}");
     }
     assert!("sse".parse::<Backend>().is_err());
 }

@@ -37,6 +37,7 @@ impl ScanCost {
             data_shard_count: settings.data_shards,
             parity_shard_count: settings.parity_shards,
             range_count: settings.row_ranges,
+            change_count: 0,
             min_duration: Duration::from_millis(30),
         };
         let scale = 2.0 / f64::from(Geometry::new(PROBE_RECORD_COUNT)?.row_count());

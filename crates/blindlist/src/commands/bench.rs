@@ -5,11 +5,15 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use blindlist_protocol::{DeploymentSpec, Profile};
 use blindlist_scan::{BenchmarkOptions, run_benchmark};
 use clap::Subcommand;
 
 use crate::machine::select_backend;
 use crate::output::{print_json, print_line};
+
+/// Gives 1,600 changes on the full list.
+const RECORDS_PER_DEFAULT_CHANGE: u64 = 10_000;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -37,9 +41,12 @@ pub struct ScanArguments {
     /// m: scan this many parity slices too
     #[arg(long, value_name = "M", default_value_t = 0)]
     parity_shards: usize,
-    /// Cut each sub-table into this many row ranges
-    #[arg(long, value_name = "N", default_value = "1")]
-    row_ranges: NonZeroUsize,
+    /// Cut each sub-table into this many row ranges [default: those of a pool worker with whole rows, otherwise 1]
+    #[arg(long, value_name = "N")]
+    row_ranges: Option<NonZeroUsize>,
+    /// Half of the slots use a second version that adds this many of the records; 0 for one version [default: one in 10,000]
+    #[arg(long, value_name = "N")]
+    changes: Option<u64>,
     /// Repeat until the scans have taken this long
     #[arg(long, default_value_t = 3.0)]
     seconds: f64,
@@ -49,10 +56,16 @@ pub struct ScanArguments {
 }
 
 pub fn run(Command::Scan(arguments): Command) -> Result<ExitCode> {
+    let range_count = match (arguments.row_ranges, arguments.data_shards.get()) {
+        (Some(range_count), _) => range_count.get(),
+        (None, 1) => DeploymentSpec::new(Profile::Fleet, arguments.records)?.settings.row_ranges,
+        (None, _) => 1,
+    };
     let options = BenchmarkOptions {
         data_shard_count: arguments.data_shards.get(),
         parity_shard_count: arguments.parity_shards,
-        range_count: arguments.row_ranges.get(),
+        range_count,
+        change_count: arguments.changes.unwrap_or(arguments.records / RECORDS_PER_DEFAULT_CHANGE),
         min_duration: Duration::try_from_secs_f64(arguments.seconds).context("invalid --seconds")?,
     };
     let backend = select_backend(arguments.backend.as_deref())?;
