@@ -165,7 +165,10 @@ impl ClientSet {
         let sequence = header.sequence.get();
         let max_requests = ((self.timing.delay + self.timing.slack) / self.timing.period) as usize + 4;
         if session.open_request(sequence, self.slot_count, max_requests) {
-            session.phase = self.phases.place_session(session_index, session.phase, self.next_tick).or(session.phase);
+            if session.can_change_phase(self.next_tick, self.timing) {
+                let phase = self.phases.place_session(session_index, session.phase, self.next_tick);
+                session.phase = phase.or(session.phase);
+            }
             if self.phases.is_tick_past_deadline() {
                 // A request that missed its batch would take the batch of this one, and so on for ever.
                 session.requests.retain(|request| request.due_tick.is_some() || request.sequence == sequence);
@@ -294,6 +297,9 @@ impl ClientSet {
     /// Puts the session in a batch that meets the deadline, or else ends its lease, so that its status is `Full`.
     fn assign_phase(&mut self, session_index: u32) {
         let Some(session) = self.sessions[session_index as usize].as_mut() else { return };
+        if !session.can_change_phase(self.next_tick, self.timing) {
+            return;
+        }
         match self.phases.place_session(session_index, session.phase, self.next_tick) {
             Some(phase) => session.phase = Some(phase),
             None if session.phase.is_some() && session.missed_batch_count + 1 < MAX_MISSED_BATCHES => {

@@ -102,6 +102,14 @@ impl Session {
         }
     }
 
+    /// Returns whether a move to the batch of `next_tick` keeps the next response within 1.5 periods of the last one.
+    ///
+    /// Otherwise each of several irregular requests could postpone it further.
+    pub fn can_change_phase(&self, next_tick: u64, ReplyTiming { delay, period, .. }: ReplyTiming) -> bool {
+        let has_responses = self.phase.is_some() && self.next_reply_tick > 0;
+        !has_responses || next_tick + delay % period <= self.next_reply_tick + period - period % 2
+    }
+
     pub fn find_request(&mut self, sequence: u32) -> Option<&mut Request> {
         self.requests.iter_mut().find(|request| request.sequence == sequence)
     }

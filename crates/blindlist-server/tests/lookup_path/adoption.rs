@@ -127,3 +127,19 @@ fn different_keys_at_the_two_members_exclude_no_worker_and_stay_within_the_rate_
         assert!((TICK_COUNT / 2..=limit).contains(&answered_count), "answered_count={answered_count}");
     }
 }
+
+/// Each request moves the session to its own batch, whose response is due only after the next request.
+#[test]
+fn requests_that_keep_moving_their_batch_do_not_postpone_the_responses() {
+    let [mut cluster, _] = start_clusters();
+    let client = ManualClient::connect(&mut cluster, 1);
+    let ticket = Some(client.obtain_ticket(&mut cluster, 0));
+    client.send_request(&mut cluster, create_query(0, 2, ticket, Some(1)));
+    cluster.world.run_for(3 * SECOND);
+    for sequence in 3..20 {
+        client.send_request(&mut cluster, create_query(0, sequence, ticket, Some(1)));
+        cluster.world.run_for(2 * SECOND);
+        let acknowledged_sequence = client.get_received(&cluster, 0).status.unwrap().acknowledged_sequence;
+        assert!(sequence - acknowledged_sequence <= 3, "no response for over one and a half ticks at {sequence}");
+    }
+}
