@@ -37,7 +37,6 @@ bursts_2s LOSS_PERCENT=3 BURST_MS=2000
 killed IS_FRONTEND_KILLED=1
 cut_off IS_FRONTEND_CUT_OFF=1
 slow_path ROUND_TRIP_MS=900
-slow_path_1s_deadline ROUND_TRIP_MS=900 DEADLINE_MS=1000 REPLY_DELAY_MS=700
 hour_loss_1 $hour LOSS_PERCENT=1
 hour_loss_3 $hour LOSS_PERCENT=3
 hour_loss_5 $hour LOSS_PERCENT=5

@@ -477,6 +477,11 @@ impl ClientNode {
     }
 
     fn accept_download(&mut self, now: Now) {
+        // An update may be complete before both operators list it. Rejecting it would repeat the download from one source.
+        if matches!(self.fetcher.get_name(), Some(ObjectName::FilterUpdate(number)) if !self.versions.is_common(number))
+        {
+            return;
+        }
         let Some((name, object)) = self.fetcher.take_complete() else { return };
         let accepted = object.verify().ok().and_then(|bytes| match (name, self.directory_source) {
             (ObjectName::Directory(serial), Some(operator)) => {
@@ -553,6 +558,11 @@ impl Node for ClientNode {
             step @ (Step::Ready { .. } | Step::Staggering { .. }) => self.step = step,
             Step::Idle if now.time >= self.exchange_time => {
                 self.update_version(now.time);
+                // The listing that a complete update waits for counts only after `update_version`.
+                if self.fetcher.is_complete() {
+                    self.accept_download(now);
+                    self.update_version(now.time);
+                }
                 if self.exchange_with_queue(now.time, 0).is_none() {
                     self.exchange_time = now.time + LOCK_RETRY_INTERVAL;
                 }

@@ -96,6 +96,11 @@ impl VersionTracker {
         self.listings.iter().map(|listings| listings.get_expiry(version)).min().unwrap_or_default()
     }
 
+    /// Returns whether both operators serve a version with `number`.
+    pub fn is_common(&self, number: u64) -> bool {
+        self.common.contains_key(&number)
+    }
+
     pub fn get_filter_number(&self) -> Option<u64> {
         self.get_filter_id().map(|version| version.number)
     }

@@ -186,7 +186,8 @@ impl Download {
         });
     }
 
-    fn is_complete(&self) -> bool {
+    /// Returns whether all of the object has arrived.
+    pub fn is_complete(&self) -> bool {
         self.is_taken || self.assembly.as_ref().is_some_and(|assembly| assembly.missing.is_empty())
     }
 

@@ -41,6 +41,11 @@ impl Fetcher {
         }
     }
 
+    /// Returns whether all chunks of the selected object have arrived.
+    pub fn is_complete(&self) -> bool {
+        self.0.as_ref().is_some_and(|target| target.1.is_complete())
+    }
+
     /// Returns the object once all chunks have arrived.
     pub fn take_complete(&mut self) -> Option<(ObjectName, UnverifiedObject)> {
         let target = self.0.as_mut()?;

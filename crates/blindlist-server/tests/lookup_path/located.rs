@@ -222,3 +222,19 @@ fn rekey_waits_for_a_partner_that_is_down_or_cut_off_but_not_until_the_session_e
         assert_eq!((count_failed_slots(&cluster), count_client_handshakes(&mut cluster, 0)), (20, 40));
     }
 }
+
+#[test]
+fn update_that_is_complete_before_both_operators_list_it_is_not_downloaded_again() {
+    let mut cluster = start_cluster(8, 9);
+    let frontends = [0, 1].map(|index| cluster.get_host(Operator::B, Role::Frontend, index));
+    let stores = [0, 1, 2].map(|index| cluster.get_host(Operator::B, Role::Store, index));
+    cluster.world.partition_both_ways(&frontends, &stores);
+    cluster.publish_version();
+    cluster.world.run_for(4 * TICK);
+    let list_filter_versions =
+        |cluster: &Cluster| Vec::from_iter((0..8).map(|index| cluster.get_client_status(index).filter_version));
+    assert_eq!(list_filter_versions(&cluster), [Some(1); 8]);
+    cluster.world.heal_partitions();
+    cluster.world.run_for(TICK + 3 * SECOND);
+    assert_eq!(list_filter_versions(&cluster), [Some(2); 8]);
+}

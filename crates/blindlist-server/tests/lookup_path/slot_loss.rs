@@ -32,9 +32,6 @@ fn create_spec(client_count: u32) -> DeploymentSpec {
     }
     generation.frontends_per_client = read_parameter("FRONTENDS_PER_CLIENT", 2) as u8;
     generation.client_lane_bytes = read_parameter("LANE_BYTES", generation.client_lane_bytes.into()) as u32;
-    generation.deadline_ms = read_parameter("DEADLINE_MS", generation.deadline_ms.into()) as u32;
-    settings.reply_delay_ms = read_parameter("REPLY_DELAY_MS", settings.reply_delay_ms.into()) as u32;
-    settings.reply_timeout_ms = settings.reply_delay_ms;
     settings.groups_per_cell = FRONTEND_COUNT / usize::from(generation.frontends_per_client);
     settings.leases_per_group = client_count * 5 / 4 / settings.groups_per_cell as u32;
     // The links inside an operator are lossless here, and fewer datagrams on them shorten the run.
