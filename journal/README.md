@@ -58,6 +58,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Old disks, false reports and stolen keys](versions-recovery.md)
 - [Freshness without trusting a disk](versions-freshness.md)
 - [Storing and moving the history](versions-history.md)
+- [A worker's table through versions, restarts and bit flips](worker-table.md)
 
 ## Tools
 

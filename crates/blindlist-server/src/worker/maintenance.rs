@@ -18,9 +18,9 @@ const KEY_COUNT_UNIT: u64 = 1024;
 /// The workers of a cell spread their writes of a new base over this time.
 const SAVE_WINDOW: Duration = Duration::from_secs(45);
 /// Each row is verified once in this time.
-const SCRUB_PERIOD: Duration = Duration::from_secs(120);
-/// Bounds one job after a delay.
-const MAX_SCRUB_LEAF_COUNT: u32 = 12;
+const SCRUB_PERIOD: Duration = Duration::from_secs(240);
+/// A longer delay of the verification, as during a load, is not made up for.
+const MAX_SCRUB_BACKLOG: Duration = Duration::from_millis(500);
 /// The base is written again after this many to twice as many patch files, depending on the worker.
 const MIN_PATCH_FILE_LIMIT: f64 = 64.0;
 /// The base is also written again once the patch files exceed the size of the slices divided by this.
@@ -186,8 +186,10 @@ impl Maintenance {
             format.specs.iter().enumerate().flat_map(|(index, spec)| spec.leaves().map(move |leaf| (index, leaf)));
         let total_count: usize = format.specs.iter().map(|spec| spec.leaves().len()).sum();
         let interval = SCRUB_PERIOD / total_count as u32;
-        let count = ((now - self.scrub_time).div_duration_f64(interval) as u32 + 1).min(MAX_SCRUB_LEAF_COUNT);
-        let leaves: Vec<_> = leaves.skip(self.scrub_cursor).take(count as usize).collect();
+        let backlog = now - self.scrub_time;
+        self.scrub_time += backlog.saturating_sub(MAX_SCRUB_BACKLOG);
+        let count = backlog.min(MAX_SCRUB_BACKLOG).div_duration_f64(interval) as usize + 1;
+        let leaves: Vec<_> = leaves.skip(self.scrub_cursor).take(count).collect();
         self.scrub_time += interval * leaves.len() as u32;
         self.scrub_cursor = (self.scrub_cursor + leaves.len()) % total_count;
         let tables = list_tables(held);

@@ -215,13 +215,15 @@ impl VersionSlices {
     /// Returns the version that the patches in `object` make of this one, after verifying the paths that they change.
     pub fn derive_version(&self, object: SliceObject<'_>) -> Result<Arc<Self>, TableError> {
         let (table, format) = (&self.table, &self.table.format);
-        let patches = Difference::from_parts(&object.parts, format.specs.len())?;
-        let difference = lock(&self.difference).combine(&patches);
+        let change = Difference::from_parts(&object.parts, format.specs.len())?;
+        let difference = lock(&self.difference).combine(&change);
         let create_overlay = |slice_index| {
             difference.with_patches(format, slice_index, |patches| {
                 let overlay = table.create_overlay(slice_index, patches)?;
-                format.verify_slice(slice_index, Some(&object.manifest), |root| {
-                    verify_patches(&table.read_slice(slice_index), patches, root)
+                change.with_patches(format, slice_index, |new_patches| {
+                    format.verify_slice(slice_index, Some(&object.manifest), |root| {
+                        verify_patches(&table.read_slice(slice_index), patches, new_patches, root)
+                    })
                 })?;
                 Ok(overlay)
             })

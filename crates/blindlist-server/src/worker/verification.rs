@@ -2,10 +2,9 @@
 //!
 //! A slice holds every ancestor of its rows, so each leaf can be checked without any other.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
-use blindlist_scan::{Slice, parse_patches};
+use blindlist_scan::{PatchLevel, Slice, parse_patches};
 use blindlist_table::{LEAF_LEVELS, LEAF_ROWS, Node, ROW_SIZE, compute_root};
 use rayon::prelude::*;
 
@@ -19,34 +18,37 @@ type Changes<'a> = Vec<Vec<(usize, &'a [u8])>>;
 ///
 /// The slice's first leaf includes the check of the redundant copies of its upper nodes.
 pub(super) fn verify_leaves(slice: &Slice, leaves: Range<usize>, root: &Node) -> bool {
-    let is_valid = |leaf| verify_rows(slice, leaf, &Vec::from_iter(0..LEAF_ROWS), &Changes::new(), root);
+    let is_valid = |leaf: usize| {
+        verify_rows(slice, &Vec::from_iter(leaf * LEAF_ROWS..(leaf + 1) * LEAF_ROWS), &Changes::new(), root)
+    };
     (leaves.start != slice.spec().leaves().start || slice.has_consistent_copies())
         && leaves.into_par_iter().with_min_len(MIN_TASK_LEAF_COUNT).all(is_valid)
 }
 
-/// Returns whether the rows that `patches` change, and their ancestors, match `root` once the patches are applied.
-pub(super) fn verify_patches(slice: &Slice, patches: &[&[u8]], root: &Node) -> bool {
+/// Returns whether the rows that `new_patches` change, and their ancestors, match `root` once `patches` are applied.
+pub(super) fn verify_patches(slice: &Slice, patches: &[&[u8]], new_patches: &[&[u8]], root: &Node) -> bool {
     let spec = slice.spec();
-    let Ok(patch_levels) = parse_patches(&spec, patches) else { return false };
+    let (Ok(patch_levels), Ok(new_levels)) = (parse_patches(&spec, patches), parse_patches(&spec, new_patches)) else {
+        return false;
+    };
     let mut changes: Changes = vec![Vec::new(); spec.levels().len()];
     for patch_level in &patch_levels {
         changes[patch_level.level as usize].extend(patch_level.entries());
     }
     changes.iter_mut().for_each(|entries| entries.sort_by_key(|&(index, _)| index));
     // One row is always checked, since the upper nodes change with the rows of other slices too.
-    let mut rows_by_leaf = BTreeMap::from([(spec.leaves().start, vec![0])]);
-    for entries in changes[0].chunk_by(|left, right| left.0 == right.0) {
-        let (leaf, row) = (entries[0].0 / LEAF_ROWS, entries[0].0 % LEAF_ROWS);
-        let rows = rows_by_leaf.entry(leaf).or_default();
-        rows.extend((rows.last() != Some(&row)).then_some(row));
-    }
-    let leaves = Vec::from_iter(rows_by_leaf).into_par_iter().with_min_len(MIN_TASK_LEAF_COUNT);
-    leaves.all(|(leaf, rows)| verify_rows(slice, leaf, &rows, &changes, root))
+    let mut indices = vec![spec.get_index_range(0).start];
+    indices
+        .extend(new_levels.iter().filter(|level| level.level == 0).flat_map(PatchLevel::entries).map(|entry| entry.0));
+    indices.sort_unstable();
+    indices.dedup();
+    let leaves: Vec<_> = indices.chunk_by(|left, right| left / LEAF_ROWS == right / LEAF_ROWS).collect();
+    leaves.into_par_iter().with_min_len(MIN_TASK_LEAF_COUNT).all(|rows| verify_rows(slice, rows, &changes, root))
 }
 
-/// Checks the distinct `rows` of `leaf`, which are counted from its first row.
-fn verify_rows(slice: &Slice, leaf: usize, rows: &[usize], changes: &Changes<'_>, root: &Node) -> bool {
-    let spec = slice.spec();
+/// Checks the rows with the distinct indices `rows`, which are in one leaf.
+fn verify_rows(slice: &Slice, rows: &[usize], changes: &Changes<'_>, root: &Node) -> bool {
+    let (spec, leaf) = (slice.spec(), rows[0] / LEAF_ROWS);
     let get_first_index = |level: u32| (leaf * LEAF_ROWS) >> level;
     let read_level = |level: u32| {
         let (first_index, width) = (get_first_index(level), spec.coding().get_width(level));
@@ -60,7 +62,7 @@ fn verify_rows(slice: &Slice, leaf: usize, rows: &[usize], changes: &Changes<'_>
         values
     };
     let levels: Vec<Vec<u8>> = spec.levels().map(read_level).collect();
-    let rows = rows.iter().map(|&row| ((get_first_index(0) + row) as u32, &levels[0].as_chunks::<ROW_SIZE>().0[row]));
+    let rows = rows.iter().map(|&row| (row as u32, &levels[0].as_chunks::<ROW_SIZE>().0[row % LEAF_ROWS]));
     let get_stored_value =
         |level: u32, index: u32| levels[level as usize].as_chunks().0[index as usize - get_first_index(level)];
     compute_root(spec.coding().geometry(), spec.subtable(), rows, get_stored_value) == Some(*root)

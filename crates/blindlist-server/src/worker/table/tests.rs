@@ -211,10 +211,10 @@ fn worker_withdraws_a_table_with_a_flipped_bit_within_the_scrub_period_and_reloa
         slices.advance_transfers(now);
         slices.is_caught_up(now)
     };
-    assert!((0..1300).all(|_| run_tick(&mut slices)));
+    assert!((0..2500).all(|_| run_tick(&mut slices)));
     for (mismatch_count, row) in (1..).zip([0, 5119, 2500]) {
         slices.find_version(id.get_key()).unwrap().table.corrupt_slices(&create_bit_flip(0, row));
-        assert!((0..1202).any(|_| !run_tick(&mut slices)), "row={row}");
+        assert!((0..2402).any(|_| !run_tick(&mut slices)), "row={row}");
         assert_eq!((slices.table_mismatch_count, slices.get_held_keys()), (mismatch_count, vec![]));
         assert!(run_tick(&mut slices));
         slices.find_version(id.get_key()).unwrap().table.verify_all_leaves().unwrap();

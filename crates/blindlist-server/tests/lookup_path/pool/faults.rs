@@ -80,7 +80,7 @@ fn worker_with_a_flipped_bit_is_left_out_within_a_minute_and_returns_when_healed
     let mut pool = Pool::start(PoolParameters::new(&[600.0; 7], 0.01), 5);
     let list_excluded =
         |pool: &mut Pool| [0, 1].map(|index| pool.cluster.get_frontend_report(Operator::A, index).excluded_workers);
-    // The worker has just verified that row, so its own check takes two minutes to return to it.
+    // The worker has just verified that row, so its own check takes four minutes to return to it.
     let worker = pool.get_worker(4);
     pool.cluster.world.restart_host(worker, Crash::Kill);
     pool.run_for(2 * SECOND);
@@ -91,7 +91,7 @@ fn worker_with_a_flipped_bit_is_left_out_within_a_minute_and_returns_when_healed
     // Its probes keep it out for longer than one exclusion lasts.
     assert_eq!(pool.run_for(70 * SECOND).failed_count, 0);
     assert_eq!(list_excluded(&mut pool), [[4], [4]]);
-    assert!(pool.cluster.world.run_until(20 * SECOND, |world| {
+    assert!(pool.cluster.world.run_until(140 * SECOND, |world| {
         world.with_node(worker, |worker: &mut Worker, now| worker.get_status(now).table_mismatch_count) == Some(1)
     }));
     assert_eq!(pool.run_for(65 * SECOND).failed_count, 0);

@@ -105,7 +105,7 @@ impl Report {
                 ("store to worker", get_rate(control.store_to_worker, settings.control_interval_ms)),
                 ("store to frontend", get_rate(control.store_to_frontend, settings.control_interval_ms)),
                 ("store to store (lane)", replication),
-                ("publisher to store (lane)", replication.max(publisher_lane)),
+                ("publisher's lane", replication.max(publisher_lane)),
             ]),
             machine_send_bytes_per_second: frontend_bytes * layout.get_frontends_per_cell() as f64
                 / layout.machines_per_cell as f64,
