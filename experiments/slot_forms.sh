@@ -84,7 +84,7 @@ report)
          | .failed_count = (.failed_counts | add) + .unsent_count]
         | group_by(.name)[]
         | {name: .[0].name, hourly_bytes: .[0].hourly_bytes,
-           on_time_percent: (100 - 100 * (map(.failed_count) | add) / (map(.slot_count) | add)),
+           on_time_percent: ([0, 100 - 100 * (map(.failed_count) | add) / (map(.slot_count) | add)] | max),
            failed_by_seed: map(.failed_count), late_count: (map(.late_count) | add),
            worst_tick_percent: (map(100 - 100 * (.failed_counts | max) * (.failed_counts | length - 1) / .slot_count) | min)}'
     ;;
