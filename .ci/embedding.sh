@@ -15,13 +15,18 @@ stop_cluster() {
 }
 trap 'stop_cluster; rm -rf "$work_directory"' EXIT
 
+# The lease of a stopped client, or of one that has changed its network, lasts for another 10 s or more.
 start_cluster() {
   stop_cluster
-  "$build_directory/blindlist" cluster up --dir "$cluster_directory" --list extension/test/list.jsonl "$@"
+  "$build_directory/blindlist" cluster up --dir "$cluster_directory" --list extension/test/list.jsonl --clients 16 "$@"
+}
+
+start_small_cluster() {
+  start_cluster --slots-per-tick 512 "$@"
 }
 
 start_fleet() {
-  start_cluster --profile fleet --tick-ms 5000 --clients 16
+  start_cluster --profile fleet --tick-ms 5000
 }
 
 # The arguments of both functions are the command that starts the program.

@@ -1,13 +1,14 @@
 //! The TOML files of nodes and agents. A relative path in a file is relative to that file's directory.
 
-use std::fs::{self, File};
-use std::io::{self, Read};
+use std::fs;
+use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::NonZeroUsize;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use blindlist_client::Mirror;
+pub use blindlist_api::config::{AgentFile, CanarySection, read_toml, resolve_path};
+pub(crate) use blindlist_api::config::{read_text, report_invalid_file};
 use blindlist_protocol::{NodeConfig, NodeSecret, WorkerLayout};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -16,8 +17,6 @@ use zeroize::Zeroizing;
 use crate::ClusterError;
 use crate::durable_file::{PUBLIC_MODE, SECRET_MODE, create_file, replace_file};
 use crate::error::wrap_file_error;
-
-const MAX_FILE_SIZE: u64 = 16 << 20;
 
 /// The configuration file of a publisher, store, worker or frontend. The secret file determines which node it is.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -118,85 +117,6 @@ impl NodeFile {
         };
         Ok(LoadedNode { file, config, secret })
     }
-}
-
-/// The configuration file of an agent.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct AgentFile {
-    /// The [`ClientConfig`](blindlist_protocol::ClientConfig).
-    pub client_file: PathBuf,
-    /// The Unix socket that takes checks.
-    pub api_socket: PathBuf,
-    /// The loopback address of the Safe Browsing v4 API, which every local user can reach. The default is none.
-    pub safe_browsing_address: Option<SocketAddr>,
-    /// The UDP socket of the client links. The default is a free port on all interfaces.
-    pub bind_address: Option<SocketAddr>,
-    /// The management HTTP endpoint. The default is a free loopback port.
-    pub management_address: Option<SocketAddr>,
-    /// The directory or `http(s)` URL with the static prefilter files. Required if the generation has a prefilter.
-    pub filter_source: Option<String>,
-    /// Further locations of the same files, for when `filter_source` fails.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub filter_mirrors: Vec<String>,
-    /// Where the prefilter and the operators' directories are kept between runs. The default is `$STATE_DIRECTORY`.
-    pub state_directory: Option<PathBuf>,
-    /// For fault tests: the agent discards all datagrams while this file exists.
-    pub partition_file: Option<PathBuf>,
-    /// Makes the agent a canary.
-    pub canary: Option<CanarySection>,
-}
-
-/// The `[canary]` section.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct CanarySection {
-    /// URLs that every version lists.
-    pub listed: Vec<String>,
-    /// URLs that no version lists.
-    pub unlisted: Vec<String>,
-    /// The time between two checks.
-    pub interval_ms: NonZeroU32,
-}
-
-impl AgentFile {
-    /// Reads the file at `path` and resolves its paths.
-    pub fn read(path: &Path) -> Result<Self, ClusterError> {
-        let mut file: Self = read_toml(path)?;
-        let optional_paths = file.partition_file.iter_mut().chain(&mut file.state_directory);
-        for relative in [&mut file.client_file, &mut file.api_socket].into_iter().chain(optional_paths) {
-            *relative = resolve_path(path, relative);
-        }
-        for source in
-            file.filter_source.iter_mut().chain(&mut file.filter_mirrors).filter(|source| !Mirror::is_url(source))
-        {
-            *source = resolve_path(path, Path::new(source)).display().to_string();
-        }
-        Ok(file)
-    }
-}
-
-/// Returns the location of `path`, as written in the file at `file_path`.
-pub fn resolve_path(file_path: &Path, path: &Path) -> PathBuf {
-    file_path.parent().unwrap_or(Path::new("")).join(path)
-}
-
-fn read_text(path: &Path) -> Result<Zeroizing<String>, ClusterError> {
-    let mut text = Zeroizing::new(String::new());
-    let result = File::open(path).and_then(|file| file.take(MAX_FILE_SIZE + 1).read_to_string(&mut text));
-    if result.map_err(wrap_file_error("read", path))? as u64 > MAX_FILE_SIZE {
-        return Err(report_invalid_file(path, format!("it exceeds {MAX_FILE_SIZE} bytes")));
-    }
-    Ok(text)
-}
-
-pub(crate) fn report_invalid_file(path: &Path, message: impl ToString) -> ClusterError {
-    ClusterError::InvalidFile { path: path.to_owned(), message: message.to_string().trim_end().to_owned() }
-}
-
-/// Parses the TOML file at `path`.
-pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ClusterError> {
-    toml::from_str(&read_text(path)?).map_err(|error| report_invalid_file(path, error))
 }
 
 /// Parses a TOML file that only its owner can access. Errors do not quote the contents.

@@ -71,6 +71,7 @@ static BlindlistEvent *receive_event(const BlindlistClient *client) {
 }
 
 static void expect_phishing_match(const BlindlistEvent *event) {
+  if (event->reason.size > 0) fprintf(stderr, "refused: %.*s\n", (int)event->reason.size, event->reason.data);
   EXPECT(event->verdict == BLINDLIST_VERDICT_LISTED && event->version > 0 && event->match_count == 1);
   EXPECT(event->refusal == BLINDLIST_REFUSAL_NONE);
   EXPECT(event->matches[0].threat_type == BLINDLIST_THREAT_TYPE_PHISHING);

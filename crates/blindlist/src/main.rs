@@ -1,6 +1,5 @@
 //! The `blindlist` command line. `docs/commands.md` describes every command.
 
-mod agent;
 mod capacity;
 mod commands;
 mod cost_model;
@@ -8,12 +7,10 @@ mod import;
 mod machine;
 mod output;
 mod roles;
-mod service;
 mod shrinkage;
-mod signals;
 mod small_profile;
 
-use std::io::{self, IsTerminal};
+use std::io;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -35,14 +32,7 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let level = std::env::var("BLINDLIST_LOG").ok().and_then(|level| level.parse().ok());
-    tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
-        .with_max_level(level.unwrap_or(tracing::Level::INFO))
-        .with_target(false)
-        .log_internal_errors(false)
-        .init();
+    blindlist_service::start_logging();
     let is_supervised = matches!(arguments.command, commands::Command::Node(_));
     arguments.command.run().unwrap_or_else(|error| {
         if error.is::<output::ClosedOutput>() {

@@ -10,8 +10,8 @@ use clap::Subcommand;
 use serde_json::json;
 
 use super::selection::AgentSelection;
-use crate::agent::relay_messages;
 use crate::output::print_line;
+use blindlist_agent::relay_messages;
 
 const HOST_NAME: &str = "org.blindlist.agent";
 /// Chromium derives it from `key` in `extension/manifest.json`.

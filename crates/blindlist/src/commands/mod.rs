@@ -26,7 +26,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Subcommand;
 
-use crate::{agent, roles};
+use crate::roles;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -87,7 +87,7 @@ pub enum Command {
     /// Run a publisher in the foreground
     Publisher(roles::NodeArguments),
     /// Run an agent in the foreground
-    Agent(agent::Arguments),
+    Agent(blindlist_agent::Arguments),
 }
 
 impl Command {
@@ -120,7 +120,7 @@ impl Command {
             Self::Worker(arguments) => roles::run_worker(arguments).map(succeed),
             Self::Store(arguments) => roles::run_store(arguments).map(succeed),
             Self::Publisher(arguments) => roles::run_publisher(arguments).map(succeed),
-            Self::Agent(arguments) => agent::run_agent(arguments).map(succeed),
+            Self::Agent(arguments) => blindlist_agent::run_agent(arguments).map(succeed),
         }
     }
 }

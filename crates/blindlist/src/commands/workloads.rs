@@ -18,7 +18,7 @@ use super::spec::ProfileArgument;
 use crate::capacity::{check_link_cpus, find_scan_shortfall};
 use crate::machine::check_memory;
 use crate::output::{print_json, print_progress};
-use crate::signals::watch_interrupts;
+use blindlist_service::signals::watch_interrupts;
 
 #[derive(clap::Args)]
 pub struct WorkloadArguments {

@@ -25,7 +25,7 @@ use serde::Serialize;
 
 pub use self::operator::{WorkerArguments, run_frontend, run_store, run_worker};
 pub use self::publisher::run_publisher;
-use crate::service::Service;
+use blindlist_service::Service;
 
 /// The link thread takes status snapshots on a timer, so that management requests do not affect its timing.
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);

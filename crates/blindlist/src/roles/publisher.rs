@@ -20,7 +20,7 @@ use super::list_editor::ListEditor;
 use super::publisher_requests::RequestHandler;
 use super::submitter::Submitter;
 use super::{ManagedNode, NodeArguments, NodeProcess};
-use crate::service::{UploadLimit, serve_local_api, spawn_thread};
+use blindlist_service::{UploadLimit, serve_local_api, spawn_thread};
 
 const MAX_CONNECTIONS: usize = 64;
 /// Each large request may hold a whole list in memory.

@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use super::feed_watcher::FeedWatcher;
 use super::list_editor::{EditContext, ListEditor};
 use super::submitter::Failure;
-use crate::service::{LocalConnection, UploadLimit};
+use blindlist_service::{LocalConnection, UploadLimit};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -12,7 +12,7 @@ use blindlist_cluster::config::read_toml;
 
 use crate::harness::{Fixture, wait_until};
 
-const CLUSTER_OPTIONS: &str = "--synthetic 20000 --prefilter --clients 16";
+const CLUSTER_OPTIONS: &str = "--synthetic 20000 --prefilter --clients 16 --slots-per-tick 512";
 
 /// Changes a state directory.
 type Damage<'a> = &'a dyn Fn(&Path);
@@ -81,7 +81,7 @@ fn assert_right_answers(client: &Client, listed_sites: &[&str], case: &str) {
 
 #[test]
 fn damaged_old_or_foreign_state_is_repaired_without_a_wrong_answer() {
-    let foreign = Fixture::start_cluster("--synthetic 100 --prefilter --clients 16");
+    let foreign = Fixture::start_cluster("--synthetic 100 --prefilter --clients 16 --slots-per-tick 512");
     let (foreign_state, _) = create_state(&foreign);
     foreign.run("cluster down").expect_exit_code(0);
     let fixture = Fixture::start_cluster(CLUSTER_OPTIONS);

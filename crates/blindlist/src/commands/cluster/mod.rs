@@ -14,10 +14,10 @@ use blindlist_runtime::count_cpus;
 use clap::Subcommand;
 
 use self::creation::CreationArguments;
-use crate::agent::FIND_PATH;
 use crate::capacity::check_link_cpus;
 use crate::output::{print_line, print_progress};
-use crate::signals::watch_interrupts;
+use blindlist_agent::FIND_PATH;
+use blindlist_service::signals::watch_interrupts;
 
 #[derive(Subcommand)]
 pub enum Command {

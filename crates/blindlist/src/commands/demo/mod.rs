@@ -21,8 +21,8 @@ use self::traffic::TrafficMeter;
 use super::check::describe_report;
 use crate::machine::select_backend;
 use crate::output::{print_line, print_progress};
-use crate::signals::watch_interrupts;
 use crate::small_profile::choose_demo_spec;
+use blindlist_service::signals::watch_interrupts;
 
 const TIMEOUT: Duration = Duration::from_secs(180);
 const ADDED_EXPRESSION: &str = "new-lure.example/login";

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 
-use blindlist_cluster::agent_api::{MAX_PENDING_BYTES, MAX_PENDING_CHECKS};
+use blindlist_api::agent_api::{MAX_PENDING_BYTES, MAX_PENDING_CHECKS};
 
 /// The bytes of requests that all connections together may hold, apart from their guaranteed ones.
 const MAX_SHARED_BYTES: usize = 64 << 20;

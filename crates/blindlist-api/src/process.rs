@@ -52,7 +52,7 @@ impl ProcessIdentity {
     }
 
     /// Returns whether the process has received `SIGKILL`. It keeps its sockets and locks until it has stopped.
-    pub(crate) fn is_killed(&self) -> bool {
+    pub fn is_killed(&self) -> bool {
         let status = fs::read(format!("/proc/{}/status", self.pid)).unwrap_or_default();
         let status = String::from_utf8_lossy(&status);
         // The signal stays in the pending set of the thread group until the process is reaped.
@@ -62,7 +62,7 @@ impl ProcessIdentity {
     }
 
     /// Sends `signal` unless the process has stopped.
-    pub(crate) fn send_signal(&self, signal: Signal) -> io::Result<()> {
+    pub fn send_signal(&self, signal: Signal) -> io::Result<()> {
         let pid = i32::try_from(self.pid).ok().and_then(Pid::from_raw);
         match pid.filter(|_| self.get_state() != ProcessState::Stopped) {
             Some(pid) => match rustix::process::kill_process(pid, signal) {

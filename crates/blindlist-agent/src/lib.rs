@@ -12,20 +12,21 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use blindlist_api::ProcessName;
+use blindlist_api::config::{AgentFile, read_toml};
+use blindlist_api::management::Health;
 use blindlist_client::{Checker, Client, ClientConfig, ClientOptions, ClientStatus, read_clock};
-use blindlist_cluster::ProcessName;
-use blindlist_cluster::config::{AgentFile, read_toml};
-use blindlist_cluster::management::Health;
 use serde_json::json;
 
 use self::canary::Canary;
 pub use self::native_messaging::relay_messages;
 pub use self::safe_browsing::FIND_PATH;
-use crate::service::Service;
+use blindlist_service::Service;
 
 /// Without a `SIGHUP`, the configuration is read this often, or once in a tick if that is longer.
 const MIN_RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 
+/// The command line of an agent.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The agent's TOML configuration file
@@ -33,6 +34,7 @@ pub struct Arguments {
     config: PathBuf,
 }
 
+/// Runs the agent until a signal stops it.
 pub fn run_agent(arguments: Arguments) -> Result<()> {
     backlog::fix_mmap_threshold();
     let file = AgentFile::read(&arguments.config)?;

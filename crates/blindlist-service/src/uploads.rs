@@ -17,6 +17,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct UploadLimit(Mutex<ConnectionTable<UnixStream>>);
 
 impl UploadLimit {
+    /// Returns a limit with no upload in progress.
     pub fn new(max_upload_count: usize) -> Self {
         Self(Mutex::new(ConnectionTable::new(max_upload_count, STALL_TIMEOUT)))
     }

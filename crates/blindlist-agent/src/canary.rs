@@ -4,13 +4,13 @@ use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use blindlist_api::config::CanarySection;
 use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate, Checker};
-use blindlist_cluster::config::CanarySection;
 use blindlist_runtime::{OsRandom, Random, lower_thread_priority, read_clock};
 use blindlist_url::CanonicalUrl;
 use serde::Serialize;
 
-use crate::service::spawn_thread;
+use blindlist_service::spawn_thread;
 
 #[derive(Clone, Copy, Default, Serialize)]
 struct ResultCounts {

@@ -1,4 +1,4 @@
-//! The error type of this crate.
+//! The error type of the configuration files, the launcher and the local APIs.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -36,6 +36,6 @@ pub enum ClusterError {
 }
 
 /// Returns a function that wraps the error of `action` on `path`.
-pub(crate) fn wrap_file_error(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> ClusterError {
+pub fn wrap_file_error(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> ClusterError {
     move |error| ClusterError::File { action, path: path.to_owned(), error }
 }

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use blindlist_cluster::local_socket::bind_socket;
+use blindlist_api::local_socket::bind_socket;
 
 use super::connections::{Connection, ConnectionTable, RETRY_INTERVAL};
 use super::spawn_thread;
 
+/// A connection to a local socket.
 pub type LocalConnection = Connection<UnixStream>;
 
 /// Listens at `path` and runs `serve_connection` on one thread per connection.

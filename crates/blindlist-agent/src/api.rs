@@ -1,4 +1,4 @@
-//! The server of [`blindlist_cluster::agent_api`].
+//! The server of [`blindlist_api::agent_api`].
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
@@ -10,14 +10,14 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
 use anyhow::Result;
+use blindlist_api::agent_api::{Event, Request};
+use blindlist_api::local_socket::{MAX_LINE_SIZE, write_message};
 use blindlist_client::{CallerId, CheckEvent, CheckReport, CheckResult, CheckUpdate, Checker, Refusal};
-use blindlist_cluster::agent_api::{Event, Request};
-use blindlist_cluster::local_socket::{MAX_LINE_SIZE, write_message};
 use blindlist_runtime::{lower_thread_priority, read_clock};
 use serde::Deserialize;
 
 use super::backlog::{Backlog, Reservation};
-use crate::service::{LocalConnection, RequestGuard, serve_local_api};
+use blindlist_service::{LocalConnection, RequestGuard, serve_local_api};
 
 const MAX_CONNECTIONS: usize = 256;
 

@@ -6,8 +6,10 @@ mod local_api;
 mod management;
 mod metrics;
 mod page_guard;
+pub mod signals;
 mod uploads;
 
+use std::io::IsTerminal;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,7 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use blindlist_cluster::{OWNER_VARIABLE, ProcessIdentity, ProcessName, ProcessState};
+use blindlist_api::{OWNER_VARIABLE, ProcessIdentity, ProcessName, ProcessState};
 use blindlist_runtime::{Driver, DriverCounters, Node, PartitionSwitch, raise_thread_priority};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Handle;
@@ -76,11 +78,9 @@ impl Service {
         }
         let address = management::serve_router(&self.runtime, address, router)
             .with_context(|| format!("cannot bind management_address {address}"))?;
-        tracing::info!(
-            "{} started: UDP {:?}, management http://{address}/status",
-            self.name,
-            self.driver.local_addresses()
-        );
+        let addresses = self.driver.local_addresses();
+        let sockets = if addresses.is_empty() { String::new() } else { format!("UDP {addresses:?}, ") };
+        tracing::info!("{} started: {sockets}management http://{address}/status", self.name);
         Ok(())
     }
 
@@ -132,4 +132,16 @@ impl Service {
 pub fn spawn_thread(name: &str, body: impl FnOnce() + Send + 'static) -> Result<()> {
     std::thread::Builder::new().name(name.into()).spawn(body).with_context(|| format!("cannot start thread {name}"))?;
     Ok(())
+}
+
+/// Sends log lines to standard error, from the level in `BLINDLIST_LOG`.
+pub fn start_logging() {
+    let level = std::env::var("BLINDLIST_LOG").ok().and_then(|level| level.parse().ok());
+    tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_max_level(level.unwrap_or(tracing::Level::INFO))
+        .with_target(false)
+        .log_internal_errors(false)
+        .init();
 }

@@ -17,8 +17,8 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
+use blindlist_api::agent_api::CheckStream;
 use blindlist_client::{CheckStatus, Checker};
-use blindlist_cluster::agent_api::CheckStream;
 use blindlist_runtime::{lower_thread_priority, read_clock};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::timeout;
@@ -27,7 +27,7 @@ use self::common::{Answers, CacheDuration};
 use self::error::ApiError;
 use self::v4::{FindRequest, FindResponse};
 use self::v5::SearchRequest;
-use crate::service::{check_request_source, serve_http, spawn_thread};
+use blindlist_service::{check_request_source, serve_http, spawn_thread};
 
 /// The path of the v4 method.
 pub const FIND_PATH: &str = "/v4/threatMatches:find";

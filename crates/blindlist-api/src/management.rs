@@ -48,7 +48,7 @@ pub struct Health {
     pub version: Option<u64>,
 }
 
-/// Totals since the start of a process. See [`DriverCounters`](blindlist_runtime::DriverCounters).
+/// Totals since the start of a process. See `DriverCounters` in `blindlist-runtime`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are those of DriverCounters")]
 pub struct Traffic {

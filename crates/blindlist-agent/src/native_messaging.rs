@@ -1,15 +1,15 @@
 //! The relay between Chromium's native messaging and the agent's Unix socket.
 //!
-//! Both carry the messages of [`blindlist_cluster::agent_api`]; the browser frames each with its size.
+//! Both carry the messages of [`blindlist_api::agent_api`]; the browser frames each with its size.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{IpAddr, Shutdown};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 
+use blindlist_api::agent_api::{Event, Request};
+use blindlist_api::local_socket::{connect_socket, read_message, write_message};
 use blindlist_client::Match;
-use blindlist_cluster::agent_api::{Event, Request};
-use blindlist_cluster::local_socket::{connect_socket, read_message, write_message};
 
 /// Fits the browser's longest URL, 2 MiB, with JSON escapes.
 const MAX_FRAME_SIZE: u32 = 8 << 20;

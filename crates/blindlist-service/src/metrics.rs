@@ -5,8 +5,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use blindlist_cluster::management::StatusReport;
-use blindlist_server::MarginHistogram;
+use blindlist_api::management::StatusReport;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge, Histogram};
@@ -175,8 +174,15 @@ impl ReportCollector {
     }
 }
 
+/// A frontend's deadline margins, in equal buckets from 0 to 1.
+#[derive(Deserialize)]
+struct MarginHistogram {
+    counts: Vec<u64>,
+    sum: f64,
+}
+
 fn encode_margins(mut encoder: MetricEncoder, margins: &MarginHistogram) -> fmt::Result {
     let bounds = (1..).map(|index| f64::from(index) / margins.counts.len() as f64);
-    let buckets: Vec<_> = bounds.zip(margins.counts).chain([(f64::INFINITY, 0)]).collect();
+    let buckets: Vec<_> = bounds.zip(margins.counts.iter().copied()).chain([(f64::INFINITY, 0)]).collect();
     encoder.encode_histogram::<NoLabelSet>(margins.sum, margins.counts.iter().sum(), &buckets, None)
 }

@@ -10,8 +10,8 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
-use blindlist_cluster::ProcessName;
-use blindlist_cluster::management::{Health, StatusReport, Traffic};
+use blindlist_api::ProcessName;
+use blindlist_api::management::{Health, StatusReport, Traffic};
 use blindlist_runtime::{Driver, DriverCounters, PartitionSwitch, Time, read_clock};
 use tokio::runtime::Handle;
 
