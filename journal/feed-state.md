@@ -52,3 +52,24 @@ Six stores and a publisher, profile `fleet`, `max_records` 4 million, feeds of 3
 
 The cost is that a feed's entry crosses the fixed-rate lanes twice, once in the table and once in the map. Keying the map by an entry's
 position in the same delta, and omitting a listing that equals the record, would remove most of that. Neither was tried.
+
+## Truncated lines
+
+A feed that was truncated within a line listed the prefix, such as `example.co` for `example.com`, and removed the later entries if over
+four fifths were left. The bytes of such a file are also a valid file without a final newline, so only history can tell them apart.
+The options were compared by reasoning; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Refuse or hold every unterminated line | The only rule without a miss. It fails every file saved without a final newline, which release 0.1.0 accepts |
+| Test whether the line is a prefix of an earlier line | The state has only hashes, and a standby has no earlier file. It also misses a truncated new line |
+| Hold it whenever entries disappeared | A sliding window without a final newline would never remove an entry |
+| Keep whether the last complete file was terminated, its count and the hash of its last entry | Chosen. A truncation within the old contents loses that entry |
+
+The first rule trusted any last line whose entry was listed. The test that truncates at every offset found `||7.ex` of `||7.ex^`,
+which is the same entry and removed the rest; hence the count.
+
+A feed without final newlines that is truncated at a line end gains one. That must not make its next complete file suspect, so a feed
+counts as terminated only after a file that also has the previous last entry. A suspect file is parsed twice, which keeps the rule out of the parsers.
+
+Still undetected: a truncation at a line end, in a first import or an update, and, in a feed without final newlines, after the first occurrence of the previous last entry.

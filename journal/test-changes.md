@@ -23,6 +23,18 @@ CI script with `da2446a`, and then repeated the known faults with the real binar
 | 1.35 MB an hour instead of 1.25; version 2 instead of 1; the pending table's count of 128 | Accepted, as the cost of two frontends, of the vouching rule, and of a table that the handshake rate bounds |
 | Two tests of the watched directory, one of rival manifests and one of Adblock patterns were deleted | Accepted. `cli/feeds.rs`, `rival_versions.rs` and `adblock.rs` cover each case |
 
+## The reader's own changes
+
+Another reader checked the assertions that `5a93829` and `13b000f` changed.
+
+| Change | Verdict |
+|---|---|
+| `5a93829` | Changes no assertion. Its test, `url_above_the_size_limit…`, came with `13b000f` and checks a match and a miss |
+| Error text with two links on one site left the `MostlyUnreadable` cases | Accepted. It is still refused, now as `ErrorText`. The loop has 2 to 20 links, but always on two sites: the case of one site is **restored** |
+| `detect_shrinkage` from 4 entries became two cases, from 5 and from 2 | Stricter. The old case asserted that losing a quarter is no shrinkage. The new ones assert both sides of a fifth |
+| The model in `sources.rs` lost its exception for one entry | Stricter. It states the documented rule, in other arithmetic than the code's |
+| All other changes | Additions |
+
 ## What was left of the faults
 
 | Case | Decision |
@@ -35,4 +47,4 @@ CI script with `da2446a`, and then repeated the known faults with the real binar
 | `ip:port` lists the whole address | Kept. Expressions have no port, so this is the narrowest entry that covers the indicator |
 | One import exited with 1 and no message | Not reproduced in 3,000 runs and 356 variants. Both paths of the example that exit with 1 print first |
 | With a standby publisher, one dead store and one restart refuse lookups | Kept. The restarted store cannot tell this from an old disk beside a fenced leader, and `fenced_leader_does_not_renew…` has that state. The standby could vouch that it never led, but only while it has run since before the leader's epoch; that rule is neither built nor model-checked |
-| A feed that is cut within a line adds that line's prefix until it recovers | Kept. A shrunk feed must add entries, a last newline is optional, and the state holds only hashes |
+| A feed that is cut within a line adds that line's prefix until it recovers | Kept at first, then [held](feed-state.md#truncated-lines) where the feed's last complete file shows the truncation |

@@ -27,7 +27,7 @@ pub(crate) struct Collector<'a> {
     options: &'a ImportOptions,
     entries: EntrySet,
     skipped: Vec<SkippedEntry>,
-    files: Vec<FileSummary>,
+    pub files: Vec<FileSummary>,
 }
 
 impl<'a> Collector<'a> {
@@ -42,7 +42,14 @@ impl<'a> Collector<'a> {
         format: FeedFormat,
         parse_item: impl Fn(&Item, &mut EntryBuffer) + Send + Sync + 'static,
     ) -> FileCollector<'a, 'b, Item> {
-        let summary = FileSummary { file: file.to_owned(), format, entry_count: 0, skipped_count: 0 };
+        let summary = FileSummary {
+            file: file.to_owned(),
+            format,
+            entry_count: 0,
+            skipped_count: 0,
+            last_entry: None,
+            unterminated_line: None,
+        };
         FileCollector {
             collector: self,
             parse_item: Arc::new(parse_item),
@@ -117,6 +124,7 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         self.merge_previous_batch()?;
         let cancelled_hashes = std::mem::take(&mut self.exceptions).into_cancelled_hashes();
         let cancelled_count = self.entries.remove_hashes(&cancelled_hashes);
+        self.summary.last_entry.take_if(|entry| cancelled_hashes.contains(&entry.hash));
         self.summary.entry_count -= cancelled_count;
         self.summary.skipped_count = self.counts.skipped + cancelled_count;
         self.check_counts()?;
@@ -188,6 +196,7 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
             self.first_sites.extend(buffer.first_sites);
         }
         self.summary.entry_count += buffer.entries.len() as u64;
+        self.summary.last_entry = buffer.last_entry.or(self.summary.last_entry);
         self.entries.append_entries(buffer.entries);
         self.exceptions.append(&mut buffer.exceptions);
         self.counts.skipped += buffer.counts.skipped;

@@ -6,7 +6,7 @@ use blindlist_table::{Change, MAX_DETAIL_SIZE, Record, ThreatType};
 use blindlist_url::{CanonicalUrl, hash_expression};
 
 use crate::location::{covers_public_suffix, get_site, is_local_host, parse_location, trim_padding};
-use crate::{ImportMode, ImportOptions, Operation, RefusalReason, SkipReason};
+use crate::{ImportMode, ImportOptions, LastEntry, Operation, RefusalReason, SkipReason};
 
 /// The most links that error text is assumed to have.
 pub(crate) const MAX_ERROR_TEXT_LINKS: usize = 20;
@@ -118,6 +118,7 @@ pub(crate) struct EntryBuffer {
     /// Position of the entry being parsed.
     pub position: Position,
     pub entries: Vec<Entry>,
+    pub last_entry: Option<LastEntry>,
     /// The sites of the first [`MAX_ERROR_TEXT_LINKS`] entries of a plain list.
     pub first_sites: Vec<String>,
     /// The first skipped entries: `max_skipped_samples`, and at least one for [`RefusalReason::NoValidEntry`].
@@ -134,6 +135,7 @@ impl EntryBuffer {
             options,
             position: Position::default(),
             entries: Vec::new(),
+            last_entry: None,
             first_sites: Vec::new(),
             skipped: Vec::new(),
             first_unreadable: None,
@@ -229,12 +231,9 @@ impl EntryBuffer {
         if threat_type.is_some() && !self.options.allow_public_suffixes && covers_public_suffix(url) {
             return Err(SkipReason::PublicSuffix);
         }
-        self.entries.push(Entry {
-            hash: hash_expression(url.as_entry_expression()),
-            threat_type,
-            detail: detail.into(),
-            has_operation,
-        });
+        let hash = hash_expression(url.as_entry_expression());
+        self.last_entry = Some(LastEntry { hash, line: self.position.line });
+        self.entries.push(Entry { hash, threat_type, detail: detail.into(), has_operation });
         Ok(())
     }
 }

@@ -14,6 +14,7 @@
 
 mod background_task;
 mod collector;
+mod ending;
 mod entry;
 mod entry_set;
 mod error;
@@ -32,6 +33,8 @@ use std::path::{Path, PathBuf};
 use blindlist_table::ThreatType;
 
 use collector::Collector;
+use ending::LastLineTracker;
+pub use ending::{LastEntry, UnterminatedLine};
 pub use entry::get_specificity;
 pub use error::{ImportError, RefusalReason};
 pub use list_line::{ListLine, Operation};
@@ -105,7 +108,16 @@ pub fn import_files(
     for path in paths {
         check_file_size(path, options.max_file_bytes).map_err(|reason| ImportError::new(path, reason))?;
     }
-    import_sources(paths.iter().map(|path| (path.clone(), File::open(path))), options, progress)
+    import_sources(paths.iter().map(|path| (path.clone(), File::open(path))), options, u64::MAX, progress)
+}
+
+/// Imports `path` without `last_line`, which an import of the same file has reported.
+pub fn import_terminated_lines(
+    path: &Path,
+    options: &ImportOptions,
+    last_line: &UnterminatedLine,
+) -> Result<Import, ImportError> {
+    import_sources([(path.to_owned(), File::open(path))].into_iter(), options, last_line.text_offset, &|_| {})
 }
 
 /// Like [`import_files`], for `(name, reader)` pairs. The name appears only in reports and errors.
@@ -114,7 +126,7 @@ pub fn import_readers<Name: Into<PathBuf>, Reader: Read>(
     options: &ImportOptions,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<Import, ImportError> {
-    import_sources(readers.into_iter().map(|(name, reader)| (name.into(), Ok(reader))), options, progress)
+    import_sources(readers.into_iter().map(|(name, reader)| (name.into(), Ok(reader))), options, u64::MAX, progress)
 }
 
 fn check_file_size(path: &Path, max_file_bytes: u64) -> Result<(), RefusalReason> {
@@ -124,9 +136,11 @@ fn check_file_size(path: &Path, max_file_bytes: u64) -> Result<(), RefusalReason
     Ok(())
 }
 
+/// Reads the first `max_text_bytes` of each source's decoded text.
 fn import_sources(
     sources: impl Iterator<Item = (PathBuf, io::Result<impl Read>)>,
     options: &ImportOptions,
+    max_text_bytes: u64,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<Import, ImportError> {
     let mut collector = Collector::new(options);
@@ -138,7 +152,11 @@ fn import_sources(
     for (path, reader) in sources {
         let import_source = || {
             let text = input::open_text(reader?, options.max_file_bytes, &report_bytes)?;
-            format::parse_feed(text, &path, &mut collector)
+            let mut text = LastLineTracker::new(text.take(max_text_bytes));
+            format::parse_feed(&mut text, &path, &mut collector)?;
+            let summary = collector.files.last_mut().expect("parse_feed adds a summary");
+            summary.unterminated_line = text.find_unterminated_line(summary.format, summary.last_entry);
+            Ok::<_, RefusalReason>(())
         };
         import_source().map_err(|reason| ImportError::new(&path, reason))?;
     }

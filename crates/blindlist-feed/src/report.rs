@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use blindlist_table::Change;
 use serde::Serialize;
 
+use crate::{LastEntry, UnterminatedLine};
+
 /// An accepted import.
 pub struct Import {
     /// One change per hash, in ascending hash order. Of several entries with one hash, the highest
@@ -39,6 +41,12 @@ pub struct FileSummary {
     pub entry_count: u64,
     /// Number of skipped entries.
     pub skipped_count: u64,
+    /// The last valid entry, unless an exception of the file cancels it.
+    #[serde(skip)]
+    pub last_entry: Option<LastEntry>,
+    /// Present if the file may be truncated within its last line. The line is imported; the caller decides.
+    #[serde(skip)]
+    pub unterminated_line: Option<UnterminatedLine>,
 }
 
 /// The syntax of a feed.

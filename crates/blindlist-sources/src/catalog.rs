@@ -7,7 +7,7 @@ use blindlist_table::{Metadata, MetadataKey, write_metadata_entry};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, SourceError};
+use crate::{FeedEnding, Hash, SourceError};
 
 const PEAK_WINDOW_SECONDS: u64 = 24 * 3600;
 
@@ -53,6 +53,8 @@ pub struct FileVersion {
     pub content_digest: [u8; 32],
     /// The distinct entries of the file.
     pub entry_count: u64,
+    /// If it has a truncation, the digest and the count are without the last line.
+    pub ending: FeedEnding,
 }
 
 /// A feed's fall in size, which keeps it from removing entries.
@@ -85,6 +87,10 @@ pub struct FeedState {
 impl FeedState {
     pub(crate) fn new(id: u32, file: FileVersion) -> Self {
         Self { id, file, ..Self::default() }
+    }
+
+    pub(crate) fn may_remove_entries(&self) -> bool {
+        self.shrinkage.is_none() && !self.file.ending.truncation.is_some_and(|truncation| truncation.blocks_removals)
     }
 
     /// Replaces the file at the Unix time `now`, and decides whether the feed has shrunk.

@@ -12,7 +12,7 @@ use crate::{FeedState, FileVersion, Hash, Override, SourceError, Sources, Update
 /// What happens to one feed.
 #[derive(Clone, Debug)]
 pub enum FeedAction {
-    /// The file becomes the feed's contents. If the feed has shrunk, the previous contents stay as well.
+    /// The file becomes the feed's contents. If the feed has shrunk or is truncated, the previous contents stay as well.
     Import(FileVersion),
     /// The file becomes the feed's contents, and its size the feed's only known size.
     Accept(FileVersion),
@@ -150,14 +150,14 @@ impl Sources<'_> {
             match action {
                 FeedAction::Import(file) => feed.replace_file(file.clone(), now),
                 FeedAction::Accept(file) | FeedAction::Adopt(file) => *feed = FeedState::new(feed.id, file.clone()),
-                FeedAction::Remove => feed.shrinkage = None,
+                FeedAction::Remove => *feed = FeedState::new(feed.id, FileVersion::default()),
                 FeedAction::Touch(file) => {
                     feed.file = file.clone();
                     continue;
                 }
             }
             let is_adoption = matches!(action, FeedAction::Adopt(_));
-            edits.push(FeedEdit { feed_index, feed_id: feed.id, may_remove: feed.shrinkage.is_none(), is_adoption });
+            edits.push(FeedEdit { feed_index, feed_id: feed.id, may_remove: feed.may_remove_entries(), is_adoption });
         }
         // Last, so that no new feed of this batch reuses the ID.
         for (_, (name, _)) in feeds.filter(|(_, (_, action))| matches!(action, FeedAction::Remove)) {

@@ -13,6 +13,7 @@ mod manual;
 mod popular_sites;
 mod provenance;
 mod rewrite;
+mod truncation;
 
 use blindlist_table::{Change, Metadata, Table};
 use blindlist_url::{CanonicalUrl, UrlError};
@@ -24,6 +25,7 @@ pub use feed_update::{FeedAction, FeedBatch, compute_content_digest};
 pub use manual::{BlockedEntries, ManualMode, ManualOptions};
 pub use popular_sites::PopularHosts;
 pub use provenance::{EntryCounts, EntrySources, FeedListing, UrlSources};
+pub use truncation::{EndingEvidence, FeedEnding, Truncation};
 
 /// The SHA-256 of an expression.
 type Hash = [u8; 32];
@@ -84,7 +86,8 @@ impl<'a> Sources<'a> {
         Ok(Self { table, metadata, popular_hosts, catalog: Catalog::decode(metadata)? })
     }
 
-    fn is_listed(&self, hash: &Hash) -> bool {
+    /// Returns whether the table has a record for `hash`.
+    pub fn is_listed(&self, hash: &Hash) -> bool {
         self.table.get_record(hash).is_some()
     }
 }

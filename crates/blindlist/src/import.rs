@@ -1,9 +1,11 @@
 //! Feed import with a progress bar and a report of skipped entries.
 
-use std::path::PathBuf;
+use std::fs::Metadata;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use anyhow::Result;
-use blindlist_feed::{Import, ImportMode, ImportOptions, import_files};
+use anyhow::{Result, ensure};
+use blindlist_feed::{Import, ImportMode, ImportOptions, UnterminatedLine, import_files};
 use blindlist_sources::PopularHosts;
 use blindlist_table::{Change, ThreatType};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -12,6 +14,9 @@ use crate::output::{escape_text, print_progress};
 
 /// The skipped entries that are shown on stderr.
 pub const MAX_SHOWN_ENTRIES: usize = 20;
+
+/// A file must be unchanged for this long before it is used: a prefix of a plain list is a valid list.
+pub const DEBOUNCE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args, Default)]
 pub struct ImportArguments {
@@ -61,14 +66,45 @@ impl InitialImportArguments {
     }
 }
 
+/// Names `last_line` of the file `path` as a possible truncation.
+pub fn describe_unterminated_line(path: &Path, last_line: &UnterminatedLine) -> String {
+    escape_text(&format!(
+        "{}:{}: the last line has no line terminator and may be incomplete",
+        path.display(),
+        last_line.line
+    ))
+    .to_string()
+}
+
+fn get_regular_file_size(path: &Path) -> Option<u64> {
+    path.metadata().ok().filter(Metadata::is_file).map(|metadata| metadata.len())
+}
+
+/// Waits until the last write to `path` is [`DEBOUNCE_INTERVAL`] old, and fails unless it still has `initial_size`.
+fn check_file_is_stable(path: &Path, initial_size: Option<u64>) -> Result<()> {
+    if initial_size.is_some() {
+        let age = path.metadata()?.modified()?.elapsed().unwrap_or_default();
+        std::thread::sleep(DEBOUNCE_INTERVAL.saturating_sub(age));
+        ensure!(get_regular_file_size(path) == initial_size, "{}: the file is being written", path.display());
+    }
+    Ok(())
+}
+
 /// Imports `paths`, and reports progress and skipped entries on stderr.
 pub fn import_with_progress(paths: &[PathBuf], options: &ImportOptions) -> Result<Import> {
     let total_size = paths.iter().filter_map(|path| path.metadata().ok()).map(|metadata| metadata.len()).sum();
     let style = ProgressStyle::with_template("importing {wide_bar} {bytes}/{total_bytes}, {eta} left")?;
     let bar = ProgressBar::new(total_size).with_style(style);
+    let initial_sizes: Vec<_> = paths.iter().map(|path| get_regular_file_size(path)).collect();
     let result = import_files(paths, options, &|size| bar.set_position(size));
     bar.finish_and_clear();
     let import = result?;
+    for (file, initial_size) in import.files.iter().zip(initial_sizes) {
+        if let Some(last_line) = file.unterminated_line.filter(|line| !line.is_delimited) {
+            check_file_is_stable(&file.file, initial_size)?;
+            print_progress(format_args!("warning: {}", describe_unterminated_line(&file.file, &last_line)));
+        }
+    }
     let shown_entries = &import.skipped[..import.skipped.len().min(MAX_SHOWN_ENTRIES)];
     for entry in shown_entries {
         print_progress(format_args!("skipped {}", escape_text(&entry.to_string())));

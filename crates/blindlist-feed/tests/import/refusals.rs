@@ -148,6 +148,8 @@ fn error_text_that_names_a_host_is_refused() {
     }
     let format_links =
         |count| -> String { (0..count).map(|index| format!("https://n{index}.feed.test/a\n")).collect() };
+    let content = "Your key has expired. See\nhttps://feed.test/plans\nhttps://feed.test/contact\n";
+    assert!(matches!(get_refusal(content), ErrorText { line: 1, .. }));
     for link_count in 1..20 {
         let content = format!("Your key has expired. See\n{}https://social.test/feed\n", format_links(link_count));
         assert!(matches!(get_refusal(&content), ErrorText { line: 1, .. }), "content={content:?}");

@@ -29,7 +29,7 @@ pub enum Command {
         #[arg(required = true, value_name = "URL")]
         urls: Vec<String>,
     },
-    /// Accept a feed's shrunk or outdated file, or remove the entries of a feed whose file is missing
+    /// Accept a feed's shrunk, truncated or outdated file, or remove the entries of a feed whose file is missing
     Accept {
         #[command(flatten)]
         write: WriteArguments,

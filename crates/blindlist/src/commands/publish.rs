@@ -6,13 +6,13 @@ use std::process::ExitCode;
 use anyhow::{Result, bail};
 use blindlist_cluster::publisher_api::{PublicationResult, RequestHeader, send_publication};
 use blindlist_cluster::{LocalCluster, StoreDirectories};
-use blindlist_feed::{FileSummary, ImportMode, SkippedEntry};
+use blindlist_feed::{FileSummary, Import, ImportMode, SkippedEntry};
 use blindlist_sources::HoldCause;
 use blindlist_table::Change;
 use serde::Serialize;
 
 use super::publisher_client::{PublisherClient, Summary, WriteArguments};
-use crate::import::{ImportArguments, MAX_SHOWN_ENTRIES, import_with_progress};
+use crate::import::{ImportArguments, MAX_SHOWN_ENTRIES, describe_unterminated_line, import_with_progress};
 use crate::output::{escape_text, print_json, print_progress};
 use crate::shrinkage::find_shrinkage;
 
@@ -39,6 +39,9 @@ pub struct Arguments {
     /// Accept a list that has under half the records of the saved one
     #[arg(long, conflicts_with = "update")]
     allow_shrink: bool,
+    /// Accept a list that removes entries although a file ends in a new line without a line terminator
+    #[arg(long, conflicts_with = "update")]
+    allow_unterminated: bool,
     #[command(flatten)]
     import: ImportArguments,
     /// List or feed files; the format is detected
@@ -104,6 +107,33 @@ fn check_shrinkage(client: &PublisherClient, record_count: usize) -> Result<()> 
     Ok(())
 }
 
+/// Refuses a list that removes entries if a file ends in an unterminated line that the saved list does not confirm.
+fn check_truncation(client: &PublisherClient, import: &Import) -> Result<()> {
+    let run_dry = |replace, changes: &[Change]| {
+        let header = RequestHeader { dry_run: true, replace, ..RequestHeader::default() };
+        send_publication(&client.socket, header, changes, client.timeout).map(|result| result.report)
+    };
+    for file in &import.files {
+        let Some(last_line) = file.unterminated_line.filter(|line| !line.is_delimited) else { continue };
+        let index = last_line.entry_hash.and_then(|hash| import.changes.binary_search_by_key(&hash, Change::hash).ok());
+        if let Some(index) = index
+            && run_dry(false, &import.changes[index..=index])?.added == 0
+        {
+            continue;
+        }
+        let removed_count = run_dry(true, &import.changes)?.removed;
+        if removed_count == 0 {
+            break;
+        }
+        bail!(
+            "{}, and {removed_count} entries would be removed; \
+             if the file is complete, end it with a newline or pass --allow-unterminated",
+            describe_unterminated_line(&file.file, &last_line)
+        );
+    }
+    Ok(())
+}
+
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let client = arguments.common.write.publisher.find_publisher()?;
     let mode = if arguments.update { ImportMode::Update } else { ImportMode::Replace };
@@ -112,6 +142,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let import = import_with_progress(&arguments.files, &options)?;
     if !arguments.update && !arguments.allow_shrink && !arguments.common.write.dry_run {
         check_shrinkage(&client, import.changes.len())?;
+    }
+    if !arguments.update && !arguments.allow_unterminated && !arguments.common.write.dry_run {
+        check_truncation(&client, &import)?;
     }
     let header = RequestHeader { replace: !arguments.update, ..RequestHeader::default() };
     print_json(&ImportSummary {

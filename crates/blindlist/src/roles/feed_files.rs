@@ -6,8 +6,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use blindlist_feed::{ImportOptions, RefusalReason, import_files};
-use blindlist_sources::{FileVersion, compute_content_digest};
+use blindlist_feed::{
+    Import, ImportError, ImportOptions, RefusalReason, UnterminatedLine, import_files, import_terminated_lines,
+};
+use blindlist_sources::{EndingEvidence, FeedEnding, FileVersion, compute_content_digest};
 use blindlist_table::Change;
 
 use crate::output::escape_text;
@@ -34,6 +36,17 @@ impl FeedFile {
         let identity = (metadata.ino(), metadata.len(), (metadata.ctime(), metadata.ctime_nsec()));
         let modification_time = (metadata.mtime(), metadata.mtime_nsec());
         Ok(metadata.is_file().then_some(Self { path, identity, modification_time }))
+    }
+
+    /// Returns the import in `result`, unless it is refused or the file has changed since it was listed.
+    fn check_import(&self, result: Result<Import, ImportError>) -> Result<Import, FileRefusal> {
+        if Self::inspect(self.path.clone()).ok().flatten().as_ref() != Some(self) {
+            return Err(FileRefusal { cause: "the file is being written".into(), is_permanent: false });
+        }
+        result.map_err(|error| FileRefusal {
+            cause: error.reason.to_string(),
+            is_permanent: !matches!(error.reason, RefusalReason::Io(_)),
+        })
     }
 }
 
@@ -83,16 +96,52 @@ impl FeedDirectory {
         self.format_1_state.contains(&format!(", {inode}, {size}, {change_time:?})"))
     }
 
-    /// Parses `file`, unless it has changed since it was listed.
-    pub fn import_file(&self, file: &FeedFile) -> Result<(FileVersion, Vec<Change>), FileRefusal> {
-        let result = import_files(std::slice::from_ref(&file.path), &self.options, &|_| {});
-        if FeedFile::inspect(file.path.clone()).ok().flatten().as_ref() != Some(file) {
-            return Err(FileRefusal { cause: "the file is being written".into(), is_permanent: false });
+    /// Parses `file`, unless it has changed since it was listed. Leaves out a last line that looks truncated in
+    /// comparison with `published`; without that, the file is taken as complete.
+    pub fn import_file(
+        &self,
+        file: &FeedFile,
+        published: Option<&FileVersion>,
+        is_listed: impl Fn([u8; 32]) -> Result<bool, String>,
+    ) -> Result<(FileVersion, Vec<Change>), FileRefusal> {
+        let mut import = file.check_import(import_files(std::slice::from_ref(&file.path), &self.options, &|_| {}))?;
+        let mut content_digest = compute_content_digest(&import.changes);
+        let last_line = import.files[0].unterminated_line;
+        let confirm_line = || match last_line {
+            Some(UnterminatedLine { is_delimited: true, .. }) => Ok(true),
+            Some(UnterminatedLine { entry_hash: Some(hash), .. }) => {
+                is_listed(hash).map_err(|cause| FileRefusal { cause, is_permanent: false })
+            }
+            _ => Ok(false),
+        };
+        let previous_last_entry = published.and_then(|published| published.ending.last_entry);
+        let evidence = EndingEvidence {
+            unterminated_line: last_line.map(|line| line.line),
+            last_entry: import.files[0].last_entry.map(|entry| entry.hash),
+            has_previous_last_entry: previous_last_entry
+                .is_some_and(|hash| import.changes.binary_search_by_key(&hash, Change::hash).is_ok()),
+            entry_count: import.changes.len() as u64,
+            modification_time: file.modification_time.0,
+        };
+        let ending = match published {
+            None => FeedEnding::new(&evidence),
+            Some(FileVersion { content_digest: digest, ending, .. })
+                if *digest == content_digest && ending.truncation.is_none() && last_line.is_some() =>
+            {
+                *ending
+            }
+            Some(published) => published.ending.evaluate_file(&evidence, confirm_line)?,
+        };
+        if let Some(last_line) = last_line.filter(|_| ending.truncation.is_some()) {
+            drop(import);
+            import = file.check_import(import_terminated_lines(&file.path, &self.options, &last_line)).map_err(
+                |refusal| FileRefusal {
+                    cause: format!("line {} has no line terminator; without it: {}", last_line.line, refusal.cause),
+                    ..refusal
+                },
+            )?;
+            content_digest = compute_content_digest(&import.changes);
         }
-        let import = result.map_err(|error| FileRefusal {
-            cause: error.reason.to_string(),
-            is_permanent: !matches!(error.reason, RefusalReason::Io(_)),
-        })?;
         for entry in import.skipped.iter().take(MAX_LOGGED_ENTRIES) {
             tracing::warn!("skipped {}", escape_text(&entry.to_string()));
         }
@@ -101,8 +150,9 @@ impl FeedDirectory {
         let version = FileVersion {
             fingerprint: self.compute_fingerprint(file),
             modification_time: file.modification_time,
-            content_digest: compute_content_digest(&import.changes),
+            content_digest,
             entry_count,
+            ending,
         };
         Ok((version, import.changes))
     }

@@ -11,10 +11,9 @@ use blindlist_sources::{FeedAction, FeedBatch, FeedState};
 use super::feed_files::{FeedDirectory, FeedFile};
 use super::list_editor::{EditContext, ListEditor};
 use super::submitter::Failure;
+use crate::import::DEBOUNCE_INTERVAL;
 use crate::output::escape_text;
 
-/// A file must be unchanged for this long before it is used: a prefix of a plain list is a valid list.
-const DEBOUNCE_INTERVAL: Duration = Duration::from_secs(2);
 const MISSING_FAULT: &str = "missing: its entries stay until the file returns or `feeds accept` removes them";
 const OUTDATED_FAULT: &str = "outdated: the file is older than the published one; update it or run `feeds accept`";
 
@@ -42,6 +41,16 @@ pub(super) struct FeedWatcher {
 
 fn lock_state<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn describe_truncation(feed: &FeedState) -> Option<String> {
+    let truncation = feed.file.ending.truncation?;
+    let removals = if truncation.blocks_removals { ", and the feed removes no entry" } else { "" };
+    Some(format!(
+        "truncated: line {} has no line terminator and may be incomplete, so it is held{removals}; \
+         if the file is complete, end it with a newline or run `feeds accept`",
+        truncation.line
+    ))
 }
 
 fn describe_shrinkage(feed: &FeedState) -> Option<String> {
@@ -119,11 +128,17 @@ impl FeedWatcher {
             fault
         };
         std::thread::sleep(debounce_deadline.saturating_duration_since(Instant::now()));
-        let result = self.directory.import_file(file);
+        let is_listed = |hash| {
+            self.editor.query_list(move |sources| Ok(sources.is_listed(&hash))).map_err(|error| error.to_string())
+        };
+        let result = self.directory.import_file(file, feed.map(|feed| &feed.file), is_listed);
         let (version, changes) =
             result.map_err(|refusal| reject_file(format!("refused: {}", refusal.cause), refusal.is_permanent))?;
         match feed.map(|feed| &feed.file) {
-            Some(published) if published.content_digest == version.content_digest => {
+            Some(published)
+                if published.content_digest == version.content_digest
+                    && published.ending.truncation.is_some() == version.ending.truncation.is_some() =>
+            {
                 batch.add_feed(name.to_owned(), FeedAction::Touch(version), &[]);
             }
             Some(published)
@@ -160,7 +175,8 @@ impl FeedWatcher {
         match file.map_err(|error| refuse(error.to_string()))? {
             Some(file) => {
                 std::thread::sleep(DEBOUNCE_INTERVAL);
-                let (version, changes) = self.directory.import_file(&file).map_err(|refusal| refuse(refusal.cause))?;
+                let (version, changes) =
+                    self.directory.import_file(&file, None, |_| Ok(false)).map_err(|refusal| refuse(refusal.cause))?;
                 batch.add_feed(name.to_owned(), FeedAction::Accept(version), &changes);
             }
             None if feeds.contains_key(name) => batch.add_feed(name.to_owned(), FeedAction::Remove, &[]),
@@ -192,7 +208,13 @@ impl FeedWatcher {
         let (feeds, held_entries) =
             self.editor.query_list(|sources| Ok((sources.get_feeds().clone(), sources.list_held_entries())))?;
         let create_report = |(name, feed): (String, FeedState)| {
-            (name, FeedReport { entry_count: feed.file.entry_count, fault: describe_shrinkage(&feed) })
+            (
+                name,
+                FeedReport {
+                    entry_count: feed.file.entry_count,
+                    fault: describe_truncation(&feed).or_else(|| describe_shrinkage(&feed)),
+                },
+            )
         };
         let mut report = FeedsReport { feeds: feeds.into_iter().map(create_report).collect(), held_entries };
         report.feeds.entry(FEED_DIRECTORY_NAME.into()).or_default();

@@ -13,13 +13,13 @@ use crate::harness::{Fixture, wait_until};
 
 const OPTIONS: &str = "--feed-directory feeds --set generation.publish_interval_ms=1000";
 
-fn format_hosts(prefix: &str, indices: Range<usize>) -> String {
+pub fn format_hosts(prefix: &str, indices: Range<usize>) -> String {
     indices.map(|index| format!("{prefix}-{index}.example\n")).collect()
 }
 
 impl Fixture {
     /// Starts a cluster that watches `feeds/`, and waits until it has imported `feeds`.
-    fn start_with_feeds(options: &str, feeds: &[(&str, &str)]) -> Self {
+    pub fn start_with_feeds(options: &str, feeds: &[(&str, &str)]) -> Self {
         let fixture = Self::new();
         feeds.iter().for_each(|(name, contents)| fixture.write_feed(name, contents));
         fixture.run(&format!("cluster up {OPTIONS} {options}")).expect_exit_code(0);
@@ -35,17 +35,17 @@ impl Fixture {
     }
 
     /// Replaces a feed atomically, as a download should.
-    fn write_feed(&self, name: &str, contents: &str) {
+    pub fn write_feed(&self, name: &str, contents: &str) {
         self.write_file("feeds/download.part", contents);
         fs::rename(self.get_feed_path("download.part"), self.get_feed_path(name)).unwrap();
     }
 
-    fn get_feeds_status(&self) -> Value {
+    pub fn get_feeds_status(&self) -> Value {
         self.run("feeds status --json").parse_lines().remove(0)
     }
 
     #[track_caller]
-    fn wait_for_fault(&self, feed: &str, expected: &str) {
+    pub fn wait_for_fault(&self, feed: &str, expected: &str) {
         wait_until(&format!("{feed} is {expected}"), || {
             self.get_feeds_status()["feeds"][feed]["fault"].as_str().unwrap_or("ok").starts_with(expected)
         });
@@ -53,7 +53,7 @@ impl Fixture {
 
     /// Waits until the first of the `listed` URLs is listed, and then expects the result of every URL.
     #[track_caller]
-    fn expect_results(&self, listed: &str, not_listed: &str) {
+    pub fn expect_results(&self, listed: &str, not_listed: &str) {
         let first_url = listed.split(' ').next().unwrap();
         wait_until(&format!("{first_url} is listed"), || self.check_urls(first_url) == ["listed"]);
         for (urls, expected) in [(listed, "listed"), (not_listed, "not_listed")] {

@@ -11,5 +11,6 @@ mod lifecycle;
 mod offline;
 mod prefilter;
 mod state_directory;
+mod truncated_feeds;
 mod urls;
 mod workloads;

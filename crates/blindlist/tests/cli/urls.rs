@@ -18,7 +18,7 @@ fn spellings_of_listed_urls_are_never_not_listed() {
     let cases: Vec<Value> = SPELLINGS.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     let fixture = Fixture::start_cluster("--prefilter");
     for entry in cases.iter().map(|case| case["list"].as_str().unwrap()).collect::<BTreeSet<_>>() {
-        fixture.write_file("list.txt", entry);
+        fixture.write_file("list.txt", format!("{entry}\n"));
         let version = &fixture.run_json("publish list.txt")["version"];
         wait_until("the agent has the version", || {
             fixture.run("check --json a.test").parse_lines()[0]["version"] == *version

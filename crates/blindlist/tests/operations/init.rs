@@ -3,7 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 
 use crate::harness::wait_until;
-use crate::rehearsal::Rehearsal;
+use crate::rehearsal::{Rehearsal, get_commands};
 
 #[test]
 fn secrets_are_private_stay_with_their_party_and_are_never_printed() {
@@ -116,4 +116,23 @@ fn site_with_data_shards_has_erasure_coded_cells_whatever_the_spec_recommends() 
                   blindlist init configure --dir a/g1";
     rehearsal.run_script(script).expect_exit_code(0);
     assert!(get_settings().contains("pool_workers = 0\ndata_shards = 2\nparity_shards = 1\nrow_ranges = 1\n"));
+}
+
+#[test]
+fn seed_file_lists_a_popular_site_only_with_the_option() {
+    for (option, expected) in [("", "not_listed"), ("--allow-popular-sites", "listed")] {
+        let rehearsal = Rehearsal::configure("");
+        std::fs::write(rehearsal.get_path("list.txt"), "google.com\nhttps://docs.google.com/forms/1\n").unwrap();
+        let script = get_commands("Sign the first version");
+        let script = script.replace("--list publisher/feed.txt", &format!("--list list.txt {option}"));
+        let stderr = rehearsal.run_script(&script).expect_exit_code(0).stderr;
+        assert_eq!(stderr.contains("google.com/ covers a popular site"), option.is_empty(), "{stderr}");
+        rehearsal.run_sections(&["Start the servers", "Start an agent"]);
+        wait_until("the agent is ready", || {
+            rehearsal.find_agent_report(1).is_some_and(|report| report.health.is_ready)
+        });
+        let script = "blindlist check --json --config user/agent.toml docs.google.com/forms/1 google.com";
+        let reports = rehearsal.run_script(script).parse_lines();
+        assert_eq!(Vec::from_iter(reports.iter().map(|report| &report["status"])), ["listed", expected]);
+    }
 }
