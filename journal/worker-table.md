@@ -50,7 +50,8 @@ Sizing them for short details would save three quarters of that, but a list of l
 
 A vote used to wait for the workers if the table was rebuilt or one lane needed 30 s, by an estimate that ignored compression. In `fleet` 300,000 additions were saved after 20.2 s that
 way, with the wide lanes. They take 10.5 s without the wait, and `reference` 7 s instead of 59. Without any wait, three quick versions would retire everything that
-the workers hold, so the vote for the third still waits. Saving sooner does not serve sooner: `reference` needs 29 s for that, in lanes of 0.26 MB/s.
+the workers hold, so the vote for the third still waits. So does a second reseed: in one of 1,400 simulated seeds, one operator dropped the old table for it while the other had no newer one.
+Saving sooner does not serve sooner: `reference` needs 29 s for that, in lanes of 0.26 MB/s.
 With 200-byte details the delta alone takes 10 s, and two of three runs missed 20 s by up to 3 s. One run at 4M records, beside the start of another cluster, took 20.6 s with short ones.
 
 A delta above one entry per 8 rows rebuilt the table, which made 300,000 entries a whole download for pools of up to 9M records. The limit is now one per 4 rows, so that

@@ -16,6 +16,8 @@ use crate::{SliceObject, list_slice_specs};
 
 /// Patches and prefilter deltas are small, so several may be queued ahead of the next version.
 const MAX_CONCURRENT_PATCH_BUILDS: usize = 16;
+/// The control ticks in which an object is requested, built and loaded, beyond its transfer.
+const OBJECT_DELAY_TICKS: usize = 4;
 /// What Merkle nodes and compressed padding add to a table's records, as a share of its size.
 const COMPRESSION_OVERHEAD: f64 = 0.05;
 
@@ -92,7 +94,10 @@ impl SliceServer {
             (Some(row_count), false) => 2 * row_count * self.coding.get_width(0),
             (None, false) => slice_size,
         };
-        settings.control_interval() * size.div_ceil(settings.worker_lane_bytes) as u32
+        let object_count =
+            if summary.staged_row_count.is_none() { self.assignment.get_slice_indices(0).len() } else { 1 };
+        settings.control_interval()
+            * (size.div_ceil(settings.worker_lane_bytes) + object_count * OBJECT_DELAY_TICKS) as u32
     }
 }
 

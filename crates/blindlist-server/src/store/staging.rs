@@ -20,6 +20,7 @@ const STAGING_TIMEOUT_FACTOR: u32 = 3;
 struct Wait {
     version: VersionId,
     is_large: bool,
+    replaces_table: bool,
     /// When the wait ends, or ended.
     deadline: Time,
 }
@@ -40,10 +41,17 @@ impl Staging {
         self.wait.as_ref().is_some_and(|wait| now < wait.deadline)
     }
 
+    /// Returns the staged version, if the workers should fetch it before it is saved.
+    ///
+    /// A worker may drop an older table for a new one, which is safe once both operators can serve the parent.
+    pub fn get_announced_version(&self) -> Option<VersionId> {
+        self.wait.as_ref().filter(|wait| wait.is_large || !wait.replaces_table).map(|wait| wait.version)
+    }
+
     /// Returns whether the store may vote for `staged`.
     ///
     /// The first receipt starts the expiry of the parent, so a large update reaches the workers before that. Any other
-    /// waits only if it would retire the last live version that they hold.
+    /// waits only if it would retire the last live version that they hold, or replaces a table that they still fetch.
     pub fn update_wait(
         &mut self,
         now: Now,
@@ -60,7 +68,13 @@ impl Staging {
             let deadline = now.time + MIN_STAGING_TIMEOUT + transfer_time * STAGING_TIMEOUT_FACTOR;
             self.rollout_deadline = self.rollout_deadline.max(deadline);
             let is_large = transfer_time > replica.trust.generation().freshness() / LARGE_UPDATE_DIVISOR;
-            Wait { version: staged, is_large, deadline: if is_large { deadline } else { self.rollout_deadline } }
+            let replaces_table = replica.pipeline.summary.staged_row_count.is_none();
+            Wait {
+                version: staged,
+                is_large,
+                replaces_table,
+                deadline: if is_large { deadline } else { self.rollout_deadline },
+            }
         });
         let are_workers_ready = || {
             let can_serve = |held, successor| cells.can_serve_successor(held, successor, now);
@@ -69,6 +83,9 @@ impl Staging {
                 return now.time - self.start_time > cells.get_silence_timeout() && can_serve(parent, staged);
             }
             let oldest_age = MAX_LIVE_VERSIONS as u64 - 1;
+            if wait.replaces_table {
+                return (1..=oldest_age).filter_map(get_ancestor).all(|ancestor| can_serve(ancestor, parent));
+            }
             let mut successors = (0..oldest_age).filter_map(get_ancestor).chain([staged]);
             get_ancestor(oldest_age).is_none_or(|oldest| successors.any(|successor| can_serve(oldest, successor)))
         };

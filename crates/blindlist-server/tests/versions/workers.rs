@@ -168,6 +168,22 @@ fn update_that_the_lanes_carry_in_time_waits_only_to_keep_a_live_version_on_the_
 }
 
 #[test]
+fn second_new_table_is_neither_saved_nor_announced_before_the_workers_hold_the_first() {
+    let mut cluster = start_with_worker_lane(7);
+    let first = cluster.get_manifest(A[0], 1).compute_id();
+    let workers = [0, 1, 2].map(|index| add_worker(&mut cluster, index));
+    workers.iter().for_each(|&worker| report_versions(&mut cluster, worker, &[first]));
+    cluster.run_for(SECOND);
+    cluster.publish(create_upserts(0..1000, "one"));
+    cluster.submit_changes(PUBLISHER, create_upserts(0..1000, "two"));
+    assert!(!cluster.run_until(8 * SECOND, |cluster| cluster.get_newest_number() == 3));
+    assert_eq!(cluster.get_message::<SliceAssignment>(workers[0], 0).unwrap().staged, None);
+    let second = cluster.get_manifest(A[0], 2).compute_id();
+    workers[..2].iter().for_each(|&worker| report_versions(&mut cluster, worker, &[first, second]));
+    assert!(cluster.run_until(SECOND, |cluster| cluster.poll_outcome(PUBLISHER).is_some()));
+}
+
+#[test]
 fn reload_adds_and_removes_cells() {
     let mut spec = create_spec();
     spec.cell_count = 2;
