@@ -62,9 +62,11 @@ experiments/slot_forms.sh DIR report
 
 Within a session's first hour the final form meets the computed 99.98%, 99.8% and 99.4%. The measurement found two faults:
 
-- **All four links rekeyed in the same tick,** in which each reply displaces a fragment. That tick lost 5% of its slots at 1% loss, and 11% at 3%. A client now defers
-  a rekey while the partner has a handshake pending, is silent or refuses. Different intervals for the two members would not cover a dead partner.
-  The session's expiry limits the deferral to 8 minutes, so a longer outage still costs each client of that group one slot in 68 minutes, as does a rekey in the tick of the crash.
+- **All four links rekeyed in the same tick,** in which each reply displaces a fragment. That tick lost 5% of its slots at 1% loss, and 11% at 3%. Different intervals for the two members did not cover a dead partner.
+  Deferring a rekey while the partner was busy, silent or refusing gave the figures below. But the session's expiry limited the deferral to 8 minutes, a rekey in the tick
+  of a crash still cost a slot (0.17% of that tick with five groups, by calculation), and so did the rekey that follows every probe. The response is now split into five
+  trailers of 66 bytes, which fit beside the status and the fragment. No rekey displaces anything, and the deferral is deleted. With the partner dead, 20 simulated clients
+  lose no slot to their rekeys, against one each.
 
   | Slots on time (%), 560 clients for 121 ticks | 1% loss | 3% | 5% |
   |---|---|---|---|

@@ -517,10 +517,7 @@ impl Node for ClientNode {
         let frame_source = FrameSource { operator, member_index, serving_mask: link.get_serving_mask() };
         for (kind, body) in frames {
             match kind {
-                FragmentHeader::KIND => {
-                    self.links[operator.index()].set_refusing(member_index, body.len() <= size_of::<FragmentHeader>());
-                    self.slots.handle_fragment(now.time, frame_source, body);
-                }
+                FragmentHeader::KIND => self.slots.handle_fragment(now.time, frame_source, body).unwrap_or_default(),
                 FRAME_LANE_CHUNK => self.fetcher.handle_chunk(get_source_index(operator, member_index), body),
                 ResponseStatus::KIND => {
                     if let Ok(status) = ResponseStatus::decode_frame(body) {

@@ -18,8 +18,6 @@ const MAX_GROUP_ATTEMPTS: usize = 64;
 const CONFLICT_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a refused client stays with a group to fetch its newer directory, which may list a group with room.
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(5);
-/// A deferred rekey starts this many ticks before its session expires, which allows for lost datagrams.
-const REKEY_MARGIN_TICKS: u32 = 4;
 
 /// The session with one frontend.
 struct Member {
@@ -34,8 +32,6 @@ struct Member {
     is_probing: bool,
     /// Whether the session was given up after a timeout, and the frontend has not sent a status since.
     is_silent: bool,
-    /// Whether the frontend's most recent fragment frame was a refusal.
-    is_refusing: bool,
 }
 
 impl Member {
@@ -54,11 +50,6 @@ impl Member {
 
     fn is_serving(&self) -> bool {
         self.status.as_ref().is_some_and(|status| matches!(status.admission, Admission::Admitted(_)))
-    }
-
-    /// Returns whether the next response is expected to hold a whole share.
-    fn is_share_expected(&self) -> bool {
-        self.is_serving() && !self.is_refusing && !self.link.is_handshake_pending()
     }
 
     fn is_full(&self) -> bool {
@@ -209,11 +200,6 @@ impl OperatorLink {
         member.status = Some(status);
     }
 
-    /// Records whether a member's fragment frame was a refusal.
-    pub fn set_refusing(&mut self, member_index: usize, is_refusing: bool) {
-        self.members[member_index].is_refusing = is_refusing;
-    }
-
     /// Keeps a `pause` of the client itself from counting as silence of its members.
     pub fn extend_timeouts(&mut self, pause: Duration) {
         for member in &mut self.members {
@@ -266,12 +252,7 @@ impl OperatorLink {
         output: &mut dyn Transmit,
         write_body: impl FnOnce(&mut FrameWriter<'_>),
     ) {
-        // With located slots the reply to a rekey displaces a fragment, so the slot needs the partner's.
-        let generation = self.trust.generation();
-        let must_defer =
-            generation.get_slot_kind() == SlotKind::Located && !self.members[member_index ^ 1].is_share_expected();
         let member = &mut self.members[member_index];
-        member.link.defer_rekey(must_defer.then(|| REKEY_MARGIN_TICKS * generation.request_interval()));
         member.unanswered_since.get_or_insert(now.time);
         member.link.send_tick(now, random, 0, output, |writer| {
             self.header.write_frame(writer);
@@ -337,7 +318,6 @@ impl OperatorLink {
             first_cookie_time: None,
             is_probing: false,
             is_silent: false,
-            is_refusing: false,
         }
     }
 }

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use blindlist_runtime::{Now, Random, SocketIndex, Transmit};
 
-use crate::channel::{ClientChannel, REKEY_GRACE_PERIOD, write_unsealed};
+use crate::channel::{ClientChannel, write_unsealed};
 use crate::counters::DropCause;
-use crate::datagram::{COOKIE_SIZE, ECHO_SIZE, Header, Trailer, TrailerKind, is_same_address};
+use crate::datagram::{
+    COOKIE_SIZE, ECHO_SIZE, Header, RESPONSE_PART_COUNT, RESPONSE_PART_SIZE, Trailer, TrailerKind, is_same_address,
+};
 use crate::handshake::{Ephemeral, ExpectedPeer, Handshake, Prologue, hash_prologue, is_reply_to};
 use crate::{Authorizer, FrameWriter, Frames, LinkCounters, PeerId, RekeyPolicy, Shape};
 
@@ -23,6 +25,19 @@ struct Hello {
     ephemeral: Ephemeral,
     trailer: [u8; HELLO_SIZE],
     response_budget: u8,
+    /// The parts of a split response that have arrived.
+    response_parts: [Option<[u8; RESPONSE_PART_SIZE]>; RESPONSE_PART_COUNT],
+}
+
+impl Hello {
+    /// Stores the trailer `part`, and returns the response once it is complete.
+    fn add_response_part(&mut self, part: &[u8]) -> Option<Vec<u8>> {
+        let (&index, bytes) = part.split_first()?;
+        *self.response_parts.get_mut(usize::from(index))? = bytes.try_into().ok();
+        let mut response = self.response_parts.iter().copied().collect::<Option<Vec<_>>>()?.concat();
+        response.truncate(TrailerKind::Response.get_size());
+        Some(response)
+    }
 }
 
 /// A link from a client to one [`Listener`](crate::Listener).
@@ -34,8 +49,6 @@ pub struct ClientLink {
     prologue: Prologue,
     authorizer: Arc<dyn Authorizer>,
     rekey_policy: RekeyPolicy,
-    /// How long after `rekey_policy.interval` a rekey starts.
-    rekey_delay: Duration,
     channel: Option<ClientChannel>,
     previous_channel: Option<Box<ClientChannel>>,
     hello: Option<Box<Hello>>,
@@ -66,7 +79,6 @@ impl ClientLink {
             prologue: hash_prologue(&[prologue.as_ref()]),
             authorizer,
             rekey_policy: RekeyPolicy::CLIENT,
-            rekey_delay: Duration::ZERO,
             channel: None,
             previous_channel: None,
             hello: None,
@@ -79,16 +91,6 @@ impl ClientLink {
     /// Replaces [`RekeyPolicy::CLIENT`].
     pub fn set_rekey_policy(&mut self, policy: RekeyPolicy) {
         self.rekey_policy = policy;
-    }
-
-    /// Defers a rekey until `expiry_margin` before the session expires. With `None` it starts when it is due.
-    pub fn defer_rekey(&mut self, expiry_margin: Option<Duration>) {
-        self.rekey_delay = expiry_margin.map_or(Duration::ZERO, |margin| REKEY_GRACE_PERIOD.saturating_sub(margin));
-    }
-
-    /// Returns whether a hello awaits its response.
-    pub fn is_handshake_pending(&self) -> bool {
-        self.hello.is_some()
     }
 
     /// Returns whether the link has a session, so that the next tick carries frames.
@@ -149,10 +151,8 @@ impl ClientLink {
                 self.previous_channel = None;
             }
         }
-        let policy =
-            RekeyPolicy { interval: self.rekey_policy.interval.saturating_add(self.rekey_delay), ..self.rekey_policy };
-        let needs_handshake =
-            self.is_probing || self.channel.as_ref().is_none_or(|channel| channel.needs_rekey(now.time, &policy));
+        let needs_handshake = self.is_probing
+            || self.channel.as_ref().is_none_or(|channel| channel.needs_rekey(now.time, &self.rekey_policy));
         if needs_handshake && self.hello.is_none() {
             self.hello = Some(self.create_hello(random));
         }
@@ -179,7 +179,7 @@ impl ClientLink {
             payload: &self.route.to_le_bytes(),
         }
         .write_hello(&mut trailer[COOKIE_SIZE..]);
-        Box::new(Hello { ephemeral, trailer, response_budget: 0 })
+        Box::new(Hello { ephemeral, trailer, response_budget: 0, response_parts: Default::default() })
     }
 
     fn open_datagram(&mut self, source: SocketAddr, datagram: &mut [u8]) -> Result<Header, DropCause> {
@@ -203,10 +203,18 @@ impl ClientLink {
 
     fn handle_trailer(&mut self, now: Now, header: &Header, trailer: &[u8]) -> Result<(), DropCause> {
         match header.trailer_kind {
-            TrailerKind::None if header.is_sealed => return Ok(()),
-            TrailerKind::Response | TrailerKind::Cookie => {}
-            _ => return Err(DropCause::Malformed),
+            TrailerKind::None if header.is_sealed => Ok(()),
+            TrailerKind::Response | TrailerKind::Cookie => self.handle_reply(now, header, trailer),
+            TrailerKind::ResponsePart if header.is_sealed => {
+                let response = self.hello.as_mut().and_then(|hello| hello.add_response_part(trailer));
+                response.map_or(Ok(()), |response| self.handle_reply(now, header, &response))
+            }
+            _ => Err(DropCause::Malformed),
         }
+    }
+
+    /// Handles a cookie or a whole response.
+    fn handle_reply(&mut self, now: Now, header: &Header, trailer: &[u8]) -> Result<(), DropCause> {
         // A rekey is answered inside the session, so nobody else can replace a working session.
         let is_new_session = self.channel.is_none() || self.is_probing;
         let is_expected = |hello: &&mut Box<Hello>| {

@@ -19,6 +19,9 @@ pub(crate) const KEY_SIZE: usize = 32;
 /// The prefix of the initiator's ephemeral key that a reply repeats, so that a blind forgery costs no Diffie-Hellman.
 pub(crate) const ECHO_SIZE: usize = 8;
 pub(crate) const COOKIE_SIZE: usize = 16;
+/// A response is split into this many parts, each of which fits beside a status and a fragment of profile `fleet`.
+pub(crate) const RESPONSE_PART_COUNT: usize = 5;
+pub(crate) const RESPONSE_PART_SIZE: usize = TrailerKind::Response.get_size().div_ceil(RESPONSE_PART_COUNT);
 
 const FLAG_SEALED: u8 = 1;
 const FLAG_KEY_PHASE: u8 = 2;
@@ -43,10 +46,12 @@ pub(crate) enum TrailerKind {
     Cookie,
     /// A client hello in a sealed datagram, which starts a new session if the listener no longer has that one.
     ClientProbe,
+    /// An index, then that part of the response to a rekey.
+    ResponsePart,
 }
 
 impl TrailerKind {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::None,
         Self::PeerHello,
         Self::PeerInvitation,
@@ -54,6 +59,7 @@ impl TrailerKind {
         Self::Response,
         Self::Cookie,
         Self::ClientProbe,
+        Self::ResponsePart,
     ];
 
     pub(crate) const fn get_size(self) -> usize {
@@ -63,6 +69,7 @@ impl TrailerKind {
             Self::PeerInvitation => 16,
             Self::ClientHello | Self::ClientProbe => COOKIE_SIZE + KEY_SIZE + 4,
             Self::Response => ECHO_SIZE + 4 + 2 * KEY_SIZE + PAYLOAD_SIZE + 2 * TAG_SIZE,
+            Self::ResponsePart => 1 + Self::Response.get_size().div_ceil(RESPONSE_PART_COUNT),
             Self::Cookie => ECHO_SIZE + COOKIE_SIZE,
         }
     }

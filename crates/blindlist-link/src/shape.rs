@@ -68,14 +68,15 @@ impl Shape {
             .find_shape(max_datagram_size)
     }
 
-    /// Like [`fit_frames`](Self::fit_frames), for frames that are redundant: only the first one fits beside every
-    /// handshake message, which may [displace](crate::FrameWriter::is_displaced_by_handshake) the last ones.
+    /// Like [`fit_frames`](Self::fit_frames), for frames that are redundant: all fit beside a part of a rekey's
+    /// response, but only the first beside a whole handshake message, which may [displace](crate::FrameWriter::is_displaced_by_handshake) the last ones.
     pub fn fit_displaceable_frames(
         max_datagram_size: usize,
         frames: &[(usize, usize)],
         lane_bytes: usize,
     ) -> Result<Self, ShapeError> {
-        let shape = Contents { frames, lane_bytes, trailer_size: 0 }.find_shape(max_datagram_size)?;
+        let shape = Contents { frames, lane_bytes, trailer_size: TrailerKind::ResponsePart.get_size() }
+            .find_shape(max_datagram_size)?;
         let min_size = Self::fit_frames(max_datagram_size, &frames[..1], 0)?.datagram_size;
         Ok(Self { datagram_size: shape.datagram_size.max(min_size), ..shape })
     }

@@ -22,8 +22,9 @@ use self::handshakes::{CookieReply, PendingSession};
 pub use self::limits::ListenerLimits;
 use self::responder::Responder;
 use self::session::Session;
+use crate::channel::REKEY_GRACE_PERIOD;
 use crate::counters::DropCause;
-use crate::datagram::{COOKIE_SIZE, Header, TrailerKind};
+use crate::datagram::{COOKIE_SIZE, Header, RESPONSE_PART_COUNT, TrailerKind};
 use crate::handshake::hash_prologue;
 use crate::{FrameWriter, Frames, Identity, LinkCounters, Shape};
 
@@ -61,6 +62,7 @@ pub struct Listener {
     queued_responses: Vec<u32>,
     cookie_replies: Vec<CookieReply>,
     cookie_demand_count: u64,
+    splits_rekey_responses: bool,
     counters: LinkCounters,
 }
 
@@ -91,6 +93,7 @@ impl Listener {
             queued_responses: Vec::new(),
             cookie_replies: Vec::new(),
             cookie_demand_count: 0,
+            splits_rekey_responses: false,
             counters: LinkCounters::default(),
         }
     }
@@ -98,6 +101,12 @@ impl Listener {
     /// Computes the handshakes beyond 2,000 per second on `executor`, so that they delay no tick.
     pub fn set_executor(&mut self, executor: Arc<dyn Executor>) {
         self.responder.executor = Some(executor);
+    }
+
+    /// Spreads the response to each rekey over several ticks of `tick_interval`, so that it displaces no frame of a
+    /// [`Shape::fit_displaceable_frames`]. It has no effect if the session would expire before each part was sent twice.
+    pub fn split_rekey_responses(&mut self, tick_interval: Duration) {
+        self.splits_rekey_responses = 2 * RESPONSE_PART_COUNT as u32 * tick_interval <= REKEY_GRACE_PERIOD;
     }
 
     /// Decrypts `datagram` in place and returns its session and its frames if it is authentic and new.
@@ -147,12 +156,12 @@ impl Listener {
         write: impl FnOnce(&mut FrameWriter),
     ) -> bool {
         shape.assert_valid();
-        let socket = self.socket;
+        let (socket, splits_response) = (self.socket, self.splits_rekey_responses);
         let Some(session) = self.get_session_mut(session).filter(|session| session.can_send()) else {
             return false;
         };
         let buffer = output.allocate_datagrams(socket, session.address, shape.datagram_size, shape.datagram_count);
-        session.write_tick(now.time, buffer, shape, write);
+        session.write_tick(now.time, buffer, shape, splits_response, write);
         true
     }
 

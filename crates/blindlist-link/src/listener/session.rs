@@ -8,7 +8,7 @@ use blindlist_runtime::Time;
 use crate::channel::{ClientChannel, SessionKeys};
 use crate::client::PREVIOUS_KEY_LIFETIME;
 use crate::counters::DropCause;
-use crate::datagram::{Header, Trailer, TrailerKind};
+use crate::datagram::{Header, RESPONSE_PART_COUNT, RESPONSE_PART_SIZE, Trailer, TrailerKind};
 use crate::handshake::{Response, is_reply_to};
 use crate::{FrameWriter, RekeyPolicy, Shape};
 
@@ -36,6 +36,8 @@ pub(super) struct Session {
     pub successor_reply: Option<Box<(TrailerKind, Vec<u8>)>>,
     /// Whether the last tick carried a `successor_reply`.
     has_answered_successor: bool,
+    /// The part of a split rekey response that the next tick carries.
+    next_part_index: u8,
 }
 
 impl Session {
@@ -51,6 +53,7 @@ impl Session {
             other_phase: None,
             successor_reply: None,
             has_answered_successor: false,
+            next_part_index: 0,
         }
     }
 
@@ -130,6 +133,7 @@ impl Session {
         now: Time,
         buffer: &mut [u8],
         shape: Shape,
+        splits_response: bool,
         write: impl FnOnce(&mut FrameWriter),
     ) {
         self.other_phase
@@ -138,8 +142,16 @@ impl Session {
         // A hello is not authenticated, so its replies take turns with a rekey response and cannot suppress it.
         let successor_reply = self.successor_reply.take_if(|_| response.is_none() || !self.has_answered_successor);
         self.has_answered_successor = successor_reply.is_some();
+        let mut part = [0; TrailerKind::ResponsePart.get_size()];
         let trailer = match (successor_reply.as_deref(), response) {
             (Some((kind, bytes)), _) => Trailer { kind: *kind, bytes },
+            (None, Some(bytes)) if splits_response => {
+                let source = bytes.chunks(RESPONSE_PART_SIZE).nth(self.next_part_index.into()).unwrap_or_default();
+                part[0] = self.next_part_index;
+                part[1..=source.len()].copy_from_slice(source);
+                self.next_part_index = (self.next_part_index + 1) % RESPONSE_PART_COUNT as u8;
+                Trailer { kind: TrailerKind::ResponsePart, bytes: &part }
+            }
             (None, Some(bytes)) => Trailer { kind: TrailerKind::Response, bytes },
             (None, None) => Trailer::NONE,
         };

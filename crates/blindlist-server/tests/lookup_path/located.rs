@@ -114,11 +114,12 @@ fn burst_of_loss_that_starts_with_the_first_request_leaves_the_second_ones() {
     assert_eq!(drop_count.get(), 2 * 3);
 }
 
-/// A rekey is the handshake of a live session. The partner's second datagrams are lost, so no fragment is spare.
+/// With a tick of over a minute the response to a rekey is not split. Both members send it in the same tick, and their
+/// remaining fragments just suffice.
 #[test]
 fn handshake_reply_displaces_one_fragment_only() {
-    for (lost_datagram_indices, expected_count) in [(1..2, 0), (0..2, 1)] {
-        let mut spec = create_spec(Profile::Fleet, 30_000, 1, 1);
+    for (lost_datagram_indices, expected_count) in [(0..0, 0), (0..2, 1)] {
+        let mut spec = create_spec(Profile::Fleet, 80_000, 1, 1);
         (spec.settings.data_shards, spec.settings.parity_shards, spec.settings.control_interval_ms) = (1, 0, 2000);
         (spec.settings.batch_interval_ms, spec.settings.worker_lane_bytes) = (400, 100_000);
         let mut cluster = Cluster::start(&spec, 8);
@@ -129,7 +130,6 @@ fn handshake_reply_displaces_one_fragment_only() {
         cluster.world.set_drop_filter(move |sent, receiver, index| {
             (sent.host, receiver) == (partner, client) && lost_datagram_indices.contains(&index)
         });
-        // The rekey is deferred for 8 minutes if the partner is silent.
         cluster.world.run_for(780 * SECOND);
         assert_eq!(cluster.get_frontend_report(Operator::A, 0).client_links.handshakes_completed, 2);
         assert_eq!(count_failed_slots(&cluster), expected_count);
@@ -193,19 +193,7 @@ fn count_client_handshakes(cluster: &mut Cluster, member_index: usize) -> u64 {
 }
 
 #[test]
-fn members_of_a_group_rekey_in_different_ticks() {
-    let mut cluster = start_cluster_before_rekeys(1, 6);
-    let mut handshake_counts = Vec::new();
-    for _ in 0..10 {
-        handshake_counts.push([0, 1].map(|member_index| count_client_handshakes(&mut cluster, member_index)));
-        cluster.world.run_for(30 * SECOND);
-    }
-    handshake_counts.dedup();
-    assert_eq!(handshake_counts, [[1, 1], [2, 1], [2, 2]]);
-}
-
-#[test]
-fn rekey_waits_for_a_partner_that_is_down_or_cut_off_but_not_until_the_session_expires() {
+fn rekey_costs_no_slot_while_the_partner_is_down_or_cut_off() {
     for is_killed in [true, false] {
         let mut cluster = start_cluster_before_rekeys(20, 7);
         let partner = cluster.get_host(Operator::A, Role::Frontend, 1);
@@ -216,10 +204,7 @@ fn rekey_waits_for_a_partner_that_is_down_or_cut_off_but_not_until_the_session_e
             cluster.world.partition_both_ways(&[partner], &workers);
         }
         cluster.world.run_for(9 * 60 * SECOND);
-        assert_eq!((count_failed_slots(&cluster), count_client_handshakes(&mut cluster, 0)), (0, 20));
-        // The reply to the overdue rekey displaces a fragment, which costs each client one slot.
-        cluster.world.run_for(5 * 60 * SECOND);
-        assert_eq!((count_failed_slots(&cluster), count_client_handshakes(&mut cluster, 0)), (20, 40));
+        assert_eq!((count_failed_slots(&cluster), count_client_handshakes(&mut cluster, 0)), (0, 40));
     }
 }
 
