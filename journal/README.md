@@ -51,6 +51,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [The client's CPU time and memory](client-cpu.md)
 - [Keeping demand away from the sending thread](client-queue.md)
 - [Consulting the prefilter before the queue](prefilter-of-any-age.md)
+- [A memory-mapped prefilter, and downloads in the library](client-state-directory.md)
+- [A client without polling, on any system and network](client-portability.md)
 
 ## Versions
 

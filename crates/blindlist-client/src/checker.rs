@@ -1,5 +1,6 @@
 //! The callers' handle to a client.
 
+use std::borrow::Cow;
 use std::io::Read;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -84,21 +85,32 @@ pub struct ClientStatus {
 /// That of a [`Client`](crate::Client) follows the client from one generation to the next.
 #[derive(Clone)]
 pub struct Checker {
-    active: Arc<RwLock<Arc<Shared>>>,
+    target: Target,
+}
+
+#[derive(Clone)]
+enum Target {
+    /// One node. A load generator reads the status of very many, and saves a cache miss on each.
+    Node(Arc<Shared>),
+    /// The node that a client has made its active one.
+    Active(Arc<RwLock<Arc<Shared>>>),
 }
 
 impl Checker {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { active: Arc::new(RwLock::new(shared)) }
+        Self { target: Target::Node(shared) }
     }
 
-    pub(crate) fn get_shared(&self) -> Arc<Shared> {
-        Arc::clone(&self.active.read().unwrap_or_else(PoisonError::into_inner))
+    /// Returns a handle that uses whichever node `active` holds at the time.
+    pub(crate) fn follow_active(active: Arc<RwLock<Arc<Shared>>>) -> Self {
+        Self { target: Target::Active(active) }
     }
 
-    /// Sends the later checks of this handle and of its clones to `shared`.
-    pub(crate) fn set_shared(&self, shared: Arc<Shared>) {
-        *self.active.write().unwrap_or_else(PoisonError::into_inner) = shared;
+    pub(crate) fn get_shared(&self) -> Cow<'_, Arc<Shared>> {
+        match &self.target {
+            Target::Node(shared) => Cow::Borrowed(shared),
+            Target::Active(active) => Cow::Owned(Arc::clone(&active.read().unwrap_or_else(PoisonError::into_inner))),
+        }
     }
 
     /// Starts a check of `url`, without blocking. `events` receives exactly one final update for `check_id`.

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Cursor, Read};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
 use blindlist_protocol::{
@@ -10,7 +9,7 @@ use blindlist_protocol::{
     TrustError, VersionId,
 };
 use blindlist_runtime::Now;
-use blindlist_table::{LayeredPrefilter, Location, PrefilterDelta, get_max_prefilter_size};
+use blindlist_table::{LayeredPrefilter, PrefilterDelta, get_max_prefilter_size};
 
 use crate::shared::{Shared, lock};
 use crate::store::{ClientStore, Snapshot};
@@ -95,10 +94,23 @@ impl FileHeader {
                 output.rewind()?;
             }
             let reader = remainder.as_mut().map_or(&mut payload as &mut dyn Read, |reader| reader);
-            io::copy(&mut reader.take(max_size), output).map(drop)
+            io::copy(&mut StoppableReader { reader, shared }.take(max_size), output).map(drop)
         })?;
         let contents = FilterContents::open(&version, snapshot, &[]).ok_or_else(mismatch)?;
         Ok(VerifiedFilterFile::from_contents(version, signed_manifest, contents))
+    }
+}
+
+/// Ends a download when its client stops.
+struct StoppableReader<'a> {
+    reader: &'a mut dyn Read,
+    shared: &'a Shared,
+}
+
+impl Read for StoppableReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let size = self.reader.read(buffer)?;
+        if self.shared.is_stopped() { Err(io::Error::other("the client has stopped")) } else { Ok(size) }
     }
 }
 
@@ -188,7 +200,7 @@ impl SharedFilters {
         let id = file.version.id();
         let mut filters = lock(&self.0);
         filters.retain(|_, filter| filter.strong_count() > 0);
-        let known = filters.get(&id).and_then(Weak::upgrade).filter(|contents| !contents.is_damaged());
+        let known = filters.get(&id).and_then(Weak::upgrade);
         let contents = known.or_else(|| match &file.payload {
             Payload::Snapshot(contents) => Some(Arc::clone(contents)),
             Payload::Delta(delta) => previous?.contents.apply_delta(store, &file.version, delta).map(Arc::new),
@@ -204,34 +216,19 @@ pub(crate) struct FilterContents {
     pub filter: LayeredPrefilter,
     /// See [`Snapshot::id`].
     pub snapshot_id: u64,
-    is_damaged: AtomicBool,
 }
 
 impl FilterContents {
     /// Returns `snapshot` with `changes` if that is the prefilter of `version`.
     pub fn open(version: &SavedVersion, snapshot: Snapshot, changes: &[PrefilterDelta]) -> Option<Self> {
         let filter = LayeredPrefilter::open(snapshot.bytes, changes).ok()?;
-        let contents = Self { filter, snapshot_id: snapshot.id, is_damaged: false.into() };
+        let contents = Self { filter, snapshot_id: snapshot.id };
         (contents.filter.digest() == version.manifest().filter?.filter.0).then_some(contents)
-    }
-
-    /// Returns `None` if the snapshot has changed since it was verified.
-    pub fn locate(&self, hash: &[u8; 32]) -> Option<Location> {
-        self.filter.locate(hash)
-    }
-
-    /// Tells the filter worker to discard the prefilter.
-    pub fn mark_damaged(&self) {
-        self.is_damaged.store(true, Ordering::Relaxed);
-    }
-
-    pub fn is_damaged(&self) -> bool {
-        self.is_damaged.load(Ordering::Relaxed)
     }
 
     fn apply_delta(&self, store: &dyn ClientStore, version: &SavedVersion, delta: &PrefilterDelta) -> Option<Self> {
         if let Some(filter) = self.filter.apply_delta(delta, &version.manifest().filter?.filter.0).ok()? {
-            return Some(Self { filter, snapshot_id: self.snapshot_id, is_damaged: false.into() });
+            return Some(Self { filter, snapshot_id: self.snapshot_id });
         }
         let create_snapshot = || store.create_snapshot(None, &mut |output| self.filter.write_successor(delta, output));
         // A store whose disk has just failed keeps the next snapshot in memory.

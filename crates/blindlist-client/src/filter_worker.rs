@@ -26,8 +26,7 @@ impl Shared {
             (mem::take(&mut state.filter_updates), mem::take(&mut state.unsaved_directories))
         };
         let mut filter = lock(&self.view).get_filter().cloned();
-        let is_damaged = filter.take_if(|filter| filter.contents.is_damaged()).is_some();
-        let has_change = is_damaged || !files.is_empty();
+        let has_change = !files.is_empty();
         if has_change {
             let expected_number = files.last().map(|file| file.get_version_number());
             // Checks use the previous prefilter meanwhile, and keep it if a delta fails.
@@ -39,8 +38,8 @@ impl Shared {
             state.queue.unplan_queued_lookups();
             drop(state);
             drop(previous);
-            // A check finds damage, so the link thread learns of that only at its next exchange.
-            if !is_damaged && filter.as_ref().map(|filter| filter.version.id().number) != expected_number {
+            // After a failed delta, the link thread must ask for a snapshot.
+            if filter.as_ref().map(|filter| filter.version.id().number) != expected_number {
                 self.link_thread.notify_thread();
             }
             self.filter_loader.notify_thread();

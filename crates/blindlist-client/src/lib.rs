@@ -42,6 +42,8 @@ mod slots;
 mod store;
 #[cfg(feature = "system")]
 mod system;
+#[cfg(test)]
+mod test_deployment;
 mod versions;
 mod view;
 

@@ -120,11 +120,7 @@ impl Shared {
     pub fn start_check(&self, now: Now, mut check: Check) {
         loop {
             let view = lock(&self.view).clone();
-            let plan = view.plan_check(now, &mut check);
-            if view.get_filter().is_some_and(|filter| filter.contents.is_damaged()) {
-                self.schedule_filter_work();
-            }
-            let targets = match plan {
+            let targets = match view.plan_check(now, &mut check) {
                 CheckPlan::NotListed { version } => return check.send_answer(now.time, version),
                 CheckPlan::Lookups(targets) => Some(targets),
                 CheckPlan::Wait => None,

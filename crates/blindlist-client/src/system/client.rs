@@ -5,7 +5,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::sync::{Arc, Mutex, PoisonError, RwLock, Weak, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use blindlist_runtime::{DriverCounters, PartitionSwitch, Time, read_clock};
 
 use super::connection::{Connection, DaemonState};
 use super::state_directory::StateDirectory;
-use crate::shared::lock;
+use crate::shared::{Shared, lock};
 use crate::{CallerId, CheckResult, CheckUpdate, Checker, ClientOptions, Refusal};
 
 /// A change of configuration advances this often, or eight times in a tick if that is less often.
@@ -67,9 +67,10 @@ impl Client {
         let store = directory.as_ref().map(|directory| Arc::new(directory.open_store(&trust)));
         store.as_ref().inspect(|store| store.remove_unused_files());
         let active = Connection::start(config, options.clone(), store, daemon.clone())?;
-        let checker = Checker::new(Arc::clone(&active.shared));
+        let checker_target = Arc::new(RwLock::new(Arc::clone(&active.shared)));
+        let checker = Checker::follow_active(Arc::clone(&checker_target));
         let connections = Connections {
-            checker: checker.clone(),
+            checker_target,
             active,
             candidate: None,
             previous: None,
@@ -129,7 +130,7 @@ impl Drop for Client {
 }
 
 struct Connections {
-    checker: Checker,
+    checker_target: Arc<RwLock<Arc<Shared>>>,
     active: Connection,
     /// Takes over once it can answer.
     candidate: Option<Connection>,
@@ -188,7 +189,7 @@ impl Connections {
         };
         if let Some(candidate) = self.candidate.take_if(can_take_over) {
             tracing::info!("answering from generation {}", candidate.shared.trust.generation().number);
-            self.checker.set_shared(Arc::clone(&candidate.shared));
+            *self.checker_target.write().unwrap_or_else(PoisonError::into_inner) = Arc::clone(&candidate.shared);
             self.options.filter_sources.clone_from(&candidate.filter_sources);
             let previous = std::mem::replace(&mut self.active, candidate);
             // A fixed time, because stopping after the last check would show when that was.

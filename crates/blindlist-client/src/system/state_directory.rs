@@ -269,3 +269,48 @@ fn remove_entries(directory: &Path, is_unused: impl Fn(&str, &Path) -> bool) {
 fn log_failure<T>(path: &Path, result: io::Result<T>) -> Option<T> {
     result.inspect_err(|error| tracing::warn!("cannot write to {}: {error}", path.display())).ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use blindlist_runtime::{Node, Now, SeededRandom, SocketIndex, Transmit};
+
+    use super::*;
+    use crate::test_deployment::DEPLOYMENT;
+    use crate::{ClientNode, ClientOptions};
+
+    #[derive(Default)]
+    struct Capture(Vec<SocketAddr>, Vec<u8>);
+
+    impl Transmit for Capture {
+        fn allocate_datagrams(&mut self, _: SocketIndex, address: SocketAddr, size: usize, count: usize) -> &mut [u8] {
+            self.0.push(address);
+            self.1 = vec![0; size * count];
+            &mut self.1
+        }
+    }
+
+    #[test]
+    fn stored_directory_is_used_only_if_it_is_newer_and_signed_by_its_operator() {
+        let (config, moved_address) = (DEPLOYMENT.get_client_config(), SocketAddr::from(([127, 0, 0, 9], 9)));
+        for (serial_increment, signer_index, is_used) in [(1, 0, true), (0, 0, false), (1, 1, false)] {
+            let mut directory = config.directories[0].get_unverified().clone();
+            directory.serial += serial_increment;
+            directory.groups.iter_mut().for_each(|group| group.frontends.fill(moved_address));
+            let (root, trust) = (tempfile::tempdir().unwrap(), Trust::new(&config.trust).unwrap());
+            let open_store = || StateDirectory::open(root.path()).unwrap().open_store(&trust);
+            open_store().save_directory(Operator::A, &Signed::sign(directory, &DEPLOYMENT.root_secrets[signer_index]));
+
+            let (store, random) = (Arc::new(open_store()), Box::new(SeededRandom::new(0)));
+            store.remove_unused_files();
+            let options = ClientOptions::default();
+            let (mut node, _) = ClientNode::with_store(&config, options, store, random, Now::default()).unwrap();
+            let mut capture = Capture::default();
+            while capture.0.is_empty() {
+                node.handle_timeout(Now { time: node.get_next_deadline(), unix_seconds: 0 }, &mut capture);
+            }
+            assert_eq!(capture.0[0] == moved_address, is_used, "serial_increment={serial_increment}");
+        }
+    }
+}

@@ -95,9 +95,10 @@ impl ListView {
     ///
     /// The link thread must not call this: a cache miss or a page fault would delay it according to the URL.
     pub fn plan_check(&self, now: Now, check: &mut Check) -> CheckPlan {
-        let locate = |hash| self.filter.as_ref().map_or(Some(Location::Absent), |filter| filter.contents.locate(hash));
+        let locate =
+            |hash| self.filter.as_ref().map_or(Some(Location::Absent), |filter| filter.contents.filter.locate(hash));
         let Some(locations) = check.get_hashes().iter().map(locate).collect::<Option<Vec<_>>>() else {
-            self.filter.iter().for_each(|filter| filter.contents.mark_damaged());
+            // The block is damaged. A repair now would show this check, so it waits for a delta that changes the block.
             return Self { filter: None, ..self.clone() }.plan_check(now, check);
         };
         let (matches, unmatched): (Vec<_>, Vec<_>) =

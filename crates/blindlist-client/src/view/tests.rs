@@ -1,13 +1,13 @@
-use std::sync::{Arc, LazyLock, mpsc};
+use std::sync::{Arc, mpsc};
 
 use blindlist_protocol::*;
-use blindlist_runtime::SeededRandom;
 use blindlist_table::Prefilter;
 use blindlist_url::{CheckTarget, hash_expression};
 
 use super::*;
 use crate::filter::FilterContents;
 use crate::store::Snapshot;
+use crate::test_deployment::DEPLOYMENT;
 use crate::{CallerId, CheckUpdate};
 
 const VALID_UNTIL: Time = Time(1000);
@@ -18,13 +18,6 @@ enum Outcome {
     LookupCount(usize),
     Wait,
 }
-
-static DEPLOYMENT: LazyLock<Deployment> = LazyLock::new(|| {
-    let spec = DeploymentSpec::with_load(Profile::Small, 1000, 200, 1, 32).unwrap();
-    let mut ports = 1000..;
-    let allocate_address = |_, _| ([127, 0, 0, 1], ports.next().unwrap()).into();
-    Deployment::generate(&spec, u64::MAX, &mut SeededRandom::new(0), allocate_address).unwrap()
-});
 
 /// Returns the prefilter of one listed site. Versions with one `number` differ in their `history`.
 fn create_filter(number: u64, history: &[u8]) -> Option<VersionedFilter> {

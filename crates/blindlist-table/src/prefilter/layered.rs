@@ -45,6 +45,8 @@ pub struct LayeredPrefilter {
     /// The sorted symmetric difference of the members and those of the snapshot.
     toggled_members: Vec<u64>,
     exemptions: Vec<[u8; 32]>,
+    /// For each block, and for the end, the index of its first element of `toggled_members`.
+    toggled_offsets: Vec<u32>,
     blocks: Vec<BlockSummary>,
     digest: [u8; 32],
 }
@@ -60,10 +62,12 @@ impl LayeredPrefilter {
             exemptions: cancel_pairs(
                 changes.iter().flat_map(|delta| &delta.toggled_exemptions).chain(&index.exemptions).copied(),
             ),
+            toggled_offsets: Vec::new(),
             blocks: Vec::new(),
             digest: [0; 32],
             snapshot: Arc::new(Snapshot { bytes: snapshot, index }),
         };
+        filter.index_toggled_members();
         let block_count = filter.snapshot.index.blocks.len();
         let mut blocks = vec![BlockSummary::default(); block_count];
         let chunk_length = BLOCKS_PER_THREAD.max(block_count / MAX_OPEN_THREADS);
@@ -96,8 +100,7 @@ impl LayeredPrefilter {
             return None;
         }
         let toggled =
-            &self.toggled_members[self.toggled_members.partition_point(|member| member < candidates.start())..];
-        let toggled = toggled.iter().copied().take_while(|member| candidates.contains(member));
+            self.get_toggled_members(block_index).iter().copied().filter(|member| candidates.contains(member));
         let members =
             toggle_streams(block.iter_range(suffix_bits, candidates.clone()).map(|entry| entry.value), toggled);
         Some(get_location(format, &self.exemptions, hash, members))
@@ -123,6 +126,7 @@ impl LayeredPrefilter {
             snapshot: Arc::clone(&self.snapshot),
             toggled_members: Vec::with_capacity(self.toggled_members.len() + change_count),
             exemptions: self.get_exemptions_after(delta),
+            toggled_offsets: Vec::new(),
             blocks: self.blocks.clone(),
             digest: [0; 32],
         };
@@ -144,6 +148,7 @@ impl LayeredPrefilter {
             (summary.count, summary.digest) = (values.len() as u32, Block::new(&values, suffix_bits).compute_digest());
             successor.toggled_members.extend(toggle_streams(snapshot_values.into_iter(), values.iter().copied()));
         }
+        successor.index_toggled_members();
         successor.update_digest();
         if successor.digest == *expected_digest { Ok(Some(successor)) } else { Err(PrefilterError::DigestMismatch) }
     }
@@ -219,11 +224,19 @@ impl LayeredPrefilter {
     }
 
     fn get_toggled_members(&self, block_index: usize) -> &[u64] {
-        let suffix_bits = self.snapshot.index.suffix_bits;
-        let [start, end] = [block_index, block_index + 1].map(|index| {
-            self.toggled_members.partition_point(|member| member.unbounded_shr(suffix_bits) < index as u64)
-        });
-        &self.toggled_members[start..end]
+        &self.toggled_members
+            [self.toggled_offsets[block_index] as usize..self.toggled_offsets[block_index + 1] as usize]
+    }
+
+    /// Spares a lookup the cache misses of a binary search.
+    fn index_toggled_members(&mut self) {
+        let (SnapshotIndex { suffix_bits, blocks, .. }, mut offset) = (&self.snapshot.index, 0);
+        let find_offset = |block_index| {
+            let later_members = self.toggled_members[offset..].iter();
+            offset += later_members.take_while(|member| member.unbounded_shr(*suffix_bits) < block_index).count();
+            offset as u32
+        };
+        self.toggled_offsets = (0..=blocks.len() as u64).map(find_offset).collect();
     }
 
     fn get_exemptions_after(&self, delta: &PrefilterDelta) -> Vec<[u8; 32]> {

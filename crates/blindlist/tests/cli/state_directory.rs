@@ -127,7 +127,7 @@ fn damaged_old_or_foreign_state_is_repaired_without_a_wrong_answer() {
 }
 
 #[test]
-fn snapshot_that_is_damaged_while_mapped_is_replaced() {
+fn snapshot_that_is_damaged_while_mapped_is_replaced_by_the_next_version_and_not_by_a_check() {
     let fixture = Fixture::start_cluster(CLUSTER_OPTIONS);
     let (state, number) = create_state(&fixture);
     let client = start_client(&fixture, &state, &[get_filter_source(&fixture)]);
@@ -136,6 +136,9 @@ fn snapshot_that_is_damaged_while_mapped_is_replaced() {
     let zeros = vec![0; fs::metadata(&path).unwrap().len() as usize];
     fs::OpenOptions::new().write(true).open(&path).unwrap().write_all(&zeros).unwrap();
     assert_right_answers(&client, &["listed-3.example", "first.example"], "damaged");
+    assert_eq!(client.checker().get_status(read_clock()).filter_version, Some(number));
+    assert_eq!(find_file(&state, "snapshot"), path);
+    let number = publish_site(&fixture, "second.example");
     wait_until("the snapshot is replaced", || !path.exists());
     wait_for_filter(&client, number);
     assert_right_answers(&client, &["listed-4.example"], "replaced");
