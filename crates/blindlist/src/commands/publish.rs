@@ -113,7 +113,12 @@ fn check_truncation(client: &PublisherClient, import: &Import) -> Result<()> {
         let header = RequestHeader { dry_run: true, replace, ..RequestHeader::default() };
         send_publication(&client.socket, header, changes, client.timeout).map(|result| result.report)
     };
+    // A smaller file is written and downloaded in one piece, and editors often save one without a final newline.
+    const MIN_TRUNCATED_SIZE: u64 = 4096;
     for file in &import.files {
+        if file.file.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() < MIN_TRUNCATED_SIZE) {
+            continue;
+        }
         let Some(last_line) = file.unterminated_line.filter(|line| !line.is_delimited) else { continue };
         let index = last_line.entry_hash.and_then(|hash| import.changes.binary_search_by_key(&hash, Change::hash).ok());
         if let Some(index) = index

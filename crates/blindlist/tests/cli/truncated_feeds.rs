@@ -125,8 +125,9 @@ fn feed_that_never_has_a_final_newline_updates_without_a_person() {
 #[test]
 fn publish_refuses_a_list_truncated_within_any_line() {
     let fixture = Fixture::start_cluster("");
+    let comments = "# A comment that makes the file larger than one block.\n".repeat(80);
     let publish_text = |text: &str, options: &str| {
-        fixture.write_file("list.txt", text);
+        fixture.write_file("list.txt", format!("{comments}{text}"));
         fixture.set_modification_time("list.txt", SystemTime::UNIX_EPOCH);
         fixture.run(&format!("publish list.txt {options}"))
     };
@@ -149,6 +150,8 @@ fn publish_refuses_a_list_truncated_within_any_line() {
         let report = publish_text(text, options).expect_exit_code(0).parse_lines().remove(0);
         assert_eq!([&report["added"], &report["removed"]], expected, "text={text:?}");
     }
+    fixture.write_file("small.txt", "edited.example");
+    fixture.run("publish small.txt").expect_exit_code(0);
 }
 
 #[test]
