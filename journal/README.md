@@ -7,6 +7,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Baseline](baseline.md)
 - [Scan kernel results](scan-results.md)
 - [Running the full list on many machines](fleet-runs.md)
+- [Loss and failing machines under 180,000 sessions](fault-runs.md)
 
 ## Trade-offs
 
