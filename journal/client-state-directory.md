@@ -19,7 +19,7 @@ Past 262,144 toggles the successor is streamed to a new file, one block at a tim
 the highest, 7.3 to 7.5 MB, comes from the largest set of toggles, which exists twice while a delta is applied.
 
 A restart verifies the whole filter against its signed manifest on up to four threads. With 170,000 toggles, so that nearly every block
-is encoded again, a listed URL was `suspected` after 121 to 158, 78 to 84 and 80 to 89 ms in three runs of five starts. A cold page cache
+is encoded again, a listed URL was `suspected` after 121 to 158, 78 to 84, 80 to 89 and 74 to 93 ms in four runs of five starts. A cold page cache
 and fewer cores were not measured. Answering from the unverified file first would be faster, and was not needed.
 
 A version that came through the lane has no certificate, so the log keeps only the signed manifest. That suffices, since a stored
@@ -42,8 +42,10 @@ An unlisted URL of 12 expressions, after a sleep of 0.5 ms, with a load average 
 | Normal thread, binary search of all toggles | 30 to 44 µs | 107 to 743 µs |
 | Real-time thread | 26 to 44 µs | 83 to 188 µs |
 | Real-time thread, toggles indexed by block | 28 to 33 µs | 96 to 114 µs |
+| Normal thread, toggles indexed by block, load average falling to 2 | 27 to 32 µs | 128 to 254 µs |
 
-The index removes the growth of the median with the toggles. The tail is no longer during updates than when idle; it was not measured on a quiet machine.
+The index removes the growth of the median with the toggles. The target of 100 µs is missed, also on a quiet machine. How much of the tail
+is the checksums of cold blocks was not measured.
 
 ## Downloads
 
@@ -52,4 +54,4 @@ snapshot; only a missing or invalid delta does. The snapshot's name is constant 
 reads the header, and continues only a partial file of the same filter digest. That needs no ETag, and works across mirrors.
 
 A `Checker` that follows generation changes needs an indirection. With it in every checker, `load` with 3,000 sessions used 5 to 7% more CPU in
-three simultaneous pairs of runs. A profile showed `get_status`, so a plain node's checker has none.
+three simultaneous pairs of runs. A profile showed `get_status`, so a plain node's checker has none. The difference is now 1 to 2%.
