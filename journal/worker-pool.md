@@ -44,4 +44,4 @@ Fitting the fixed time and the time per key by regression was not built: a stead
 - **Slices.** With 0.15 s fixed and one of ten workers killed at 0.8, the remaining load is 0.889 against a capacity of 0.877, 0.904 and 0.918 for 2, 4 and 8 slices.
   Of 77,000 slots in the next 16 s, 940, 19 and 0 failed. So eight slices do help at the limit, if their merges cost little.
 - **Rekeys.** Both members' sessions began together and so were rekeyed in the same tick, in which each reply displaces a fragment. One lost datagram then
-  lost the slot: by calculation 0.03% of all slots at 1% loss. The second member's interval is now 130 s shorter.
+  lost the slot: by calculation 0.03% of all slots at 1% loss. A shorter interval for the second member was the first fix; the reply is now [split](located-slots.md#what-each-change-gains).
