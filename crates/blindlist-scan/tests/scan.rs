@@ -337,7 +337,7 @@ fn answers_do_not_depend_on_the_thread_count() {
 fn large_batches_match_the_reference() {
     let geometry = Geometry::new(7 * RECORDS_PER_LEAF).unwrap();
     for (data_shard_count, key_count, thread_count) in
-        [(1, 4000, 1), (1, 385, 1), (3, 353, 2), (3, 3500, 1), (4, 2040, 1), (2, 5100, 2), (13, 2100, 3)]
+        [(1, 4000, 1), (1, 513, 1), (3, 481, 2), (3, 3500, 1), (4, 2040, 1), (2, 5100, 2), (13, 2100, 3)]
     {
         let spec = Coding::new(geometry, data_shard_count, 0, 1).unwrap().get_slice_spec(0);
         check_backends(1, spec, key_count, thread_count);
@@ -348,7 +348,7 @@ fn large_batches_match_the_reference() {
 #[test]
 fn long_scans_match_the_reference() {
     let geometry = Geometry::new(71 * RECORDS_PER_LEAF).unwrap();
-    for (data_shard_count, key_count) in [(3, 390), (13, 70)] {
+    for (data_shard_count, key_count) in [(3, 520), (13, 70)] {
         let spec = Coding::new(geometry, data_shard_count, 0, 1).unwrap().get_slice_spec(0);
         check_backends(1, spec, key_count, 1);
         check_runs(1, spec, &[(key_count, vec![200])], 1);

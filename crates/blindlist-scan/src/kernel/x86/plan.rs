@@ -4,7 +4,7 @@ use super::Simd;
 use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH};
 
 /// From this many keys on, Strassen's algorithm saves more than its table sums cost.
-const MIN_STRASSEN_KEY_COUNT: usize = 384;
+const MIN_STRASSEN_KEY_COUNT: usize = 512;
 /// Stripes in a panel of wide rows without Strassen's algorithm. With few keys, prefetches need this distance.
 const PLAIN_PANEL_STRIPE_COUNT: usize = 4;
 
