@@ -23,6 +23,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Loop order, prefetching and threads](scan-memory.md)
 - [Where the time goes on narrow rows](scan-narrow-rows.md)
 - [Using the execution ports that GFNI leaves idle](scan-overlap.md)
+- [One table for all versions](scan-overlays.md)
+- [Whole rows on all cores](scan-panels.md)
 - [The innermost loop of each backend](scan-register-tiles.md)
 - [Strassen's algorithm in the scan](scan-strassen.md)
 
