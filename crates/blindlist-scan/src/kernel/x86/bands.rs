@@ -1,4 +1,4 @@
-//! The products for which a leaf has only a few groups: the bands of overlays, and the top segment of the slice.
+//! The products for which a leaf has only a few groups: the bands of overlays, and the top segment of wide rows.
 //!
 //! A product loads and stores all its sums, so the selections of several leaves are collected and multiplied together.
 
@@ -93,7 +93,10 @@ impl<'a> BandList<'a> {
     /// `vector_overlays` has an element for each key vector, and a tile has at most `tile_leaf_count` leaves.
     pub fn new(slice: &'a Slice, vector_overlays: &[Option<&'a Overlay>], tile_leaf_count: usize) -> Self {
         let top = Source::Top(slice, &slice.layout().segments[TOP_LEVEL as usize]);
-        let (mut sources, mut vectors) = (vec![(top, 0..vector_overlays.len())], 0..0);
+        let (mut sources, mut vectors) = (Vec::new(), 0..0);
+        if slice.layout().is_wide() {
+            sources.push((top, 0..vector_overlays.len()));
+        }
         for run in
             vector_overlays.chunk_by(|first, second| first.map(std::ptr::from_ref) == second.map(std::ptr::from_ref))
         {

@@ -110,7 +110,9 @@ impl<'a, S: Simd> BlockScan<'a, S> {
     fn expand_tile(&mut self, leaves: &[usize], words: &[&[Word]]) {
         let Self { simd, plan, layout, .. } = *self;
         let (first_column, stride) = (plan.column_count(), self.selections.vector_stride());
-        let tail_words = first_column * LEAF_GROUP_COUNT..layout.segments[TOP_LEVEL as usize].word_offset;
+        let tail_end =
+            if layout.is_wide() { layout.segments[TOP_LEVEL as usize].word_offset } else { layout.leaf_word_count };
+        let tail_words = first_column * LEAF_GROUP_COUNT..tail_end;
         let mut tails = Vec::new();
         for (words, buffer) in words.iter().zip(&mut self.operand_buffers) {
             tails.push(Tail {

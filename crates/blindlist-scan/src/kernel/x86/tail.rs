@@ -5,8 +5,8 @@ use super::multiply::Multiplication;
 use super::prefetch::Prefetch;
 use crate::layout::{Layout, STRIPE_WIDTH, TOP_LEVEL};
 
-/// The words of a leaf that the row product leaves out: the rows from `first_column` on, and the Merkle nodes below
-/// the top segment.
+/// The words of a leaf that the row product leaves out: the rows from `first_column` on, and the Merkle nodes.
+/// The top segment of wide rows is left to the band products.
 pub(super) struct Tail<'a, S: Simd> {
     pub layout: &'a Layout,
     pub first_column: usize,
@@ -28,7 +28,7 @@ impl<S: Simd> Tail<'_, S> {
             #[inline(always)]
             || {
                 let mut operands = self.operands;
-                for segment in &self.layout.segments[..TOP_LEVEL as usize] {
+                for segment in &self.layout.segments[..TOP_LEVEL as usize + usize::from(!self.layout.is_wide())] {
                     let group_count = segment.group_count();
                     let length = group_count * S::DIGIT_COUNT;
                     let (first_column, selections) = match segment.level {
