@@ -22,7 +22,7 @@ And a product loads and stores all of its sums, so a band is multiplied only whe
 | Additions | Rows | Overlay | Create it | Patch in place | Loss on Zen 5 (11 series) | On Zen 3 (3 series) |
 |---|---|---|---|---|---|---|
 | 10,000 | 5,797 | 16 MB | 7 ms | 11 ms | 5% (-3 to 8%) | -1 to 6% |
-| 300,000 | 149,925 | 68 MB | 47 to 58 ms | 110 ms | 13% (8 to 18%) | 4 to 13% |
+| 300,000 | 149,925 | 68 MB | 47 to 58 ms | 110 ms | 12% (8 to 18%) | 4 to 13% |
 
 A count of instructions predicted 2% and 7%. The rest is probably the sums' cache misses; it was not profiled.
 Half of the small overlay is the top segment, which is dense because every change reaches the root.

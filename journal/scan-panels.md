@@ -4,10 +4,13 @@
 issue limit ([scan-all-cores](scan-all-cores.md)). Each thread kept up to 26 MB, cleared and merged it in every pass, and
 read the table three to nine times for Strassen's sums.
 
-**Result.** With 32 threads on an otherwise idle Zen 5 machine, one slice of 16M records takes 1.03 to 1.25 times less time, and
-the scan reaches 72 to 84% of the limit. **The target of 90% is missed.** Zen 3 gains 1.05 to 1.19 times. With up to 6 threads
+**Result.** With 32 threads on an otherwise idle Zen 5 machine, a scan of one slice of 16M records is 1.03 to 1.24 times as fast, and
+reaches 72 to 84% of the limit. **The target of 90% is missed.** Zen 3 gains 1.06 to 1.18 times. With up to 6 threads
 on Zen 5 there is no gain beyond the noise, and one thread with 4,096 keys, which had two levels of Strassen, gave 0.92 to 1.02.
-[performance.md](../docs/performance.md) has the figures of `bench scan`.
+
+Alternating runs of `bench scan` against release 0.1.0 settled nothing, because other tenants took up to two thirds of both
+hosts: the issue limit itself varied threefold. On Zen 3 at 16M records and 32 threads, old and new gave 2,244 and 2,328, 902 and 850,
+and 2,234 and 992 slots/s with 1,024 keys; and 1,997 and 2,407, 937 and 866, and 1,128 and 1,064 with 4,096. Only the first pair had its CPUs.
 
 **Method.** Old and new code and a loop at the issue limit alternated in one process on a random slice, and their answers
 were compared. Figures are percent of the limit, medians of 3 to 11 scans. They count CPU time unless they say otherwise,
@@ -44,8 +47,9 @@ there and 93% on Zen 5. With all vCPUs busy a Zen 3 thread reads 35 GB/s from 3 
 | `avx2`: VAES, on Zen 3 | 1.03 to 1.07 at `k = 13` from 512 keys; within the noise on whole rows |
 | No test for the second prefetch inside the loop | 3 of 76 instructions; not measured by itself |
 
-Narrow slices lose nothing measurable on Zen 5: at `k = 13`, 1M records and 512 keys, 51 to 52 against 50 to 51. At 16M records
-single series ranged from 0.91 to 1.06. On Zen 3 they gave 0.97 to 1.18 from 512 keys, and 0.91 to 1.05 below.
+On narrow slices, deferring the top segment gave 0.92 to 1.03 times the old code in short scans (`k = 13`, 1M records, 512 keys,
+4 threads), so they multiply it with each leaf as before, which gives 0.98 to 1.07. An overlay of one row per leaf costs its keys 4 to 6% there.
+On Zen 3, still with the deferral, they gave 0.97 to 1.18 from 512 keys, and 0.91 to 1.05 below.
 
 ## Failed
 
