@@ -283,7 +283,8 @@ impl ClientNode {
                 (self.mode, self.schedule) = (Mode::Querying, Schedule::new(now + phase, request_interval));
             }
             Mode::Joining { timeout, reason } if now >= timeout && !has_session && reason != JoinReason::Recovery => {
-                self.schedule_retry(now, now, has_session);
+                // The backoff counts from the last request, so that no gap after the timeout has the join pace.
+                self.schedule_retry(now, Time(now.0.saturating_sub(JOIN_INTERVAL.as_nanos() as u64)), has_session);
                 return false;
             }
             Mode::Joining { timeout, .. } if now >= timeout || is_joined(timeout) => {
