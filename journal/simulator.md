@@ -36,6 +36,8 @@ All but one were losses of availability. No seed has produced a wrong answer, a 
 | 1 seed in 100,050 | A store stayed behind for over 90 s | A failed write is repeated after 8 times its duration, and that included a 12 s pause | The delay is at most 20 s |
 | Seed 300,549, of 1,500 further ones | **A validity 8.7 s beyond the bound** at one operator; no stale answer was seen | All its stores restarted while all three of the other operator came back with old disks. They learned the successor again, counted from then, and passed that validity on | A store that recovers through the other operator alone vouches only for its newest version. That also hit rolling restarts, where the other operator often answers first, so a store now waits 2 s for its own peers. The fix was incomplete: see [versions-recovery.md](versions-recovery.md) |
 | 3 seeds in 100,050 | A corrupt snapshot stayed on the disk for ever | The loader reported it, but the history did not need it, so nothing replaced it | It is removed at start |
+| Seeds 26127, 41508 and 72373 of 100,000 | Up to a third of a client's slots lost without any fault | Its requests arrived at a batch boundary, and the deadline let none skip a batch, so jitter moved the session back and forth. After each move to the earlier batch, the request in flight was not yet due in one response and past its timeout in the next | A decoded share leaves in the last response before its timeout, even if that is early. The scripted test lost 34 slots before and loses none |
+| Seed 75849 of 100,000 | A frontend could not decrypt a client's requests until the lease ended | A flood's altered copy of a probe started a new session. Its response travelled inside the old one, and the client took it for the rekey response | A rekey response must carry the session's connection ID |
 
 The 1% loss scenario also failed at first, and passed once the reply backlog drained, a fault that `replay` had found
 a few minutes earlier.

@@ -239,6 +239,8 @@ impl ClientLink {
             (self.channel, self.is_probing) = (None, false);
         }
         let channel = match &self.channel {
+            // An altered copy of the hello starts another session, whose response also travels inside this one.
+            Some(channel) if channel.remote_id != established.remote_id => return Err(DropCause::UnknownSession),
             Some(channel) => channel.create_successor(established.keys, now.time),
             None => ClientChannel::new(established.keys, established.remote_id, now.time),
         };

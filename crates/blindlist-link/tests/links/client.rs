@@ -166,6 +166,25 @@ fn forged_hellos_from_the_address_of_a_session_do_not_suppress_its_rekeys() {
 }
 
 #[test]
+fn response_to_an_unsealed_copy_of_a_rekey_hello_is_not_taken_as_the_rekey_response() {
+    let mut connection = Connection::new(0);
+    connection.run_ticks(2);
+    let session = connection.session;
+    connection.listener.set_periodic(session.unwrap(), true);
+    // The rekey is due after 20 ticks, and stays unanswered while responses are lost.
+    connection.paths[1].faults.loss_percent = 100;
+    connection.run_ticks(25);
+    connection.paths[1].faults.loss_percent = 0;
+    let mut hello = connection.history[0].last().unwrap().clone();
+    // Clears the sealed flag.
+    hello[0] &= !1;
+    connection.deliver_datagram(0, connection.client_address, hello);
+    assert_eq!(connection.listener.get_counters().handshakes_computed, 3, "expected a rekey and two new sessions");
+    connection.assert_lossless(10);
+    assert_eq!((connection.session, connection.client.get_counters().handshakes_completed), (session, 2));
+}
+
+#[test]
 fn hello_that_arrives_just_before_admission_gets_no_datagram_beside_the_ticks() {
     for (is_admitted, expected_count) in [(false, 1), (true, 0)] {
         let mut connection = Connection::new(0);

@@ -204,14 +204,19 @@ impl Session {
             self.requests.pop_front();
         }
         let mut due_slots = Vec::new();
-        while let Some(lateness) = get_lateness(self.requests.front()) {
-            let (request, can_wait) = (&mut self.requests[0], lateness + timing.period <= timing.slack);
+        while let Some(request @ &mut Request { due_tick: Some(due_tick), .. }) = self.requests.front_mut() {
+            let can_wait = tick + timing.period <= due_tick + timing.slack;
+            // After a move to an earlier phase, the last response before a request's timeout precedes its `due_tick`.
+            let is_complete = |slot: &Slot| !slot.is_served || workers.is_complete(&slot.answers);
+            if tick < due_tick && (can_wait || !request.slots.iter().flatten().all(is_complete)) {
+                break;
+            }
             while let Some(entry) = request.slots.get_mut(request.next_slot_index) {
                 let is_pending = |slot: &Slot| slot.is_served && workers.is_pending(&slot.answers);
                 if due_slots.len() == timing.slot_count || can_wait && entry.as_ref().is_some_and(is_pending) {
                     return due_slots;
                 }
-                due_slots.extend(entry.take().map(|slot| DueSlot { due_tick: Some(tick - lateness), slot }));
+                due_slots.extend(entry.take().map(|slot| DueSlot { due_tick: Some(due_tick), slot }));
                 request.next_slot_index += 1;
             }
             self.requests.pop_front();
