@@ -63,6 +63,14 @@ a few minutes earlier.
   100,050). Such a file is unused, and the start after that removes it; a run now restarts corrupt stores twice.
 - The worker with wrong answers queued every key that it received, so two delayed batches overfilled its tick and tripped an
   assertion (seed 1,003,389). It now drops the excess.
+- The response checker took a ticket that a client presented twice as proof of its lease (seeds 52,434 and 93,937). A replayed
+  status had given two clients one ticket. The displaced client, whose copy the frontend ignores, held an offered lease, and
+  lost that too when the other client presented a replayed ticket for it. The checker now records the tickets that may have
+  displaced a link. While the client presents one of them, another client's new ticket may end the link; a renewal may not. A first attempt
+  treated such a ticket as certainly ignored, which is wrong for a client that was only joining when the ticket appeared.
+- The response checker ignored forged copies of a pending session's datagrams (seed 12,067). A flood delivered counter 11 from
+  the forged address before counter 8 came from the client, so the session opened with its replies stopped, as
+  [links.md](../docs/links.md) specifies. The checker now follows the newest datagram from the handshake on.
 
 ## Runs
 

@@ -4,7 +4,7 @@
 //! client sent nothing for the lease timeout, asked for no responses, or left its IP address; another session presented
 //! a ticket for it; or the frontend restarted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -44,12 +44,18 @@ struct ResponseLink {
     ticket: Option<Ticket>,
     /// Whether the client is known to hold that ticket's lease, and not another one that it was offered.
     is_lease_confirmed: bool,
+    /// The IDs of the tickets that may have taken this link's lease. The frontend ignores such a ticket from this client.
+    displacing_ticket_ids: BTreeSet<[u8; 8]>,
 }
 
+#[derive(Default)]
 struct Session {
-    endpoint: Endpoint,
+    /// `None` while every datagram was a copy from the forged address, which opens no session.
+    endpoint: Option<Endpoint>,
     /// The rekeys before its newest datagram, and that datagram's counter, which each rekey resets.
     newest_position: (u64, u64),
+    /// Whether the newest datagram came from another IP address, which stops the responses.
+    is_suspended: bool,
 }
 
 struct FrontendLinks {
@@ -90,6 +96,11 @@ impl ResponseLink {
         self.response_time.is_some() && !self.may_have_ended && now - self.request_time <= timing.lease_timeout
     }
 
+    /// Returns whether the frontend may ignore the client's ticket, and so may have offered it another lease.
+    fn has_displacing_ticket(&self) -> bool {
+        self.ticket.is_some_and(|ticket| self.displacing_ticket_ids.contains(&ticket.id))
+    }
+
     /// Returns the allowed time from the previous response to one at `now`, or `None` if that one starts the link.
     fn get_gap_range(&self, now: Time, resume_time: Time, timing: Timing) -> Option<RangeInclusive<Duration>> {
         let previous_time = self.response_time.filter(|&time| time + CLOCK_ERROR >= resume_time)?;
@@ -114,25 +125,25 @@ impl FrontendLinks {
         // A datagram of the other key phase is from before the last rekey.
         let is_previous_phase = request.header.get_key_phase() != (rekey_count % 2 == 1);
         let position = (rekey_count.saturating_sub(is_previous_phase.into()), request.header.get_counter());
-        // A copy from a forged address opens no session.
-        if source.address == FORGED_ADDRESS && !self.sessions.contains_key(&request.header.get_connection_id()) {
-            return;
-        }
-        let session = (self.sessions.entry(request.header.get_connection_id()))
-            .or_insert(Session { endpoint: source, newest_position: position });
+        let session = self.sessions.entry(request.header.get_connection_id()).or_default();
+        session.endpoint = session.endpoint.or((source.address != FORGED_ADDRESS).then_some(source));
+        let is_validated = session.endpoint.is_some_and(|endpoint| endpoint.address.ip() == source.address.ip());
         let is_newest = position >= session.newest_position;
-        session.newest_position = session.newest_position.max(position);
-        if source.address.ip() != session.endpoint.address.ip() {
-            self.links.entry(session.endpoint).or_default().may_have_ended |= is_newest;
+        if is_newest {
+            (session.newest_position, session.is_suspended) = (position, !is_validated);
+        }
+        let Some(endpoint) = &mut session.endpoint else { return };
+        if !is_validated {
+            self.links.entry(*endpoint).or_default().may_have_ended |= is_newest;
             return;
         }
-        if is_newest && source != session.endpoint {
-            let link = self.links.remove(&std::mem::replace(&mut session.endpoint, source));
+        if is_newest && source != *endpoint {
+            let link = self.links.remove(&std::mem::replace(endpoint, source));
             self.links.insert(source, link.unwrap_or_default());
         }
-        let endpoint = session.endpoint;
+        let endpoint = *endpoint;
         let link = self.links.entry(endpoint).or_default();
-        link.may_have_ended |= !link.must_continue(now, timing);
+        link.may_have_ended |= session.is_suspended || !link.must_continue(now, timing);
         (link.request_time, link.has_request_since_response, link.has_unanswered_request) = (now, true, true);
         let Some(header) = &request.request_header else { return };
         link.may_have_ended |= header.intent != Intent::Query;
@@ -141,13 +152,20 @@ impl FrontendLinks {
 
     /// A ticket takes its lease from a session that holds a ticket for it, or that was only offered it.
     fn record_ticket(&mut self, now: Time, endpoint: Endpoint, ticket: Option<Ticket>, timing: Timing) {
+        let link = self.links.entry(endpoint).or_default();
+        let is_renewal = link.is_lease_confirmed
+            && !link.has_displacing_ticket()
+            && link.ticket.map(|previous| previous.id) == ticket.map(|ticket| ticket.id);
         let mut is_contested = false;
         for (_, other) in self.links.iter_mut().filter(|(other, _)| **other != endpoint) {
             let Some(ticket) = ticket else { break };
             let rival = other.ticket.filter(|rival| rival.lease_index == ticket.lease_index);
             is_contested |= rival.is_some_and(|rival| rival.id != ticket.id)
                 && now - other.request_time <= 2 * timing.lease_timeout;
-            other.may_have_ended |= rival.is_some() || !other.is_lease_confirmed;
+            if rival.is_some() || !other.is_lease_confirmed || other.has_displacing_ticket() && !is_renewal {
+                other.may_have_ended = true;
+                other.displacing_ticket_ids.insert(ticket.id);
+            }
         }
         let link = self.links.entry(endpoint).or_default();
         // A client whose ticket is not accepted gets an offer of another lease, and presents that in its next request.
@@ -263,5 +281,98 @@ impl ResponseChecker {
             return Err(format!("sent {:?} in reply to a hello", send.shape));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindlist_protocol::ByteArray;
+    use blindlist_protocol::messages::client::RequestHeader;
+
+    use super::*;
+    use crate::observer::CleartextHeader;
+
+    const TIMING: Timing = Timing {
+        interval: Duration::from_millis(250),
+        lease_timeout: Duration::from_secs(10),
+        max_slew: Duration::ZERO,
+    };
+
+    fn get_address(client_index: u8) -> SocketAddr {
+        ([10, 0, 0, client_index], 1).into()
+    }
+
+    fn receive_request(
+        frontend: &mut FrontendLinks,
+        source: SocketAddr,
+        connection_id: u8,
+        counter: u8,
+        lease_index: u8,
+    ) {
+        let ticket = Ticket {
+            id: [lease_index; 8],
+            lease_index: lease_index.into(),
+            not_after: u64::MAX,
+            is_provisional: false,
+            mac: ByteArray::default(),
+        };
+        let request = PublicRequest {
+            source,
+            header: CleartextHeader::read(&[1, connection_id, 0, 0, 0, counter, 0, 0, 0, 0, 0, 0, 0]),
+            request_header: Some(RequestHeader {
+                sequence: counter.into(),
+                intent: Intent::Query,
+                ticket: Some(ticket),
+            }),
+        };
+        frontend.record_request(Time(0), &request, 0, 0, TIMING);
+    }
+
+    /// Receives one request for each pair of a client index and the lease index of its ticket.
+    fn receive_tickets(frontend: &mut FrontendLinks, requests: &[(u8, u8)]) {
+        for &(client_index, lease_index) in requests {
+            receive_request(frontend, get_address(client_index), client_index, 0, lease_index);
+        }
+    }
+
+    fn record_responses(frontend: &mut FrontendLinks) {
+        for link in frontend.links.values_mut() {
+            (link.response_time, link.may_have_ended) = (Some(Time(0)), false);
+        }
+    }
+
+    fn is_response_required(frontend: &FrontendLinks, client_index: u8) -> bool {
+        frontend.links[&Endpoint { address: get_address(client_index), route: 0 }].must_continue(Time(0), TIMING)
+    }
+
+    #[test]
+    fn new_ticket_can_end_only_a_link_that_presents_its_displacing_ticket() {
+        // Client 0 presents lease 5 twice. Client 1 presents a copy of that ticket, or its own for lease 4.
+        for (lease_index, expected) in [(5, false), (4, true)] {
+            let mut frontend = FrontendLinks::new(0);
+            receive_tickets(&mut frontend, &[(0, 5), (0, 5), (1, lease_index), (0, 5), (0, 5)]);
+            record_responses(&mut frontend);
+            receive_tickets(&mut frontend, &[(1, 0)]);
+            assert_eq!(is_response_required(&frontend, 0), expected);
+
+            // A renewal of a confirmed lease ends no link.
+            receive_tickets(&mut frontend, &[(1, 0)]);
+            record_responses(&mut frontend);
+            receive_tickets(&mut frontend, &[(1, 0)]);
+            assert!(is_response_required(&frontend, 0));
+        }
+    }
+
+    #[test]
+    fn forged_copy_suspends_a_pending_session_only_if_it_is_the_newest_datagram() {
+        for (forged_counter, expected) in [(7, true), (9, false)] {
+            let mut frontend = FrontendLinks::new(0);
+            receive_tickets(&mut frontend, &[(0, 5), (0, 5)]);
+            record_responses(&mut frontend);
+            receive_request(&mut frontend, FORGED_ADDRESS, 1, forged_counter, 5);
+            assert!(is_response_required(&frontend, 0));
+            receive_request(&mut frontend, get_address(0), 1, 8, 5);
+            assert_eq!(is_response_required(&frontend, 0), expected);
+        }
     }
 }
