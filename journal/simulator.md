@@ -121,3 +121,10 @@ they have caught up until they hear of the newer version.
   knew and told the truth, which was a documented limit. Waiting for B does not help against a B that hides
   the version, and waiting for the publisher would let its outage stop lookups. The violation was real, and led to the [vouching rule](versions-freshness.md).
   These three seeds are now scripted in `tests/simulation/backups.rs`, and the exemptions above are gone.
+
+## A truncated probe, and a retry at the join pace
+
+- **Seed 500922** differed between its busy and idle runs. The flood had truncated a sealed probe, so the listener read ciphertext as a hello
+  and echoed part of it. The comparison leaves ciphertext out, and here it had come back as a cleartext header. The flood now overwrites it.
+- **Seed 12348** joined for longer than the join timeout. The first retry had the join pace, got a session, and started a second join.
+  The backoff now starts with that retry.

@@ -46,7 +46,13 @@ impl Flood {
                 0 => random.fill_bytes(&mut bytes),
                 // A valid header with a new counter, or a handshake with a new ephemeral key.
                 1 => random.fill_bytes(&mut bytes[5..]),
-                2 => bytes.truncate(offset),
+                2 => {
+                    bytes.truncate(offset);
+                    // The end of a truncated probe is ciphertext, which a listener would read as a hello.
+                    if bytes.len() > 13 && crate::observer::CleartextHeader::read(&bytes).is_probe() {
+                        bytes.iter_mut().skip(13).for_each(|byte| *byte = 0x55);
+                    }
+                }
                 3 => bytes[offset.max(1)] ^= 1,
                 // A client's hello: the flags of docs/links.md, then anything.
                 4 => {
