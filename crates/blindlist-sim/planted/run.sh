@@ -7,7 +7,7 @@ copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
 tar -C "$root" --exclude=target --exclude=.git --exclude=node_modules -cf - . | tar -C "$copy" -xf -
 cd "$copy"
-export CARGO_TARGET_DIR=$copy/target RUST_BACKTRACE=0
+export CARGO_TARGET_DIR=$copy/target RUST_BACKTRACE=0 CARGO_PROFILE_DEV_DEBUG=0
 selected_names=" $* "
 failure_count=0
 test_target=(-p blindlist-sim --test simulation)
@@ -104,7 +104,7 @@ check_planted_bug stagger-follows-lookup blindlist-client/src/node.rs \
     send_the_same_located_requests 'promise: Privacy'
 check_planted_bug unverified-subtable blindlist-table/src/proof.rs \
     '&root.ct_eq(&roots[1]), Choice::from(subtable))' '&Choice::from(1), Choice::from(subtable))' \
-    one_altered_bit 'panicked'
+    one_altered_bit 'promise: ExactAnswers'
 check_planted_bug one-row-for-both-pairs blindlist-client/src/view/mod.rs \
     '(_, Location::Absent | Location::Unknown, _) => &[0, 1],' \
     '(_, Location::Absent, _) => &[0, 1], (_, Location::Unknown, _) => &[0],' \
