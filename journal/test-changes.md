@@ -35,6 +35,29 @@ Another reader checked the assertions that `5a93829` and `13b000f` changed.
 | The model in `sources.rs` lost its exception for one entry | Stricter. It states the documented rule, in other arithmetic than the code's |
 | All other changes | Additions |
 
+## The pool, the client library and split rekeys
+
+A third reader, who wrote none of these changes, compared them with the tests that they replaced.
+
+| Change | Verdict |
+|---|---|
+| `75edf9a`: the layout tests of `plan` | Accepted. They draw 300 layouts instead of 200, pools included. The deleted term for a lost group applied only to one frontend per client, which no profile has |
+| `75edf9a`: two admission fixtures pin `leases_per_group` | Accepted. The profile now adds spare leases, and the pinned counts are those that the tests had |
+| `241a082`, `6cba271`: the rolling restart has 300 clients instead of 60, and 54 s instead of 44 | Stricter. It still allows no missed slot. The time follows from the new wait between workers |
+| `024e525`: a pool's seeds have a timeout of ten batch ticks instead of four, after seed 10526 failed | Accepted, because validation now refuses the old timing, and `fleet` has 24. **No seed runs at the limit of seven** |
+| `024e525`: a stall of all workers may cost 400 slots | Accepted as a regression test: the fault cost 835 and the fix 287. The limit came from the measurement and is no promise |
+| `3f5a443`: the response checker orders requests by key phase, then by counter | Accepted. A rekey resets the counter, so the old order missed a later change of address. No allowed gap changed, and the same commit narrows the stagger's exemption |
+| `ddcfa9d` | An addition. The product was changed to meet the checker's limit of half a tick |
+| `2d3f40b`: 240 seeds with the minimum counts of 200 | Accepted. The totals are the same, and the first 200 seeds still run |
+| `2d3f40b`: the bit flips in the worker's memory, not in a store's slice | Accepted. A worker now rejects such a slice. The exclusion has the same limits, and the worker must also heal by itself |
+| `2d3f40b`, `f74c769`: `versions/workers.rs` decompresses slices, and two staging tests have a narrower lane | Accepted. The same bytes are compared. A vote now waits only on such a lane, and a new test covers the wide one |
+| `02f127d`: the request checker accepts a backoff | **Wider**, as the new behaviour requires. It applies only before a session exists, and each gap must be a quarter longer than the last. When the backoff starts is not checked, and no planted bug covers it |
+| `02f127d`: `snapshot_is_the_last_resort` became `downloads.rs` | **Weaker.** No test kept a prefilter in use from a snapshot while its delta is briefly missing. **Restored** in `updates.rs` |
+| `02f127d` and later: the embedding clusters have 16 leases instead of 4 | Accepted. A client on a new network holds a second lease by design, and these checks do not test admission |
+| `47cc9fa`: rekeys with a dead partner | Stricter: no failed slot instead of one per client. The deleted test asserted a deferral that no longer exists |
+| `47cc9fa`: the displacement test has an 80 s tick and drops no datagram | Accepted. Both members rekey in one tick, so again no fragment is spare. At ticks of over a minute, one lost datagram in that tick therefore costs the slot |
+| `bcb9619`, `2376563`: the truncation test of `publish` pads its file to 4,096 bytes | **Narrower** than in `bcb9619`, by decision. A smaller file is published as in 0.1.0, and only the guard against shrinkage covers it. Every offset is still tested |
+
 ## What was left of the faults
 
 | Case | Decision |

@@ -44,7 +44,7 @@ impl TestMirror {
         );
     }
 
-    fn count_requests(&self, name_part: &str) -> usize {
+    pub fn count_requests(&self, name_part: &str) -> usize {
         self.0.borrow().requests.iter().filter(|name| name.contains(name_part)).count()
     }
 }
@@ -76,7 +76,7 @@ fn miss_versions(version_count: usize) -> (Cluster, TestMirror) {
 }
 
 /// Returns the version of the client's prefilter after `seconds`.
-fn run_loader(cluster: &mut Cluster, loader: &mut FilterLoader<TestMirror>, seconds: u32) -> Option<u64> {
+pub fn run_loader(cluster: &mut Cluster, loader: &mut FilterLoader<TestMirror>, seconds: u32) -> Option<u64> {
     for _ in 0..4 * seconds {
         cluster.world.run_for(SECOND / 4);
         let (host, checker) = &cluster.clients[0];

@@ -10,7 +10,7 @@ use blindlist_table::{Change, Geometry, Record, Table, ThreatType};
 use blindlist_url::hash_expression;
 
 use crate::cluster::{Cluster, HOSTS_PER_VERSION, SECOND, create_record};
-use crate::downloads::TestMirror;
+use crate::downloads::{TestMirror, run_loader};
 use crate::start_fleet;
 
 const CLIENT_COUNT: usize = 8;
@@ -108,6 +108,25 @@ fn prefilter_stays_usable_when_versions_outpace_the_lane() {
         }
         assert!((0..300).any(|_| fleet.run_one_second()), "change_count={change_count}");
     }
+}
+
+#[test]
+fn snapshot_replaces_a_prefilter_in_use_only_after_its_delta_has_been_missing_for_30_s() {
+    let mut fleet = Fleet::start(10_000, 23);
+    // Too large for the lanes.
+    fleet.publish_additions(2000);
+    let (mut cluster, mirror) = (fleet.cluster, TestMirror::default());
+    mirror.copy_files(&cluster);
+    mirror.0.borrow_mut().files.remove(&FilterFile::get_delta_name(1)).unwrap();
+    assert!((0..120).any(|_| {
+        cluster.world.run_for(SECOND);
+        cluster.get_client_status(0).needs_filter_file
+    }));
+    let mut loader = FilterLoader::new(vec![mirror.clone()]);
+    assert_eq!(run_loader(&mut cluster, &mut loader, 29), Some(1));
+    assert!(mirror.count_requests("delta") > 1 && mirror.count_requests("snapshot") == 0);
+    assert_eq!(run_loader(&mut cluster, &mut loader, 10), Some(2));
+    assert_eq!(mirror.count_requests("snapshot"), 1);
 }
 
 #[test]
