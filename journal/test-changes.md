@@ -44,7 +44,7 @@ A third reader, who wrote none of these changes, compared them with the tests th
 | `75edf9a`: the layout tests of `plan` | Accepted. They draw 300 layouts instead of 200, pools included. The deleted term for a lost group applied only to one frontend per client, which no profile has |
 | `75edf9a`: two admission fixtures pin `leases_per_group` | Accepted. The profile now adds spare leases, and the pinned counts are those that the tests had |
 | `241a082`, `6cba271`: the rolling restart has 300 clients instead of 60, and 54 s instead of 44 | Stricter. It still allows no missed slot. The time follows from the new wait between workers |
-| `024e525`: a pool's seeds have a timeout of ten batch ticks instead of four, after seed 10526 failed | Accepted, because validation now refuses the old timing, and `fleet` has 24. **No seed runs at the limit of seven** |
+| `024e525`: a pool's seeds have a timeout of ten batch ticks instead of four, after seed 10526 failed | Accepted, because validation now refuses the old timing, and `fleet` has 24. No seed runs at the limit of seven; a trial there found the fault below |
 | `024e525`: a stall of all workers may cost 400 slots | Accepted as a regression test: the fault cost 835 and the fix 287. The limit came from the measurement and is no promise |
 | `3f5a443`: the response checker orders requests by key phase, then by counter | Accepted. A rekey resets the counter, so the old order missed a later change of address. No allowed gap changed, and the same commit narrows the stagger's exemption |
 | `ddcfa9d` | An addition. The product was changed to meet the checker's limit of half a tick |
@@ -57,6 +57,13 @@ A third reader, who wrote none of these changes, compared them with the tests th
 | `47cc9fa`: rekeys with a dead partner | Stricter: no failed slot instead of one per client. The deleted test asserted a deferral that no longer exists |
 | `47cc9fa`: the displacement test has an 80 s tick and drops no datagram | Accepted. Both members rekey in one tick, so again no fragment is spare. At ticks of over a minute, one lost datagram in that tick therefore costs the slot |
 | `bcb9619`, `2376563`: the truncation test of `publish` pads its file to 4,096 bytes | **Narrower** than in `bcb9619`, by decision. A smaller file is published as in 0.1.0, and only the guard against shrinkage covers it. Every offset is still tested |
+| `659277e`: the response checker follows copied tickets and forged copies | **Wider**, and accepted. A link may end only if it presents a ticket that another endpoint presented, or if a forged copy is its session's newest datagram. Both match the frontend's rules, and each has a negative test |
+| `3cc1512`: the flood overwrites the ciphertext of a truncated probe | Accepted. The checker is unchanged, and the probe is still sent |
+| `cf55560`: a planted bug must violate exact answers, not only panic | Stricter |
+
+With a pool's timeout of seven batch ticks, seed 10526 passes, but seeds 10071, 10322, 10329 and 10727 violate constant traffic. In each, a client replaces
+a session that still gets responses, and the next response follows the last by over 1.5 ticks. The new session has no phase, so `can_change_phase` does not
+hold it back. That needs a `reply_timeout_ms` whose remainder modulo the tick exceeds half a tick. No default profile and no seed has one; `fleet` with a 4 s tick does.
 
 ## What was left of the faults
 
