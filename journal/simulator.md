@@ -128,3 +128,4 @@ they have caught up until they hear of the newer version.
   and echoed part of it. The comparison leaves ciphertext out, and here it had come back as a cleartext header. The flood now overwrites it.
 - **Seed 12348** joined for longer than the join timeout. The first retry had the join pace, got a session, and started a second join.
   The backoff now starts with that retry.
+- **Seed 39758** kept backing off with a session, which had opened between the start of a tick and its send. The send now ends the backoff too.

@@ -419,6 +419,12 @@ impl ClientNode {
 
     /// Starts the request of this tick, and returns how long after the first members the second ones get it.
     fn begin_request(&mut self, now: Time) -> Duration {
+        // A handshake that has completed since the start of the tick ends the backoff too.
+        if let Mode::Retrying(start) = self.mode
+            && self.links.iter().any(OperatorLink::has_session)
+        {
+            self.schedule_retry(now, start, true);
+        }
         let generation = self.shared.trust.generation();
         let intent = match self.mode {
             Mode::Joining { .. } | Mode::Retrying(_) => Intent::Join,
