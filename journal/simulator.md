@@ -129,3 +129,5 @@ they have caught up until they hear of the newer version.
 - **Seed 12348** joined for longer than the join timeout. The first retry had the join pace, got a session, and started a second join.
   The backoff now starts with that retry.
 - **Seed 39758** kept backing off with a session, which had opened between the start of a tick and its send. The send now ends the backoff too.
+
+The range 0 to 99,999 had 8 failures at `2376563`, one (39758) at `3cc1512`, and none at `7321fed`.

@@ -41,7 +41,10 @@ static FILES: LazyLock<Vec<(Subject, DiskImage, String)>> = LazyLock::new(|| {
 
 static CHECKER: LazyLock<Checker> = LazyLock::new(|| {
     let (config, random) = (DEPLOYMENT.get_client_config(), Box::new(SeededRandom::new(0)));
-    ClientNode::new(&config, ClientOptions::default(), random, Now::default()).unwrap().1
+    let (node, checker) = ClientNode::new(&config, ClientOptions::default(), random, Now::default()).unwrap();
+    // A client that has stopped reads no file.
+    std::mem::forget(node);
+    checker
 });
 
 /// An input is the index of a recorded run, which selects the initial disk, and then a script.
