@@ -64,6 +64,7 @@ A third reader, who wrote none of these changes, compared them with the tests th
 With a pool's timeout of seven batch ticks, seed 10526 passes, but seeds 10071, 10322, 10329 and 10727 violate constant traffic. In each, a client replaces
 a session that still gets responses, and the next response follows the last by over 1.5 ticks. The new session has no phase, so `can_change_phase` does not
 hold it back. That needs a `reply_timeout_ms` whose remainder modulo the tick exceeds half a tick. No default profile and no seed has one; `fleet` with a 4 s tick does.
+The new session now keeps the old one's phase in that case.
 
 ## What was left of the faults
 

@@ -325,10 +325,19 @@ impl ClientSet {
 
     /// Removes a session whose client has a new one. Both are one link, so the least time between responses carries over.
     pub fn replace_session(&mut self, old_index: u32, new_index: u32) {
-        let next_reply_tick = self.get_session(old_index).map_or(0, |session| session.next_reply_tick);
+        let (next_tick, timing) = (self.next_tick, self.timing);
+        // With a `delay` of over half a period, a new phase could postpone the next response beyond 1.5 periods.
+        let is_long_delay = timing.delay % timing.period > timing.period / 2;
+        let (next_reply_tick, kept_phase) = self.get_session(old_index).map_or((0, None), |session| {
+            let keeps_phase = is_long_delay && !session.can_change_phase(next_tick, timing);
+            (session.next_reply_tick, session.phase.filter(|_| keeps_phase))
+        });
         self.remove_session(old_index);
-        if let Some(session) = self.get_session(new_index) {
+        if let Some(session) = self.sessions[new_index as usize].as_mut() {
             session.next_reply_tick = session.next_reply_tick.max(next_reply_tick);
+            if let (None, Some(phase)) = (session.phase, kept_phase) {
+                session.phase = self.phases.place_session(new_index, None, phase.into());
+            }
         }
     }
 
