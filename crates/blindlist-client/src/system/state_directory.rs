@@ -32,7 +32,14 @@ const MAX_FILE_SIZE: u64 = 128 << 20;
 /// A locked state directory. The library touches only the entries whose names start with `blindlist`.
 pub(super) struct StateDirectory {
     path: PathBuf,
-    _lock_file: File,
+    lock_file: File,
+}
+
+impl Drop for StateDirectory {
+    fn drop(&mut self) {
+        // Closing the file would not release the lock while a process that another thread has forked holds a copy.
+        let _ = self.lock_file.unlock();
+    }
 }
 
 impl StateDirectory {
@@ -47,10 +54,10 @@ impl StateDirectory {
             }
             let lock_file = OpenOptions::new().create(true).truncate(false).write(true).open(lock_path)?;
             match lock_file.try_lock() {
-                Ok(()) => Ok(Self { path, _lock_file: lock_file }),
+                Ok(()) => Ok(Self { path, lock_file }),
                 Err(TryLockError::WouldBlock) => Err(io::Error::new(ErrorKind::WouldBlock, "another client uses it")),
                 Err(TryLockError::Error(error)) if error.kind() == ErrorKind::Unsupported => {
-                    Ok(Self { path, _lock_file: lock_file })
+                    Ok(Self { path, lock_file })
                 }
                 Err(TryLockError::Error(error)) => Err(error),
             }
@@ -289,6 +296,16 @@ mod tests {
             self.1 = vec![0; size * count];
             &mut self.1
         }
+    }
+
+    #[test]
+    fn lock_is_released_although_a_copy_of_its_descriptor_is_open() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = StateDirectory::open(root.path()).unwrap();
+        let _inherited_file = directory.lock_file.try_clone().unwrap();
+        assert!(StateDirectory::open(root.path()).is_err());
+        drop(directory);
+        StateDirectory::open(root.path()).unwrap();
     }
 
     #[test]
