@@ -1,26 +1,16 @@
 //! The work that touches the prefilter or the store: applying files, saving, and planning checks again.
 //!
-//! A thread does it if one is registered, and otherwise the node between two requests, as a simulator needs.
+//! It runs on the node's executor.
 
 use std::mem;
-use std::sync::atomic::Ordering;
 
 use blindlist_runtime::Now;
 
 use crate::shared::{Shared, lock};
 
 impl Shared {
-    /// Requests a run, without blocking.
-    pub fn schedule_filter_work(&self) {
-        self.has_filter_work.store(true, Ordering::Release);
-        self.filter_worker.notify_thread();
-    }
-
-    /// Does the requested run, if there is one. Returns whether it has replaced the prefilter.
-    pub fn run_filter_work(&self, read_clock: impl Fn() -> Now) -> bool {
-        if !self.has_filter_work.swap(false, Ordering::Acquire) {
-            return false;
-        }
+    /// Does all the work that the link thread has left in the queue's state.
+    pub fn run_filter_work(&self, read_clock: impl Fn() -> Now) {
         let (files, directories) = {
             let mut state = lock(&self.state);
             (mem::take(&mut state.filter_updates), mem::take(&mut state.unsaved_directories))
@@ -47,6 +37,5 @@ impl Shared {
         self.restart_checks(read_clock);
         filter.filter(|_| has_change).inspect(|filter| self.store.save_filter(filter));
         directories.iter().for_each(|(operator, directory)| self.store.save_directory(*operator, directory));
-        has_change
     }
 }

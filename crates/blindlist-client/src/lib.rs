@@ -23,8 +23,8 @@
 //! # }
 //! ```
 //!
-//! A program with its own event loop drives a [`ClientNode`] instead, calls
-//! [`ClientNode::spawn_filter_thread`], runs a [`FilterLoader`], and submits checks through its [`Checker`].
+//! A program with its own event loop drives a [`ClientNode`] instead, runs a [`FilterLoader`], and submits checks
+//! through its [`Checker`].
 
 #![cfg_attr(not(feature = "system"), allow(dead_code, reason = "only `system` has threads and files"))]
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, TryLockError};
 use std::time::Duration;
 
 use blindlist_protocol::{Directory, Generation, Operator, Signed, Trust};
-use blindlist_runtime::Now;
+use blindlist_runtime::{Now, Time};
 use blindlist_url::MAX_EXPRESSION_COUNT;
 
 use crate::filter::VersionedFilter;
@@ -25,8 +25,6 @@ pub(crate) struct Shared {
     pub filter_files: Mutex<Vec<VerifiedFilterFile>>,
     pub store: Arc<dyn ClientStore>,
     pub filters: SharedFilters,
-    /// Whether the filter worker has been asked to run.
-    pub has_filter_work: AtomicBool,
     /// Whether the program has reported a change of network that the link thread has not handled.
     pub has_network_change: AtomicBool,
     pub is_stopped: AtomicBool,
@@ -85,7 +83,6 @@ impl Shared {
             filter_files: Mutex::default(),
             store,
             filters: options.shared_filters.clone(),
-            has_filter_work: false.into(),
             has_network_change: false.into(),
             is_stopped: false.into(),
             link_thread: Notifier::default(),
@@ -140,7 +137,12 @@ impl Shared {
     /// Plans the checks again that wait for a version or a prefilter.
     pub fn restart_checks(&self, read_clock: impl Fn() -> Now) {
         let checks = lock(&self.state).queue.take_unplanned_checks();
-        checks.into_iter().for_each(|check| self.start_check(read_clock(), check));
+        for check in checks {
+            // A job may have read its clock before the check started, when an expired version was still fresh.
+            let (now, start_time) =
+                (read_clock(), Time(check.deadline.0.saturating_sub(self.timeout.as_nanos() as u64)));
+            self.start_check(Now { time: now.time.max(start_time), ..now }, check);
+        }
     }
 
     /// Makes `filter` the prefilter of a client that has none, without waiting for the link thread to accept its file.

@@ -49,7 +49,7 @@ check_planted_bug longer-lease-wins blindlist-client/src/versions.rs \
 check_planted_bug unbounded-queue blindlist-client/src/queue/mod.rs \
     'if is_full {' 'if is_full && false {' \
     overload_fills_every_slot 'promise: Overload'
-check_planted_bug check-never-expires blindlist-client/src/node.rs \
+check_planted_bug check-never-expires blindlist-client/src/node/exchange.rs \
     'queue.expire_checks(now);' '' \
     too_few_workers 'promise: Overload'
 check_planted_bug silence-towards-dead-peer blindlist-server/src/worker/mod.rs \
@@ -98,7 +98,7 @@ check_planted_bug key-shows-subtable blindlist-client/src/slots.rs \
 check_planted_bug priority-follows-lookup blindlist-client/src/slots.rs \
     'map(|randomness| randomness.priority)' 'map(|randomness| randomness.priority | u8::from(!lookups.is_empty()))' \
     send_the_same_located_requests 'promise: Privacy'
-check_planted_bug stagger-follows-lookup blindlist-client/src/node.rs \
+check_planted_bug stagger-follows-lookup blindlist-client/src/node/mod.rs \
     'send_time: send_time + stagger, keys' \
     'send_time: send_time + stagger + Duration::from_nanos(lock(&self.shared.state).queue.count_queued_lookups().min(99) as u64), keys' \
     send_the_same_located_requests 'promise: Privacy'
@@ -146,7 +146,7 @@ check_planted_bug different-keys-mix blindlist-server/src/frontend/tags.rs \
 check_planted_bug unlimited-lease blindlist-server/src/worker/evaluator.rs \
     '**time - now <= self.burst_tolerance' '**time - now <= self.burst_tolerance * 1000' \
     different_keys_at_the_two_members 'answered_count'
-check_planted_bug no-stagger blindlist-client/src/node.rs \
+check_planted_bug no-stagger blindlist-client/src/node/mod.rs \
     'if intent == Intent::Join { Duration::ZERO }' 'if true { Duration::ZERO }' \
     burst_of_loss 'assertion'
 check_planted_bug independent-shedding blindlist-server/src/worker/rotation.rs \

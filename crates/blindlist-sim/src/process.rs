@@ -11,7 +11,7 @@ use blindlist_client::{Checker, ClientNode, ClientOptions, FilterLoader};
 use blindlist_protocol::messages::client::{Admission, ResponseStatus};
 use blindlist_protocol::{Deployment, NodeId, Role, Trust};
 use blindlist_runtime::simulation::{HostContext, SimulatedDisk};
-use blindlist_runtime::{Disk, Node, Now, SocketIndex, Time, Transmit};
+use blindlist_runtime::{Disk, InlineExecutor, Node, Now, SocketIndex, Time, Transmit};
 use blindlist_scan::{Backend, Scanner};
 use blindlist_server::{Frontend, Publisher, Resources, StartError, Store, Worker, WorkerOptions};
 
@@ -84,7 +84,8 @@ impl Environment {
             random = Box::new(RepeatingRandom { random, previous: Vec::new() });
         }
         let config = self.deployment.get_client_config();
-        let (node, checker) = ClientNode::new(&config, ClientOptions::default(), random, context.now)?;
+        let (node, checker) =
+            ClientNode::new(&config, ClientOptions::default(), Arc::new(InlineExecutor), random, context.now)?;
         let filter_loader = RefCell::new(FilterLoader::new(vec![self.filter_disk.clone() as Arc<dyn Disk>]));
         let client = ClientProcess {
             node,

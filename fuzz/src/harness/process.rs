@@ -37,7 +37,9 @@ impl Process {
     pub fn start(subject: Subject, disk: Arc<SimulatedDisk>, random: Box<dyn Random>, now: Now) -> Self {
         let Subject::Server(node) = subject else {
             let options = ClientOptions::default();
-            let (node, checker) = ClientNode::new(&DEPLOYMENT.get_client_config(), options, random, now).unwrap();
+            let (node, checker) =
+                ClientNode::new(&DEPLOYMENT.get_client_config(), options, Arc::new(InlineExecutor), random, now)
+                    .unwrap();
             return Self::Client(Box::new(ClientProcess { node, checker, events: mpsc::channel(), answer_count: 0 }));
         };
         let (config, secret) = (&DEPLOYMENT.get_node_config(node), DEPLOYMENT.secrets[&node].clone());

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use blindlist_client::{Checker, ClientNode, ClientOptions};
 use blindlist_protocol::{Digest, NodeId, Party, Role};
 use blindlist_runtime::simulation::DiskImage;
-use blindlist_runtime::{Now, SeededRandom};
+use blindlist_runtime::{InlineExecutor, Now, SeededRandom};
 use blindlist_server::{SEED_FILE_NAME, export_seed_file, read_saved_version};
 
 use crate::harness::{DEPLOYMENT, Harness, RECORDING, Step, Subject, TRUST, iter_steps};
@@ -41,7 +41,8 @@ static FILES: LazyLock<Vec<(Subject, DiskImage, String)>> = LazyLock::new(|| {
 
 static CHECKER: LazyLock<Checker> = LazyLock::new(|| {
     let (config, random) = (DEPLOYMENT.get_client_config(), Box::new(SeededRandom::new(0)));
-    let (node, checker) = ClientNode::new(&config, ClientOptions::default(), random, Now::default()).unwrap();
+    let (node, checker) =
+        ClientNode::new(&config, ClientOptions::default(), Arc::new(InlineExecutor), random, Now::default()).unwrap();
     // A client that has stopped reads no file.
     std::mem::forget(node);
     checker

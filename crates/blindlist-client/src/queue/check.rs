@@ -27,7 +27,7 @@ pub(crate) struct Check {
     /// `None` for text without a host, which has no expressions.
     url: Option<CanonicalUrl>,
     hashes: Vec<Hash>,
-    pub(super) deadline: Time,
+    pub deadline: Time,
     /// The position in the order of submission, from when the queue has accepted the check.
     pub(super) serial: Option<u64>,
     pub(super) attempt: u32,

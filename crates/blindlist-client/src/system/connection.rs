@@ -2,8 +2,8 @@
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use blindlist_protocol::ClientConfig;
@@ -11,11 +11,11 @@ use blindlist_runtime::{
     DriverCounters, OsRandom, PartitionSwitch, SocketDriver, Wakeup, raise_thread_priority, read_clock,
 };
 
-use super::filter_threads::{LoaderTask, spawn_worker};
+use super::filter_threads::{LoaderTask, WorkerExecutor, spawn_worker};
 use super::snapshot_file::TemporaryStore;
 use super::state_directory::GenerationStore;
 use super::{Mirror, StartError};
-use crate::shared::Shared;
+use crate::shared::{Notifier, Shared};
 use crate::store::ClientStore;
 use crate::{Checker, ClientNode, ClientOptions, ClientStatus};
 
@@ -52,7 +52,11 @@ impl Connection {
             Some(store) => store,
             None => Arc::new(TemporaryStore::default()),
         };
-        let (node, _) = ClientNode::with_store(config, options, client_store, Box::new(OsRandom), read_clock())?;
+        let (job_sender, jobs) = mpsc::channel();
+        let executor = Arc::new(WorkerExecutor { jobs: job_sender, worker: Notifier::default() });
+        let (mut node, _) =
+            ClientNode::with_store(config, options, client_store, executor.clone(), Box::new(OsRandom), read_clock())?;
+        node.read_clock = Some(read_clock);
         let groups = config.directories.iter().flat_map(|directory| &directory.get_unverified().groups);
         let frontends: Vec<_> = groups.flat_map(|group| &group.frontends).copied().collect();
         let bind_address = bind_address.unwrap_or_else(|| get_wildcard_address(&frontends));
@@ -61,7 +65,9 @@ impl Connection {
         let shared = Arc::clone(&node.shared);
         let waker = driver.get_waker();
         shared.link_thread.register_thread(move || waker.wake_driver());
-        let threads = vec![spawn_worker(&shared)?];
+        let threads = vec![spawn_worker(&shared, jobs)?];
+        let worker = threads[0].thread().clone();
+        executor.worker.register_thread(move || worker.unpark());
         let mut connection = Self { config: config.clone(), filter_sources, shared, store, threads };
         let has_new_network = Arc::default();
         let has_loader = connection.start_loader(Arc::clone(&has_new_network))?;

@@ -1,38 +1,48 @@
 //! The threads that keep the prefilter's work, the disk and downloads away from the link thread.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use blindlist_runtime::{OsRandom, Random, Time, lower_thread_priority, read_clock, release_free_memory};
+use blindlist_runtime::{
+    Executor, Job, OsRandom, Random, Time, lower_thread_priority, read_clock, release_free_memory,
+};
 
 use super::Mirror;
 use super::state_directory::GenerationStore;
 use crate::shared::{Notifier, Shared, lock};
-use crate::{Checker, ClientNode, FilterLoader};
+use crate::{Checker, FilterLoader};
 
 /// The largest random delay of a download. It hides the latency of the threads, which depends on the checks.
 const MAX_DOWNLOAD_DELAY: Duration = Duration::from_millis(100);
 
-impl ClientNode {
-    /// Moves the work that touches the prefilter to a thread, which ends with the node. Call it before the node runs.
-    ///
-    /// Otherwise the node does that work between two requests. That is deterministic, as a simulator needs, but a
-    /// delta or the restart of many checks can then delay a request, which a real user's client must not allow.
-    pub fn spawn_filter_thread(&mut self) -> io::Result<()> {
-        spawn_worker(&self.shared).map(drop)
+/// Passes jobs to the thread of [`spawn_worker`].
+pub(super) struct WorkerExecutor {
+    pub jobs: mpsc::Sender<Job>,
+    pub worker: Notifier,
+}
+
+impl Executor for WorkerExecutor {
+    fn submit_job(&self, job: Job) {
+        if self.jobs.send(job).is_ok() {
+            self.worker.notify_thread();
+        }
     }
 }
 
-/// Starts the thread that applies files and refuses checks at their deadlines.
-pub(super) fn spawn_worker(shared: &Arc<Shared>) -> io::Result<JoinHandle<()>> {
+/// Starts the thread that runs `jobs` and refuses checks at their deadlines.
+pub(super) fn spawn_worker(shared: &Arc<Shared>, jobs: mpsc::Receiver<Job>) -> io::Result<JoinHandle<()>> {
     let thread_shared = Arc::clone(shared);
     spawn_notified_thread("blindlist-filter", &shared.filter_worker, move || {
         while !thread_shared.is_stopped() {
-            if thread_shared.run_filter_work(read_clock) {
-                release_free_memory();
+            for job in jobs.try_iter() {
+                let filter_number = lock(&thread_shared.view).get_filter_number();
+                job();
+                if lock(&thread_shared.view).get_filter_number() != filter_number {
+                    release_free_memory();
+                }
             }
             let mut state = lock(&thread_shared.state);
             state.queue.expire_checks(read_clock().time);

@@ -322,7 +322,15 @@ mod tests {
             let (store, random) = (Arc::new(open_store()), Box::new(SeededRandom::new(0)));
             store.remove_unused_files();
             let options = ClientOptions::default();
-            let (mut node, _) = ClientNode::with_store(&config, options, store, random, Now::default()).unwrap();
+            let (mut node, _) = ClientNode::with_store(
+                &config,
+                options,
+                store,
+                Arc::new(blindlist_runtime::InlineExecutor),
+                random,
+                Now::default(),
+            )
+            .unwrap();
             let mut capture = Capture::default();
             while capture.0.is_empty() {
                 node.handle_timeout(Now { time: node.get_next_deadline(), unix_seconds: 0 }, &mut capture);

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use blindlist_client::{Checker, ClientConfig, ClientNode, ClientOptions, ClientStatus};
 use blindlist_protocol::Generation;
-use blindlist_runtime::{Driver, DriverCounters, OsRandom, read_clock};
+use blindlist_runtime::{Driver, DriverCounters, InlineExecutor, OsRandom, read_clock};
 
 use self::filters::FilterInstaller;
 use self::multiplexer::{Multiplexer, Ramp};
@@ -41,7 +41,7 @@ impl SessionPool {
     pub fn start(config: &ClientConfig, session_count: usize, options: &RunOptions) -> Result<Self, LoadError> {
         let client_options = ClientOptions::default();
         // With this check done, the creation of a session fails only if a signature expires during the ramp.
-        ClientNode::new(config, client_options.clone(), Box::new(OsRandom), read_clock())?;
+        ClientNode::new(config, client_options.clone(), Arc::new(InlineExecutor), Box::new(OsRandom), read_clock())?;
         let generation = config.trust.generation.get_unverified().clone();
         let filter_source = options.filter_source.clone().filter(|_| generation.prefilter_bits.is_some());
         check_input(
@@ -88,7 +88,8 @@ impl SessionPool {
         self.spawn_thread(format!("link-{thread_index}"), move || {
             let mut multiplexer = Multiplexer::new(ramp, socket_count, driver.get_counters(), |route, now| {
                 let options = ClientOptions { route: Some(route), ..client_options.clone() };
-                let (node, checker) = ClientNode::new(&config, options, Box::new(OsRandom), now)?;
+                let (node, checker) =
+                    ClientNode::new(&config, options, Arc::new(InlineExecutor), Box::new(OsRandom), now)?;
                 checkers[route as usize * thread_count + thread_index].get_or_init(|| checker);
                 Ok(node)
             });

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -147,7 +148,8 @@ impl Cluster {
             let address = SocketAddr::from(((0x0a01_0000 + self.clients.len() as u32).to_be_bytes(), 1));
             let host = self.world.add_host(&[address], move |context| {
                 let options = ClientOptions { cache_capacity: 0, ..ClientOptions::default() };
-                let (node, checker) = ClientNode::new(&config, options, context.random, context.now).unwrap();
+                let (node, checker) =
+                    ClientNode::new(&config, options, Arc::new(InlineExecutor), context.random, context.now).unwrap();
                 sender.send(checker).unwrap();
                 Ok(node)
             });

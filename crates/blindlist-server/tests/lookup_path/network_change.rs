@@ -4,12 +4,13 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_client::{ClientNode, ClientOptions};
 use blindlist_protocol::{Operator, Profile, Role, Signed};
 use blindlist_runtime::simulation::NetworkConditions;
-use blindlist_runtime::{Node, Now, SeededRandom, SocketIndex, Time, Transmit};
+use blindlist_runtime::{InlineExecutor, Node, Now, SeededRandom, SocketIndex, Time, Transmit};
 
 use crate::cluster::{Cluster, SECOND, create_spec};
 use crate::start_fleet;
@@ -39,7 +40,8 @@ fn capture_hello_fields(node: &mut ClientNode, start: Time) -> BTreeSet<Vec<u8>>
 fn hellos_after_a_suspend_or_a_network_change_share_no_field_with_earlier_ones() {
     let cluster = Cluster::start(&create_spec(Profile::Fleet, 30_000, 1, 1), 13);
     let (config, random) = (cluster.deployment.get_client_config(), Box::new(SeededRandom::new(1)));
-    let (mut node, _) = ClientNode::new(&config, ClientOptions::default(), random, Now::default()).unwrap();
+    let (mut node, _) =
+        ClientNode::new(&config, ClientOptions::default(), Arc::new(InlineExecutor), random, Now::default()).unwrap();
     let (week, first) = (Time(0) + Duration::from_secs(7 * 86_400), capture_hello_fields(&mut node, Time(0)));
     let after_suspend = capture_hello_fields(&mut node, week);
     node.handle_network_change(week + 5 * SECOND);

@@ -1,0 +1,107 @@
+//! The exchange between the links and the queue. The link thread only tries the locks, and never reads the prefilter.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindlist_runtime::{Now, Time};
+
+use super::ClientNode;
+use crate::operator_link::OperatorLink;
+use crate::queue::{FreshVersion, Lookup};
+use crate::shared::{QueueState, try_lock};
+use crate::{ClientStatus, Refusal};
+
+/// How often a client with a long tick and no other thread looks for installed prefilter files and expired checks.
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long after a start, a wake or an expiry checks wait for a fresh version. Later ones are refused on arrival.
+const VERSION_TIMEOUT: Duration = Duration::from_millis(2800);
+
+impl ClientNode {
+    /// Makes the node take installed prefilter files at once rather than at its next exchange with the queue.
+    pub fn request_exchange(&mut self, now: Time) {
+        self.exchange_time = self.exchange_time.min(now);
+    }
+
+    /// Makes checks wait briefly for a prefilter that is being loaded. It holds for the current links.
+    pub(crate) fn expect_filter(&mut self, now: Time) {
+        self.filter_deadline = now + VERSION_TIMEOUT;
+    }
+
+    /// Gives the queue the version and the outcomes, and takes up to `lookup_count` lookups.
+    ///
+    /// Returns `None` if another thread holds a lock.
+    pub(super) fn exchange_with_queue(&mut self, now: Time, lookup_count: usize) -> Option<Vec<Lookup>> {
+        self.slots.expire_requests(now, self.links.each_ref().map(OperatorLink::get_serving_mask));
+        let mut state = try_lock(&self.shared.state)?;
+        let QueueState { queue, link_status: status, filter_updates, unsaved_directories } = &mut *state;
+        let (version, has_new_files) = (self.versions.get_fresh_version(), !self.versions.filter_updates.is_empty());
+        let mut view = try_lock(&self.shared.view)?;
+        view.set_filter_deadline(self.filter_deadline);
+        view.set_version(version, self.versions.get_current().map(|current| current.id()), has_new_files);
+        let (is_filter_updating, filter_number) = (view.is_filter_updating(), view.get_filter_number());
+        drop(view);
+        let has_new_directories = !self.unsaved_directories.is_empty();
+        unsaved_directories.append(&mut self.unsaved_directories);
+        filter_updates.append(&mut self.versions.filter_updates);
+        if !is_filter_updating && filter_number != self.versions.get_filter_number() {
+            self.versions.discard_filter();
+        }
+        let no_fresh_version = Refusal::NoFreshVersion { filter_age: None };
+        if self.versions.take_history_change() {
+            // The queue knows versions by number, so nothing of the previous history may remain in it or in flight.
+            self.slots.expire_requests(Time::MAX, [0; 2]);
+            self.slots.outcomes.iter_mut().for_each(|(_, outcome)| *outcome = Err(no_fresh_version));
+            queue.set_version(FreshVersion::default());
+        }
+        for (lookup, outcome) in self.slots.outcomes.drain(..) {
+            let is_fresh = now < self.versions.get_expiry(lookup.version);
+            queue.complete_lookup(now, lookup, if is_fresh { outcome } else { Err(no_fresh_version) });
+        }
+        queue.set_version(version);
+        self.version_deadline =
+            (now >= version.valid_until).then(|| self.version_deadline.unwrap_or(now + VERSION_TIMEOUT));
+        let version_refusal = self.version_deadline.filter(|&deadline| now >= deadline).map(|_| no_fresh_version);
+        queue.set_global_refusal(now, self.is_service_full.then_some(Refusal::ServiceFull).or(version_refusal));
+        queue.expire_checks(now);
+        *status = ClientStatus {
+            is_connected: self.links.iter().all(OperatorLink::is_connected),
+            filter_version: self.versions.get_filter_number(),
+            needs_filter_file: self.versions.needs_filter_file(),
+            issue_time: self.versions.get_current().map(|current| current.manifest().issue_time),
+            slots: self.slots.counters,
+            ..ClientStatus::default()
+        };
+        self.exchange_time = self.get_next_exchange_time(now, version.valid_until, status.needs_filter_file);
+        let lookups = std::iter::from_fn(|| queue.take_lookup(now)).take(lookup_count).collect();
+        self.has_filter_work |=
+            has_new_files || has_new_directories || !is_filter_updating && queue.needs_planning(now);
+        let needs_filter_file = status.needs_filter_file;
+        drop(state);
+        if needs_filter_file {
+            self.shared.filter_loader.notify_thread();
+        }
+        Some(lookups)
+    }
+
+    fn get_next_exchange_time(&self, now: Time, valid_until: Time, needs_filter_file: bool) -> Time {
+        // Only a client that waits for a file needs to wake often. Otherwise it wakes once more to expire its slots.
+        let poll_time = if self.shared.link_thread.is_registered() {
+            Time::MAX
+        } else if needs_filter_file || self.slots.has_requests() {
+            now + QUEUE_POLL_INTERVAL
+        } else {
+            now + 10 * QUEUE_POLL_INTERVAL
+        };
+        let deadlines = [self.version_deadline.unwrap_or(valid_until), self.filter_deadline];
+        deadlines.into_iter().filter(|&time| time > now).fold(poll_time, Time::min)
+    }
+
+    /// Passes the work that the last exchanges have left to the executor.
+    pub(super) fn submit_filter_work(&mut self, now: Now) {
+        if std::mem::take(&mut self.has_filter_work) {
+            let (shared, read_clock) = (Arc::clone(&self.shared), self.read_clock);
+            self.executor
+                .submit_job(Box::new(move || shared.run_filter_work(|| read_clock.map_or(now, |read| read()))));
+        }
+    }
+}
