@@ -10,7 +10,7 @@ use crate::background_task::BackgroundTask;
 use crate::entry::{Counts, EntryBuffer, Exceptions, MAX_ERROR_TEXT_LINKS, Position};
 use crate::entry_set::EntrySet;
 use crate::{
-    FeedFormat, FileSummary, Import, ImportError, ImportMode, ImportOptions, RefusalReason, SkipReason, SkippedEntry,
+    Completeness, FeedFormat, FileSummary, Import, ImportError, ImportOptions, RefusalReason, SkipReason, SkippedEntry,
 };
 
 /// Bytes of one parallel parse. At most two batches are in memory.
@@ -48,6 +48,7 @@ impl<'a> Collector<'a> {
             entry_count: 0,
             skipped_count: 0,
             last_entry: None,
+            completeness: Completeness::Unknown,
             unterminated_line: None,
         };
         FileCollector {
@@ -67,11 +68,21 @@ impl<'a> Collector<'a> {
         }
     }
 
-    pub fn finish_import(self) -> Result<Import, ImportError> {
+    pub fn finish_import(mut self) -> Result<Import, ImportError> {
         let max_records = self.options.max_records;
-        let changes =
-            if self.files.is_empty() { Err(RefusalReason::NoFiles) } else { self.entries.into_changes(max_records) };
-        let changes = changes.map_err(|reason| ImportError { file: None, reason })?;
+        let result = if self.files.is_empty() {
+            Err(RefusalReason::NoFiles)
+        } else {
+            self.entries.remove_duplicates(max_records)
+        };
+        result.map_err(|reason| ImportError { file: None, reason })?;
+        let hashes: Vec<_> = self.files.iter().filter_map(|file| file.unterminated_line?.exclusive_hash).collect();
+        for line in self.files.iter_mut().filter_map(|file| file.unterminated_line.as_mut()) {
+            line.exclusive_hash.take_if(|hash| {
+                self.entries.get_occurrence_count(hash) > hashes.iter().filter(|other| *other == hash).count()
+            });
+        }
+        let changes = self.entries.into_changes();
         Ok(Import {
             duplicate_count: self.files.iter().map(|file| file.entry_count).sum::<u64>() - changes.len() as u64,
             changes,
@@ -141,20 +152,15 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         if 2 * self.counts.multi_column > total_count.saturating_sub(title_count) {
             return Err(RefusalReason::NoUrlColumn);
         }
-        if entry_count == 0 {
-            if let Some((Position { line, .. }, reason)) = self.first_unreadable.or(self.first_skipped) {
-                return Err(RefusalReason::NoValidEntry { skipped_count, line, reason });
-            }
-            // Only a complete `[]` shows that the author meant "no changes".
-            let options = self.collector.options;
-            let may_be_empty = options.allow_empty_update || format == FeedFormat::JsonArray;
-            if options.mode == ImportMode::Replace || !may_be_empty {
-                return Err(RefusalReason::Empty);
-            }
+        let first_skipped = self.first_skipped.filter(|_| !self.collector.options.allow_empty);
+        if let Some((Position { line, .. }, reason)) = self.first_unreadable.or(first_skipped)
+            && entry_count == 0
+        {
+            return Err(RefusalReason::NoValidEntry { skipped_count, line, reason });
         }
         let Some((Position { line, .. }, reason)) = self.first_unreadable else { return Ok(()) };
         let unreadable_count = self.counts.unreadable;
-        let min_count = if format == FeedFormat::PlainText { MIN_PLAIN_TEXT_ENTRIES } else { 0 };
+        let min_count = if format == FeedFormat::Plain { MIN_PLAIN_TEXT_ENTRIES } else { 0 };
         if total_count - unreadable_count < unreadable_count.max(min_count) {
             return Err(RefusalReason::MostlyUnreadable { unreadable_count, total_count, line, reason });
         }

@@ -2,8 +2,25 @@
 
 use std::io::{self, Read};
 
-use crate::FeedFormat;
 use crate::input::count_newlines;
+use crate::{FeedFormat, FileSummary};
+
+/// The bytes at the end of a file in which a trailer must lie.
+const TAIL_BYTES: usize = 256;
+
+/// The words of a trailer, as in `# END 2 entries` (Feodo Tracker) and `# Number of entries: 2` (ThreatFox, URLhaus).
+const TRAILER_WORDS: [&str; 8] = ["end", "number", "of", "entries", "rows", "records", "total", "count"];
+
+/// What the content of a file shows about a truncation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Completeness {
+    /// The file is a JSON document or a gzip stream, or its last line is a comment that states its number of entries.
+    Complete,
+    /// A truncation at the end of a line would not show.
+    Unknown,
+    /// The file is a known export that ends in a trailer, and has none.
+    MissingTrailer,
+}
 
 /// The last valid entry of a file, in input order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +40,9 @@ pub struct UnterminatedLine {
     pub is_delimited: bool,
     /// The hash of the line's last entry, if it has one.
     pub entry_hash: Option<[u8; 32]>,
+    /// The hash of the change that is wrong if the line is truncated. `None` if the line has no entry, its syntax shows
+    /// that it is complete, or a terminated line of the import has the same entry.
+    pub exclusive_hash: Option<[u8; 32]>,
     /// The size of the decoded text before the line.
     pub(crate) text_offset: u64,
 }
@@ -34,36 +54,46 @@ pub(crate) struct LastLineTracker<Reader> {
     newline_count: u64,
     line_offset: u64,
     is_line_blank: bool,
+    /// The last [`TAIL_BYTES`] of the text.
+    tail: Vec<u8>,
 }
 
 impl<Reader> LastLineTracker<Reader> {
     pub fn new(reader: Reader) -> Self {
-        Self { reader, byte_count: 0, newline_count: 0, line_offset: 0, is_line_blank: true }
+        Self { reader, byte_count: 0, newline_count: 0, line_offset: 0, is_line_blank: true, tail: Vec::new() }
     }
 
-    /// Returns `None` for a JSON document, whose parser detects every truncation.
-    pub fn find_unterminated_line(
-        &self,
-        format: FeedFormat,
-        last_entry: Option<LastEntry>,
-    ) -> Option<UnterminatedLine> {
-        let line = self.newline_count + 1;
-        let entry_hash = last_entry.filter(|entry| entry.line == line).map(|entry| entry.hash);
-        let is_document = matches!(format, FeedFormat::JsonArray | FeedFormat::JsonObject);
-        let is_delimited = format == FeedFormat::Jsonl && entry_hash.is_some();
-        let text_offset = self.line_offset;
-        (!is_document && !self.is_line_blank).then_some(UnterminatedLine {
-            line,
-            is_delimited,
-            entry_hash,
-            text_offset,
-        })
+    /// Returns the number of entries that a comment in the last line states.
+    pub fn parse_trailer(&self) -> Option<u64> {
+        let tail = String::from_utf8_lossy(&self.tail).to_ascii_lowercase();
+        let comment = tail.trim_end().lines().next_back()?.trim_start_matches('"').strip_prefix(['#', '!', ';'])?;
+        let words = comment.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty());
+        let (keywords, numbers): (Vec<_>, Vec<_>) = words.partition(|word| TRAILER_WORDS.contains(word));
+        if let ([_, ..], [number]) = (&keywords[..], &numbers[..]) { number.parse().ok() } else { None }
+    }
+
+    /// Sets `completeness` and `unterminated_line` of `summary`, after the whole text is read.
+    pub fn describe_ending(&self, summary: &mut FileSummary, is_gzip: bool) {
+        let has_trailer = self.parse_trailer() == Some(summary.entry_count + summary.skipped_count);
+        let has_end_marker = is_gzip || summary.format == FeedFormat::Json;
+        if has_trailer || (has_end_marker && summary.completeness == Completeness::Unknown) {
+            summary.completeness = Completeness::Complete;
+        } else if !self.is_line_blank {
+            let line = self.newline_count + 1;
+            let entry_hash = summary.last_entry.filter(|entry| entry.line == line).map(|entry| entry.hash);
+            let is_delimited = summary.format == FeedFormat::Jsonl && entry_hash.is_some();
+            let (exclusive_hash, text_offset) = (entry_hash.filter(|_| !is_delimited), self.line_offset);
+            summary.unterminated_line =
+                Some(UnterminatedLine { line, is_delimited, entry_hash, exclusive_hash, text_offset });
+        }
     }
 }
 
 impl<Reader: Read> Read for LastLineTracker<Reader> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let length = self.reader.read(buffer)?;
+        self.tail.extend(&buffer[length.saturating_sub(TAIL_BYTES)..length]);
+        self.tail.drain(..self.tail.len().saturating_sub(TAIL_BYTES));
         let mut last_line = &buffer[..length];
         if let Some(index) = last_line.iter().rposition(|&byte| byte == b'\n') {
             self.newline_count += count_newlines(last_line);

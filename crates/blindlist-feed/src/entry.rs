@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use blindlist_table::{Change, MAX_DETAIL_SIZE, Record, ThreatType};
 use blindlist_url::{CanonicalUrl, hash_expression};
 
-use crate::location::{covers_public_suffix, get_site, is_local_host, parse_location, trim_padding};
+use crate::location::{covers_public_suffix, get_site, is_local_host, parse_url, trim_padding};
 use crate::{ImportMode, ImportOptions, LastEntry, Operation, RefusalReason, SkipReason};
 
 /// The most links that error text is assumed to have.
@@ -33,6 +33,8 @@ pub(crate) struct Entry {
     detail: Box<str>,
     /// Whether the entry has an `op` field. Operations apply in input order.
     has_operation: bool,
+    /// This entry and the duplicates that are merged into it.
+    pub occurrence_count: u32,
 }
 
 impl Entry {
@@ -44,6 +46,7 @@ impl Entry {
             // An operation also overrides the entries of earlier files, which are merged afterwards.
             self.has_operation |= later.has_operation;
         }
+        self.occurrence_count = self.occurrence_count.saturating_add(later.occurrence_count);
     }
 
     pub fn into_change(self) -> Change {
@@ -168,7 +171,7 @@ impl EntryBuffer {
         if self.first_sites.len() < MAX_ERROR_TEXT_LINKS {
             self.first_sites.push(get_site(url).to_owned());
         }
-        self.add_entry(url, Some(self.options.default_threat_type), "", false)
+        self.add_entry(url, Some(self.options.settings.threat_type.unwrap_or(ThreatType::Other)), "", false)
     }
 
     /// Adds the upsert of a blocking Adblock rule.
@@ -195,7 +198,7 @@ impl EntryBuffer {
         if url_text.is_empty() {
             return Err(SkipReason::EmptyUrl);
         }
-        let url = parse_location(url_text)?;
+        let url = parse_url(url_text)?;
         let (threat_type, detail) = if operation == Some(Operation::Delete) {
             (None, "")
         } else {
@@ -205,17 +208,14 @@ impl EntryBuffer {
             if threat_type.is_none() {
                 reject_local_host(&url)?;
             }
-            let threat_type = threat_type.or(fields.implied_threat_type).unwrap_or(self.options.default_threat_type);
+            let threat_type = threat_type
+                .or(fields.implied_threat_type)
+                .unwrap_or(self.options.settings.threat_type.unwrap_or(ThreatType::Other));
             (Some(threat_type), select_detail(fields)?)
         };
         self.add_entry(&url, threat_type, detail, operation.is_some())?;
         if fields.is_html_escaped && url_text.contains("&amp;") {
-            self.add_entry(
-                &parse_location(&url_text.replace("&amp;", "&"))?,
-                threat_type,
-                detail,
-                operation.is_some(),
-            )?;
+            self.add_entry(&parse_url(&url_text.replace("&amp;", "&"))?, threat_type, detail, operation.is_some())?;
         }
         Ok(())
     }
@@ -233,7 +233,7 @@ impl EntryBuffer {
         }
         let hash = hash_expression(url.as_entry_expression());
         self.last_entry = Some(LastEntry { hash, line: self.position.line });
-        self.entries.push(Entry { hash, threat_type, detail: detail.into(), has_operation });
+        self.entries.push(Entry { hash, threat_type, detail: detail.into(), has_operation, occurrence_count: 1 });
         Ok(())
     }
 }

@@ -45,13 +45,18 @@ impl EntrySet {
         Ok(())
     }
 
-    /// Returns one change per hash, in ascending hash order.
-    pub fn into_changes(mut self, max_records: u64) -> Result<Vec<Change>, RefusalReason> {
-        self.remove_duplicates(max_records)?;
-        Ok(self.entries.into_par_iter().map(Entry::into_change).collect())
+    /// Returns how many entries had `hash`. Call it after `remove_duplicates`.
+    pub fn get_occurrence_count(&self, hash: &[u8; 32]) -> usize {
+        let index = self.entries.binary_search_by(|entry| entry.hash.cmp(hash));
+        index.map_or(0, |index| self.entries[index].occurrence_count as usize)
     }
 
-    fn remove_duplicates(&mut self, max_records: u64) -> Result<(), RefusalReason> {
+    pub fn into_changes(self) -> Vec<Change> {
+        self.entries.into_par_iter().map(Entry::into_change).collect()
+    }
+
+    /// Leaves one entry per hash, in ascending hash order.
+    pub fn remove_duplicates(&mut self, max_records: u64) -> Result<(), RefusalReason> {
         let get_prefix = |entry: &Entry| entry.hash.first_chunk().map(|&prefix| u64::from_be_bytes(prefix));
         self.entries.par_sort_by(|a, b| get_prefix(a).cmp(&get_prefix(b)).then_with(|| a.hash.cmp(&b.hash)));
         self.entries.dedup_by(|later, kept| {

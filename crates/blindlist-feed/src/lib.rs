@@ -23,6 +23,7 @@ mod input;
 mod list_line;
 mod location;
 mod report;
+mod settings;
 mod url_lines;
 
 use std::cell::Cell;
@@ -30,16 +31,15 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use blindlist_table::ThreatType;
-
 use collector::Collector;
 use ending::LastLineTracker;
-pub use ending::{LastEntry, UnterminatedLine};
+pub use ending::{Completeness, LastEntry, UnterminatedLine};
 pub use entry::get_specificity;
 pub use error::{ImportError, RefusalReason};
 pub use list_line::{ListLine, Operation};
-pub use location::list_first_columns;
-pub use report::{FeedFormat, FileSummary, Import, SkipReason, SkippedEntry};
+pub use location::{Location, list_first_columns, parse_location};
+pub use report::{FileSummary, Import, SkipReason, SkippedEntry};
+pub use settings::{ColumnName, FeedFormat, FeedSettings, RowCondition, RowConditionError};
 pub use url_lines::read_url_lines;
 
 /// Maximum size in bytes of one line, CSV record or JSON array element. A larger one refuses the import.
@@ -67,13 +67,13 @@ pub struct ImportOptions {
     pub mode: ImportMode,
     /// Maximum number of distinct upserts, and of distinct deletes. The caller checks the list size after an update.
     pub max_records: u64,
-    /// Threat type of entries whose feed states none. Default: `Other`.
-    pub default_threat_type: ThreatType,
+    /// What the publisher states about the files. Default: nothing.
+    pub settings: FeedSettings,
     /// Imports entries that cover a whole public suffix, such as `co.uk/`, instead of skipping them. Default: `false`.
     pub allow_public_suffixes: bool,
-    /// Accepts an update file that has neither entries nor skipped lines. Default: `false`, because a failed download
-    /// looks the same. An empty JSON array is a valid update with either value.
-    pub allow_empty_update: bool,
+    /// Accepts a file that has neither entries nor unreadable lines. Default: `false`, because a failed download looks
+    /// the same. With either value a trailer may state 0 entries, and an update may be an empty JSON array.
+    pub allow_empty: bool,
     /// Maximum size of one file, before and after decompression. Default: [`DEFAULT_MAX_FILE_BYTES`].
     pub max_file_bytes: u64,
     /// Maximum length of [`Import::skipped`]. Default: 1,000.
@@ -86,9 +86,9 @@ impl ImportOptions {
         Self {
             mode,
             max_records,
-            default_threat_type: ThreatType::Other,
+            settings: FeedSettings::default(),
             allow_public_suffixes: false,
-            allow_empty_update: false,
+            allow_empty: false,
             max_file_bytes: DEFAULT_MAX_FILE_BYTES,
             max_skipped_samples: 1000,
         }
@@ -151,12 +151,15 @@ fn import_sources(
     };
     for (path, reader) in sources {
         let import_source = || {
-            let text = input::open_text(reader?, options.max_file_bytes, &report_bytes)?;
+            let (text, is_gzip) = input::open_text(reader?, options.max_file_bytes, &report_bytes)?;
             let mut text = LastLineTracker::new(text.take(max_text_bytes));
             format::parse_feed(&mut text, &path, &mut collector)?;
             let summary = collector.files.last_mut().expect("parse_feed adds a summary");
-            summary.unterminated_line = text.find_unterminated_line(summary.format, summary.last_entry);
-            Ok::<_, RefusalReason>(())
+            text.describe_ending(summary, is_gzip);
+            let may_be_empty = options.allow_empty
+                || text.parse_trailer() == Some(0)
+                || (options.mode == ImportMode::Update && summary.format == FeedFormat::Json);
+            if summary.entry_count == 0 && !may_be_empty { Err(RefusalReason::Empty) } else { Ok(()) }
         };
         import_source().map_err(|reason| ImportError::new(&path, reason))?;
     }

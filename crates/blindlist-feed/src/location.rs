@@ -13,6 +13,8 @@ use crate::SkipReason;
 const DEFANGED_SPELLINGS: [(&str, &str); 7] =
     [("[.]", "."), ("(.)", "."), ("{.}", "."), ("[dot]", "."), ("[:]", ":"), ("[://]", "://"), ("[/]", "/")];
 
+const ENCLOSING_PAIRS: [(char, char); 6] = [('<', '>'), ('"', '"'), ('\'', '\''), ('`', '`'), ('“', '”'), ('‘', '’')];
+
 /// Removes whitespace, zero-width spaces, and the byte order marks that concatenated files contain.
 pub(crate) fn trim_padding(text: &str) -> &str {
     text.trim_matches(|character: char| character.is_whitespace() || matches!(character, '\u{feff}' | '\u{200b}'))
@@ -70,9 +72,31 @@ pub(crate) fn is_local_host(host: &str) -> bool {
     }
 }
 
-/// Parses a URL with or without a scheme, a name or an IP address. Each may be defanged, and may have `*.` before the
-/// host or `*` after a directory, which an entry implies.
-pub(crate) fn parse_location(text: &str) -> Result<CanonicalUrl, SkipReason> {
+/// What the text of one entry names.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Location {
+    /// The URL whose most specific expression is the entry.
+    pub url: CanonicalUrl,
+    /// Whether the text has `*.` before the host.
+    pub has_host_wildcard: bool,
+    /// Whether the text has `*` after a directory.
+    pub has_path_wildcard: bool,
+}
+
+pub(crate) fn parse_url(text: &str) -> Result<CanonicalUrl, SkipReason> {
+    parse_location(text).map(|location| location.url)
+}
+
+/// Parses one entry as a person types it or a feed lists it: a URL with or without a scheme, a name or an IP address.
+///
+/// It may be padded, defanged, or enclosed in quotes or angle brackets, and may have `*.` before the host or `*` after a
+/// directory.
+pub fn parse_location(text: &str) -> Result<Location, SkipReason> {
+    let mut text = trim_padding(text);
+    if !text.starts_with(|character: char| character.is_ascii_alphanumeric()) {
+        let enclosed = ENCLOSING_PAIRS.iter().find_map(|&(start, end)| text.strip_prefix(start)?.strip_suffix(end));
+        text = enclosed.map_or(text, trim_padding);
+    }
     let (has_defanged_scheme, result) = (has_prefix(text, "hxxp"), parse_literal_location(text));
     if !has_defanged_scheme && (result.is_ok() || !text.contains(['[', '(', '{'])) {
         return result;
@@ -84,20 +108,21 @@ pub(crate) fn parse_location(text: &str) -> Result<CanonicalUrl, SkipReason> {
     parse_literal_location(&text)
 }
 
-fn parse_literal_location(text: &str) -> Result<CanonicalUrl, SkipReason> {
+fn parse_literal_location(text: &str) -> Result<Location, SkipReason> {
     // Canonicalisation deletes these bytes, which would join two columns or lines into one URL.
     if contains_any(text, b"\t\n\r") {
         return Err(SkipReason::InvalidUrl);
     }
     let text = text.strip_prefix("*://").unwrap_or(text);
-    let text = text.strip_suffix('*').filter(|text| text.ends_with('/') && !text.contains('?')).unwrap_or(text);
+    let has_path_wildcard = text.ends_with("/*") && !text.contains(['?', '#']);
+    let text = &text[..text.len() - usize::from(has_path_wildcard)];
     let has_scheme = has_scheme(text);
     let remainder = match text.split_once(':').filter(|_| has_scheme) {
         Some((_, remainder)) => remainder.trim_start_matches(['/', '\\']),
         None => text.strip_prefix("//").unwrap_or(text),
     };
     if let Some(name) = remainder.strip_prefix("*.").filter(|name| !name.contains('*')) {
-        return parse_literal_location(name);
+        return Ok(Location { has_host_wildcard: true, has_path_wildcard, ..parse_literal_location(name)? });
     }
     let authority_length = remainder.bytes().position(|byte| matches!(byte, b'/' | b'\\' | b'?' | b'#'));
     let (authority, path) = remainder.split_at(authority_length.unwrap_or(remainder.len()));
@@ -107,7 +132,7 @@ fn parse_literal_location(text: &str) -> Result<CanonicalUrl, SkipReason> {
         return Err(SkipReason::AddressRange);
     }
     if !has_scheme && contains_any(text, b":") && text.parse::<Ipv6Addr>().is_ok() {
-        return canonicalize_url(&format!("[{text}]"));
+        return parse_literal_location(&format!("[{text}]"));
     }
     if contains_any(if has_scheme { authority } else { text }, b"*") && !path.contains('?') {
         return Err(SkipReason::UnsupportedWildcard);
@@ -122,7 +147,7 @@ fn parse_literal_location(text: &str) -> Result<CanonicalUrl, SkipReason> {
     if !has_scheme && !url.has_ip_host() && !url.host().contains('.') {
         return Err(SkipReason::NameWithoutDot);
     }
-    Ok(url)
+    Ok(Location { url, has_host_wildcard: false, has_path_wildcard })
 }
 
 /// Canonicalisation drops user information and the port unread, so `https://a.test: timeout` would list `a.test`.

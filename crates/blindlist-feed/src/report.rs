@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use blindlist_table::Change;
 use serde::Serialize;
 
-use crate::{LastEntry, UnterminatedLine};
+use crate::{Completeness, FeedFormat, LastEntry, UnterminatedLine};
 
 /// An accepted import.
 pub struct Import {
@@ -35,7 +35,7 @@ impl fmt::Debug for Import {
 pub struct FileSummary {
     /// Path of the file, or name of the reader.
     pub file: PathBuf,
-    /// The format detected from the content.
+    /// The stated format, or that of the first data line.
     pub format: FeedFormat,
     /// Number of valid entries, duplicates included.
     pub entry_count: u64,
@@ -44,27 +44,12 @@ pub struct FileSummary {
     /// The last valid entry, unless an exception of the file cancels it.
     #[serde(skip)]
     pub last_entry: Option<LastEntry>,
+    /// What the content shows about a truncation.
+    #[serde(skip)]
+    pub completeness: Completeness,
     /// Present if the file may be truncated within its last line. The line is imported; the caller decides.
     #[serde(skip)]
     pub unterminated_line: Option<UnterminatedLine>,
-}
-
-/// The syntax of a feed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum FeedFormat {
-    /// One JSON object per line: a list file or an update file.
-    Jsonl,
-    /// A JSON array, such as PhishTank's.
-    JsonArray,
-    /// A JSON object that contains arrays of entries, such as MISP's and ThreatFox's.
-    JsonObject,
-    /// Delimited columns with a header, such as URLhaus's and PhishTank's.
-    Csv,
-    /// Adblock Plus filter rules.
-    Adblock,
-    /// URLs, names, wildcard names and hosts-file lines, in any mix.
-    PlainText,
 }
 
 /// An entry that was not imported. `Display` gives `file:line: reason`.

@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use blindlist_feed::{Import, ImportMode, ImportOptions, UnterminatedLine, import_files};
+use blindlist_feed::{FeedSettings, Import, ImportMode, ImportOptions, UnterminatedLine, import_files};
 use blindlist_sources::PopularHosts;
-use blindlist_table::{Change, ThreatType};
+use blindlist_table::Change;
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::output::{escape_text, print_progress};
@@ -20,9 +20,8 @@ pub const DEBOUNCE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args, Default)]
 pub struct ImportArguments {
-    /// The threat type of entries whose feed states none: malware, phishing, unwanted or other [default: other]
-    #[arg(long, value_name = "TYPE")]
-    threat_type: Option<ThreatType>,
+    #[command(flatten)]
+    settings: FeedSettings,
     /// Accept entries that block a whole public suffix, such as co.uk/
     #[arg(long)]
     allow_public_suffixes: bool,
@@ -31,7 +30,7 @@ pub struct ImportArguments {
 impl ImportArguments {
     pub fn create_options(&self, mode: ImportMode, max_records: u64) -> ImportOptions {
         let mut options = ImportOptions::new(mode, max_records);
-        options.default_threat_type = self.threat_type.unwrap_or(options.default_threat_type);
+        options.settings = self.settings.clone();
         options.allow_public_suffixes = self.allow_public_suffixes;
         options
     }

@@ -5,7 +5,7 @@ use blindlist_url::CanonicalUrl;
 use super::plain_text;
 use crate::SkipReason;
 use crate::entry::EntryBuffer;
-use crate::location::{contains_any, has_prefix, is_ip_address, parse_location};
+use crate::location::{contains_any, has_prefix, is_ip_address, parse_url};
 
 /// Options that apply a rule to navigations.
 const DOCUMENT_OPTIONS: [&str; 3] = ["all", "doc", "document"];
@@ -133,7 +133,7 @@ fn parse_pattern(pattern: &str) -> Result<CanonicalUrl, SkipReason> {
     if contains_any(location, b"*^#") || (host.ends_with('.') && path.is_empty() && !terminator.starts_with('^')) {
         return Err(SkipReason::UnsupportedRule);
     }
-    let url = parse_location(location).map_err(|reason| match reason {
+    let url = parse_url(location).map_err(|reason| match reason {
         SkipReason::InvalidUrl | SkipReason::NameWithoutDot => SkipReason::UnsupportedRule,
         reason => reason,
     })?;

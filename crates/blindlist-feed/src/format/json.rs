@@ -137,8 +137,7 @@ pub(super) fn parse_document(
     }
     // Blank lines replace the skipped ones, so that line numbers stay correct.
     let text = io::repeat(b'\n').take(first_line - 1).chain(text);
-    let format = if root == Node::Entries { FeedFormat::JsonArray } else { FeedFormat::JsonObject };
-    let mut collector = collector.start_file(file, format, parse_element);
+    let mut collector = collector.start_file(file, FeedFormat::Json, parse_element);
     let limiter = RecordLimiter::default();
     limiter.start_record(1);
     let mut deserializer = serde_json::Deserializer::from_reader(limiter.wrap_reader(text));

@@ -38,7 +38,7 @@ pub(super) fn parse_lines(
     let format = match syntax {
         LineSyntax::Jsonl => FeedFormat::Jsonl,
         LineSyntax::Adblock { .. } => FeedFormat::Adblock,
-        LineSyntax::PlainText { .. } => FeedFormat::PlainText,
+        LineSyntax::PlainText { .. } => FeedFormat::Plain,
     };
     let mut collector = collector.start_file(file, format, parse_item);
     collector.has_title = matches!(syntax, LineSyntax::PlainText { has_title: true });

@@ -7,8 +7,7 @@ use super::{adblock, is_comment, record};
 use crate::SkipReason;
 use crate::entry::EntryBuffer;
 use crate::location::{
-    contains_any, has_scheme, is_ip_address, is_local_host, list_first_columns, parse_location, remove_quotes,
-    trim_padding,
+    contains_any, has_scheme, is_ip_address, is_local_host, list_first_columns, parse_url, remove_quotes, trim_padding,
 };
 
 /// Returns whether `line` is a URL, a name or a hosts-file line.
@@ -76,7 +75,7 @@ fn remove_comment(line: &str) -> &str {
 
 /// Only a URL with a scheme may contain spaces.
 fn parse_entry(text: &str) -> Result<CanonicalUrl, SkipReason> {
-    if text.contains(' ') && !has_scheme(text) { Err(SkipReason::InvalidUrl) } else { parse_location(text) }
+    if text.contains(' ') && !has_scheme(text) { Err(SkipReason::InvalidUrl) } else { parse_url(text) }
 }
 
 fn has_location_column(line: &str) -> bool {
@@ -97,7 +96,7 @@ fn parse_hosts_names(names: &str) -> Result<Vec<CanonicalUrl>, SkipReason> {
     let mut urls = Vec::with_capacity(1);
     let mut has_other_word = false;
     for name in names.split_whitespace().filter(|name| !is_local_host(name)) {
-        match parse_location(name) {
+        match parse_url(name) {
             Ok(url) if !url.has_ip_host() => urls.push(url),
             Err(SkipReason::NameWithoutDot) => has_other_word = true,
             Ok(_) => {}

@@ -7,7 +7,7 @@ use blindlist_url::CanonicalUrl;
 
 use crate::SkipReason;
 use crate::entry::{EntryBuffer, Fields};
-use crate::location::{parse_location, trim_padding};
+use crate::location::{parse_url, trim_padding};
 
 /// Indicator types of ThreatFox, MISP and OTX whose value is a URL, a name or an address.
 const NETWORK_TYPES: [&str; 17] = [
@@ -203,9 +203,9 @@ impl<'a> Record<'a> {
         let is_path = |text: &&str| text.starts_with('/') && !text.starts_with("//");
         if let Some(url) = url.filter(|url| !is_path(url)) {
             // A URL on another host may be a reference to a report. An address may be where the URL is hosted.
-            let names = hosts().chain(self.get_values(Field::Indicator)).flat_map(parse_location);
+            let names = hosts().chain(self.get_values(Field::Indicator)).flat_map(parse_url);
             for name in names.filter(|name| !name.has_ip_host()) {
-                if !is_on_host(&parse_location(url)?, &name) {
+                if !is_on_host(&parse_url(url)?, &name) {
                     return Err(SkipReason::ConflictingFields);
                 }
             }
@@ -246,9 +246,9 @@ impl<'a> Record<'a> {
         }
         let values = self.values.iter().filter(|(field, _)| field.is_none()).map(|(_, value)| trim_padding(value));
         for value in values.filter(|value| value.len() > 1 && value.contains('/')) {
-            let host = parse_location(host)?;
+            let host = parse_url(host)?;
             let is_url_on_host = |url: CanonicalUrl| url.path_and_query() != "/" && is_on_host(&url, &host);
-            if value.starts_with('/') || parse_location(value).is_ok_and(is_url_on_host) {
+            if value.starts_with('/') || parse_url(value).is_ok_and(is_url_on_host) {
                 return Err(SkipReason::UnnamedPath);
             }
         }

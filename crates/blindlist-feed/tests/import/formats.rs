@@ -91,7 +91,8 @@ fn known_feeds_supply_threat_type_and_detail() {
         ("phishtank-json-basic.json", "id-check.builder.example/", ThreatType::Phishing, "Other"),
         ("domains-plain.txt", "lure.example/", ThreatType::Unwanted, ""),
     ];
-    let options = ImportOptions { default_threat_type: ThreatType::Unwanted, ..create_options(ImportMode::Replace) };
+    let mut options = create_options(ImportMode::Replace);
+    options.settings.threat_type = Some(ThreatType::Unwanted);
     for (name, expression, threat_type, detail) in cases {
         let import = import_with_options(std::fs::read(get_case_path("feeds").join(name)).unwrap(), &options).unwrap();
         assert!(import.changes.contains(&create_upsert(expression, threat_type, detail)), "file={name}");
@@ -122,7 +123,7 @@ fn commented_header_tolerates_irregular_records() {
 #[test]
 fn prose_comment_is_not_a_csv_header() {
     let import = import_list("# domain, url, or address\nhttp://a.test/x,y\nb.test\n");
-    assert_eq!(import.files[0].format, FeedFormat::PlainText);
+    assert_eq!(import.files[0].format, FeedFormat::Plain);
     assert_expressions(&import, &["a.test/x,y", "b.test/"]);
 }
 

@@ -2,6 +2,7 @@
 
 mod adblock;
 mod cases;
+mod endings;
 mod formats;
 mod records;
 mod refusals;

@@ -66,10 +66,10 @@ fn plain_feed_is_an_update_of_upserts() {
 fn empty_update_must_be_explicit() {
     assert!(matches!(import_update("").unwrap_err().reason, RefusalReason::Empty));
     assert_eq!(import_update("[]\n").unwrap().changes, []);
-    let options = ImportOptions { allow_empty_update: true, ..create_options(ImportMode::Update) };
+    let options = ImportOptions { allow_empty: true, ..create_options(ImportMode::Update) };
     assert_eq!(import_with_options("", &options).unwrap().changes, []);
     assert!(import_with_options("Not Found", &options).is_err());
-    assert!(import_with_options("", &ImportOptions { mode: ImportMode::Replace, ..options }).is_err());
+    assert_eq!(import_with_options("", &ImportOptions { mode: ImportMode::Replace, ..options }).unwrap().changes, []);
 }
 
 #[test]

@@ -151,7 +151,7 @@ fn list_updates(directory: &Path) -> Result<Vec<(Duration, String)>, LoadError> 
 /// A line that `publish` would skip is an error here, because lookups may depend on it.
 fn read_changes(path: PathBuf, max_records: Option<u64>) -> Result<Vec<Change>, LoadError> {
     let defaults = ImportOptions::new(ImportMode::Update, max_records.unwrap_or(u64::from(u32::MAX)));
-    let options = ImportOptions { allow_empty_update: true, allow_public_suffixes: true, ..defaults };
+    let options = ImportOptions { allow_empty: true, allow_public_suffixes: true, ..defaults };
     let import = import_files(&[path], &options, &|_| {})?;
     match import.skipped.first() {
         Some(skipped) => Err(LoadError::invalid_line(&skipped.file, skipped.line, skipped.reason)),

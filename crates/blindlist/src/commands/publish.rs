@@ -143,7 +143,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let client = arguments.common.write.publisher.find_publisher()?;
     let mode = if arguments.update { ImportMode::Update } else { ImportMode::Replace };
     let mut options = arguments.import.create_options(mode, client.trust.generation().max_records);
-    options.allow_empty_update = arguments.allow_empty;
+    options.allow_empty = arguments.allow_empty;
     let import = import_with_progress(&arguments.files, &options)?;
     if !arguments.update && !arguments.allow_shrink && !arguments.common.write.dry_run {
         check_shrinkage(&client, import.changes.len())?;

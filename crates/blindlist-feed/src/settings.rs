@@ -1,0 +1,122 @@
+//! What a publisher states about a feed, as a TOML table or as command-line options.
+
+use std::fmt;
+use std::str::FromStr;
+
+use blindlist_table::ThreatType;
+use serde::{Deserialize, Serialize};
+
+/// The settings of one feed. Known formats need none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize, clap::Args)]
+#[serde(default, deny_unknown_fields)]
+#[command(about = None, long_about = None)]
+pub struct FeedSettings {
+    /// The syntax of the feed, instead of that of its first data line
+    #[arg(long, value_name = "FORMAT")]
+    pub format: Option<FeedFormat>,
+    /// The column or JSON key that holds the URLs, names or addresses; its number, from 1, if there is no header
+    #[arg(long, value_name = "COLUMN")]
+    pub url_column: Option<ColumnName>,
+    /// The column or JSON key that holds a path on the host of the URL column
+    #[arg(long, value_name = "COLUMN")]
+    pub path_column: Option<ColumnName>,
+    /// The key of the array that holds the entries of a JSON document
+    #[arg(long, value_name = "KEY")]
+    pub array_key: Option<String>,
+    /// List only the rows that meet each condition: COLUMN=A,B or COLUMN!=A,B; COLUMN= for empty; COLUMN=* for any
+    #[arg(long, value_name = "CONDITION")]
+    pub row_filter: Vec<RowCondition>,
+    /// The threat type of entries whose feed states none: malware, phishing, unwanted or other (the default)
+    #[arg(long, value_name = "TYPE")]
+    pub threat_type: Option<ThreatType>,
+    /// The feed holds only recent entries, so its size may fall or rise by any amount
+    #[arg(long)]
+    pub rolling_window: bool,
+}
+
+/// The syntax of a feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum FeedFormat {
+    /// URLs, names, wildcard names and hosts-file lines, in any mix
+    #[serde(rename(serialize = "plain_text"), alias = "plain_text", alias = "hosts")]
+    #[value(alias = "plain_text", alias = "hosts")]
+    Plain,
+    /// Adblock Plus filter rules
+    Adblock,
+    /// Delimited columns
+    Csv,
+    /// One JSON document with arrays of entries
+    Json,
+    /// One JSON object per line
+    Jsonl,
+}
+
+/// The name of a column or JSON key, or the number of a column from 1.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "NameOrNumber")]
+pub struct ColumnName(pub(crate) String);
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "expected a column name or number")]
+enum NameOrNumber {
+    Name(String),
+    Number(u16),
+}
+
+impl From<NameOrNumber> for ColumnName {
+    fn from(column: NameOrNumber) -> Self {
+        match column {
+            NameOrNumber::Name(name) => name.as_str().into(),
+            NameOrNumber::Number(number) => Self(number.to_string()),
+        }
+    }
+}
+
+impl From<&str> for ColumnName {
+    fn from(name: &str) -> Self {
+        Self(name.trim().to_owned())
+    }
+}
+
+impl fmt::Display for ColumnName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// A condition of [`FeedSettings::row_filter`].
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub struct RowCondition {
+    pub(crate) column: ColumnName,
+    is_negated: bool,
+    values: Vec<String>,
+}
+
+/// Text that is not a [`RowCondition`].
+#[derive(Debug, thiserror::Error)]
+#[error("row filter {0:?} must have the form COLUMN=VALUE,... or COLUMN!=VALUE,...")]
+pub struct RowConditionError(String);
+
+impl FromStr for RowCondition {
+    type Err = RowConditionError;
+
+    fn from_str(text: &str) -> Result<Self, RowConditionError> {
+        let (name, values) = text.split_once('=').unwrap_or_default();
+        let column = ColumnName::from(name.strip_suffix('!').unwrap_or(name));
+        if column.0.is_empty() || values.starts_with('=') {
+            return Err(RowConditionError(text.to_owned()));
+        }
+        let values = values.split(',').map(|value| value.trim().to_lowercase()).collect();
+        Ok(Self { column, is_negated: name.ends_with('!'), values })
+    }
+}
+
+impl TryFrom<String> for RowCondition {
+    type Error = RowConditionError;
+
+    fn try_from(text: String) -> Result<Self, RowConditionError> {
+        text.parse()
+    }
+}
