@@ -13,10 +13,13 @@ use blindlist_runtime::Now;
 use blindlist_url::{CheckTarget, MAX_URL_BYTES};
 use serde::{Deserialize, Serialize};
 
-use crate::filter::FileHeader;
+use crate::prefilter::FileHeader;
 use crate::queue::Check;
 use crate::shared::{Shared, lock};
-use crate::{CallerId, EventSink, FilterError, Refusal, SharedFilters, SlotCounters, VerifiedFilterFile};
+use crate::{
+    CallerId, DownloadFault, EventSink, FilterError, Refusal, SharedFilters, SlotCounters, StorageFault,
+    VerifiedFilterFile,
+};
 
 /// Settings that concern one client only. None of them changes what it sends.
 #[derive(Clone, Debug)]
@@ -76,6 +79,10 @@ pub struct ClientStatus {
     pub filter_version: Option<u64>,
     /// Whether the lane cannot bring the prefilter up to date, so that a static file must be installed.
     pub needs_filter_file: bool,
+    /// Why the last attempt at a needed download has failed.
+    pub download_fault: Option<DownloadFault>,
+    /// Why the state directory is not written.
+    pub storage_fault: Option<StorageFault>,
     /// What became of the slots, real and dummy.
     pub slots: SlotCounters,
 }
@@ -175,6 +182,8 @@ impl Checker {
             queue_capacity: state.queue.get_capacity(),
             filter_version: if is_updating { view.get_filter_number() } else { state.link_status.filter_version },
             needs_filter_file: state.link_status.needs_filter_file && !is_updating,
+            download_fault: state.faults.download,
+            storage_fault: state.faults.storage,
             ..state.link_status.clone()
         }
     }

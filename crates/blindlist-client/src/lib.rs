@@ -29,12 +29,10 @@
 #![cfg_attr(not(feature = "system"), allow(dead_code, reason = "only `system` has threads and files"))]
 
 mod checker;
-mod filter;
-mod filter_loader;
-mod filter_worker;
 mod listings;
 mod node;
 mod operator_link;
+mod prefilter;
 mod queue;
 mod result;
 mod shared;
@@ -52,9 +50,10 @@ pub use blindlist_protocol::ClientConfig;
 pub use blindlist_runtime::read_clock;
 pub use blindlist_table::ThreatType;
 pub use checker::{Checker, ClientOptions, ClientStatus};
-pub use filter::{FilterError, SharedFilters, VerifiedFilterFile};
-pub use filter_loader::{FilterLoader, FilterSource, LoadError};
 pub use node::ClientNode;
+pub use prefilter::{
+    DownloadFault, FilterError, FilterLoader, FilterSource, LoadError, SharedFilters, StorageFault, VerifiedFilterFile,
+};
 pub use result::{CallerId, CheckEvent, CheckReport, CheckResult, CheckStatus, CheckUpdate, EventSink, Match, Refusal};
 pub use slots::SlotCounters;
 #[cfg(feature = "system")]

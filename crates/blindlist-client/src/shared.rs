@@ -8,7 +8,7 @@ use blindlist_protocol::{Directory, Generation, Operator, Signed, Trust};
 use blindlist_runtime::{Now, Time};
 use blindlist_url::MAX_EXPRESSION_COUNT;
 
-use crate::filter::VersionedFilter;
+use crate::prefilter::{Faults, VersionedFilter};
 use crate::queue::{Check, CheckQueue};
 use crate::store::ClientStore;
 use crate::view::{CheckPlan, ListView};
@@ -58,6 +58,7 @@ pub(crate) struct QueueState {
     pub link_status: ClientStatus,
     /// The files that the filter worker must apply, in order.
     pub filter_updates: Vec<VerifiedFilterFile>,
+    pub faults: Faults,
     pub unsaved_directories: Vec<(Operator, Signed<Directory>)>,
 }
 
@@ -72,6 +73,7 @@ impl Shared {
             queue,
             link_status: ClientStatus::default(),
             filter_updates: Vec::new(),
+            faults: Faults::default(),
             unsaved_directories: Vec::new(),
         };
         let view = ListView::new(trust.generation().get_slot_kind()).into();

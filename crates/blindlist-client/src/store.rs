@@ -6,7 +6,7 @@ use std::sync::Arc;
 use blindlist_protocol::{Digest, Directory, Operator, Signed};
 use blindlist_table::SharedBytes;
 
-use crate::filter::VersionedFilter;
+use crate::prefilter::VersionedFilter;
 
 /// The encoding of a whole prefilter, not yet verified.
 pub(crate) struct Snapshot {

@@ -33,7 +33,7 @@ impl ClientNode {
     pub(super) fn exchange_with_queue(&mut self, now: Time, lookup_count: usize) -> Option<Vec<Lookup>> {
         self.slots.expire_requests(now, self.links.each_ref().map(OperatorLink::get_serving_mask));
         let mut state = try_lock(&self.shared.state)?;
-        let QueueState { queue, link_status: status, filter_updates, unsaved_directories } = &mut *state;
+        let QueueState { queue, link_status: status, filter_updates, unsaved_directories, .. } = &mut *state;
         let (version, has_new_files) = (self.versions.get_fresh_version(), !self.versions.filter_updates.is_empty());
         let mut view = try_lock(&self.shared.view)?;
         view.set_filter_deadline(self.filter_deadline);

@@ -4,7 +4,7 @@ use blindlist_protocol::{Delegated, Digest, Manifest, decode, decode_prefix, enc
 use blindlist_table::PrefilterDelta;
 use serde::{Deserialize, Serialize};
 
-use crate::filter::VersionedFilter;
+use crate::prefilter::VersionedFilter;
 
 const HEADER: &[u8] = b"blindlist filter log 1\n";
 

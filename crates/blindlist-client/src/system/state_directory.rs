@@ -16,7 +16,7 @@ use memmap2::Mmap;
 use super::filter_log::{LoggedFilter, decode_log, encode_record};
 use super::snapshot_file::{DiskHealth, map_file};
 use crate::VerifiedFilterFile;
-use crate::filter::{FilterContents, VersionedFilter};
+use crate::prefilter::{FilterContents, VersionedFilter};
 use crate::shared::{lock, try_lock};
 use crate::store::{ClientStore, MemoryStore, Snapshot, WriteSnapshot};
 

@@ -7,7 +7,7 @@ use blindlist_protocol::{SlotKind, VersionId};
 use blindlist_runtime::{Now, Time};
 use blindlist_table::Location;
 
-use crate::filter::VersionedFilter;
+use crate::prefilter::VersionedFilter;
 use crate::queue::{Check, FreshVersion, Hash, LookupTarget};
 
 /// What a check needs under one revision of the [`ListView`].

@@ -9,7 +9,7 @@ use std::time::Duration;
 use blindlist_protocol::FilterFile;
 use blindlist_runtime::{Disk, Now, Time};
 
-use crate::filter::FileHeader;
+use crate::prefilter::FileHeader;
 use crate::{Checker, FilterError, VerifiedFilterFile};
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
