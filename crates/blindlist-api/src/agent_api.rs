@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use blindlist_client::{CheckReport, CheckStatus, Match, Refusal};
+use blindlist_client::{CheckReport, Match, RefusalCode};
 use blindlist_url::CanonicalUrl;
 use serde::{Deserialize, Serialize};
 
@@ -237,7 +237,7 @@ impl CheckStream {
         };
         self.window.release(check.lookup_count, check.start.elapsed());
         // A caller's share of the queue shrinks when another caller arrives. Room returns as this one's checks finish.
-        if self.window.used > 0 && report.get_refusal_code() == Some(Refusal::QueueFull.code()) {
+        if self.window.used > 0 && report.code == Some(RefusalCode::QueueFull) {
             self.window.size = self.window.used / 2;
             self.unsent_ids.insert(id);
         } else {
@@ -268,16 +268,8 @@ impl Iterator for CheckStream {
                 error if error.kind() == io::ErrorKind::WouldBlock => "the socket timed out".to_owned(),
                 error => error.to_string(),
             };
-            let reason = Some(format!("agent_unavailable: the agent is not running or not reachable: {cause}"));
-            let (status, matches) = (CheckStatus::Refused, Vec::new());
-            Some(CheckReport {
-                url: request.url.to_text(),
-                status,
-                version: None,
-                matches,
-                reason,
-                suspected: is_suspected,
-            })
+            let reason = format!("agent_unavailable: the agent is not running or not reachable: {cause}");
+            Some(CheckReport::from_refusal(request.url.to_text(), RefusalCode::AgentUnavailable, reason, is_suspected))
         })
     }
 }

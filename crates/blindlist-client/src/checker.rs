@@ -17,8 +17,8 @@ use crate::prefilter::FileHeader;
 use crate::queue::Check;
 use crate::shared::{Shared, lock};
 use crate::{
-    CallerId, DownloadFault, EventSink, FilterError, Refusal, SharedFilters, SlotCounters, StorageFault,
-    VerifiedFilterFile,
+    CallerId, DownloadFault, EventSink, FilterError, Protection, ProtectionSink, Refusal, SharedFilters, SlotCounters,
+    StorageFault, VerifiedFilterFile,
 };
 
 /// Settings that concern one client only. None of them changes what it sends.
@@ -28,7 +28,7 @@ pub struct ClientOptions {
     ///
     /// The default is 3 s, or longer if the client has too few slots for the largest URL, a tick above 300 ms, or a
     /// deadline that leaves no time to repeat a lost slot.
-    /// Without a fresh version a check is refused within 3 s, whatever this value.
+    /// Without a fresh version, or while an operator is silent, a check is refused within 3 s, whatever this value.
     pub check_timeout: Option<Duration>,
     /// The verified answers that are cached for each caller until the version changes.
     pub cache_capacity: usize,
@@ -63,6 +63,8 @@ impl Default for ClientOptions {
 /// A client's state. `queued_lookups` depends on the user's activity and must stay on the device.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ClientStatus {
+    /// What the client can do for its user. The other fields are its details.
+    pub protection: Protection,
     /// The version that checks are answered from, if there is a fresh one.
     pub version: Option<u64>,
     /// The Unix time at which the publisher issued the version that slots name, fresh or not.
@@ -113,6 +115,13 @@ impl Checker {
         Self { target: Target::Active(active) }
     }
 
+    /// Makes `shared` the node of the handles that follow `active`, and of their subscriptions.
+    pub(crate) fn set_active(active: &RwLock<Arc<Shared>>, shared: &Arc<Shared>) {
+        let mut active = active.write().unwrap_or_else(PoisonError::into_inner);
+        lock(&active.state).protection.move_sinks(&mut lock(&shared.state).protection);
+        *active = Arc::clone(shared);
+    }
+
     pub(crate) fn get_shared(&self) -> Cow<'_, Arc<Shared>> {
         match &self.target {
             Target::Node(shared) => Cow::Borrowed(shared),
@@ -123,8 +132,9 @@ impl Checker {
     /// Starts a check of `url`, without blocking. `events` receives exactly one final update for `check_id`.
     ///
     /// An answer that the prefilter or the cache gives is sent before this returns, and so is
-    /// [`Suspected`](crate::CheckUpdate::Suspected) for a match in a prefilter of any age. Text without a host, such as
-    /// `mailto:` and `data:` URLs, is not listed. Text that is not exactly one URL is listed or refused.
+    /// [`Suspected`](crate::CheckUpdate::Suspected) for a match in a prefilter of any age, unless the cache of `caller`
+    /// proves the match false. Text without a host, such as `mailto:` and `data:` URLs, is not listed. Text that is not
+    /// exactly one URL is listed or refused.
     pub fn submit_check(
         &self,
         now: Now,
@@ -145,6 +155,7 @@ impl Checker {
         if let Some(reason) = refusal {
             let view = lock(&shared.view).clone();
             view.plan_check(now, &mut check);
+            check.report_suspected(now.time);
             check.send_refusal(now.time, reason);
         } else {
             shared.start_check(now, check);
@@ -176,6 +187,7 @@ impl Checker {
         let (state, view) = (lock(&shared.state), lock(&shared.view));
         let is_updating = view.is_filter_updating();
         ClientStatus {
+            protection: state.protection.get_protection(now.time, &view),
             version: view.get_fresh_version(now.time),
             list_age_seconds: state.link_status.issue_time.map(|time| now.unix_seconds.saturating_sub(time)),
             queued_lookups: state.queue.count_queued_lookups(),
@@ -185,6 +197,15 @@ impl Checker {
             download_fault: state.faults.download,
             storage_fault: state.faults.storage,
             ..state.link_status.clone()
+        }
+    }
+
+    /// Sends the current protection to `sink`, and then each change.
+    pub fn subscribe_to_protection(&self, sink: impl ProtectionSink) {
+        let add_sink = |shared: &Shared| lock(&shared.state).protection.add_sink(Box::new(sink));
+        match &self.target {
+            Target::Node(shared) => add_sink(shared),
+            Target::Active(active) => add_sink(&active.read().unwrap_or_else(PoisonError::into_inner)),
         }
     }
 

@@ -33,9 +33,11 @@ mod listings;
 mod node;
 mod operator_link;
 mod prefilter;
+mod protection;
 mod queue;
 mod result;
 mod shared;
+mod silence;
 mod slots;
 mod store;
 #[cfg(feature = "system")]
@@ -54,7 +56,10 @@ pub use node::ClientNode;
 pub use prefilter::{
     DownloadFault, FilterError, FilterLoader, FilterSource, LoadError, SharedFilters, StorageFault, VerifiedFilterFile,
 };
-pub use result::{CallerId, CheckEvent, CheckReport, CheckResult, CheckStatus, CheckUpdate, EventSink, Match, Refusal};
+pub use protection::{Protection, ProtectionCause, ProtectionSink};
+pub use result::{
+    CallerId, CheckEvent, CheckReport, CheckResult, CheckStatus, CheckUpdate, EventSink, Match, Refusal, RefusalCode,
+};
 pub use slots::SlotCounters;
 #[cfg(feature = "system")]
 pub use system::{Client, Mirror, StartError};

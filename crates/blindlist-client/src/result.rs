@@ -56,22 +56,53 @@ pub enum Refusal {
 
 impl Refusal {
     /// Returns the stable identifier with which the refusal's text begins, such as `queue_full`.
-    pub const fn code(&self) -> &'static str {
+    pub fn code(&self) -> &'static str {
+        self.get_kind().into()
+    }
+
+    /// Returns the cause without its details.
+    pub const fn get_kind(&self) -> RefusalCode {
         match self {
-            Self::QueueFull => "queue_full",
-            Self::TooManyLookups { .. } => "too_many_lookups",
-            Self::UrlTooLong => "url_too_long",
-            Self::InvalidUrl(_) => "invalid_url",
-            Self::Timeout => "timeout",
-            Self::NoResponse => "no_response",
-            Self::OperatorRefused => "operator_refused",
-            Self::VerificationFailed => "verification_failed",
-            Self::NoFreshVersion { .. } => "no_fresh_version",
-            Self::ServiceFull => "service_full",
-            Self::Stopped => "stopped",
-            Self::Cancelled => "cancelled",
+            Self::QueueFull => RefusalCode::QueueFull,
+            Self::TooManyLookups { .. } => RefusalCode::TooManyLookups,
+            Self::UrlTooLong => RefusalCode::UrlTooLong,
+            Self::InvalidUrl(_) => RefusalCode::InvalidUrl,
+            Self::Timeout => RefusalCode::Timeout,
+            Self::NoResponse => RefusalCode::NoResponse,
+            Self::OperatorRefused => RefusalCode::OperatorRefused,
+            Self::VerificationFailed => RefusalCode::VerificationFailed,
+            Self::NoFreshVersion { .. } => RefusalCode::NoFreshVersion,
+            Self::ServiceFull => RefusalCode::ServiceFull,
+            Self::Stopped => RefusalCode::Stopped,
+            Self::Cancelled => RefusalCode::Cancelled,
         }
     }
+}
+
+/// The `code` field of a [`CheckReport`]: the variant of a [`Refusal`], or a failure outside the client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "`Refusal` describes the variants")]
+pub enum RefusalCode {
+    QueueFull,
+    TooManyLookups,
+    UrlTooLong,
+    InvalidUrl,
+    Timeout,
+    NoResponse,
+    OperatorRefused,
+    VerificationFailed,
+    NoFreshVersion,
+    ServiceFull,
+    Stopped,
+    Cancelled,
+    /// The agent is not running or not reachable.
+    AgentUnavailable,
+    /// A code of a later release.
+    #[serde(other)]
+    Other,
 }
 
 fn describe_filter_age(filter_age: Option<Duration>) -> String {
@@ -168,7 +199,10 @@ pub struct CheckReport {
     /// Empty unless the URL is listed.
     #[serde(default)]
     pub matches: Vec<Match>,
-    /// Present in a refusal: a stable code, a colon and an explanation.
+    /// Present in a refusal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub code: Option<RefusalCode>,
+    /// Present in a refusal: the code, a colon and an explanation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
     /// Set in a refusal if a prefilter of any age matched or a record was verified.
@@ -177,22 +211,25 @@ pub struct CheckReport {
 }
 
 impl CheckReport {
-    /// Returns the [code](Refusal::code) of a refusal.
-    pub fn get_refusal_code(&self) -> Option<&str> {
-        Some(self.reason.as_ref()?.split_once(':')?.0)
-    }
-
     /// Returns the report of `result` for `url`.
     pub fn new(url: String, result: &CheckResult) -> Self {
-        let (status, version, matches, reason, suspected) = match result {
-            CheckResult::Listed { version, matches } => {
-                (CheckStatus::Listed, Some(*version), matches.clone(), None, false)
+        let status = CheckStatus::NotListed;
+        let report =
+            Self { url, status, version: None, matches: Vec::new(), code: None, reason: None, suspected: false };
+        match *result {
+            CheckResult::Listed { version, ref matches } => {
+                Self { status: CheckStatus::Listed, version: Some(version), matches: matches.clone(), ..report }
             }
-            CheckResult::NotListed { version } => (CheckStatus::NotListed, Some(*version), Vec::new(), None, false),
+            CheckResult::NotListed { version } => Self { version: Some(version), ..report },
             CheckResult::Refused { reason, suspected } => {
-                (CheckStatus::Refused, None, Vec::new(), Some(reason.to_string()), *suspected)
+                Self::from_refusal(report.url, reason.get_kind(), reason.to_string(), suspected)
             }
-        };
-        Self { url, status, version, matches, reason, suspected }
+        }
+    }
+
+    /// Returns the report of a refusal. `reason` begins with `code`.
+    pub fn from_refusal(url: String, code: RefusalCode, reason: String, suspected: bool) -> Self {
+        let (status, matches) = (CheckStatus::Refused, Vec::new());
+        Self { url, status, version: None, matches, code: Some(code), reason: Some(reason), suspected }
     }
 }

@@ -9,6 +9,7 @@ use blindlist_runtime::{Now, Time};
 use blindlist_url::MAX_EXPRESSION_COUNT;
 
 use crate::prefilter::{Faults, VersionedFilter};
+use crate::protection::ProtectionMonitor;
 use crate::queue::{Check, CheckQueue};
 use crate::store::ClientStore;
 use crate::view::{CheckPlan, ListView};
@@ -56,6 +57,7 @@ impl Notifier {
 pub(crate) struct QueueState {
     pub queue: CheckQueue,
     pub link_status: ClientStatus,
+    pub protection: ProtectionMonitor,
     /// The files that the filter worker must apply, in order.
     pub filter_updates: Vec<VerifiedFilterFile>,
     pub faults: Faults,
@@ -72,6 +74,7 @@ impl Shared {
         let state = QueueState {
             queue,
             link_status: ClientStatus::default(),
+            protection: ProtectionMonitor::new(generation, capacity),
             filter_updates: Vec::new(),
             faults: Faults::default(),
             unsaved_directories: Vec::new(),
@@ -134,6 +137,11 @@ impl Shared {
                 return;
             }
         }
+    }
+
+    /// Reports the protection after a change of the prefilter. The link thread must not call this.
+    pub fn update_protection(&self, now: Time) {
+        lock(&self.state).protection.report_change(now, &lock(&self.view));
     }
 
     /// Plans the checks again that wait for a version or a prefilter.

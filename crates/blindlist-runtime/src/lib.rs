@@ -16,8 +16,6 @@ mod driver_state;
 mod executor;
 #[cfg(feature = "server")]
 mod file_disk;
-#[cfg(feature = "system")]
-mod memory;
 mod node;
 #[cfg(feature = "system")]
 mod priority;
@@ -39,7 +37,6 @@ pub use time::{Now, Time};
 pub use {
     clock::read_clock,
     driver_state::{DriverCounters, MAX_DATAGRAM_SIZE, PartitionSwitch},
-    memory::release_free_memory,
     priority::{lower_thread_priority, raise_thread_priority},
     socket_driver::{DriverWaker, SocketDriver, Wakeup},
 };

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::rejection::JsonRejection;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use blindlist_client::CheckReport;
+use blindlist_client::{CheckReport, RefusalCode};
 use serde_json::json;
 
 pub(super) struct ApiError {
@@ -24,9 +24,9 @@ impl ApiError {
     /// Returns the error of a request whose URL at `index` of the field `field_name` was refused.
     pub fn from_refusal(field_name: &str, index: usize, report: &CheckReport) -> Self {
         let reason = report.reason.as_deref().unwrap_or_default();
-        let code = match report.get_refusal_code() {
-            Some("queue_full") => StatusCode::TOO_MANY_REQUESTS,
-            Some("url_too_long" | "invalid_url" | "too_many_lookups") => StatusCode::BAD_REQUEST,
+        let code = match report.code {
+            Some(RefusalCode::QueueFull) => StatusCode::TOO_MANY_REQUESTS,
+            Some(RefusalCode::UrlTooLong | RefusalCode::InvalidUrl) => StatusCode::BAD_REQUEST,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
         let state = if report.suspected { "is suspected, but was refused" } else { "was refused" };

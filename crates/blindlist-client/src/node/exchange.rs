@@ -9,12 +9,12 @@ use super::ClientNode;
 use crate::operator_link::OperatorLink;
 use crate::queue::{FreshVersion, Lookup};
 use crate::shared::{QueueState, try_lock};
-use crate::{ClientStatus, Refusal};
+use crate::{ClientStatus, ProtectionCause, Refusal};
 
 /// How often a client with a long tick and no other thread looks for installed prefilter files and expired checks.
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long after a start, a wake or an expiry checks wait for a fresh version. Later ones are refused on arrival.
-const VERSION_TIMEOUT: Duration = Duration::from_millis(2800);
+pub(super) const VERSION_TIMEOUT: Duration = Duration::from_millis(2800);
 
 impl ClientNode {
     /// Makes the node take installed prefilter files at once rather than at its next exchange with the queue.
@@ -33,12 +33,18 @@ impl ClientNode {
     pub(super) fn exchange_with_queue(&mut self, now: Time, lookup_count: usize) -> Option<Vec<Lookup>> {
         self.slots.expire_requests(now, self.links.each_ref().map(OperatorLink::get_serving_mask));
         let mut state = try_lock(&self.shared.state)?;
-        let QueueState { queue, link_status: status, filter_updates, unsaved_directories, .. } = &mut *state;
+        let QueueState { queue, link_status: status, protection, filter_updates, unsaved_directories, .. } =
+            &mut *state;
         let (version, has_new_files) = (self.versions.get_fresh_version(), !self.versions.filter_updates.is_empty());
         let mut view = try_lock(&self.shared.view)?;
         view.set_filter_deadline(self.filter_deadline);
         view.set_version(version, self.versions.get_current().map(|current| current.id()), has_new_files);
         let (is_filter_updating, filter_number) = (view.is_filter_updating(), view.get_filter_number());
+        self.version_deadline =
+            (now >= version.valid_until).then(|| self.version_deadline.unwrap_or(now + VERSION_TIMEOUT));
+        let (global_refusal, cause) = self.find_outage(now).unzip();
+        protection.set_link_state(cause, self.slots.counters);
+        protection.report_change(now, &view);
         drop(view);
         let has_new_directories = !self.unsaved_directories.is_empty();
         unsaved_directories.append(&mut self.unsaved_directories);
@@ -58,10 +64,7 @@ impl ClientNode {
             queue.complete_lookup(now, lookup, if is_fresh { outcome } else { Err(no_fresh_version) });
         }
         queue.set_version(version);
-        self.version_deadline =
-            (now >= version.valid_until).then(|| self.version_deadline.unwrap_or(now + VERSION_TIMEOUT));
-        let version_refusal = self.version_deadline.filter(|&deadline| now >= deadline).map(|_| no_fresh_version);
-        queue.set_global_refusal(now, self.is_service_full.then_some(Refusal::ServiceFull).or(version_refusal));
+        queue.set_global_refusal(now, global_refusal);
         queue.expire_checks(now);
         *status = ClientStatus {
             is_connected: self.links.iter().all(OperatorLink::is_connected),
@@ -83,6 +86,19 @@ impl ClientNode {
         Some(lookups)
     }
 
+    /// Returns why every check that needs a slot is refused on arrival, for the check and for the user.
+    fn find_outage(&self, now: Time) -> Option<(Refusal, ProtectionCause)> {
+        let is_expired = self.version_deadline.is_some_and(|deadline| now >= deadline);
+        let version_refusal = is_expired.then_some(Refusal::NoFreshVersion { filter_age: None });
+        if self.is_service_full {
+            Some((Refusal::ServiceFull, ProtectionCause::ServiceFull))
+        } else if self.silence.is_silent(now) {
+            Some((version_refusal.unwrap_or(Refusal::NoResponse), ProtectionCause::OperatorUnreachable))
+        } else {
+            version_refusal.zip(Some(ProtectionCause::NoFreshVersion))
+        }
+    }
+
     fn get_next_exchange_time(&self, now: Time, valid_until: Time, needs_filter_file: bool) -> Time {
         // Only a client that waits for a file needs to wake often. Otherwise it wakes once more to expire its slots.
         let poll_time = if self.shared.link_thread.is_registered() {
@@ -92,7 +108,8 @@ impl ClientNode {
         } else {
             now + 10 * QUEUE_POLL_INTERVAL
         };
-        let deadlines = [self.version_deadline.unwrap_or(valid_until), self.filter_deadline];
+        let deadlines =
+            [self.version_deadline.unwrap_or(valid_until), self.filter_deadline, self.silence.get_deadline()];
         deadlines.into_iter().filter(|&time| time > now).fold(poll_time, Time::min)
     }
 

@@ -17,14 +17,16 @@ use blindlist_protocol::{ClientConfig, ConfigError, Directory, Operator, Signed,
 use blindlist_runtime::{Executor, Node, Now, Random, SocketIndex, Time, Transmit};
 
 use self::admission::{JoinReason, Mode};
+use self::exchange::VERSION_TIMEOUT;
 use self::lane::get_source_index;
 use crate::operator_link::OperatorLink;
 use crate::queue::FreshVersion;
-use crate::shared::{Shared, lock};
+use crate::shared::{QueueState, Shared, lock};
+use crate::silence::OperatorSilence;
 use crate::slots::{FrameSource, PreparedKeys, SlotTracker};
 use crate::store::{ClientStore, MemoryStore};
 use crate::versions::VersionTracker;
-use crate::{Checker, ClientOptions, Refusal};
+use crate::{Checker, ClientOptions, ProtectionCause, Refusal};
 
 /// A tick that is later than this, after a short suspend, is skipped. Its request would move the session's responses.
 const MAX_TICK_LATENESS: Duration = Duration::from_millis(250);
@@ -83,6 +85,7 @@ pub struct ClientNode {
     /// Fetched directories that the filter worker must store.
     unsaved_directories: Vec<(Operator, Signed<Directory>)>,
     is_service_full: bool,
+    silence: OperatorSilence,
 }
 
 impl ClientNode {
@@ -152,6 +155,7 @@ impl ClientNode {
             exchange_time: now.time,
             version_deadline: None,
             is_service_full: false,
+            silence: OperatorSilence::new(now.time + VERSION_TIMEOUT),
             versions: VersionTracker::new(trust),
         };
         node.start_joining(now.time, JoinReason::Start);
@@ -178,6 +182,7 @@ impl ClientNode {
         self.send_times.clear();
         (self.sequence, self.step, self.last_tick_time) = (0, Step::Idle, now);
         (self.version_deadline, self.exchange_time, self.is_service_full) = (None, now, false);
+        self.silence = OperatorSilence::new(now + VERSION_TIMEOUT);
         self.start_joining(now, reason);
     }
 
@@ -250,6 +255,8 @@ impl ClientNode {
         self.links.iter_mut().for_each(|link| link.begin_request(now, self.sequence, intent));
         self.sequence = self.sequence.wrapping_add(1);
         self.send_times.push_back(now);
+        self.silence.record_request(now, (2 * generation.deadline()).max(VERSION_TIMEOUT));
+        self.exchange_time = self.exchange_time.min(self.silence.get_deadline().max(now));
         let history_time = (2 * generation.deadline()).max(MAX_ROUND_TRIP_TIME);
         if self.send_times.len() > MIN_SEND_TIME_COUNT && now - self.send_times[0] > history_time {
             self.send_times.pop_front();
@@ -306,6 +313,8 @@ impl Node for ClientNode {
         else {
             return;
         };
+        self.silence.record_response(operator);
+        self.exchange_time = self.exchange_time.min(now.time);
         let link = &mut self.links[operator.index()];
         let Some(frames) = link.open_datagram(now, member_index, source, datagram) else { return };
         let frame_source = FrameSource { operator, member_index, serving_mask: link.get_serving_mask() };
@@ -322,7 +331,6 @@ impl Node for ClientNode {
             }
         }
         self.accept_download(now);
-        self.exchange_time = self.exchange_time.min(now.time);
     }
 
     fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
@@ -376,8 +384,10 @@ impl Node for ClientNode {
 
 impl Drop for ClientNode {
     fn drop(&mut self) {
-        let queue = &mut lock(&self.shared.state).queue;
+        let QueueState { queue, protection, .. } = &mut *lock(&self.shared.state);
         lock(&self.shared.view).set_version(FreshVersion::default(), None, false);
+        protection.set_link_state(Some(ProtectionCause::Stopped), self.slots.counters);
+        protection.report_change(self.last_tick_time, &lock(&self.shared.view));
         queue.set_global_refusal(self.last_tick_time, Some(Refusal::Stopped));
         queue.set_version(FreshVersion::default());
         self.shared.stop_threads();

@@ -28,6 +28,7 @@ impl Shared {
             state.queue.unplan_queued_lookups();
             drop(state);
             drop(previous);
+            self.update_protection(read_clock().time);
             // After a failed delta, the link thread must ask for a snapshot.
             if filter.as_ref().map(|filter| filter.version.id().number) != expected_number {
                 self.link_thread.notify_thread();

@@ -27,6 +27,8 @@ pub(crate) struct Check {
     /// `None` for text without a host, which has no expressions.
     url: Option<CanonicalUrl>,
     hashes: Vec<Hash>,
+    /// The hashes that the prefilter matched when the check was last planned, unless they are verified to be absent.
+    pub filter_matches: Vec<Hash>,
     pub deadline: Time,
     /// The position in the order of submission, from when the queue has accepted the check.
     pub(super) serial: Option<u64>,
@@ -60,6 +62,7 @@ impl Check {
             events: Box::new(events),
             defect,
             hashes: expressions.map(|expression| hash_expression(&expression)).collect(),
+            filter_matches: Vec::new(),
             url,
             deadline,
             serial: None,
@@ -82,9 +85,9 @@ impl Check {
         self.filter_age = Some(FilterAge { time, age });
     }
 
-    /// Sends [`CheckUpdate::Suspected`] unless the check has sent a provisional update.
+    /// Sends [`CheckUpdate::Suspected`] for a match of the prefilter, unless the check has sent a provisional update.
     pub fn report_suspected(&mut self, now: Time) {
-        if !std::mem::replace(&mut self.is_suspected, true) {
+        if !self.filter_matches.is_empty() && !std::mem::replace(&mut self.is_suspected, true) {
             self.send_update(now, CheckUpdate::Suspected);
         }
     }

@@ -88,11 +88,15 @@ impl CheckQueue {
             targets.retain(|target| {
                 caller.get_cached_answer(target).map(|answer| check.record_answer(&target.hash, answer)).is_none()
             });
-            if targets.is_empty() {
-                return check.send_answer(now, version);
+            if check.matches.is_empty() {
+                check.filter_matches.retain(|hash| targets.iter().any(|target| target.hash == *hash));
             }
-            check.report_first_match(now, version);
         }
+        check.report_suspected(now);
+        if targets.as_ref().is_some_and(Vec::is_empty) {
+            return check.send_answer(now, version);
+        }
+        check.report_first_match(now, version);
         if let Err(reason) = self.admit_check(&check, targets.as_deref().unwrap_or_default()) {
             return check.send_refusal(now, reason);
         }

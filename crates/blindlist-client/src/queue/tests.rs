@@ -106,6 +106,31 @@ fn slots_and_cache_are_shared_within_a_caller_only() {
 }
 
 #[test]
+fn verified_absence_suppresses_suspected_for_its_caller_and_version_only() {
+    let find_host = |expected: bool| {
+        let mut hosts = (0..).map(|index| format!("host{index}.test/"));
+        hosts.find(|host| is_listed(1, &hash_expression(host)) == expected).unwrap()
+    };
+    let is_suspected = |fixture: &mut Fixture, caller: u64, url: &str| {
+        let target = blindlist_url::CheckTarget::parse(url.as_bytes()).unwrap();
+        let mut check = Check::new(0, CallerId(caller), target, fixture.now + TIMEOUT, fixture.sender.clone());
+        check.filter_matches = check.get_hashes().to_vec();
+        fixture.plan_check(check);
+        let lookups = fixture.take_lookups(10);
+        fixture.answer(&lookups);
+        fixture.receiver.try_iter().filter(|event| event.update == CheckUpdate::Suspected).count() == 1
+    };
+    let (fixture, listed, absent) = (&mut Fixture::new(10), find_host(true), find_host(false));
+    assert!(is_suspected(fixture, 0, &absent));
+    assert!(!is_suspected(fixture, 0, &absent));
+    assert!(is_suspected(fixture, 0, &format!("{absent}page")), "a second prefix match is unverified");
+    assert!(is_suspected(fixture, 1, &absent), "caller 1 must not observe the cache of caller 0");
+    assert!(is_suspected(fixture, 0, &listed) && is_suspected(fixture, 0, &listed));
+    fixture.set_version(3);
+    assert!(is_suspected(fixture, 0, &absent), "the absence was verified for version 1");
+}
+
+#[test]
 fn overflow_is_refused_on_arrival_and_spares_other_callers() {
     let mut fixture = Fixture::new(2);
     for id in 0..3 {

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, PoisonError, RwLock, Weak, mpsc};
+use std::sync::{Arc, Mutex, RwLock, Weak, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -189,7 +189,7 @@ impl Connections {
         };
         if let Some(candidate) = self.candidate.take_if(can_take_over) {
             tracing::info!("answering from generation {}", candidate.shared.trust.generation().number);
-            *self.checker_target.write().unwrap_or_else(PoisonError::into_inner) = Arc::clone(&candidate.shared);
+            Checker::set_active(&self.checker_target, &candidate.shared);
             self.options.filter_sources.clone_from(&candidate.filter_sources);
             let previous = std::mem::replace(&mut self.active, candidate);
             // A fixed time, because stopping after the last check would show when that was.

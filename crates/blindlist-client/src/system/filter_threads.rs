@@ -6,9 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use blindlist_runtime::{
-    Executor, Job, OsRandom, Random, Time, lower_thread_priority, read_clock, release_free_memory,
-};
+use blindlist_runtime::{Executor, Job, OsRandom, Random, Time, lower_thread_priority, read_clock};
 
 use super::Mirror;
 use super::state_directory::GenerationStore;
@@ -37,13 +35,7 @@ pub(super) fn spawn_worker(shared: &Arc<Shared>, jobs: mpsc::Receiver<Job>) -> i
     let thread_shared = Arc::clone(shared);
     spawn_notified_thread("blindlist-filter", &shared.filter_worker, move || {
         while !thread_shared.is_stopped() {
-            for job in jobs.try_iter() {
-                let filter_number = lock(&thread_shared.view).get_filter_number();
-                job();
-                if lock(&thread_shared.view).get_filter_number() != filter_number {
-                    release_free_memory();
-                }
-            }
+            jobs.try_iter().for_each(|job| job());
             let mut state = lock(&thread_shared.state);
             state.queue.expire_checks(read_clock().time);
             let deadline = state.queue.get_next_deadline();

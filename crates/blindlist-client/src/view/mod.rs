@@ -91,7 +91,7 @@ impl ListView {
         previous
     }
 
-    /// Consults the prefilter for `check` in the view's version, and reports a match as suspected whatever its age.
+    /// Consults the prefilter for `check` in the view's version, and records its matches whatever its age.
     ///
     /// The link thread must not call this: a cache miss or a page fault would delay it according to the URL.
     pub fn plan_check(&self, now: Now, check: &mut Check) -> CheckPlan {
@@ -109,9 +109,8 @@ impl ListView {
                 Duration::from_secs(now.unix_seconds.saturating_sub(filter.version.manifest().issue_time)),
             );
         }
-        if !matches.is_empty() {
-            check.report_suspected(now.time);
-        } else if let Some(version) = self.get_fresh_filter_number(now.time) {
+        check.filter_matches = matches.iter().map(|&(hash, _)| hash).collect();
+        if let Some(version) = self.get_fresh_filter_number(now.time).filter(|_| matches.is_empty()) {
             return CheckPlan::NotListed { version };
         }
         let is_filter_expected = self.is_filter_updating || now.time < self.filter_deadline;
@@ -144,7 +143,7 @@ impl ListView {
         targets.extend(subtables.iter().map(|&subtable| LookupTarget { hash, subtable }));
     }
 
-    fn get_fresh_filter_number(&self, now: Time) -> Option<u64> {
+    pub fn get_fresh_filter_number(&self, now: Time) -> Option<u64> {
         self.get_filter_number().filter(|_| now < self.filter_valid_until)
     }
 

@@ -60,6 +60,7 @@ fn plan_checks(view: &ListView, time: Time) -> [Outcome; 2] {
         let (sender, events) = mpsc::channel();
         let mut check = Check::new(0, CallerId(0), CheckTarget::parse(url.as_bytes()).unwrap(), time, sender);
         let plan = view.plan_check(Now { time, ..Now::default() }, &mut check);
+        check.report_suspected(time);
         let updates: Vec<_> = events.try_iter().map(|event| event.update).collect();
         assert_eq!(updates, Vec::from_iter(is_listed.then_some(CheckUpdate::Suspected)), "{url}");
         match plan {

@@ -162,6 +162,10 @@ impl Cluster {
         self.hosts[&NodeId::new(operator, role, index)]
     }
 
+    pub fn list_hosts(&self, operator: Operator, role: Role) -> Vec<HostId> {
+        (0..).map_while(|index| self.hosts.get(&NodeId::new(operator, role, index)).copied()).collect()
+    }
+
     pub fn get_frontend_report(&mut self, operator: Operator, index: usize) -> FrontendReport {
         let host = self.get_host(operator, Role::Frontend, index);
         self.world.with_node(host, |frontend: &mut Frontend, now| frontend.get_status(now)).unwrap()

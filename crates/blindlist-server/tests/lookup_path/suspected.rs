@@ -51,8 +51,9 @@ fn listed_url_stays_suspected_when_one_operator_stops_vouching() {
 #[test]
 fn queued_check_is_refused_within_three_seconds_of_the_expiry() {
     let mut cluster = start_fleet(1, 30);
-    cluster.world.suspend_host(cluster.get_host(Operator::B, Role::Frontend, 0));
-    cluster.world.suspend_host(cluster.get_host(Operator::B, Role::Frontend, 1));
+    // The frontends keep responding, since silence would end the check earlier.
+    stop_vouching(&mut cluster);
+    cluster.list_hosts(Operator::B, Role::Worker).into_iter().for_each(|host| cluster.world.suspend_host(host));
     cluster.world.run_for(500 * SECOND);
     cluster.submit_check(0, LISTED_HOST);
     while cluster.get_client_status(0).version.is_some() {

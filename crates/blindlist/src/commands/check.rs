@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::sync::mpsc::{channel, sync_channel};
 
 use anyhow::{Context, Result};
-use blindlist_client::{CheckReport, CheckStatus};
+use blindlist_client::{CheckReport, CheckStatus, RefusalCode};
 use blindlist_cluster::agent_api::CheckStream;
 use blindlist_feed::{list_first_columns, read_url_lines};
 
@@ -69,13 +69,14 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 
 /// Refuses a `line` that is not listed as one URL, unless its first `column` is not listed either.
 fn merge_column_report(line: CheckReport, column: CheckReport) -> CheckReport {
-    let reason = match column.status {
-        _ if line.status != CheckStatus::NotListed || column.get_refusal_code() == Some("invalid_url") => return line,
-        CheckStatus::NotListed => return line,
-        CheckStatus::Listed => Some(LISTED_COLUMN_REASON.to_owned()),
-        CheckStatus::Refused => column.reason,
-    };
-    CheckReport { status: CheckStatus::Refused, version: None, reason, suspected: column.suspected, ..line }
+    match column.status {
+        _ if line.status != CheckStatus::NotListed || column.code == Some(RefusalCode::InvalidUrl) => line,
+        CheckStatus::NotListed => line,
+        CheckStatus::Listed => {
+            CheckReport::from_refusal(line.url, RefusalCode::InvalidUrl, LISTED_COLUMN_REASON.to_owned(), false)
+        }
+        CheckStatus::Refused => CheckReport { url: line.url, ..column },
+    }
 }
 
 /// Returns one line for a terminal: the verdict, the URL, and the matches or the reason.

@@ -1,0 +1,154 @@
+//! The one state that a program shows to its user, and the notification of its changes.
+
+use std::sync::mpsc::Sender;
+use std::time::Duration;
+
+use blindlist_protocol::{Generation, SlotKind};
+use blindlist_runtime::Time;
+use blindlist_table::SUBTABLE_COUNT;
+use blindlist_url::MAX_EXPRESSION_COUNT;
+use serde::{Deserialize, Serialize};
+
+use crate::SlotCounters;
+use crate::view::ListView;
+
+/// Lookups count as failing once all slots of this time, and of at least two requests, have failed.
+const SLOT_FAILURE_TIME: Duration = Duration::from_secs(3);
+
+/// What a client can do for its user.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "state", content = "cause", rename_all = "snake_case")]
+pub enum Protection {
+    /// Checks get verified answers from a fresh version.
+    Protected,
+    /// Listed URLs are still found or suspected, but checks are slow or refused, and the newest entries may be missed.
+    Degraded(ProtectionCause),
+    /// An ordinary URL is refused, and a listed one is not suspected.
+    Off(ProtectionCause),
+}
+
+impl Default for Protection {
+    fn default() -> Self {
+        Self::Off(ProtectionCause::Connecting)
+    }
+}
+
+impl Protection {
+    /// Returns the cause of a state other than [`Protected`](Self::Protected).
+    pub fn get_cause(self) -> Option<ProtectionCause> {
+        match self {
+            Self::Protected => None,
+            Self::Degraded(cause) | Self::Off(cause) => Some(cause),
+        }
+    }
+}
+
+/// Why a client is not [`Protection::Protected`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum ProtectionCause {
+    /// The client has had no fresh version for less than 3 s, as after a start or a wake. Checks wait.
+    Connecting,
+    /// An operator has sent nothing since a request timed out.
+    OperatorUnreachable,
+    /// An operator admits no more clients.
+    ServiceFull,
+    /// The operators respond, but do not both serve and vouch for one version.
+    NoFreshVersion,
+    /// The operators respond, but refuse every slot or send invalid shares.
+    LookupsFailing,
+    /// The prefilter of the current version has not been loaded yet.
+    PrefilterLoading,
+    /// The client has stopped.
+    Stopped,
+}
+
+/// Takes the changes of a client's [`Protection`].
+pub trait ProtectionSink: Send + 'static {
+    /// Queues `protection` and returns at once, with `false` to unsubscribe. The client holds its locks meanwhile.
+    fn send_protection(&self, protection: Protection) -> bool;
+}
+
+impl ProtectionSink for Sender<Protection> {
+    fn send_protection(&self, protection: Protection) -> bool {
+        self.send(protection).is_ok()
+    }
+}
+
+/// Derives the protection from the state of the links and of the prefilter. No check changes it.
+pub(crate) struct ProtectionMonitor {
+    needs_filter: bool,
+    /// Whether the queue holds the lookups of the largest URL without a prefilter.
+    has_slots_for_any_url: bool,
+    max_failed_slot_count: u64,
+    /// The counters at the time when a slot was last verified.
+    verified_counters: SlotCounters,
+    link_cause: Option<ProtectionCause>,
+    /// What `sinks` received last.
+    reported: Protection,
+    sinks: Vec<Box<dyn ProtectionSink>>,
+}
+
+impl ProtectionMonitor {
+    pub fn new(generation: &Generation, queue_capacity: usize) -> Self {
+        let slots_per_expression = if generation.get_slot_kind() == SlotKind::Located { SUBTABLE_COUNT } else { 1 };
+        let request_count = (SLOT_FAILURE_TIME.as_millis() as u64 / u64::from(generation.request_interval_ms)).max(2);
+        Self {
+            needs_filter: generation.prefilter_bits.is_some(),
+            has_slots_for_any_url: queue_capacity >= MAX_EXPRESSION_COUNT * slots_per_expression,
+            max_failed_slot_count: request_count * u64::from(generation.slots_per_request),
+            verified_counters: SlotCounters::default(),
+            link_cause: Some(ProtectionCause::Connecting),
+            reported: Protection::default(),
+            sinks: Vec::new(),
+        }
+    }
+
+    /// Records why the links can answer no lookup. Call [`report_change`](Self::report_change) afterwards.
+    pub fn set_link_state(&mut self, cause: Option<ProtectionCause>, counters: SlotCounters) {
+        let count_verified = |counters: SlotCounters| counters.on_time + counters.late;
+        let count_failed = |counters: SlotCounters| counters.refused + counters.lost + counters.invalid;
+        if count_verified(counters) != count_verified(self.verified_counters) || cause.is_some() {
+            self.verified_counters = counters;
+        }
+        let is_failing = count_failed(counters) >= count_failed(self.verified_counters) + self.max_failed_slot_count;
+        self.link_cause = cause.or(is_failing.then_some(ProtectionCause::LookupsFailing));
+    }
+
+    pub fn get_protection(&self, now: Time, view: &ListView) -> Protection {
+        let is_filter_missing = self.needs_filter && view.get_fresh_filter_number(now).is_none();
+        // The version can expire, as during a sleep, before the link thread reports that.
+        let version_cause = view.get_fresh_version(now).is_none().then_some(ProtectionCause::Connecting);
+        let link_cause = self.link_cause.or(version_cause);
+        match link_cause.or(is_filter_missing.then_some(ProtectionCause::PrefilterLoading)) {
+            None => Protection::Protected,
+            Some(cause @ ProtectionCause::Stopped) => Protection::Off(cause),
+            Some(cause) if view.get_filter().is_some() || link_cause.is_none() && self.has_slots_for_any_url => {
+                Protection::Degraded(cause)
+            }
+            Some(cause) => Protection::Off(cause),
+        }
+    }
+
+    /// Sends the protection to every sink if it has changed.
+    pub fn report_change(&mut self, now: Time, view: &ListView) {
+        let protection = self.get_protection(now, view);
+        if std::mem::replace(&mut self.reported, protection) != protection {
+            self.sinks.retain(|sink| sink.send_protection(protection));
+        }
+    }
+
+    /// Sends the current protection to `sink`, and later each change.
+    pub fn add_sink(&mut self, sink: Box<dyn ProtectionSink>) {
+        if sink.send_protection(self.reported) {
+            self.sinks.push(sink);
+        }
+    }
+
+    /// Moves the sinks to the monitor of the connection that takes over.
+    pub fn move_sinks(&mut self, successor: &mut Self) {
+        let is_same = self.reported == successor.reported;
+        successor.sinks.extend(self.sinks.drain(..).filter(|sink| is_same || sink.send_protection(successor.reported)));
+    }
+}

@@ -1,0 +1,39 @@
+//! Whether an operator has stopped responding. It decides only about refusals, never about what the client sends.
+
+use std::time::Duration;
+
+use blindlist_protocol::Operator;
+use blindlist_runtime::Time;
+
+pub(crate) struct OperatorSilence {
+    /// For each operator, when the oldest request since its last datagram times out.
+    deadlines: [Option<Time>; 2],
+}
+
+impl OperatorSilence {
+    /// Returns the state of new links, on which both operators must send a datagram by `deadline`.
+    pub fn new(deadline: Time) -> Self {
+        Self { deadlines: [Some(deadline); 2] }
+    }
+
+    /// Records a request to both operators, which must send a datagram within `timeout`.
+    pub fn record_request(&mut self, now: Time, timeout: Duration) {
+        for deadline in &mut self.deadlines {
+            deadline.get_or_insert(now + timeout);
+        }
+    }
+
+    /// Records a datagram from any frontend of `operator`.
+    pub fn record_response(&mut self, operator: Operator) {
+        self.deadlines[operator.index()] = None;
+    }
+
+    /// Returns the time from which an operator is silent unless a datagram arrives.
+    pub fn get_deadline(&self) -> Time {
+        self.deadlines.into_iter().flatten().fold(Time::MAX, Time::min)
+    }
+
+    pub fn is_silent(&self, now: Time) -> bool {
+        now >= self.get_deadline()
+    }
+}
