@@ -29,6 +29,7 @@
 #![cfg_attr(not(feature = "system"), allow(dead_code, reason = "only `system` has threads and files"))]
 
 mod checker;
+mod config;
 mod listings;
 mod node;
 mod operator_link;
@@ -52,6 +53,7 @@ pub use blindlist_protocol::ClientConfig;
 pub use blindlist_runtime::read_clock;
 pub use blindlist_table::ThreatType;
 pub use checker::{Checker, ClientOptions, ClientStatus};
+pub use config::VerifiedConfig;
 pub use node::ClientNode;
 pub use prefilter::{
     DownloadFault, FilterError, FilterLoader, FilterSource, LoadError, SharedFilters, StorageFault, VerifiedFilterFile,

@@ -62,7 +62,7 @@ pub(crate) struct OperatorLink {
     pub operator: Operator,
     shape: Shape,
     route: u32,
-    directory: Directory,
+    directory: Arc<Directory>,
     /// The current group's position in the directory, or `None` if a new directory no longer lists it.
     group_position: Option<usize>,
     members: Vec<Member>,
@@ -82,7 +82,7 @@ impl OperatorLink {
     pub fn new(
         trust: Arc<Trust>,
         operator: Operator,
-        directory: Directory,
+        directory: Arc<Directory>,
         shape: Shape,
         route: u32,
         random: &mut dyn Random,
@@ -140,7 +140,7 @@ impl OperatorLink {
     }
 
     /// Stays in the group if it is still listed. A member that has moved gets a new session; the other is not affected.
-    pub fn set_directory(&mut self, directory: Directory) {
+    pub fn set_directory(&mut self, directory: Arc<Directory>) {
         let group_index = self.group_position.map(|position| self.directory.groups[position].index);
         self.group_position = directory.groups.iter().position(|group| Some(group.index) == group_index);
         self.directory = directory;

@@ -20,6 +20,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How often the updater looks for versions that the publisher issued by itself.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the request in progress may take after an interrupt.
+const INTERRUPT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What is known about one saved version.
 #[derive(Clone, Debug)]
@@ -35,6 +37,8 @@ pub(crate) struct Updater {
     socket_path: PathBuf,
     /// The newest saved update.
     step: u64,
+    /// The newest update whose publication has begun.
+    pub started_step: u64,
     /// Version numbers are consecutive, so this has every version since the first one seen.
     pub versions: BTreeMap<u64, VersionRecord>,
 }
@@ -48,7 +52,7 @@ impl Updater {
         timeout: Duration,
         interrupt: &AtomicBool,
     ) -> Result<Self, LoadError> {
-        let mut updater = Self { socket_path, step, versions: BTreeMap::new() };
+        let mut updater = Self { socket_path, step, started_step: step, versions: BTreeMap::new() };
         let deadline = read_clock().time + timeout;
         let options = PublishOptions { replace: list.is_some(), dry_run: true, ..PublishOptions::default() };
         let changes = list.unwrap_or_default();
@@ -66,16 +70,23 @@ impl Updater {
     }
 
     /// Publishes each of `updates` at its time, then records further versions until `is_run_finished` is set.
+    ///
+    /// After `interrupt` it starts no further update. Only `stop` abandons a request.
     pub fn publish_updates(
         &mut self,
         updates: impl Iterator<Item = (Time, Vec<Change>)>,
         is_run_finished: &AtomicBool,
+        interrupt: &AtomicBool,
         stop: &AtomicBool,
     ) -> Result<(), LoadError> {
         for (time, changes) in updates {
-            while read_clock().time + POLL_INTERVAL < time {
+            while read_clock().time + POLL_INTERVAL < time && !interrupt.load(Ordering::Relaxed) {
                 self.poll_version(stop)?;
             }
+            if interrupt.load(Ordering::Relaxed) {
+                break;
+            }
+            self.started_step += 1;
             sleep_for(time - read_clock().time, stop);
             self.publish_update(&changes, stop)?;
         }
@@ -167,20 +178,26 @@ fn has_changes(report: &PublishReport) -> bool {
     report.added + report.changed + report.removed > 0
 }
 
-/// Waits for the thread of [`Updater::publish_updates`], and sets its `stop` flag after `timeout` or an interrupt.
+/// Waits for the thread of [`Updater::publish_updates`], and sets its `stop` flag after `timeout` or soon after
+/// an interrupt.
 ///
-/// A timeout is not an error here: verification reports the updates that were not saved.
+/// Neither is an error here: verification reports the updates that were not saved.
 pub(crate) fn join_updater(
     thread: ScopedJoinHandle<Result<(), LoadError>>,
     stop: &AtomicBool,
     timeout: Duration,
     interrupt: &AtomicBool,
 ) -> Result<(), LoadError> {
-    let deadline = read_clock().time + timeout;
-    while !thread.is_finished() && read_clock().time < deadline && sleep_for(RETRY_INTERVAL / 10, interrupt) {}
+    let mut deadline = read_clock().time + timeout;
+    while !thread.is_finished() && read_clock().time < deadline {
+        if interrupt.load(Ordering::Relaxed) {
+            deadline = deadline.min(read_clock().time + INTERRUPT_TIMEOUT);
+        }
+        thread::sleep(RETRY_INTERVAL / 10);
+    }
     stop.store(true, Ordering::Relaxed);
     match thread.join().expect("the updater does not panic") {
-        Err(LoadError::Interrupted) if !interrupt.load(Ordering::Relaxed) => Ok(()),
+        Err(LoadError::Interrupted) => Ok(()),
         result => result,
     }
 }

@@ -1,9 +1,15 @@
 //! Domain-separated Ed25519 signatures.
 
+use std::collections::BTreeSet;
+use std::sync::{PoisonError, RwLock};
+
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{ByteArray, Digest, PublicKey, SecretKey, TrustError, encode};
+
+/// More than the frontends and the live manifests of any deployment.
+const MAX_CACHED_SIGNATURES: usize = 1 << 16;
 
 /// A value with a digest, which is what a signature covers.
 pub trait Signable: Serialize + Sized {
@@ -43,5 +49,53 @@ impl<T: Signable> Signed<T> {
     /// Returns the value without checking the signature.
     pub fn get_unverified(&self) -> &T {
         &self.value
+    }
+}
+
+/// The digests of the triples of key, message and signature that are known to be valid.
+#[derive(Debug, Default)]
+pub(crate) struct SignatureCache(RwLock<BTreeSet<Digest>>);
+
+impl SignatureCache {
+    /// Returns the same as [`Signed::verify`].
+    pub fn verify_signature<'a, T: Signable>(
+        &self,
+        signed: &'a Signed<T>,
+        key: &PublicKey,
+    ) -> Result<&'a T, TrustError> {
+        let entry = Digest::compute(&[&key.0[..], &signed.value.compute_digest().0, &signed.signature.0].concat());
+        if !self.0.read().unwrap_or_else(PoisonError::into_inner).contains(&entry) {
+            signed.verify(key)?;
+            let mut entries = self.0.write().unwrap_or_else(PoisonError::into_inner);
+            if entries.len() >= MAX_CACHED_SIGNATURES {
+                entries.clear();
+            }
+            entries.insert(entry);
+        }
+        Ok(&signed.value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindlist_runtime::SeededRandom;
+
+    use super::*;
+
+    impl Signable for u8 {
+        const CONTEXT: &'static str = "blindlist test value";
+    }
+
+    #[test]
+    fn cached_signature_is_valid_only_for_its_key_and_value() {
+        let secrets = [1, 2].map(|seed| SecretKey::generate(&mut SeededRandom::new(seed)));
+        let [key, other_key] = secrets.each_ref().map(SecretKey::derive_verifying_key);
+        let (cache, signed) = (SignatureCache::default(), Signed::sign(7u8, &secrets[0]));
+        for _ in 0..2 {
+            assert_eq!(cache.verify_signature(&signed, &key), Ok(&7));
+            assert!(cache.verify_signature(&signed, &other_key).is_err());
+            assert!(cache.verify_signature(&Signed { value: 8, ..signed.clone() }, &key).is_err());
+            assert!(cache.verify_signature(&Signed::sign(7u8, &secrets[1]), &key).is_err());
+        }
     }
 }

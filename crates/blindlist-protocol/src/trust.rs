@@ -1,10 +1,13 @@
 //! The pinned root keys and what they authorize.
 
+use std::sync::Arc;
+
 use blindlist_link::{Authorizer, PeerId};
 use blindlist_runtime::Now;
 use blindlist_table::Geometry;
 use serde::{Deserialize, Serialize};
 
+use crate::signed::SignatureCache;
 use crate::{
     ConfigError, Delegation, Digest, Directory, Generation, NodeId, Operator, Party, PublicKey, Role, STORE_QUORUM,
     Signable, Signed, decode,
@@ -64,6 +67,7 @@ pub struct Trust {
     generation: Generation,
     generation_digest: Digest,
     geometry: Geometry,
+    signature_cache: Option<Arc<SignatureCache>>,
 }
 
 impl Trust {
@@ -75,7 +79,23 @@ impl Trust {
         }
         let generation = anchors.generation.verify(&roots.publisher)?.clone();
         let geometry = generation.validate()?;
-        Ok(Self { roots, generation_digest: generation.compute_digest(), generation, geometry })
+        Ok(Self { roots, generation_digest: generation.compute_digest(), generation, geometry, signature_cache: None })
+    }
+
+    /// Remembers valid signatures. Expiry and every other condition are still checked on each use.
+    ///
+    /// It is for many clients in one process, whose handshakes it makes a third cheaper (journal/load-generator.md).
+    /// It is off by default, because a single client's timing would depend on the servers that it has met before.
+    pub fn with_signature_cache(self) -> Self {
+        Self { signature_cache: Some(Arc::default()), ..self }
+    }
+
+    pub(crate) fn verify_signature<'a, T: Signable>(
+        &self,
+        signed: &'a Signed<T>,
+        key: &PublicKey,
+    ) -> Result<&'a T, TrustError> {
+        self.signature_cache.as_ref().map_or_else(|| signed.verify(key), |cache| cache.verify_signature(signed, key))
     }
 
     /// Returns the configuration generation.
@@ -107,7 +127,7 @@ impl Trust {
         unix_seconds: u64,
     ) -> Result<&'a Delegation, TrustError> {
         let node = signed.get_unverified().node;
-        let delegation = signed.verify(self.roots.get_key(node.party))?;
+        let delegation = self.verify_signature(signed, self.roots.get_key(node.party))?;
         if (node.party == Party::Publisher) != (node.role == Role::Publisher) {
             return Err(TrustError::WrongSigner { expected: node.role, actual: node });
         }
@@ -125,7 +145,7 @@ impl Trust {
         signed: &'a Signed<Directory>,
         unix_seconds: u64,
     ) -> Result<&'a Directory, TrustError> {
-        let directory = signed.verify(self.roots.get_key(operator.into()))?;
+        let directory = self.verify_signature(signed, self.roots.get_key(operator.into()))?;
         self.check_generation(directory.generation)?;
         if unix_seconds > directory.not_after {
             let subject = format!("the directory of operator {operator}");

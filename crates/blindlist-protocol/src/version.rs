@@ -123,7 +123,7 @@ impl<T: Signable> Delegated<T> {
         if delegation.node.role != role {
             return Err(TrustError::WrongSigner { expected: role, actual: delegation.node });
         }
-        self.signed.verify(&delegation.verifying_key)
+        trust.verify_signature(&self.signed, &delegation.verifying_key)
     }
 
     /// Returns the claimed signer.

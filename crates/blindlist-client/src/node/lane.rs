@@ -37,7 +37,8 @@ impl ClientNode {
             (ObjectName::Directory(serial), Some(operator)) => {
                 let signed = decode(&bytes).ok()?;
                 let directory = self.shared.trust.verify_directory(operator, &signed, now.unix_seconds).ok()?;
-                (directory.serial == serial).then(|| self.links[operator.index()].set_directory(directory.clone()))?;
+                (directory.serial == serial)
+                    .then(|| self.links[operator.index()].set_directory(directory.clone().into()))?;
                 self.unsaved_directories.push((operator, signed));
                 Some(())
             }

@@ -13,7 +13,7 @@ use blindlist_link::{FRAME_LANE_CHUNK, Schedule};
 use blindlist_protocol::messages::client::{ClientLayout, Intent, ResponseStatus};
 use blindlist_protocol::messages::fragments::FragmentHeader;
 use blindlist_protocol::messages::{Fetcher, Message};
-use blindlist_protocol::{ClientConfig, ConfigError, Directory, Operator, Signed, Trust};
+use blindlist_protocol::{ClientConfig, ConfigError, Directory, Operator, Signed};
 use blindlist_runtime::{Executor, Node, Now, Random, SocketIndex, Time, Transmit};
 
 use self::admission::{JoinReason, Mode};
@@ -26,7 +26,7 @@ use crate::silence::OperatorSilence;
 use crate::slots::{FrameSource, PreparedKeys, SlotTracker};
 use crate::store::{ClientStore, MemoryStore};
 use crate::versions::VersionTracker;
-use crate::{Checker, ClientOptions, ProtectionCause, Refusal};
+use crate::{Checker, ClientOptions, ProtectionCause, Refusal, VerifiedConfig};
 
 /// A tick that is later than this, after a short suspend, is skipped. Its request would move the session's responses.
 const MAX_TICK_LATENESS: Duration = Duration::from_millis(250);
@@ -103,33 +103,44 @@ impl ClientNode {
         Self::with_store(config, options, Arc::new(MemoryStore), executor, random, now)
     }
 
+    /// Like [`new`](Self::new), for one of many clients with the same configuration.
+    pub fn from_verified(
+        config: &VerifiedConfig,
+        options: ClientOptions,
+        executor: Arc<dyn Executor>,
+        random: Box<dyn Random>,
+        now: Now,
+    ) -> (Self, Checker) {
+        Self::from_parts(config, options, Arc::new(MemoryStore), executor, random, now)
+    }
+
     pub(crate) fn with_store(
         config: &ClientConfig,
         options: ClientOptions,
         store: Arc<dyn ClientStore>,
         executor: Arc<dyn Executor>,
-        mut random: Box<dyn Random>,
+        random: Box<dyn Random>,
         now: Now,
     ) -> Result<(Self, Checker), ConfigError> {
-        let trust = Arc::new(Trust::new(&config.trust)?);
-        let layout = ClientLayout::new(trust.generation())?;
-        let [a, b] = Operator::BOTH.map(|operator| {
-            // An expired directory still leads to frontends, which prove who they are and offer the current one.
-            let verify_directory = |signed| trust.verify_directory(operator, signed, 0);
-            let (configured, stored) =
-                (verify_directory(&config.directories[operator.index()])?, store.load_directory(operator));
-            let stored = stored.as_ref().and_then(|signed| verify_directory(signed).ok());
-            let directory = stored.filter(|stored| stored.serial > configured.serial).unwrap_or(configured);
+        Ok(Self::from_parts(&VerifiedConfig::new(config)?, options, store, executor, random, now))
+    }
+
+    fn from_parts(
+        config: &VerifiedConfig,
+        options: ClientOptions,
+        store: Arc<dyn ClientStore>,
+        executor: Arc<dyn Executor>,
+        mut random: Box<dyn Random>,
+        now: Now,
+    ) -> (Self, Checker) {
+        let (trust, layout) = (Arc::clone(&config.trust), config.layout);
+        let links = Operator::BOTH.map(|operator| {
+            let (configured, stored) = (&config.directories[operator.index()], store.load_directory(operator));
+            let stored = stored.as_ref().and_then(|signed| trust.verify_directory(operator, signed, 0).ok());
+            let newer = stored.filter(|stored| stored.serial > configured.serial).cloned();
+            let directory = newer.map_or_else(|| Arc::clone(configured), Arc::new);
             let route = options.route.unwrap_or_else(|| random.next_u64() as u32);
-            let link = OperatorLink::new(
-                Arc::clone(&trust),
-                operator,
-                directory.clone(),
-                layout.request_shape,
-                route,
-                &mut *random,
-            );
-            Ok::<_, ConfigError>(link)
+            OperatorLink::new(Arc::clone(&trust), operator, directory, layout.request_shape, route, &mut *random)
         });
         let shared = Arc::new(Shared::new(Arc::clone(&trust), store, &options));
         let checker = Checker::new(Arc::clone(&shared));
@@ -142,7 +153,7 @@ impl ClientNode {
             unsaved_directories: Vec::new(),
             shared,
             random,
-            links: [a?, b?],
+            links,
             slots: SlotTracker::new(&trust, layout),
             fetcher: Fetcher::default(),
             directory_source: None,
@@ -159,7 +170,7 @@ impl ClientNode {
             versions: VersionTracker::new(trust),
         };
         node.start_joining(now.time, JoinReason::Start);
-        Ok((node, checker))
+        (node, checker)
     }
 
     /// Starts new links after a wake or a change of network, with a new route, group, ticket, sequence and phase.

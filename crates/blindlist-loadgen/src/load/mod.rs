@@ -25,12 +25,17 @@ use crate::updater::{Updater, join_updater};
 use crate::workload::{count_periodic_offsets, iter_periodic_offsets};
 use crate::{Limits, LoadError, RunOptions};
 
+const MAX_SESSION_COUNT: usize = 1 << 24;
+
 /// The parameters of a load run.
 #[derive(Clone, Debug, clap::Args)]
 pub struct LoadOptions {
-    /// Client sessions; 0 only publishes updates
-    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u32).range(..=1 << 24))]
+    /// Client sessions that start before time 0; with none at all, the process only publishes updates
+    #[arg(long, default_value_t = 16)]
     pub clients: u32,
+    /// Start COUNT more sessions at OFFSET_MS from time 0; may be repeated. --rate is for the final number
+    #[arg(long, value_name = "OFFSET_MS:COUNT", value_parser = parse_addition)]
+    pub add_clients: Vec<(u64, u32)>,
     /// The list that the deployment serves.
     #[command(flatten)]
     pub list: SyntheticList,
@@ -54,26 +59,60 @@ pub struct LoadOptions {
     pub run: RunOptions,
 }
 
-/// Runs the sessions and the updates of `options`.
+fn parse_addition(text: &str) -> Result<(u64, u32), &'static str> {
+    let parse_pair = |(offset_ms, count): (&str, &str)| offset_ms.parse().ok().zip(count.parse().ok());
+    text.split_once(':').and_then(parse_pair).ok_or("expected OFFSET_MS:COUNT, such as 60000:5000")
+}
+
+impl LoadOptions {
+    fn count_sessions(&self) -> usize {
+        self.add_clients.iter().map(|&(_, count)| count as usize).sum::<usize>() + self.clients as usize
+    }
+
+    /// Checks the sessions and the times of a run with `update_count` updates.
+    fn validate(&self, update_count: u64) -> Result<(), LoadError> {
+        let (session_count, duration_ms) = (self.count_sessions(), self.traffic.duration_ms);
+        check_input(session_count > 0 || update_count > 0, "--clients is 0 and the run has no update")?;
+        check_input(
+            session_count <= MAX_SESSION_COUNT,
+            format_args!("--clients and --add-clients sum to {session_count}; expected at most {MAX_SESSION_COUNT}"),
+        )?;
+        check_input(
+            self.add_clients.iter().all(|&(offset_ms, _)| offset_ms < duration_ms),
+            format_args!("an offset of --add-clients is not below --duration-ms {duration_ms}"),
+        )?;
+        let offset = RunClock::new(self.run.start_unix_ms).read_offset();
+        check_input(
+            offset <= Duration::from_millis(duration_ms),
+            format_args!(
+                "the run has ended: --start-unix-ms passed {offset:.1?} ago, and --duration-ms is {duration_ms}"
+            ),
+        )
+    }
+}
+
+/// Runs the sessions and the updates of `options`. After time 0, `interrupt` ends the run early, with its summary.
 pub fn run_load(options: &LoadOptions, interrupt: &AtomicBool) -> Result<LoadSummary, LoadError> {
     let LoadOptions { list, initial_step, ref run, .. } = *options;
     let config_path =
         run.client_config.as_ref().ok_or(LoadError::InvalidInput("--client-config is required".into()))?;
     let config = read_toml(config_path)?;
-    run.check_start_time()?;
     check_output_paths(run.series.iter().chain(&options.record), [config_path.clone()])?;
     let update_count = count_periodic_offsets(options.update_interval_ms, options.traffic.duration_ms);
     let final_step = initial_step.saturating_add(update_count);
     list.check_step(final_step)?;
-    check_input(options.clients > 0 || update_count > 0, "--clients is 0 and the run has no update")?;
+    options.validate(update_count)?;
     let step = AtomicU64::new(initial_step);
     let mut streams = create_streams(options, &step)?;
 
     let connect = |socket_path| Updater::connect(socket_path, initial_step, None, run.get_timeout(), interrupt);
     let mut updater = run.publisher_socket.clone().map(connect).transpose()?;
-    let mut pool = SessionPool::start(&config, options.clients as usize, run)?;
-    pool.wait_until_ready(updater.as_ref().and_then(Updater::get_newest_version).unwrap_or(1), run, interrupt)?;
-    let (clock, duration) = (RunClock::new(run.start_unix_ms)?, Duration::from_millis(options.traffic.duration_ms));
+    let mut pool = SessionPool::new(&config, options.count_sessions(), run)?;
+    pool.add_sessions(options.clients as usize);
+    let min_version = updater.as_ref().and_then(Updater::get_newest_version).unwrap_or(1);
+    let start_time = run.start_unix_ms.map(|time| RunClock::new(Some(time)).get_time(Duration::ZERO));
+    pool.wait_until_ready(min_version, start_time, run, interrupt)?;
+    let (clock, duration) = (RunClock::new(run.start_unix_ms), Duration::from_millis(options.traffic.duration_ms));
     let updates = (initial_step + 1..)
         .zip(iter_periodic_offsets(options.update_interval_ms, options.traffic.duration_ms))
         .map(|(step, offset)| (clock.get_time(Duration::from_millis(offset)), list.get_update_changes(step)));
@@ -82,13 +121,16 @@ pub fn run_load(options: &LoadOptions, interrupt: &AtomicBool) -> Result<LoadSum
     let counts = thread::scope(|scope| {
         let thread = updater
             .as_mut()
-            .map(|updater| scope.spawn(|| updater.publish_updates(updates, is_run_finished, stop_updater)));
-        let measurement = measure_streams(&mut pool, &mut streams, (clock, duration), run, interrupt);
+            .map(|updater| scope.spawn(|| updater.publish_updates(updates, is_run_finished, interrupt, stop_updater)));
+        scope.spawn(|| add_sessions(&pool, options.add_clients.clone(), clock, is_run_finished));
+        let measurement = measure_streams(&pool, &mut streams, (clock, duration), run, interrupt);
         is_run_finished.store(true, Ordering::Relaxed);
         let timeout = if measurement.is_ok() { run.get_timeout() } else { Duration::ZERO };
         thread.map(|thread| join_updater(thread, stop_updater, timeout, interrupt)).transpose()?;
         measurement
     })?;
+    pool.check_threads()?;
+    let final_step = (counts.duration >= duration).then_some(final_step);
 
     let mut answers = AnswerCounts::default();
     streams.into_iter().for_each(|stream| answers.merge(stream.answers));
@@ -103,16 +145,26 @@ pub fn run_load(options: &LoadOptions, interrupt: &AtomicBool) -> Result<LoadSum
     Ok(record.create_summary(options.limits, false))
 }
 
-fn list_publications(updater: &Updater, clock: RunClock, final_step: u64) -> Publications {
+fn add_sessions(pool: &SessionPool, mut additions: Vec<(u64, u32)>, clock: RunClock, stop: &AtomicBool) {
+    additions.sort_unstable();
+    for (offset_ms, count) in additions {
+        if clock.sleep_until(Duration::from_millis(offset_ms), stop) {
+            pool.add_sessions(count as usize);
+        }
+    }
+}
+
+/// `final_step` is `None` for a run that ended early.
+fn list_publications(updater: &Updater, clock: RunClock, final_step: Option<u64>) -> Publications {
     let versions = updater.versions.iter().map(|(&version, record)| {
         let steps = StepRange { first: *record.steps.start(), last: *record.steps.end() };
         (version, SavedVersion { steps, offset: clock.get_offset(record.time) })
     });
-    Publications { versions: versions.collect(), final_step }
+    Publications { versions: versions.collect(), final_step: final_step.unwrap_or(updater.started_step) }
 }
 
 fn create_streams<'a>(options: &LoadOptions, step: &'a AtomicU64) -> Result<Vec<GeneratedStream<'a>>, LoadError> {
-    let session_count = options.clients as usize;
+    let session_count = options.count_sessions();
     let stream_count = options.run.get_submit_thread_count(session_count);
     let create_stream = |stream_index: usize| {
         let client_count = (session_count - stream_index).div_ceil(stream_count) as u32;

@@ -1,16 +1,22 @@
 //! The summary and the verdict of a load run, from the records of its processes.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use blindlist_protocol::Generation;
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
 
 use super::answers::{AnswerCounts, StepRange};
 use crate::error::{check_input, wrap_file_error};
+use crate::history::write_json_line;
 use crate::measurement::RunCounts;
+use crate::outputs::check_output_paths;
 use crate::synthetic::SyntheticList;
 use crate::{Limits, LoadError, Measurement, Milliseconds, Verdict};
 
@@ -39,7 +45,7 @@ pub(super) struct Publications {
     pub final_step: u64,
 }
 
-/// Everything that one or several processes of a run observed. It is the content of a `--record` file.
+/// Everything that one or several processes of a run observed. A `--record` file holds it as compressed JSON.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct LoadRecord {
     pub parameters: RunParameters,
@@ -79,6 +85,9 @@ pub struct MergeOptions {
     /// The --record files of all processes of one run, including the one that published
     #[arg(required = true, value_name = "FILE")]
     pub records: Vec<PathBuf>,
+    /// Write the sum of the processes' series to this file, without wait percentiles
+    #[arg(long, value_name = "FILE")]
+    pub series: Option<PathBuf>,
     /// The limits for the whole run.
     #[command(flatten)]
     pub limits: Limits,
@@ -86,6 +95,7 @@ pub struct MergeOptions {
 
 /// Returns the summary of a whole run. If no record is of a publishing process, the list must not have changed.
 pub fn merge_load_records(options: &MergeOptions) -> Result<LoadSummary, LoadError> {
+    check_output_paths(&options.series, options.records.clone())?;
     let mut total: Option<LoadRecord> = None;
     for path in &options.records {
         let record = LoadRecord::read(path)?;
@@ -95,29 +105,47 @@ pub fn merge_load_records(options: &MergeOptions) -> Result<LoadSummary, LoadErr
         }
     }
     let total = total.ok_or(LoadError::InvalidInput("no record file was given".into()))?;
+    if let Some(path) = &options.series {
+        total.write_series(path).map_err(wrap_file_error("write", path))?;
+    }
     Ok(total.create_summary(options.limits, true))
 }
 
 impl LoadRecord {
     fn read(path: &Path) -> Result<Self, LoadError> {
-        let bytes = fs::read(path).map_err(wrap_file_error("read", path))?;
-        serde_json::from_slice(&bytes).map_err(|error| {
-            LoadError::invalid_line(path, error.line() as u64, format_args!("not a record of `load --record`: {error}"))
+        let file = File::open(path).map_err(wrap_file_error("read", path))?;
+        serde_json::from_reader(BufReader::new(GzDecoder::new(file))).map_err(|error| {
+            LoadError::InvalidInput(format!(
+                "{} is not a `load --record` file of this release: {error}",
+                path.display()
+            ))
         })
     }
 
     pub fn write(&self, path: &Path) -> Result<(), LoadError> {
-        let bytes = serde_json::to_vec(self).expect("every map has integer or string keys");
-        fs::write(path, bytes).map_err(wrap_file_error("write", path))
+        let write_file = |file| {
+            let mut encoder = GzEncoder::new(file, Compression::default());
+            encoder.write_all(&serde_json::to_vec(self)?)?;
+            encoder.try_finish()
+        };
+        File::create(path).and_then(write_file).map_err(wrap_file_error("write", path))
+    }
+
+    fn write_series(&self, path: &Path) -> io::Result<()> {
+        let mut writer = BufWriter::new(File::create(path)?);
+        self.counts.iter_series_lines().try_for_each(|line| write_json_line(&mut writer, &line))?;
+        writer.flush()
     }
 
     /// Adds the record `other`, which was read from `path`.
     fn merge(&mut self, other: Self, path: &Path) -> Result<(), LoadError> {
         check_input(
-            self.parameters == other.parameters && self.parameters.start_unix_ms.is_some(),
+            self.parameters == other.parameters
+                && self.counts.sample_interval == other.counts.sample_interval
+                && self.parameters.start_unix_ms.is_some(),
             format_args!(
                 "{} is from another run: all processes need the same deployment, --start-unix-ms, --duration-ms, \
-                 --records, --changes-per-update and --initial-step",
+                 --sample-interval-ms, --records, --changes-per-update and --initial-step",
                 path.display()
             ),
         )?;
@@ -125,7 +153,7 @@ impl LoadRecord {
             self.publications.is_none() || other.publications.is_none(),
             format_args!("{} is the second record with --publisher-socket; expected at most one", path.display()),
         )?;
-        self.counts.merge(&other.counts);
+        self.counts.merge(other.counts);
         self.answers.merge(other.answers);
         self.publications = self.publications.take().or(other.publications);
         Ok(())
@@ -133,8 +161,12 @@ impl LoadRecord {
 
     /// Returns the possible steps of `version`. The publishing process is the only writer of the list.
     fn get_recorded_steps(&self, version: u64) -> StepRange {
-        let newest = self.publications.as_ref().and_then(|record| record.versions.range(..=version).next_back());
-        newest.map_or(StepRange::new_single(self.parameters.initial_step), |(_, saved)| saved.steps)
+        let initial = StepRange::new_single(self.parameters.initial_step);
+        let Some(Publications { versions, final_step }) = &self.publications else { return initial };
+        let steps = versions.range(..=version).next_back().map_or(initial, |(_, saved)| saved.steps);
+        // An update that was abandoned at the end may be in the versions after the recorded ones.
+        let may_have_next = versions.range(version..).next().is_none() && steps.last < *final_step;
+        StepRange { last: steps.last + u64::from(may_have_next), ..steps }
     }
 
     /// Returns for each version the earliest offset at which the publisher, an answer or a client's status showed it.
@@ -143,7 +175,7 @@ impl LoadRecord {
         let published = published.map(|(&version, saved)| (version, saved.offset));
         let answered = self.answers.versions.iter().map(|(&version, answers)| (version, answers.first_offset));
         let sampled = (self.counts.samples.iter())
-            .flat_map(|sample| sample.clients_by_version.keys().map(|&version| (version, sample.offset)));
+            .flat_map(|sample| sample.sessions.clients_by_version.keys().map(|&version| (version, sample.offset)));
         let mut offsets = BTreeMap::new();
         for (version, offset) in published.chain(answered).chain(sampled) {
             offsets.entry(version).and_modify(|first| *first = offset.min(*first)).or_insert(offset);
@@ -161,7 +193,7 @@ impl LoadRecord {
 
     /// `is_whole_run` states that no process outside this record can have published.
     pub fn create_summary(&self, limits: Limits, is_whole_run: bool) -> LoadSummary {
-        let RunParameters { ref generation, initial_step, duration, start_unix_ms, .. } = self.parameters;
+        let RunParameters { ref generation, initial_step, start_unix_ms, .. } = self.parameters;
         let mut result = self.answers.verify_answers(|version| Some(self.get_recorded_steps(version)), initial_step);
         // A lone process takes the list to be unchanged, unless its answers show an update.
         if !is_whole_run && self.publications.is_none() && (start_unix_ms.is_some() || result.wrong_count > 0) {
@@ -184,7 +216,7 @@ impl LoadRecord {
             stale_versions: self.iter_staleness(&saved_offsets).filter(|&time| time > generation.freshness()).count()
                 as u64,
             max_staleness_ms: Milliseconds(self.iter_staleness(&saved_offsets).max().unwrap_or_default()),
-            measurement: self.counts.create_measurement(generation, duration),
+            measurement: self.counts.create_measurement(),
             harmless: harmless_count,
             harmless_suspected: harmless_suspected_count,
             harmless_suspected_share: (harmless_count > 0)

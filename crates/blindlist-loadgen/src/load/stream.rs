@@ -36,6 +36,10 @@ impl CheckStream for GeneratedStream<'_> {
         Some(Check { offset, session_index: client_index as usize * self.stream_count + self.stream_index, url, tag })
     }
 
+    fn is_harmless(target: &Target) -> bool {
+        *target == Target::Unlisted
+    }
+
     fn handle_outcome(&mut self, check: Check<Target>, outcome: Outcome) {
         if let Some(step) = self.answers.record_outcome(&self.list, check.tag, &outcome) {
             self.step.fetch_max(step, Ordering::Relaxed);

@@ -1,59 +1,34 @@
 //! The raw counts of a run, which add up over processes, and the figures that follow from them.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindlist_client::SlotCounters;
 use blindlist_protocol::Generation;
 use serde::{Deserialize, Serialize};
 
-use super::statistics::{ResultSummary, SlotSummary, Statistics, combine_counters, count_ended_slots};
-use crate::{Milliseconds, Verdict};
+use super::sample::{IntervalSummary, Sample, SeriesLine, compute_rate, summarize_slots};
+use super::statistics::{ResultSummary, SlotSummary, Statistics, UnansweredChecks, count_ended_slots};
+use crate::Verdict;
 
-/// The samples, one per second, in each element of [`Measurement::windows`].
-const WINDOW_SAMPLE_COUNT: usize = 30;
+/// The least length of each element of [`Measurement::windows`] other than the last.
+const WINDOW_DURATION: Duration = Duration::from_secs(30);
 const ADOPTION_PERCENT: u64 = 99;
-
-/// The sessions' cumulative counters and their state at one time.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Sample {
-    pub offset: Duration,
-    pub slots: SlotCounters,
-    pub connected_count: usize,
-    /// The sessions that answer from each version.
-    pub clients_by_version: BTreeMap<u64, u64>,
-    pub socket_drops: u64,
-    pub sent_bytes: u64,
-    pub received_bytes: u64,
-}
-
-/// The figures between two samples.
-#[derive(Clone, Debug, Serialize)]
-pub(super) struct IntervalSummary {
-    #[serde(flatten)]
-    pub results: ResultSummary,
-    pub slots: SlotSummary,
-    /// These two are from the end of the interval.
-    connected_clients: usize,
-    clients_by_version: BTreeMap<u64, u64>,
-    /// UDP payload of all sessions.
-    sent_bytes: u64,
-    received_bytes: u64,
-    /// If these two are high, the generator and not the service is the bottleneck.
-    socket_drops: u64,
-    max_link_lateness_ms: Milliseconds,
-}
+/// A session's slots are due from this long after the first sample in which it has started.
+const JOIN_ALLOWANCE: Duration = Duration::from_secs(5);
+/// A client skips a tick that is later than this.
+const MAX_HARMLESS_LATENESS: Duration = Duration::from_millis(250);
 
 /// Everything that was measured in a run.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RunCounts {
     pub clients: usize,
-    /// The checks for which a client never delivered a result.
-    pub missing_results: u64,
+    /// The end of the measured window.
+    pub duration: Duration,
+    pub sample_interval: Duration,
+    /// See [`count_due_slots`](Self::count_due_slots).
+    pub min_due_count: u64,
     pub(super) statistics: Statistics,
-    /// One at time 0, one per second, and one at the end of the measured window.
+    /// One at each multiple of `sample_interval` from time 0, and one at the end of the measured window.
     pub samples: Vec<Sample>,
-    pub max_lateness: Duration,
 }
 
 /// The figures of a run. Results cover every check; slots and sockets cover the window from 0 to the duration.
@@ -61,7 +36,10 @@ pub(crate) struct RunCounts {
 pub struct Measurement {
     clients: usize,
     duration_ms: u64,
-    missing_results: u64,
+    #[serde(flatten)]
+    unanswered: UnansweredChecks,
+    #[serde(flatten)]
+    results: ResultSummary,
     #[serde(flatten)]
     totals: IntervalSummary,
     /// The slots that were due and not on time, including those that clients without a version did not send.
@@ -79,86 +57,78 @@ struct Window {
     slots: SlotSummary,
 }
 
-impl Sample {
-    fn merge(&mut self, other: &Self) {
-        self.offset = self.offset.max(other.offset);
-        self.slots = combine_counters(self.slots, other.slots, u64::saturating_add);
-        self.connected_count += other.connected_count;
-        for (&version, count) in &other.clients_by_version {
-            *self.clients_by_version.entry(version).or_default() += count;
-        }
-        self.socket_drops += other.socket_drops;
-        self.sent_bytes += other.sent_bytes;
-        self.received_bytes += other.received_bytes;
-    }
-}
-
-fn summarize_slots(start: &Sample, end: &Sample) -> SlotSummary {
-    SlotSummary::new(combine_counters(end.slots, start.slots, u64::saturating_sub), end.offset - start.offset)
-}
-
-impl IntervalSummary {
-    pub fn new(statistics: &Statistics, start: &Sample, end: &Sample, lateness: Duration) -> Self {
-        Self {
-            results: statistics.create_summary(),
-            slots: summarize_slots(start, end),
-            connected_clients: end.connected_count,
-            clients_by_version: end.clients_by_version.clone(),
-            sent_bytes: end.sent_bytes - start.sent_bytes,
-            received_bytes: end.received_bytes - start.received_bytes,
-            socket_drops: end.socket_drops - start.socket_drops,
-            max_link_lateness_ms: Milliseconds(lateness),
-        }
-    }
-}
-
 impl RunCounts {
     #[cfg(test)]
-    pub fn record_outcome(&mut self, start: Duration, outcome: &super::Outcome) {
-        self.statistics.record_outcome(start, outcome);
+    pub fn record_outcome(&mut self, start: Duration, is_harmless: bool, outcome: &super::Outcome) {
+        self.statistics.record_outcome(start, is_harmless, outcome);
     }
 
-    /// Adds the counts of another process with the same start and duration.
-    pub fn merge(&mut self, other: &Self) {
+    /// Adds the counts of another process with the same time 0 and sample interval.
+    pub fn merge(&mut self, mut other: Self) {
         self.clients += other.clients;
-        self.missing_results += other.missing_results;
+        self.duration = self.duration.max(other.duration);
+        self.min_due_count += other.min_due_count;
         self.statistics.merge(&other.statistics);
-        self.samples.resize_with(self.samples.len().max(other.samples.len()), Sample::default);
+        let sample_count = self.samples.len().max(other.samples.len());
+        for samples in [&mut self.samples, &mut other.samples] {
+            // A process that has ended keeps its totals, and has no sessions.
+            let Sample { offset, totals, .. } = samples.last().cloned().unwrap_or_default();
+            samples.resize(sample_count, Sample { offset, totals, ..Sample::default() });
+        }
         self.samples.iter_mut().zip(&other.samples).for_each(|(sample, other)| sample.merge(other));
-        self.max_lateness = self.max_lateness.max(other.max_lateness);
+    }
+
+    /// Returns the slots of one process that are both sent and due within the window, whatever its sessions' phases.
+    pub fn count_due_slots(&self, generation: &Generation) -> u64 {
+        let ready = self.samples.first().map(|sample| (Duration::ZERO, sample.sessions.active_clients));
+        let started =
+            self.samples.iter().map(|sample| (sample.offset + JOIN_ALLOWANCE, sample.sessions.started_clients));
+        let mut previous_count = 0;
+        let count_requests = |(start, session_count): (Duration, u64)| {
+            let time = self.duration.saturating_sub(start + generation.deadline());
+            let added_count = session_count - std::mem::replace(&mut previous_count, session_count);
+            added_count * time.div_duration_f64(generation.request_interval()) as u64
+        };
+        ready.into_iter().chain(started).map(count_requests).sum::<u64>() * u64::from(generation.slots_per_request)
     }
 
     /// Returns the offset of the first sample in which 99% of the sessions use `version` or a newer one.
+    ///
+    /// A session that has never been ready counts only if it has a version.
     pub fn find_adoption_offset(&self, version: u64) -> Option<Duration> {
-        let has_adopted = |sample: &&Sample| {
-            let count: u64 = sample.clients_by_version.range(version..).map(|(_, count)| count).sum();
-            count > 0 && 100 * count >= ADOPTION_PERCENT * self.clients as u64
+        let has_adopted = |Sample { sessions, .. }: &&Sample| {
+            let [count, total]: [u64; 2] =
+                [version, 0].map(|first| sessions.clients_by_version.range(first..).map(|(_, count)| count).sum());
+            count > 0 && 100 * count >= ADOPTION_PERCENT * sessions.active_clients.max(total)
         };
         self.samples.iter().find(has_adopted).map(|sample| sample.offset)
     }
 
+    /// Returns the lines of a series without wait percentiles.
+    pub fn iter_series_lines(&self) -> impl Iterator<Item = impl Serialize> {
+        self.samples.windows(2).map(|pair| SeriesLine::new(pair[1].results, &pair[0], &pair[1]))
+    }
+
     /// Returns `None` for a run without sessions.
-    pub fn create_measurement(&self, generation: &Generation, duration: Duration) -> Option<Measurement> {
+    pub fn create_measurement(&self) -> Option<Measurement> {
         let (start, end) = self.samples.first().zip(self.samples.last()).filter(|_| self.clients > 0)?;
-        let totals = IntervalSummary::new(&self.statistics, start, end, self.max_lateness);
-        // Whatever its phase, each client has this many requests that are both sent and due within the window.
-        let request_count =
-            duration.saturating_sub(generation.deadline()).div_duration_f64(generation.request_interval());
-        let min_due_count = request_count as u64 * self.clients as u64 * u64::from(generation.slots_per_request);
-        let byte_count = (totals.sent_bytes + totals.received_bytes) as f64;
-        let seconds = (end.offset - start.offset).as_secs_f64().max(1e-3);
-        let last_index = self.samples.len() - 1;
+        let max_lateness = self.samples[1..].iter().map(|sample| sample.max_lateness).max();
+        let totals = IntervalSummary::new(start, end, max_lateness.unwrap_or_default());
+        let (slots, byte_count) = (totals.slots.counters, (totals.sent_bytes + totals.received_bytes) as f64);
+        let (last_index, interval_ms) = (self.samples.len() - 1, self.sample_interval.as_millis().max(1));
+        let step = WINDOW_DURATION.as_millis().div_ceil(interval_ms) as usize;
         let create_window = |index: usize| Window {
-            start_ms: 1000 * index as u64,
-            slots: summarize_slots(&self.samples[index], &self.samples[last_index.min(index + WINDOW_SAMPLE_COUNT)]),
+            start_ms: interval_ms as u64 * index as u64,
+            slots: summarize_slots(&self.samples[index], &self.samples[last_index.min(index + step)]),
         };
         Some(Measurement {
             clients: self.clients,
-            duration_ms: duration.as_millis() as u64,
-            missing_results: self.missing_results,
-            missed_slots: count_ended_slots(totals.slots.counters).max(min_due_count) - totals.slots.counters.on_time,
-            bytes_per_client_per_second: (100.0 * byte_count / seconds / self.clients as f64).round() / 100.0,
-            windows: (0..last_index).step_by(WINDOW_SAMPLE_COUNT).map(create_window).collect(),
+            duration_ms: self.duration.as_millis() as u64,
+            unanswered: self.statistics.unanswered,
+            results: self.statistics.create_summary(),
+            missed_slots: count_ended_slots(slots).max(self.min_due_count) - slots.on_time,
+            bytes_per_client_per_second: compute_rate(byte_count / self.clients as f64, start, end),
+            windows: (0..last_index).step_by(step).map(create_window).collect(),
             totals,
         })
     }
@@ -166,13 +136,25 @@ impl RunCounts {
 
 impl Measurement {
     pub(crate) fn check_slots(&self, max_missed_share: f64, verdict: &mut Verdict) {
-        let due_count = self.missed_slots + self.totals.slots.counters.on_time;
+        let IntervalSummary { ref slots, socket_drops, send_errors, max_link_lateness_ms, .. } = self.totals;
+        let (due_count, failure_count) = (self.missed_slots + slots.counters.on_time, verdict.failures.len());
         verdict.require_share("--max-missed-slot-share", max_missed_share, self.missed_slots, due_count);
+        if let Some(failure) = verdict.failures.get_mut(failure_count)
+            && (socket_drops + send_errors > 0 || max_link_lateness_ms.0 > MAX_HARMLESS_LATENESS)
+        {
+            *failure += &format!(
+                "; the generator may be the cause: max_link_lateness_ms is {}, socket_drops {socket_drops} and \
+                 send_errors {send_errors}",
+                max_link_lateness_ms.0.as_millis()
+            );
+        }
     }
 
     pub(crate) fn check_results(&self, max_refused_share: f64, verdict: &mut Verdict) {
-        let results = &self.totals.results;
-        verdict.require_zero("missing_results", self.missing_results);
-        verdict.require_share("--max-refused-share", max_refused_share, results.refused, results.lookups);
+        verdict.require_zero("missing_results", self.unanswered.missing_results);
+        verdict.require_share("--max-refused-share", max_refused_share, self.results.refused, self.results.lookups);
+        if self.results.lookups == 0 && self.unanswered.skipped_checks > 0 {
+            verdict.failures.push("every check was skipped, because its client was not ready".into());
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod counts;
 mod monitor;
+mod sample;
 mod statistics;
 mod submitter;
 
@@ -15,8 +16,9 @@ use std::time::Duration;
 use blindlist_runtime::count_cpus;
 
 pub use self::counts::Measurement;
-pub(crate) use self::counts::{RunCounts, Sample};
+pub(crate) use self::counts::RunCounts;
 use self::monitor::Monitor;
+pub(crate) use self::sample::Sample;
 use self::submitter::Submitter;
 pub(crate) use self::submitter::{Check, CheckStream, Outcome};
 use crate::LoadError;
@@ -24,7 +26,8 @@ use crate::arguments::parse_share;
 use crate::clock::{RunClock, sleep_for};
 use crate::sessions::SessionPool;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// How soon the end of the last check is noticed.
+const FINISH_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// How sessions are run and measured.
 #[derive(Clone, Debug, clap::Args)]
@@ -41,9 +44,12 @@ pub struct RunOptions {
     /// Time 0 as a Unix time, for a run on several machines [default: once the clients are ready]
     #[arg(long)]
     pub start_unix_ms: Option<u64>,
-    /// Write one JSON line of statistics per second to this file
+    /// Write one JSON line of statistics per sample to this file
     #[arg(long, value_name = "FILE")]
     pub series: Option<PathBuf>,
+    /// Time between two samples of the sessions' counters
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(100..=30_000))]
+    pub sample_interval_ms: u64,
     /// Threads that run the sessions' links [default: half of the CPUs]
     #[arg(long)]
     pub link_threads: Option<NonZeroUsize>,
@@ -62,13 +68,12 @@ pub struct RunOptions {
 }
 
 impl RunOptions {
-    /// Fails if time 0 has already passed.
-    pub(crate) fn check_start_time(&self) -> Result<(), LoadError> {
-        RunClock::new(self.start_unix_ms).map(drop)
+    pub(crate) fn get_sample_interval(&self) -> Duration {
+        Duration::from_millis(self.sample_interval_ms)
     }
 
-    pub(crate) fn get_link_thread_count(&self) -> usize {
-        self.link_threads.map_or_else(|| count_cpus().div_ceil(2), NonZeroUsize::get)
+    pub(crate) fn get_link_thread_count(&self, session_count: usize) -> usize {
+        self.link_threads.map_or_else(|| count_cpus().div_ceil(2), NonZeroUsize::get).min(session_count)
     }
 
     pub(crate) fn get_submit_thread_count(&self, session_count: usize) -> usize {
@@ -81,55 +86,56 @@ impl RunOptions {
 }
 
 /// Runs each of `streams` on its own thread until all checks have ended and `duration` has passed.
+///
+/// `interrupt` ends the run early, with the counts up to then.
 pub(crate) fn measure_streams(
-    pool: &mut SessionPool,
+    pool: &SessionPool,
     streams: &mut [impl CheckStream],
     (clock, duration): (RunClock, Duration),
     options: &RunOptions,
     interrupt: &AtomicBool,
 ) -> Result<RunCounts, LoadError> {
     let statistics: Vec<_> = streams.iter().map(|_| Mutex::default()).collect();
-    let mut monitor = Monitor::new(pool, &statistics, options.series.as_deref())?;
-    let stop = AtomicBool::new(false);
-    let (result, missing_results) = thread::scope(|scope| {
-        let (pool, stop) = (&*pool, &stop);
+    let interval = options.get_sample_interval();
+    let mut monitor = Monitor::new(pool, &statistics, interval, options.series.as_deref())?;
+    let stop = &AtomicBool::new(false);
+    thread::scope(|scope| {
         let spawn =
             |(stream, statistics)| scope.spawn(move || Submitter::new(stream, clock, statistics).run(pool, stop));
         let threads: Vec<_> = streams.iter_mut().zip(&statistics).map(spawn).collect();
         let is_finished = || threads.iter().all(ScopedJoinHandle::is_finished);
-        let result = sample_until_finished(&mut monitor, (clock, duration), is_finished, interrupt);
+        let result = sample_until_finished(&mut monitor, (clock, duration), interval, is_finished, interrupt);
         stop.store(true, Ordering::Relaxed);
-        (result, threads.into_iter().map(|thread| thread.join().expect("a submitter does not panic")).sum())
-    });
-    result?;
-    let counts = monitor.into_counts(missing_results);
-    pool.check_threads()?;
-    Ok(counts)
+        result
+    })?;
+    monitor.take_sample(clock.read_offset())?;
+    Ok(monitor.into_counts())
 }
 
+/// Takes all samples other than the last, which follows the end of the submitters.
 fn sample_until_finished(
     monitor: &mut Monitor,
     (clock, duration): (RunClock, Duration),
+    interval: Duration,
     is_finished: impl Fn() -> bool,
     interrupt: &AtomicBool,
 ) -> Result<(), LoadError> {
-    let check_interrupt = |is_running: bool| if is_running { Ok(()) } else { Err(LoadError::Interrupted) };
-    let mut offset = Duration::ZERO;
-    check_interrupt(clock.sleep_until(offset, interrupt))?;
-    tracing::info!("time 0; the run lasts {duration:?}");
-    monitor.start_window(clock.read_offset());
+    clock.sleep_until(Duration::ZERO, interrupt).then_some(()).ok_or(LoadError::Interrupted)?;
+    let mut offset = monitor.start_window(clock.read_offset().min(duration));
+    tracing::info!("time {}; the run lasts {duration:?}", offset.as_secs());
     while offset < duration {
-        offset = duration.min(offset + SAMPLE_INTERVAL);
-        check_interrupt(clock.sleep_until(offset, interrupt))?;
+        offset = duration.min(offset + interval);
+        if !clock.sleep_until(offset, interrupt) {
+            return Ok(());
+        }
         monitor.take_sample(clock.read_offset())?;
     }
-    monitor.end_window();
-    while !is_finished() {
-        check_interrupt(sleep_for(SAMPLE_INTERVAL / 50, interrupt))?;
-        if clock.read_offset() >= offset + SAMPLE_INTERVAL {
-            offset += SAMPLE_INTERVAL;
+    monitor.end_window(duration);
+    while !is_finished() && sleep_for(FINISH_POLL_INTERVAL, interrupt) {
+        if clock.read_offset() >= offset + interval {
+            offset += interval;
             monitor.take_sample(clock.read_offset())?;
         }
     }
-    monitor.take_sample(clock.read_offset())
+    Ok(())
 }

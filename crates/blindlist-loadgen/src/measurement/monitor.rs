@@ -7,22 +7,15 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use serde::Serialize;
+use rustix::time::{ClockId, clock_gettime};
 
-use super::counts::IntervalSummary;
-use super::statistics::{Statistics, combine_counters};
+use super::sample::{ResultCounts, SeriesLine};
+use super::statistics::{Statistics, combine_counters, count_ended_slots};
 use super::{RunCounts, Sample};
 use crate::LoadError;
 use crate::error::wrap_file_error;
 use crate::history::write_json_line;
 use crate::sessions::SessionPool;
-
-#[derive(Serialize)]
-struct SeriesLine<'a> {
-    time_ms: u64,
-    #[serde(flatten)]
-    interval: &'a IntervalSummary,
-}
 
 pub(super) struct Monitor<'a> {
     pool: &'a SessionPool,
@@ -37,6 +30,7 @@ impl<'a> Monitor<'a> {
     pub fn new(
         pool: &'a SessionPool,
         thread_statistics: &'a [Mutex<Statistics>],
+        sample_interval: Duration,
         series_path: Option<&'a Path>,
     ) -> Result<Self, LoadError> {
         let create_series = |path| {
@@ -46,21 +40,29 @@ impl<'a> Monitor<'a> {
             pool,
             thread_statistics,
             series: series_path.map(create_series).transpose()?,
-            counts: RunCounts { clients: pool.len(), ..RunCounts::default() },
+            counts: RunCounts { clients: pool.len(), sample_interval, ..RunCounts::default() },
             has_window_ended: false,
             previous: Sample::default(),
         })
     }
 
-    pub fn start_window(&mut self, offset: Duration) {
-        self.previous = self.read_sample(offset);
-        self.counts.samples.push(self.previous.clone());
-        self.take_lateness();
+    /// Starts the window at `offset`, and returns the last multiple of the sample interval up to it.
+    ///
+    /// A process that joins late gets empty samples up to that multiple, so that all processes' samples align.
+    pub fn start_window(&mut self, offset: Duration) -> Duration {
+        let interval = self.counts.sample_interval;
+        let index = offset.div_duration_f64(interval) as u32;
+        self.counts.samples = match index {
+            0 => vec![self.read_sample(offset)],
+            _ => (0..=index).map(|index| Sample { offset: index * interval, ..Sample::default() }).collect(),
+        };
+        self.previous = self.counts.samples[index as usize].clone();
+        index * interval
     }
 
-    /// Makes the latest sample the end of the window.
-    pub fn end_window(&mut self) {
-        self.has_window_ended = true;
+    /// Makes the latest sample the end of a window of `duration`.
+    pub fn end_window(&mut self, duration: Duration) {
+        (self.has_window_ended, self.counts.duration) = (true, duration);
     }
 
     /// Adds the interval since the previous sample to the totals, the series and the log.
@@ -71,48 +73,53 @@ impl<'a> Monitor<'a> {
             statistics.merge(&taken);
         }
         self.counts.statistics.merge(&statistics);
-        let (sample, lateness) = (self.read_sample(offset), self.take_lateness());
-        self.counts.max_lateness = self.counts.max_lateness.max(lateness);
-        let interval = IntervalSummary::new(&statistics, &self.previous, &sample, lateness);
-        self.counts.samples.extend((!self.has_window_ended).then(|| sample.clone()));
-        self.previous = sample;
-        let IntervalSummary { results, slots, .. } = &interval;
+        let (mut sample, results) = (self.read_sample(offset), statistics.create_summary());
+        let harmless_refused = results.harmless_refused.unwrap_or(0);
+        sample.results = ResultCounts { lookups: results.lookups, refused: results.refused, harmless_refused };
+        let line = SeriesLine::new(results, &self.previous, &sample);
+        if !self.has_window_ended {
+            self.counts.samples.push(sample.clone());
+            self.counts.duration = offset;
+        }
         tracing::info!(
-            "{:5.1} s: {} results, {} refused, p99 wait {:.1?}; {} of {} slots on time; {} clients connected",
+            "{:5.1} s: {} results, {} refused, p99 wait {:.1?}; {} of {} slots on time; {} clients connected; \
+             link lateness {:.0?}",
             offset.as_secs_f64(),
-            results.lookups,
-            results.refused,
-            results.get_p99_wait().unwrap_or_default(),
-            slots.counters.on_time,
-            slots.counters.sent,
-            self.previous.connected_count,
+            line.results.lookups,
+            line.results.refused,
+            line.results.get_p99_wait().unwrap_or_default(),
+            line.interval.slots.counters.on_time,
+            count_ended_slots(line.interval.slots.counters),
+            sample.sessions.connected_clients,
+            sample.max_lateness,
         );
+        self.previous = sample;
         let Some((path, writer)) = &mut self.series else { return Ok(()) };
-        let line = SeriesLine { time_ms: offset.as_millis() as u64, interval: &interval };
         write_json_line(writer, &line).and_then(|()| writer.flush()).map_err(wrap_file_error("write", path))
     }
 
-    pub fn into_counts(self, missing_results: u64) -> RunCounts {
-        RunCounts { missing_results, ..self.counts }
+    pub fn into_counts(self) -> RunCounts {
+        RunCounts { min_due_count: self.counts.count_due_slots(self.pool.generation()), ..self.counts }
     }
 
     fn read_sample(&self, offset: Duration) -> Sample {
         let mut sample = Sample { offset, ..Sample::default() };
-        for status in self.pool.iter_statuses() {
-            sample.slots = combine_counters(sample.slots, status.slots, u64::saturating_add);
-            sample.connected_count += usize::from(status.is_connected);
-            status.version.inspect(|&version| *sample.clients_by_version.entry(version).or_default() += 1);
+        let Sample { totals, sessions, max_lateness, .. } = &mut sample;
+        for status in self.pool.poll_statuses() {
+            totals.slots = combine_counters(totals.slots, status.slots, u64::saturating_add);
+            sessions.started_clients += 1;
+            sessions.connected_clients += u64::from(status.is_connected);
+            status.version.inspect(|&version| *sessions.clients_by_version.entry(version).or_default() += 1);
         }
+        sessions.active_clients = self.pool.count_active_sessions() as u64;
         for counters in self.pool.iter_counters() {
-            sample.socket_drops += counters.socket_drops.load(Relaxed);
-            sample.sent_bytes += counters.sent_bytes.load(Relaxed);
-            sample.received_bytes += counters.received_bytes.load(Relaxed);
+            totals.socket_drops += counters.socket_drops.load(Relaxed);
+            totals.send_errors += counters.send_errors.load(Relaxed);
+            totals.sent_bytes += counters.sent_bytes.load(Relaxed);
+            totals.received_bytes += counters.received_bytes.load(Relaxed);
+            *max_lateness = Duration::from_nanos(counters.max_lateness_nanoseconds.swap(0, Relaxed)).max(*max_lateness);
         }
+        totals.cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
         sample
-    }
-
-    fn take_lateness(&self) -> Duration {
-        let values = self.pool.iter_counters().map(|counters| counters.max_lateness_nanoseconds.swap(0, Relaxed));
-        Duration::from_nanos(values.max().unwrap_or(0))
     }
 }

@@ -56,6 +56,17 @@ struct Percentiles {
     max: Milliseconds,
 }
 
+/// The checks without a result.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct UnansweredChecks {
+    /// Those whose client did not deliver one within its timeout.
+    pub missing_results: u64,
+    /// Those that were in progress when a signal ended the run.
+    pub interrupted_checks: u64,
+    /// Those that were not submitted, because their session had never been ready.
+    pub skipped_checks: u64,
+}
+
 /// The results of an interval.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Statistics {
@@ -69,6 +80,9 @@ pub(super) struct Statistics {
     submit_delays: Waits,
     refusals: BTreeMap<String, u64>,
     suspected_refusal_count: u64,
+    /// `None` without a result for a URL that is known to be harmless.
+    harmless_refusal_count: Option<u64>,
+    pub unanswered: UnansweredChecks,
 }
 
 /// The serialized form of [`Statistics`]. Waits are those of answers, from the scheduled offset.
@@ -81,6 +95,8 @@ pub(super) struct ResultSummary {
     refusals: BTreeMap<String, u64>,
     suspected: u64,
     suspected_refused: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub harmless_refused: Option<u64>,
     wait_ms: Option<Percentiles>,
     listed_wait_ms: Option<Percentiles>,
     not_listed_wait_ms: Option<Percentiles>,
@@ -90,10 +106,14 @@ pub(super) struct ResultSummary {
 }
 
 impl Statistics {
-    pub fn record_outcome(&mut self, start: Duration, outcome: &Outcome) {
+    pub fn record_outcome(&mut self, start: Duration, is_harmless: bool, outcome: &Outcome) {
+        let is_refused = matches!(outcome.result, CheckResult::Refused { .. });
+        if is_harmless {
+            *self.harmless_refusal_count.get_or_insert(0) += u64::from(is_refused);
+        }
         self.submit_delays.record_wait(outcome.submitted - start);
         outcome.suspected.inspect(|&time| self.suspected.record_wait(time - start));
-        if outcome.suspected.is_some() && !matches!(outcome.result, CheckResult::Refused { .. }) {
+        if outcome.suspected.is_some() && !is_refused {
             self.records.record_wait(outcome.end - start);
         }
         match &outcome.result {
@@ -113,6 +133,10 @@ impl Statistics {
         self.records.0 += &other.records.0;
         self.submit_delays.0 += &other.submit_delays.0;
         self.suspected_refusal_count += other.suspected_refusal_count;
+        other.harmless_refusal_count.inspect(|count| *self.harmless_refusal_count.get_or_insert(0) += count);
+        self.unanswered.missing_results += other.unanswered.missing_results;
+        self.unanswered.interrupted_checks += other.unanswered.interrupted_checks;
+        self.unanswered.skipped_checks += other.unanswered.skipped_checks;
         other.refusals.iter().for_each(|(code, count)| *self.refusals.entry(code.clone()).or_default() += count);
     }
 
@@ -127,6 +151,7 @@ impl Statistics {
             refusals: self.refusals.clone(),
             suspected: self.suspected.0.len(),
             suspected_refused: self.suspected_refusal_count,
+            harmless_refused: self.harmless_refusal_count,
             wait_ms: answers.get_percentiles(),
             listed_wait_ms: self.listed.get_percentiles(),
             not_listed_wait_ms: self.not_listed.get_percentiles(),

@@ -2,13 +2,13 @@
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, mpsc};
+use std::sync::{Mutex, MutexGuard, mpsc};
 use std::time::Duration;
 
 use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate};
 use blindlist_runtime::{Time, read_clock};
 
-use super::statistics::Statistics;
+use super::statistics::{Statistics, UnansweredChecks};
 use crate::clock::RunClock;
 use crate::sessions::SessionPool;
 
@@ -41,6 +41,11 @@ pub(crate) trait CheckStream: Send {
     fn take_check(&mut self) -> Option<Check<Self::Tag>>;
 
     fn handle_outcome(&mut self, check: Check<Self::Tag>, outcome: Outcome);
+
+    /// Returns whether the stream knows that no version lists the URL of a check.
+    fn is_harmless(_tag: &Self::Tag) -> bool {
+        false
+    }
 }
 
 /// A check that has no final result yet. Times are offsets from the start of the run.
@@ -48,6 +53,8 @@ struct PendingCheck<Tag> {
     check: Check<Tag>,
     submitted: Duration,
     suspected: Option<Duration>,
+    /// From this time on, the result counts as missing.
+    result_deadline: Time,
 }
 
 pub(super) struct Submitter<'a, S: CheckStream> {
@@ -63,22 +70,26 @@ impl<'a, S: CheckStream> Submitter<'a, S> {
         Self { stream, clock, statistics, pending: HashMap::new() }
     }
 
-    /// Submits each check at its offset, whatever became of earlier ones. Returns the number of checks without result.
-    pub fn run(mut self, pool: &SessionPool, stop: &AtomicBool) -> u64 {
+    /// Submits each check at its offset, whatever became of earlier ones. It skips those of inactive sessions.
+    pub fn run(mut self, pool: &SessionPool, stop: &AtomicBool) {
         let (sender, receiver) = mpsc::channel();
-        let result_timeout =
-            pool.get_checker(0).get_check_timeout() + pool.generation().request_interval() + RESULT_GRACE_PERIOD;
+        let grace_period = pool.generation().request_interval() + RESULT_GRACE_PERIOD;
         let (mut next_check, mut check_id, mut result_deadline) = (self.stream.take_check(), 0, Time::MAX);
+        let mut skipped_count = 0;
         while !stop.load(Ordering::Relaxed) {
             let now = read_clock();
             if let Some(check) = next_check.take_if(|check| self.clock.get_time(check.offset) <= now.time) {
-                check_id += 1;
-                let checker = pool.get_checker(check.session_index);
-                checker.submit_check(now, CallerId::default(), check_id, check.url.as_bytes(), &sender);
-                let submitted = self.clock.get_offset(now.time);
-                self.pending.insert(check_id, PendingCheck { check, submitted, suspected: None });
+                if let Some(checker) = pool.get_active_checker(check.session_index) {
+                    check_id += 1;
+                    checker.submit_check(now, CallerId::default(), check_id, check.url.as_bytes(), &sender);
+                    let submitted = self.clock.get_offset(now.time);
+                    result_deadline = now.time + checker.get_check_timeout() + grace_period;
+                    self.pending.insert(check_id, PendingCheck { check, submitted, suspected: None, result_deadline });
+                } else {
+                    skipped_count += 1;
+                }
                 receiver.try_iter().for_each(|event| self.handle_event(event));
-                (next_check, result_deadline) = (self.stream.take_check(), now.time + result_timeout);
+                next_check = self.stream.take_check();
                 continue;
             }
             if next_check.is_none() && (self.pending.is_empty() || now.time > result_deadline) {
@@ -90,7 +101,15 @@ impl<'a, S: CheckStream> Submitter<'a, S> {
             }
         }
         receiver.try_iter().for_each(|event| self.handle_event(event));
-        self.pending.len() as u64
+        let now = read_clock().time;
+        let missing_results = self.pending.values().filter(|pending| now > pending.result_deadline).count() as u64;
+        let interrupted_checks = self.pending.len() as u64 - missing_results;
+        self.lock_statistics().unanswered =
+            UnansweredChecks { missing_results, interrupted_checks, skipped_checks: skipped_count };
+    }
+
+    fn lock_statistics(&self) -> MutexGuard<'a, Statistics> {
+        self.statistics.lock().expect("no holder of the lock panics")
     }
 
     fn handle_event(&mut self, event: CheckEvent) {
@@ -104,9 +123,9 @@ impl<'a, S: CheckStream> Submitter<'a, S> {
                 self.pending.insert(event.check_id, pending);
             }
             CheckUpdate::Final(result) => {
-                let PendingCheck { check, submitted, suspected } = pending;
+                let PendingCheck { check, submitted, suspected, .. } = pending;
                 let outcome = Outcome { result, submitted, end: time, suspected };
-                self.statistics.lock().expect("no holder of the lock panics").record_outcome(check.offset, &outcome);
+                self.lock_statistics().record_outcome(check.offset, S::is_harmless(&check.tag), &outcome);
                 self.stream.handle_outcome(check, outcome);
             }
         }

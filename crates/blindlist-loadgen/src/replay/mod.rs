@@ -96,7 +96,7 @@ pub fn run_replay(
         clients.end <= client_count,
         format_args!("--client-range is {clients:?}; client_count is {client_count}"),
     )?;
-    options.run.check_start_time()?;
+    RunClock::new_before_start(options.run.start_unix_ms)?;
     let inputs = workload.list_paths(&options.workload_dir).into_iter().chain(options.run.client_config.clone());
     check_output_paths([&options.history].into_iter().chain(&options.run.series), inputs)?;
 
@@ -122,12 +122,14 @@ pub fn run_replay(
     workload.settings.freshness_ms.get_or_insert(generation.freshness_ms);
 
     // The pool validates the client configuration, so it starts before the updater replaces the list.
-    let mut pool = SessionPool::start(&config, clients.len(), &run)?;
+    let mut pool = SessionPool::new(&config, clients.len(), &run)?;
+    pool.add_sessions(clients.len());
     let list = cluster.is_none().then_some(&workload.sources[0].changes[..]);
     let connect = |socket_path| Updater::connect(socket_path, 0, list, run.get_timeout(), interrupt);
     let updater = run.publisher_socket.clone().map(connect).transpose()?;
-    pool.wait_until_ready(updater.as_ref().and_then(Updater::get_newest_version).unwrap_or(1), &run, interrupt)?;
-    let clock = RunClock::new(run.start_unix_ms)?;
+    let min_version = updater.as_ref().and_then(Updater::get_newest_version).unwrap_or(1);
+    pool.wait_until_ready(min_version, None, &run, interrupt)?;
+    let clock = RunClock::new_before_start(run.start_unix_ms)?;
     let history = HistoryFile::create(&options.history)?;
     let replay =
         Replay { workload: &workload, cluster: cluster.as_ref(), run: &run, clock, interrupt, updater, history };
@@ -213,15 +215,17 @@ impl Replay<'_> {
             workload.sources[1..].iter().map(|source| (clock.get_time(source.offset), source.changes.clone()));
         thread::scope(|scope| {
             let updater = self.updater.as_mut();
-            let updater =
-                updater.map(|updater| scope.spawn(|| updater.publish_updates(updates, is_run_finished, stop_updater)));
+            let updater = updater.map(|updater| {
+                scope.spawn(|| updater.publish_updates(updates, is_run_finished, interrupt, stop_updater))
+            });
             let injector = cluster.map(FaultInjector::new);
             let injector =
                 injector.map(|injector| scope.spawn(move || injector.run(&workload.faults, clock, is_run_finished)));
-            let measurement = measure_streams(&mut pool, streams, (clock, workload.get_duration()), run, interrupt);
+            let measurement = measure_streams(&pool, streams, (clock, workload.get_duration()), run, interrupt);
             is_run_finished.store(true, Ordering::Relaxed);
-            let measurement = measurement.map(|counts| {
-                counts.create_measurement(pool.generation(), workload.get_duration()).expect("a replay has clients")
+            let measurement = measurement.and_then(|counts| {
+                pool.check_threads()?;
+                counts.create_measurement().filter(|_| !interrupt.load(Ordering::Relaxed)).ok_or(LoadError::Interrupted)
             });
             drop(pool);
             let faults = injector.map(|thread| thread.join().expect("the injector does not panic")).transpose();

@@ -1,6 +1,7 @@
 //! Client sessions on a few link threads.
 
 mod filters;
+mod link_thread;
 mod multiplexer;
 
 use std::io;
@@ -10,18 +11,21 @@ use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use blindlist_client::{Checker, ClientConfig, ClientNode, ClientOptions, ClientStatus};
+use blindlist_client::{Checker, ClientConfig, ClientNode, ClientOptions, ClientStatus, VerifiedConfig};
 use blindlist_protocol::Generation;
-use blindlist_runtime::{Driver, DriverCounters, InlineExecutor, OsRandom, read_clock};
+use blindlist_runtime::{Driver, DriverCounters, InlineExecutor, OsRandom, Time, read_clock};
 
 use self::filters::FilterInstaller;
-use self::multiplexer::{Multiplexer, Ramp};
+use self::link_thread::{LinkThread, ThreadControl};
 use crate::clock::sleep_for;
 use crate::error::check_input;
 use crate::{LoadError, RunOptions};
 
 /// Up to this many sessions, each has its own socket. It leaves room under the usual limit of 1,024 descriptors.
 const MAX_SOCKET_COUNT: usize = 256;
+/// The batch interval of link threads whose sessions share a socket is the slots' deadline divided by this.
+const BATCH_INTERVAL_DIVISOR: u32 = 1000;
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(3);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Each element is set when its session starts.
@@ -30,18 +34,19 @@ type Checkers = Arc<[OnceLock<Checker>]>;
 /// Running sessions. Dropping the pool stops them.
 pub(crate) struct SessionPool {
     checkers: Checkers,
+    /// For each session, whether it gets checks. It is set when the session is first ready, and stays set.
+    active_flags: Vec<AtomicBool>,
     generation: Generation,
     counters: Vec<Arc<DriverCounters>>,
-    stop: Arc<AtomicBool>,
+    control: Arc<ThreadControl>,
     threads: Vec<JoinHandle<io::Result<()>>>,
 }
 
 impl SessionPool {
-    /// Starts `session_count` sessions at the admission rate of `options`.
-    pub fn start(config: &ClientConfig, session_count: usize, options: &RunOptions) -> Result<Self, LoadError> {
+    /// Starts the threads for up to `session_count` sessions.
+    pub fn new(config: &ClientConfig, session_count: usize, options: &RunOptions) -> Result<Self, LoadError> {
         let client_options = ClientOptions::default();
-        // With this check done, the creation of a session fails only if a signature expires during the ramp.
-        ClientNode::new(config, client_options.clone(), Arc::new(InlineExecutor), Box::new(OsRandom), read_clock())?;
+        let (verified_config, address) = (VerifiedConfig::new_shared(config)?, get_bind_address(config));
         let generation = config.trust.generation.get_unverified().clone();
         let filter_source = options.filter_source.clone().filter(|_| generation.prefilter_bits.is_some());
         check_input(
@@ -49,52 +54,63 @@ impl SessionPool {
             "the deployment has a prefilter; give the location of its files with --filter-source",
         )?;
         let checkers = (0..session_count).map(|_| OnceLock::new()).collect();
-        let mut pool = Self { checkers, generation, counters: Vec::new(), stop: Arc::default(), threads: Vec::new() };
-
-        let thread_count = options.get_link_thread_count().min(session_count);
-        let (start_time, interval) = (read_clock().time, Duration::from_secs(1) / options.admission_rate.get());
-        for thread_index in 0..thread_count {
-            let ramp = Ramp {
-                start_time: start_time + interval * thread_index as u32,
-                interval: interval * thread_count as u32,
-                session_count: (session_count - thread_index).div_ceil(thread_count),
-            };
-            pool.start_link_thread(config, &client_options, ramp, thread_index, thread_count)?;
+        let active_flags = (0..session_count).map(|_| AtomicBool::new(false)).collect();
+        let mut pool = Self {
+            checkers,
+            active_flags,
+            generation,
+            counters: Vec::new(),
+            control: Arc::default(),
+            threads: Vec::new(),
+        };
+        for thread_index in 0..options.get_link_thread_count(session_count) {
+            pool.start_link_thread(&verified_config, address, &client_options, options, thread_index)?;
         }
         if let Some(source) = filter_source {
-            let (installer, stop) = (FilterInstaller::new(&source, Arc::clone(&pool.checkers)), Arc::clone(&pool.stop));
+            let installer = FilterInstaller::new(&source, Arc::clone(&pool.checkers));
+            let control = Arc::clone(&pool.control);
             pool.spawn_thread("filters".into(), move || {
-                installer.run(&stop);
+                installer.run(&control.stop);
                 Ok(())
             })?;
         }
         Ok(pool)
     }
 
-    /// Starts the thread for the sessions whose index is `thread_index` modulo `thread_count`.
     fn start_link_thread(
         &mut self,
-        config: &ClientConfig,
+        config: &VerifiedConfig,
+        address: SocketAddr,
         client_options: &ClientOptions,
-        ramp: Ramp,
-        thread_index: usize,
-        thread_count: usize,
+        options: &RunOptions,
+        index: usize,
     ) -> Result<(), LoadError> {
-        let socket_count = if self.checkers.len() <= MAX_SOCKET_COUNT { ramp.session_count } else { 1 };
-        let mut driver = Driver::bind(&vec![get_bind_address(config); socket_count]).map_err(LoadError::Sessions)?;
+        let thread_count = options.get_link_thread_count(self.len());
+        let (socket_count, batch_interval) = match self.len() {
+            count @ ..=MAX_SOCKET_COUNT => ((count - index).div_ceil(thread_count), Duration::ZERO),
+            _ => (1, MAX_BATCH_INTERVAL.min(self.generation.deadline() / BATCH_INTERVAL_DIVISOR)),
+        };
+        let driver = Driver::bind(&vec![address; socket_count]).map_err(LoadError::Sessions)?;
         self.counters.push(driver.get_counters());
+        let start_interval = Duration::from_secs(1) / options.admission_rate.get();
+        let link_thread = LinkThread { driver, index, thread_count, start_interval, batch_interval };
         let (config, client_options) = (config.clone(), client_options.clone());
-        let (checkers, stop) = (Arc::clone(&self.checkers), Arc::clone(&self.stop));
-        self.spawn_thread(format!("link-{thread_index}"), move || {
-            let mut multiplexer = Multiplexer::new(ramp, socket_count, driver.get_counters(), |route, now| {
+        let (checkers, control) = (Arc::clone(&self.checkers), Arc::clone(&self.control));
+        self.spawn_thread(format!("link-{index}"), move || {
+            let executor = Arc::new(InlineExecutor);
+            link_thread.run(&control, |route, now| {
                 let options = ClientOptions { route: Some(route), ..client_options.clone() };
                 let (node, checker) =
-                    ClientNode::new(&config, options, Arc::new(InlineExecutor), Box::new(OsRandom), now)?;
-                checkers[route as usize * thread_count + thread_index].get_or_init(|| checker);
-                Ok(node)
-            });
-            driver.run(&mut multiplexer, &stop)
+                    ClientNode::from_verified(&config, options, executor.clone(), Box::new(OsRandom), now);
+                checkers[route as usize * thread_count + index].get_or_init(|| checker);
+                node
+            })
         })
+    }
+
+    /// Starts `count` more sessions at the admission rate.
+    pub fn add_sessions(&self, count: usize) {
+        self.control.session_count.fetch_add(count, Ordering::Relaxed);
     }
 
     fn spawn_thread(
@@ -114,15 +130,31 @@ impl SessionPool {
         &self.generation
     }
 
-    /// Returns the handle of a session. Call it only after [`wait_until_ready`](Self::wait_until_ready).
-    pub fn get_checker(&self, session_index: usize) -> &Checker {
-        self.checkers[session_index].get().expect("every session has started")
+    /// Returns the handle of a session that gets checks.
+    pub fn get_active_checker(&self, session_index: usize) -> Option<&Checker> {
+        self.checkers[session_index].get().filter(|_| self.active_flags[session_index].load(Ordering::Relaxed))
     }
 
-    /// Returns the status of each session that has started.
-    pub fn iter_statuses(&self) -> impl Iterator<Item = ClientStatus> {
+    pub fn count_active_sessions(&self) -> usize {
+        self.active_flags.iter().filter(|flag| flag.load(Ordering::Relaxed)).count()
+    }
+
+    /// Returns the status of each session that has started, and activates those that are ready.
+    pub fn poll_statuses(&self) -> impl Iterator<Item = ClientStatus> {
         let now = read_clock();
-        self.checkers.iter().filter_map(OnceLock::get).map(move |checker| checker.get_status(now))
+        self.checkers.iter().zip(&self.active_flags).filter_map(move |(checker, is_active)| {
+            let status = checker.get()?.get_status(now);
+            if self.is_ready(&status) {
+                is_active.store(true, Ordering::Relaxed);
+            }
+            Some(status)
+        })
+    }
+
+    fn is_ready(&self, status: &ClientStatus) -> bool {
+        status.version.is_some()
+            && status.filter_version.is_some() == self.generation.prefilter_bits.is_some()
+            && status.slots.on_time + status.slots.late > 0
     }
 
     pub fn iter_counters(&self) -> impl Iterator<Item = &DriverCounters> {
@@ -130,32 +162,38 @@ impl SessionPool {
     }
 
     /// Waits until every session has started, and enough have verified a slot and hold `min_version` or a newer one.
+    /// All of them get checks from then on.
+    ///
+    /// With `end_time` it has no timeout, and returns at that time at the latest.
     pub fn wait_until_ready(
         &mut self,
         min_version: u64,
+        end_time: Option<Time>,
         options: &RunOptions,
         interrupt: &AtomicBool,
     ) -> Result<(), LoadError> {
-        let (session_count, start) = (self.len(), read_clock().time);
+        let (session_count, start) = (self.control.session_count.load(Ordering::Relaxed), read_clock().time);
         let ramp_duration = Duration::from_secs(session_count as u64) / options.admission_rate.get();
         let timeout = options.get_timeout() + ramp_duration + 2 * self.generation.request_interval();
-        let needs_filter = self.generation.prefilter_bits.is_some();
         let mut progress_time = start + PROGRESS_INTERVAL;
         loop {
             self.check_threads()?;
             let (mut started_count, mut connected_count, mut ready_count) = (0, 0, 0);
-            for status in self.iter_statuses() {
-                let has_version =
-                    status.version >= Some(min_version) && status.filter_version.is_some() == needs_filter;
+            for status in self.poll_statuses() {
                 started_count += 1;
                 connected_count += usize::from(status.is_connected);
-                ready_count += usize::from(has_version && status.slots.on_time + status.slots.late > 0);
+                ready_count += usize::from(self.is_ready(&status) && status.version >= Some(min_version));
             }
             if started_count == session_count && ready_count as f64 >= options.ready_share * session_count as f64 {
+                self.active_flags[..session_count].iter().for_each(|flag| flag.store(true, Ordering::Relaxed));
                 return Ok(());
             }
             let now = read_clock().time;
-            if now - start > timeout {
+            if end_time.is_some_and(|time| now + 2 * get_poll_interval(session_count) >= time) {
+                tracing::warn!("{ready_count} of {session_count} clients are ready at time 0; the others join late");
+                return Ok(());
+            }
+            if end_time.is_none() && now - start > timeout {
                 return Err(LoadError::NotReady { seconds: timeout.as_secs(), ready_count, session_count });
             }
             if now >= progress_time {
@@ -179,7 +217,7 @@ impl SessionPool {
 
 impl Drop for SessionPool {
     fn drop(&mut self) {
-        self.stop.store(true, Ordering::Relaxed);
+        self.control.stop.store(true, Ordering::Relaxed);
         // `check_threads` has reported the failures that affected the run.
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }

@@ -8,22 +8,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use blindlist_link::get_route;
-use blindlist_protocol::ConfigError;
 use blindlist_runtime::{DriverCounters, Node, Now, SocketIndex, Time, Transmit};
 
 /// Limits the work of one call, so that the driver receives datagrams and reads the clock in between.
-const MAX_TIMEOUTS_PER_CALL: usize = 16;
-
-/// When the sessions of a [`Multiplexer`] start.
-#[derive(Clone, Copy, Debug)]
-pub struct Ramp {
-    /// The start of the first session.
-    pub start_time: Time,
-    /// The time between two starts.
-    pub interval: Duration,
-    /// The number of sessions.
-    pub session_count: usize,
-}
+const MAX_TIMEOUTS_PER_CALL: usize = 64;
+/// Starts that are overdue by more than this are postponed, so that a stall is not followed by a burst of handshakes.
+const MAX_START_BACKLOG: Duration = Duration::from_millis(20);
 
 struct Session<N> {
     node: N,
@@ -35,34 +25,55 @@ struct Session<N> {
 pub struct Multiplexer<N, F> {
     sessions: Vec<Session<N>>,
     deadlines: BinaryHeap<Reverse<(Time, u32)>>,
-    ramp: Ramp,
+    /// The sessions that are to run.
+    target_count: usize,
+    /// The time between the starts of two sessions.
+    start_interval: Duration,
+    next_start: Time,
     socket_count: usize,
     counters: Arc<DriverCounters>,
     create_session: F,
-    error: Option<ConfigError>,
 }
 
-impl<N: Node, F: FnMut(u32, Now) -> Result<N, ConfigError>> Multiplexer<N, F> {
-    /// Returns a multiplexer that calls `create_session` with the route and the time of each start in `ramp`.
+impl<N: Node, F: FnMut(u32, Now) -> N> Multiplexer<N, F> {
+    /// Returns a multiplexer that calls `create_session` with the route and the start time of each session.
     ///
     /// It adds its sessions' lateness to `counters`, because the driver does not count deadlines in a backlog.
-    pub fn new(ramp: Ramp, socket_count: usize, counters: Arc<DriverCounters>, create_session: F) -> Self {
-        let sessions = Vec::with_capacity(ramp.session_count);
-        Self { sessions, deadlines: BinaryHeap::new(), ramp, socket_count, counters, create_session, error: None }
-    }
-
-    fn get_next_start(&self) -> Time {
-        match self.sessions.len() {
-            count if count < self.ramp.session_count => self.ramp.start_time + self.ramp.interval * count as u32,
-            _ => Time::MAX,
+    pub fn new(
+        start_interval: Duration,
+        socket_count: usize,
+        counters: Arc<DriverCounters>,
+        create_session: F,
+    ) -> Self {
+        Self {
+            sessions: Vec::new(),
+            deadlines: BinaryHeap::new(),
+            target_count: 0,
+            start_interval,
+            next_start: Time(0),
+            socket_count,
+            counters,
+            create_session,
         }
     }
 
-    fn start_session(&mut self, now: Now) -> Result<(), ConfigError> {
+    /// Starts sessions from `start_time` on, until there are `session_count`.
+    pub fn set_session_count(&mut self, start_time: Time, session_count: usize) {
+        if std::mem::replace(&mut self.target_count, session_count) == self.sessions.len() {
+            self.next_start = start_time;
+        }
+    }
+
+    fn get_next_start(&self) -> Time {
+        if self.sessions.len() < self.target_count { self.next_start } else { Time::MAX }
+    }
+
+    fn start_session(&mut self, now: Now) {
         let route = self.sessions.len() as u32;
-        self.sessions.push(Session { node: (self.create_session)(route, now)?, scheduled_time: Time::MAX });
+        self.next_start =
+            self.next_start + self.start_interval + (now.time - self.next_start).saturating_sub(MAX_START_BACKLOG);
+        self.sessions.push(Session { node: (self.create_session)(route, now), scheduled_time: Time::MAX });
         self.schedule_session(route);
-        Ok(())
     }
 
     /// Adds a heap entry if the session's deadline is earlier than its current entry.
@@ -76,7 +87,7 @@ impl<N: Node, F: FnMut(u32, Now) -> Result<N, ConfigError>> Multiplexer<N, F> {
     }
 }
 
-impl<N: Node, F: FnMut(u32, Now) -> Result<N, ConfigError>> Node for Multiplexer<N, F> {
+impl<N: Node, F: FnMut(u32, Now) -> N> Node for Multiplexer<N, F> {
     fn handle_datagram(&mut self, now: Now, _socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
         if let Some(route) = get_route(datagram).filter(|&route| (route as usize) < self.sessions.len()) {
             self.sessions[route as usize].node.handle_datagram(now, 0, source, datagram);
@@ -89,7 +100,7 @@ impl<N: Node, F: FnMut(u32, Now) -> Result<N, ConfigError>> Node for Multiplexer
             let Some(&Reverse((time, route))) = self.deadlines.peek().filter(|entry| entry.0.0 <= now.time) else {
                 // New sessions get only spare time, so a ramp that is too fast does not delay running ones.
                 if self.get_next_start() <= now.time {
-                    self.error = self.start_session(now).err();
+                    self.start_session(now);
                 }
                 return;
             };
@@ -110,10 +121,6 @@ impl<N: Node, F: FnMut(u32, Now) -> Result<N, ConfigError>> Node for Multiplexer
 
     fn get_next_deadline(&self) -> Time {
         self.deadlines.peek().map_or(Time::MAX, |entry| entry.0.0).min(self.get_next_start())
-    }
-
-    fn get_exit_reason(&self) -> Option<String> {
-        self.error.as_ref().map(ConfigError::to_string)
     }
 }
 
@@ -171,9 +178,8 @@ mod tests {
 
     #[test]
     fn sessions_start_on_the_ramp_keep_their_deadlines_and_get_their_datagrams() {
-        let ramp = Ramp { start_time: Time(0), interval: Duration::from_nanos(3), session_count: 50 };
-        let mut multiplexer =
-            Multiplexer::new(ramp, 4, Arc::default(), |route, now| Ok(PeriodicNode { route, deadline: now.time }));
+        let create_session = |route, now: Now| PeriodicNode { route, deadline: now.time };
+        let mut multiplexer = Multiplexer::new(Duration::from_nanos(3), 4, Arc::default(), create_session);
         let mut recorder = Recorder::default();
         for time in (0..2000).map(Time) {
             let now = Now { time, unix_seconds: 0 };
@@ -183,13 +189,15 @@ mod tests {
                 multiplexer.handle_datagram(now, 0, ([127, 0, 0, 1], 1).into(), &mut datagram);
             }
             recorder.0 = time;
+            multiplexer.set_session_count(time, if time < Time(500) { 30 } else { 50 });
             while multiplexer.get_next_deadline() <= time {
                 multiplexer.handle_timeout(now, &mut recorder);
             }
         }
         let expected = (0..50).flat_map(|route| {
             let (period, restart) = (get_period(route) as usize, if route == 9 { 1000 } else { 2000 });
-            let times = (3 * u64::from(route)..restart).step_by(period).chain((restart..2000).step_by(period));
+            let start = u64::from(if route < 30 { 3 * route } else { 500 + 3 * (route - 30) });
+            let times = (start..restart).step_by(period).chain((restart..2000).step_by(period));
             times.map(move |time| (route, time, route as usize % 4))
         });
         recorder.1.sort_unstable();

@@ -49,6 +49,7 @@ pub struct Driver {
     coalescing_interval: Duration,
     coalescing_end: Time,
     last_receive_time: Time,
+    has_backlog: bool,
     max_wait: Duration,
     last_timeout_time: Time,
     counters: Arc<DriverCounters>,
@@ -77,6 +78,7 @@ impl Driver {
             coalescing_interval: if can_coalesce { COALESCING_INTERVAL } else { Duration::ZERO },
             coalescing_end: Time(0),
             last_receive_time: Time(0),
+            has_backlog: false,
             max_wait: DEFAULT_MAX_WAIT,
             last_timeout_time: Time::MAX,
             counters: Arc::default(),
@@ -97,6 +99,11 @@ impl Driver {
     /// Returns the counters.
     pub fn get_counters(&self) -> Arc<DriverCounters> {
         Arc::clone(&self.counters)
+    }
+
+    /// Returns whether the last call of [`run_once`](Self::run_once) may have left datagrams in a socket.
+    pub fn has_backlog(&self) -> bool {
+        self.has_backlog
     }
 
     /// Returns the switch that discards this driver's traffic.
@@ -207,6 +214,7 @@ impl Driver {
                 }
             }
             if !has_backlog || now >= end {
+                self.has_backlog = has_backlog;
                 return Ok(());
             }
             self.poll_events(Some(&Timespec::default()))?;

@@ -213,3 +213,31 @@ fn load_verifies_many_sessions_through_updates_and_detects_another_list() {
     let outcome = run_local(&fixture, &format!("{load} --clients 10 --duration-ms 2000 --listed-share 0.5"));
     assert!(outcome.expect_exit_code(1).parse_lines()[0]["wrong_answers"].as_u64() > Some(0));
 }
+
+#[test]
+fn late_load_process_joins_adds_sessions_and_gives_its_verdict_after_sigterm() {
+    let fixture = start_linked_cluster(8, "--tick-ms 1000 --slots-per-tick 9 --prefilter");
+    let start_unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() - 5000;
+    let arguments = format!(
+        "load --client-config c/public/client.toml --filter-source c/filters --records 2000 --rate 20 --clients 3 \
+         --add-clients 7000:5 --start-unix-ms {start_unix_ms} --duration-ms 600000 --sample-interval-ms 500 \
+         --publisher-socket c/run/publisher-0.sock --update-interval-ms 300000 {LIMITS} --series s.jsonl --record r"
+    );
+    let child = create_local_command(&fixture, &arguments).stdout(std::process::Stdio::piped()).spawn().unwrap();
+    wait_until("all sessions have been active for four samples", || {
+        let series = fs::read_to_string(fixture.root.path().join("s.jsonl")).unwrap_or_default();
+        series.matches(r#""active_clients":8"#).count() >= 4
+    });
+    assert!(Command::new("sh").arg("-c").arg(format!("kill -TERM {}", child.id())).status().unwrap().success());
+    let output = child.wait_with_output().unwrap();
+    let summary: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(0), "{summary}");
+    assert!(summary["lookups"].as_u64() > Some(0) && summary["skipped_checks"].as_u64() > Some(50), "{summary}");
+    assert_eq!(run_for_summary(&fixture, &format!("merge-load r {LIMITS} --series total.jsonl")), summary);
+    let lines = read_events(&fixture, "total.jsonl");
+    let count_started_before = |time_ms| {
+        let earlier = lines.iter().filter(|line| line["time_ms"].as_u64() < Some(time_ms));
+        earlier.filter_map(|line| line["started_clients"].as_u64()).max().unwrap()
+    };
+    assert!(count_started_before(5000) == 0 && count_started_before(6900) <= 3);
+}

@@ -20,15 +20,19 @@ fn create_record(clients: u64) -> LoadRecord {
         ..DeploymentSpec::new(Profile::Small, 1000).unwrap().generation
     };
     let duration = Duration::from_secs(SECONDS);
-    let create_sample = |second| Sample {
-        offset: Duration::from_secs(second),
-        slots: SlotCounters { sent: second * clients, on_time: second * clients, ..SlotCounters::default() },
-        clients_by_version: [(1, clients)].into(),
-        sent_bytes: 100 * second * clients,
-        ..Sample::default()
+    let create_sample = |second| {
+        let mut sample = Sample { offset: Duration::from_secs(second), ..Sample::default() };
+        let Sample { totals, sessions, .. } = &mut sample;
+        totals.slots = SlotCounters { sent: second * clients, on_time: second * clients, ..SlotCounters::default() };
+        totals.sent_bytes = 100 * second * clients;
+        (sessions.started_clients, sessions.active_clients) = (clients, clients);
+        sessions.clients_by_version = [(1, clients)].into();
+        sample
     };
     let mut counts = RunCounts::default();
     (counts.clients, counts.samples) = (clients as usize, (0..=SECONDS).map(create_sample).collect());
+    (counts.duration, counts.sample_interval) = (duration, Duration::from_secs(1));
+    counts.min_due_count = counts.count_due_slots(&generation);
     let parameters = RunParameters { generation, list: LIST, initial_step: 0, start_unix_ms: Some(1), duration };
     LoadRecord { parameters, counts, answers: AnswerCounts::default(), publications: None }
 }
@@ -46,7 +50,7 @@ fn add_result(record: &mut LoadRecord, second: u64, wait_ms: u64, target: Target
     let start = Duration::from_secs(second);
     let end = start + Duration::from_millis(wait_ms);
     let outcome = Outcome { result, submitted: start, end, suspected: Some(start) };
-    record.counts.record_outcome(start, &outcome);
+    record.counts.record_outcome(start, target == Target::Unlisted, &outcome);
     record.answers.record_outcome(&LIST, target, &outcome);
 }
 
@@ -59,10 +63,14 @@ fn add_answer(record: &mut LoadRecord, second: u64, version: u64, shows_update: 
 }
 
 fn merge_records(records: &[LoadRecord]) -> Result<LoadSummary, LoadError> {
+    merge_with_series(records, None)
+}
+
+fn merge_with_series(records: &[LoadRecord], series: Option<PathBuf>) -> Result<LoadSummary, LoadError> {
     let directory = tempfile::tempdir().unwrap();
     let paths: Vec<_> = (0..records.len()).map(|index| directory.path().join(index.to_string())).collect();
     records.iter().zip(&paths).for_each(|(record, path)| record.write(path).unwrap());
-    merge_load_records(&MergeOptions { records: paths, limits: LIMITS })
+    merge_load_records(&MergeOptions { records: paths, series, limits: LIMITS })
 }
 
 fn get_exit_code(record: &LoadRecord, limits: Limits) -> u8 {
@@ -110,12 +118,12 @@ fn refusals_late_slots_and_unsent_slots_fail_beyond_their_limits() {
         add_result(record, 1, 0, Target::Unlisted, CheckResult::Refused { reason: Refusal::Timeout, suspected: true });
     };
     let delay: Damage = |record| {
-        let slots = &mut record.counts.samples.last_mut().unwrap().slots;
+        let slots = &mut record.counts.samples.last_mut().unwrap().totals.slots;
         (slots.on_time, slots.late) = (slots.on_time - 2, 2);
     };
     let stop: Damage = |record| {
-        let slots = record.counts.samples[60].slots;
-        record.counts.samples[60..].iter_mut().for_each(|sample| sample.slots = slots);
+        let slots = record.counts.samples[60].totals.slots;
+        record.counts.samples[60..].iter_mut().for_each(|sample| sample.totals.slots = slots);
     };
     let slot_limits = Limits { max_missed_slot_share: 0.2, ..LIMITS };
     for (damage, limits) in
@@ -135,13 +143,13 @@ fn merged_figures_cover_all_processes() {
         let clients = record.counts.clients as u64;
         record.counts.samples[adoption_second..]
             .iter_mut()
-            .for_each(|sample| sample.clients_by_version = [(2, clients)].into());
+            .for_each(|sample| sample.sessions.clients_by_version = [(2, clients)].into());
         for _ in 0..clients {
             add_result(record, 1, wait_ms, Target::Unlisted, CheckResult::NotListed { version: 1 });
         }
     }
     for sample in &mut records[0].counts.samples[45..] {
-        (sample.slots.on_time, sample.slots.lost) = (sample.slots.on_time - 30, 30);
+        (sample.totals.slots.on_time, sample.totals.slots.lost) = (sample.totals.slots.on_time - 30, 30);
     }
     let summary = serde_json::to_value(merge_records(&records).unwrap()).unwrap();
     let shares: Vec<_> = summary["windows"].as_array().unwrap().iter().map(|window| &window["on_time_share"]).collect();
@@ -163,4 +171,50 @@ fn records_of_different_runs_or_of_two_publishers_are_rejected() {
     let get_error = |records: &[LoadRecord]| merge_records(records).unwrap_err().to_string();
     assert!(get_error(&[create_record(1), other]).contains("another run"));
     assert!(get_error(&[create_publisher_record(), create_publisher_record()]).contains("second record"));
+}
+
+#[test]
+fn merged_series_sums_a_late_process_and_one_that_ended_early() {
+    let (mut late, mut early) = (create_record(10), create_record(1));
+    late.counts.samples.rotate_right(20);
+    late.counts.samples[..20].fill(Sample::default());
+    late.counts.samples.iter_mut().zip(0..).for_each(|(sample, second)| sample.offset = Duration::from_secs(second));
+    early.counts.samples.truncate(41);
+    early.counts.duration = Duration::from_secs(40);
+    for record in [&mut late, &mut early] {
+        record.counts.samples[30].results.harmless_refused = 2;
+        record.counts.min_due_count = record.counts.count_due_slots(&record.parameters.generation);
+    }
+    assert_eq!((late.counts.min_due_count, early.counts.min_due_count), (440, 39));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let summary = json!(merge_with_series(&[early, late], Some(file.path().into())).unwrap());
+    assert_eq!((&summary["slots"]["on_time"], &summary["missed_slots"]), (&json!(540), &json!(0)));
+    let lines: Vec<Value> = serde_json::Deserializer::from_reader(file).into_iter().map(Result::unwrap).collect();
+    let get_fields = |index: usize| {
+        ["/time_ms", "/slots/on_time", "/clients_by_version/1", "/harmless_refused"]
+            .map(|name| lines[index].pointer(name))
+    };
+    let expected = json!([[10_000, 1, 1, 0], [30_000, 11, 11, 4], [41_000, 10, 10, 0], [70_000, 10, 10, 0]]);
+    assert_eq!(json!([9, 29, 40, 69].map(get_fields)), expected);
+}
+
+#[test]
+fn missed_slots_name_the_generator_only_if_it_lagged() {
+    for (lateness_ms, expected) in [(10, false), (300, true)] {
+        let mut record = create_record(10);
+        record.counts.samples[5].max_lateness = Duration::from_millis(lateness_ms);
+        assert_eq!(get_exit_code(&record, LIMITS), 0);
+        record.counts.samples.last_mut().unwrap().totals.slots.late = 5;
+        assert_eq!(record.create_summary(LIMITS, false).verdict.failures[0].contains("the generator"), expected);
+    }
+}
+
+#[test]
+fn abandoned_update_may_be_only_in_a_version_after_the_recorded_ones() {
+    for (version, expected_count) in [(1, 1), (2, 0)] {
+        let (mut record, mut publisher) = (create_record(1), create_publisher_record());
+        publisher.publications.as_mut().unwrap().versions.remove(&2);
+        add_answer(&mut record, 12, version, true);
+        assert_eq!(merge_records(&[record, publisher]).unwrap().wrong_answers, expected_count);
+    }
 }

@@ -1,0 +1,34 @@
+//! A client configuration whose signatures are checked.
+
+use std::sync::Arc;
+
+use blindlist_protocol::messages::client::ClientLayout;
+use blindlist_protocol::{ClientConfig, ConfigError, Directory, Operator, Trust};
+
+/// A verified [`ClientConfig`]. The clients that are created from it share its memory.
+#[derive(Clone)]
+pub struct VerifiedConfig {
+    pub(crate) trust: Arc<Trust>,
+    pub(crate) layout: ClientLayout,
+    /// Indexed by operator.
+    pub(crate) directories: [Arc<Directory>; 2],
+}
+
+impl VerifiedConfig {
+    pub(crate) fn new(config: &ClientConfig) -> Result<Self, ConfigError> {
+        Self::with_trust(config, Trust::new(&config.trust)?)
+    }
+
+    /// Verifies `config` for many clients in one process, which then verify each distinct signature once.
+    pub fn new_shared(config: &ClientConfig) -> Result<Self, ConfigError> {
+        Self::with_trust(config, Trust::new(&config.trust)?.with_signature_cache())
+    }
+
+    fn with_trust(config: &ClientConfig, trust: Trust) -> Result<Self, ConfigError> {
+        let layout = ClientLayout::new(trust.generation())?;
+        // An expired directory still leads to frontends, which prove who they are and offer the current one.
+        let [a, b] = Operator::BOTH
+            .map(|operator| trust.verify_directory(operator, &config.directories[operator.index()], 0).cloned());
+        Ok(Self { trust: Arc::new(trust), layout, directories: [a?, b?].map(Arc::new) })
+    }
+}
