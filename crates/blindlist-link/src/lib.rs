@@ -13,6 +13,7 @@ mod handshake;
 mod identity;
 mod lane;
 mod listener;
+mod pacing;
 mod peer;
 mod replay;
 mod schedule;
@@ -30,6 +31,7 @@ pub use frame::{
 pub use identity::{Authorizer, Identity, PeerId, derive_public_key};
 pub use lane::{ChecksumError, Download, LaneSender, MAX_NAME_SIZE, Object, UnverifiedObject, get_lane_request_size};
 pub use listener::{AddressGroup, Listener, ListenerLimits, SessionId};
+pub use pacing::{ClientPacer, LinkTimers, compute_link_offset};
 pub use peer::{PeerConfig, PeerLinks};
 pub use schedule::Schedule;
 pub use shape::{MAX_DATAGRAM_SIZE, MIN_DATAGRAM_SIZE, Shape, ShapeError, get_max_body_size};

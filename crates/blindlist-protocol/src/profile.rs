@@ -86,6 +86,7 @@ impl Profile {
             row_ranges: 1,
             groups_per_cell: group_count as usize,
             leases_per_group,
+            link_room_percent: 120,
             batch_interval_ms: find_divisor(request_interval_ms, self.get_max_batch_ms(), |_| true),
             reply_delay_ms,
             reply_timeout_ms,

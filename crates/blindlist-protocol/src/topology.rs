@@ -27,6 +27,10 @@ pub struct OperatorSettings {
     pub groups_per_cell: usize,
     /// The clients that one group admits.
     pub leases_per_group: u32,
+    /// What a link to a pool's worker carries, in percent of the mean share of the workers that are not spare.
+    /// It must cover the fastest machine's speed relative to the mean.
+    #[serde(default = "get_unstated_link_room_percent")]
+    pub link_room_percent: usize,
     /// The tick of the links between frontends and workers. It divides `request_interval_ms`.
     pub batch_interval_ms: u32,
     /// The least time from forwarding a request to its response.
@@ -41,6 +45,11 @@ pub struct OperatorSettings {
     pub frontend_lane_bytes: usize,
     /// The largest UDP payload on the operator's own links. Keep it within the path MTU.
     pub datagram_size: usize,
+}
+
+/// Returns the room of the links that a topology without `link_room_percent` was planned with.
+fn get_unstated_link_room_percent() -> usize {
+    160
 }
 
 impl OperatorSettings {
@@ -111,14 +120,18 @@ impl OperatorSettings {
 
     /// Returns the slots that a link between a frontend and a worker carries in each tick.
     ///
-    /// In a pool that is 1.6 times the mean share of the required workers, since their speeds differ and their answers
-    /// come in bursts, plus room for a probe and for the variance of small counts.
+    /// In a pool that is `link_room_percent` of the mean share, at least two slots more for the variance of small
+    /// counts, and one for a probe.
     pub fn get_link_slot_count(&self, generation: &Generation) -> usize {
-        let (assignment, batch_slot_count) = (self.get_assignment(), self.get_batch_slot_count(generation));
+        let assignment = self.get_assignment();
         if !assignment.is_pool() {
-            return batch_slot_count;
+            return self.get_batch_slot_count(generation);
         }
-        (batch_slot_count * 32).div_ceil(25 * assignment.get_required_count()) + 3
+        // A small batch has more than a quarter of spare room, which its links need too.
+        let get_share = |percent: usize| {
+            (self.get_batch_slot_count(generation) * percent).div_ceil(125 * assignment.get_required_count())
+        };
+        get_share(self.link_room_percent).max(get_share(100) + 2) + 1
     }
 
     /// Checks every value, also against `generation`.
@@ -134,6 +147,7 @@ impl OperatorSettings {
             let min_timeout_ms = self.batch_interval_ms.saturating_mul(7);
             check_range("reply_timeout_ms of a pool", self.reply_timeout_ms, min_timeout_ms..=u32::MAX)?;
         }
+        check_range("link_room_percent", self.link_room_percent, 110..=400)?;
         check_range("row_ranges", self.row_ranges, 1..=64)?;
         check_range("groups_per_cell", self.groups_per_cell, 1..=256)?;
         check_range("leases_per_group", self.leases_per_group, 1..=1 << 24)?;

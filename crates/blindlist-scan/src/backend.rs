@@ -5,7 +5,9 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Coding;
 use crate::kernel::{self, Kernel};
+use crate::layout::Layout;
 use crate::packing::WordFormat;
 
 /// A scan kernel. All backends give the same answers.
@@ -50,6 +52,11 @@ impl Backend {
             Self::Avx2Gfni => "avx2-gfni",
             Self::Avx512Gfni => "avx512-gfni",
         }
+    }
+
+    /// Returns the most keys that share one pass over a slice of `coding`. A scan is fastest with a multiple of them.
+    pub fn get_block_key_count(self, coding: &Coding) -> usize {
+        self.get_kernel().unwrap_or(&kernel::Portable).get_max_block_key_count(&Layout::new(coding))
     }
 
     pub(crate) fn get_kernel(self) -> Option<&'static dyn Kernel> {

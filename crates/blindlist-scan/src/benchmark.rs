@@ -207,8 +207,10 @@ impl<'a> Run<'a> {
             }
             keys
         });
-        // The nonzero value makes the page faults happen here, outside the timed scans.
-        let shard_answers = vec![vec![1; slot_count * coding.slice_answer_size()]; coding.shard_count()];
+        // Writing makes the page faults happen here, outside the timed scans.
+        let mut shard_answers =
+            std::hint::black_box(vec![vec![1; slot_count * coding.slice_answer_size()]; coding.shard_count()]);
+        shard_answers.iter_mut().for_each(|answers| answers.fill(0));
         Self { version, prg, rows, keys, shard_answers, answers: vec![0; slot_count * coding.geometry().answer_size()] }
     }
 
@@ -217,7 +219,7 @@ impl<'a> Run<'a> {
             prg: &self.prg,
             overlay: self.version.overlays.get(spec.worker_index()),
             keys: &self.keys[spec.subtable()][operator],
-            answers: &mut self.shard_answers[spec.shard()],
+            answers: self.shard_answers[spec.shard()].chunks_mut(spec.coding().slice_answer_size()).collect(),
         }
     }
 
@@ -233,6 +235,7 @@ impl<'a> Run<'a> {
                 return Err(DecodeError::Inconsistent);
             }
         }
+        self.shard_answers.iter_mut().for_each(|answers| answers.fill(0));
         Ok(())
     }
 }

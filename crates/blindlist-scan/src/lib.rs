@@ -32,6 +32,7 @@ pub use coding::{Coding, CodingError, MAX_SHARD_COUNT, SliceSpec};
 pub use decoder::{DecodeError, Decoded, Decoder};
 pub use encode::{encode_slice, encode_slice_patch, patch_encoded_slice};
 pub use format::{PatchLevel, SliceError, parse_patches};
+pub use kernel::CHUNK_KEY_COUNT;
 pub use overlay::Overlay;
 pub use scanner::{KeyRun, Scanner};
 pub use slice::Slice;

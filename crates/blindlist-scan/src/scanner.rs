@@ -27,26 +27,28 @@ pub struct KeyRun<'a> {
     pub overlay: Option<&'a Overlay>,
     /// Concatenated keys.
     pub keys: &'a [u8],
-    /// Overwritten with one slice answer for each key.
-    pub answers: &'a mut [u8],
+    /// For each key, the bytes into which its slice answer is XORed. The scan threads thereby sum the answers from
+    /// several slices, which would otherwise be serial work between two scans.
+    pub answers: Vec<&'a mut [u8]>,
 }
 
 impl KeyRun<'_> {
-    fn split_chunks(&mut self, slice: &Slice) -> impl Iterator<Item = KeyChunk<'_>> + use<'_> {
+    fn split_chunks(&mut self, slice: &Slice) -> impl Iterator<Item = KeyChunk<'_>> {
         let (prg, overlay, keys, coding) = (self.prg, self.overlay, self.keys, slice.spec().coding());
         let (key_size, answer_size) = (get_key_size(coding.geometry().row_count()), coding.slice_answer_size());
         assert_eq!(keys.len() % key_size, 0, "keys length is not a multiple of key_size={key_size}");
-        assert_eq!(self.answers.len(), keys.len() / key_size * answer_size, "wrong length of answers");
+        assert_eq!(self.answers.len(), keys.len() / key_size, "expected one answer for each key");
+        assert!(self.answers.iter().all(|answer| answer.len() == answer_size), "expected answer_size={answer_size}");
         if let Some(overlay) = overlay {
             let expected = (slice.backend(), slice.spec());
             assert_eq!((overlay.backend(), overlay.spec()), expected, "overlay belongs to another slice");
         }
-        let answers = self.answers.chunks_mut(CHUNK_KEY_COUNT * answer_size);
+        let answers = self.answers.chunks_mut(CHUNK_KEY_COUNT);
         keys.chunks(CHUNK_KEY_COUNT * key_size).zip(answers).map(move |(keys, answers)| KeyChunk {
             prg,
             overlay,
             keys,
-            answers: AnswerChunk::new(answers, answer_size),
+            answers: AnswerChunk::new(answers),
         })
     }
 }
@@ -78,6 +80,8 @@ impl Scanner {
     /// # Panics
     /// As [`Scanner::scan_runs`] does.
     pub fn scan(&self, slice: &Slice, prg: &Prg, keys: &[u8], answers: &mut [u8]) {
+        answers.fill(0);
+        let answers = answers.chunks_mut(slice.spec().coding().slice_answer_size()).collect();
         self.scan_runs(slice, &mut [KeyRun { prg, overlay: None, keys, answers }]);
     }
 
@@ -153,7 +157,8 @@ mod tests {
             random.fill_bytes(&mut keys);
             let [actual, expected] = [avx2 as &dyn Kernel, &Portable].map(|kernel| {
                 let mut answers = vec![0; 530 * coding.slice_answer_size()];
-                let run = KeyRun { prg: &prg, overlay: None, keys: &keys, answers: &mut answers };
+                let parts = answers.chunks_mut(coding.slice_answer_size()).collect();
+                let run = KeyRun { prg: &prg, overlay: None, keys: &keys, answers: parts };
                 Scanner::new(1, || {}).scan_with_kernel(kernel, &slice, &mut [run]);
                 answers
             });

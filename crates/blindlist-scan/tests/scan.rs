@@ -161,10 +161,11 @@ fn check_runs(seed: u64, spec: SliceSpec, runs: &[(usize, Vec<u32>)], thread_cou
                 prg: &prgs[index],
                 overlay: overlays[index].as_ref(),
                 keys: &keys[index],
-                answers,
+                answers: answers.chunks_mut(spec.coding().slice_answer_size()).collect(),
             })
             .collect();
         scanner.scan_runs(&slice, &mut key_runs);
+        answers.iter_mut().flatten().for_each(|byte| *byte ^= 0xa5);
         assert!(answers == expected, "backend={backend} runs={runs:?} {spec:?}");
     }
 }

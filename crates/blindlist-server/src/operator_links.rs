@@ -2,8 +2,9 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
-use blindlist_link::{PeerConfig, PeerLinks, Schedule, Shape};
+use blindlist_link::{LinkTimers, PeerConfig, PeerLinks, Schedule, Shape, compute_link_offset};
 use blindlist_protocol::{ConfigError, NodeConfig, NodeId, NodeSecret, Role, STORE_COUNT, Trust};
 use blindlist_runtime::{Now, Random, Time};
 
@@ -17,6 +18,8 @@ pub(crate) struct OperatorLinks {
     pub control_schedule: Schedule,
     /// The tick of the links between frontends and workers.
     pub batch_schedule: Schedule,
+    /// When each of those links sends, by the peer's index within the cell.
+    pub batch_timers: LinkTimers<usize>,
 }
 
 impl OperatorLinks {
@@ -39,12 +42,20 @@ impl OperatorLinks {
             };
             PeerConfig { id: node.into(), address, shape, interval }
         };
-        let peers = list_peers(config)?.into_iter().map(create_peer).collect();
+        let peers: Vec<_> = list_peers(config)?.into_iter().map(create_peer).collect();
         let [control_schedule, batch_schedule] = [control_interval, batch_interval]
             .map(|interval| Schedule::with_random_phase(now.time, interval, &mut *random));
+        let mut batch_timers = LinkTimers::new(batch_interval);
+        // An offset delays a slot by up to a tick, and a coded cell exists for the shortest wait.
+        let spread = if settings.get_assignment().is_pool() { batch_interval } else { Duration::ZERO };
+        for index in 0..peers.len() - STORE_COUNT {
+            // Each node starts with another peer. An even shift keeps the members of a group half a tick apart.
+            let offset = compute_link_offset(index + 2 * config.node.index as usize, spread);
+            batch_timers.add_link(index, batch_schedule.get_next_deadline() + offset, now.time);
+        }
         let (identity, authorizer) = (secret.create_identity(), Arc::new(trust.clone()));
         let links = PeerLinks::new(config.node.into(), identity, trust.get_prologue(), authorizer, random, 0, peers);
-        Ok(Self { links, control_schedule, batch_schedule })
+        Ok(Self { links, control_schedule, batch_schedule, batch_timers })
     }
 
     /// Adopts the peer addresses of `config`.
@@ -56,7 +67,8 @@ impl OperatorLinks {
     }
 
     pub fn get_next_deadline(&self) -> Time {
-        self.control_schedule.get_next_deadline().min(self.batch_schedule.get_next_deadline())
+        let next_tick = self.control_schedule.get_next_deadline().min(self.batch_schedule.get_next_deadline());
+        next_tick.min(self.batch_timers.get_next_deadline())
     }
 
     /// Returns how many stores were heard within the last ten control ticks.

@@ -150,7 +150,7 @@ check_planted_bug no-stagger blindlist-client/src/node/mod.rs \
     'if intent == Intent::Join { Duration::ZERO }' 'if true { Duration::ZERO }' \
     burst_of_loss 'assertion'
 check_planted_bug independent-shedding blindlist-server/src/worker/rotation.rs \
-    'Reverse(query.priority)' 'Reverse(query.destination.address.key_tag[0] | query.priority & 0)' \
+    'query.priority)' 'query.answer.destination.address.key_tag[0] | query.priority & 0)' \
     clients_verify_nine_tenths 'with capacity'
 check_planted_bug link-sheds-by-age blindlist-server/src/frontend/workers/pool.rs \
     'MAX_BACKLOG_TICKS: usize = 2' 'MAX_BACKLOG_TICKS: usize = 2000' \

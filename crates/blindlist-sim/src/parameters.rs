@@ -52,6 +52,7 @@ impl Default for Parameters {
             groups_per_cell: 1,
             // A restarted client takes a new lease while its old one runs out.
             leases_per_group: 6,
+            link_room_percent: 120,
             batch_interval_ms: 250,
             reply_delay_ms: 750,
             reply_timeout_ms: 1000,

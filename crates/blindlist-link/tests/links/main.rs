@@ -4,5 +4,6 @@ mod client;
 mod framing;
 mod lane;
 mod listener;
+mod pacing;
 mod peer;
 mod support;

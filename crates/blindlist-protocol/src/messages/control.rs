@@ -35,7 +35,7 @@ impl Message for SliceAssignment {
 pub struct WorkerStatus {
     /// At most one more than [`MAX_LIVE_VERSIONS`](crate::MAX_LIVE_VERSIONS).
     pub held: Vec<VersionKey>,
-    /// The slots per second that the worker can answer in time, by which frontends weight the workers of a pool. It is
+    /// The worker's slots per second, reduced for its backlog, by which frontends weight the workers of a pool. It is
     /// 0 while the scan stalls, and towards a frontend that the worker does not hear.
     pub speed: u32,
 }

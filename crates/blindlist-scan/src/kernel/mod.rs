@@ -14,8 +14,8 @@ use crate::buffer::Buffer;
 use crate::layout::Layout;
 use crate::{Overlay, Slice};
 
-/// The most keys in a [`KeyChunk`]: those of the widest vector.
-pub(crate) const CHUNK_KEY_COUNT: usize = 64;
+/// The keys of the widest vector. A scan pads each version's keys to a multiple of this.
+pub const CHUNK_KEY_COUNT: usize = 64;
 /// With narrow rows, the state of this many keys stays in the L2 cache.
 const DEFAULT_BLOCK_KEY_COUNT: usize = 1024;
 

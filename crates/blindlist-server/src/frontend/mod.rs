@@ -16,7 +16,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_link::{FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, Listener, ListenerLimits, Object, SessionId};
+use blindlist_link::{ClientPacer, FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, Listener, ListenerLimits, Object, SessionId};
 use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::batch::AnswerHeader;
 use blindlist_protocol::messages::client::{ClientLayout, RequestHeader, SlotHeader};
@@ -46,6 +46,8 @@ pub struct Frontend {
     layout: ClientLayout,
     links: OperatorLinks,
     listener: Listener,
+    /// Everything for clients passes through it.
+    pacer: ClientPacer,
     clients: ClientSet,
     versions: VersionSet,
     workers: Workers,
@@ -84,9 +86,13 @@ impl Frontend {
         listener.set_executor(resources.compute_executor);
         let control_shape = ControlShapes::new(settings)?.frontend_to_store;
         let workers = Workers::new(&trust, settings, ticket_key, position.0, random.fork())?;
+        let (client_count, max_lateness) =
+            (settings.get_leases_per_batch(generation), generation.request_interval() / 4);
+        let interval = settings.batch_interval();
         Ok(Self {
             layout,
             listener,
+            pacer: ClientPacer::new(client_count, interval, max_lateness.max(interval), &mut *random),
             links: OperatorLinks::new(config, &secret, &trust, control_shape, workers.layout.key_shape, random, now)?,
             clients: ClientSet::new(generation, settings, leases, SlotTagger::new(ticket_key, position.0)),
             versions: VersionSet::new(Arc::clone(&trust), settings),
@@ -178,10 +184,19 @@ impl Frontend {
         Some(())
     }
 
-    fn send_keys(&mut self, now: Now, tick: u64, output: &mut dyn Transmit) {
+    /// Routes the keys of the batch `tick`, and seals everything for clients that is due in it.
+    fn process_batch(&mut self, now: Now, tick: u64, output: &mut dyn Transmit) {
+        let first_skipped_tick = self.clients.get_next_tick();
         let batch = self.clients.take_batch(tick);
         self.workers.dispatch_keys(now.time, batch, |address| self.clients.is_answer_awaited(address));
-        for worker_index in 0..self.workers.health.get_worker_count() {
+        self.send_keys(now, output);
+        self.seal_responses(now, first_skipped_tick, tick);
+        self.listener.send_handshake_replies(now, &mut self.pacer);
+        self.pacer.schedule_batch(self.links.batch_schedule.get_deadline(tick));
+    }
+
+    fn send_keys(&mut self, now: Now, output: &mut dyn Transmit) {
+        while let Some(worker_index) = self.links.batch_timers.poll_link(now.time) {
             self.links.links.send_tick(now, STORE_COUNT + worker_index, output, |writer| {
                 self.workers.write_keys(now.time, worker_index, writer);
             });
@@ -213,14 +228,15 @@ impl Node for Frontend {
 
     fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
         if let Some(tick) = self.links.batch_schedule.poll_tick(now.time) {
-            let first_skipped_tick = self.clients.get_next_tick();
-            self.send_keys(now, tick, output);
-            self.send_responses(now, first_skipped_tick, tick, output);
-            self.listener.send_handshake_replies(now, output);
+            // All that the pacer holds of the previous batch is due.
+            self.pacer.send_due_datagrams(now.time, output);
+            self.process_batch(now, tick, output);
             for id in self.clients.remove_silent_sessions(now.time) {
                 self.listener.close_session(id);
             }
         }
+        self.send_keys(now, output);
+        self.pacer.send_due_datagrams(now.time, output);
         if self.links.control_schedule.poll_tick(now.time).is_some() {
             self.versions.advance_rollouts(now, &self.workers.health);
             let request = FreshnessRequest { incarnation: self.links.links.local_incarnation(), send_time: now.time.0 };
@@ -234,6 +250,6 @@ impl Node for Frontend {
     }
 
     fn get_next_deadline(&self) -> Time {
-        self.links.get_next_deadline()
+        self.links.get_next_deadline().min(self.pacer.get_next_deadline())
     }
 }

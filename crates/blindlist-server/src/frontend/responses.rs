@@ -8,14 +8,14 @@ use blindlist_protocol::messages::client::{Admission, ListedVersion, ResponseSta
 use blindlist_protocol::messages::control::VersionValidity;
 use blindlist_protocol::messages::fragments::FragmentHeader;
 use blindlist_protocol::messages::{Message, ObjectName};
-use blindlist_runtime::{Now, Transmit};
+use blindlist_runtime::Now;
 
 use super::Frontend;
 use super::session::DueSlot;
 
 impl Frontend {
-    /// Sends the responses that are due in `tick`. The ticks from `first_skipped_tick` up to it did not run.
-    pub(super) fn send_responses(&mut self, now: Now, first_skipped_tick: u64, tick: u64, output: &mut dyn Transmit) {
+    /// Passes the pacer the responses that are due in `tick`. The ticks from `first_skipped_tick` up to it did not run.
+    pub(super) fn seal_responses(&mut self, now: Now, first_skipped_tick: u64, tick: u64) {
         let versions = self.versions.list_versions(now.time);
         let timing = self.clients.timing;
         // A skipped batch is only a small part of a long client tick, so its sessions still get that tick's response.
@@ -27,14 +27,14 @@ impl Frontend {
                     session.next_reply_tick = reply_tick + timing.period.div_ceil(2);
                     let slots = session.take_due_slots(reply_tick, timing, &self.workers);
                     slots.iter().filter(|due| due.slot.is_served).for_each(|due| self.record_margin(due));
-                    self.send_to_client(now, session_index, &versions, &slots, output);
+                    self.send_to_client(now, session_index, &versions, &slots);
                 }
             }
         }
         for session_index in std::mem::take(&mut self.clients.status_queue) {
             let Some(session) = self.clients.get_session(session_index) else { continue };
             if std::mem::take(&mut session.is_in_status_queue) && session.phase.is_none() {
-                self.send_to_client(now, session_index, &versions, &[], output);
+                self.send_to_client(now, session_index, &versions, &[]);
             }
         }
     }
@@ -47,14 +47,7 @@ impl Frontend {
     }
 
     /// Sends a response to a session that has a phase, and a lone status to any other.
-    fn send_to_client(
-        &mut self,
-        now: Now,
-        session_index: u32,
-        versions: &[VersionValidity],
-        slots: &[DueSlot],
-        output: &mut dyn Transmit,
-    ) {
+    fn send_to_client(&mut self, now: Now, session_index: u32, versions: &[VersionValidity], slots: &[DueSlot]) {
         let lease_index = self.clients.get_session(session_index).and_then(|session| session.lease_index);
         let ticket = lease_index.and_then(|lease_index| self.clients.leases.issue_ticket(now, lease_index));
         let admission = ticket.map_or_else(|| Admission::Full(self.clients.leases.draw_tag_key()), Admission::Admitted);
@@ -69,7 +62,7 @@ impl Frontend {
                 .collect(),
         };
         let shape = if session.phase.is_some() { self.layout.response_shape } else { self.layout.status_shape };
-        self.listener.send_tick(now, session.id, shape, output, |writer| {
+        self.listener.send_tick(now, session.id, shape, &mut self.pacer, |writer| {
             status.write_frame(writer);
             for DueSlot { slot, due_tick } in slots {
                 let share = self.workers.decode_share(&slot.answers);

@@ -5,7 +5,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_link::{FRAME_LANE_REQUEST, LaneSender, LinkCounters, Object, PeerConfig, PeerLinks, Schedule};
+use blindlist_link::{
+    FRAME_LANE_REQUEST, LaneSender, LinkCounters, LinkTimers, Object, PeerConfig, PeerLinks, Schedule,
+    compute_link_offset,
+};
 use blindlist_protocol::messages::control::{
     ControlShapes, FreshnessGrant, FreshnessRequest, SliceAssignment, VersionValidity, WorkerStatus,
 };
@@ -37,7 +40,10 @@ pub(super) struct Cells {
     pub settings: OperatorSettings,
     shapes: ControlShapes,
     links: PeerLinks,
+    /// The tick from which the offsets of `timers` count.
     schedule: Schedule,
+    timers: LinkTimers<NodeId>,
+    last_poll_time: Time,
     members: BTreeMap<NodeId, Member>,
     nodes_by_link: BTreeMap<usize, NodeId>,
 }
@@ -58,7 +64,9 @@ impl Cells {
             settings: topology.settings.clone(),
             shapes: ControlShapes::new(&topology.settings)?,
             links: PeerLinks::new(config.node.into(), identity, prologue, trust, random, 0, Vec::new()),
+            timers: LinkTimers::new(schedule.get_interval()),
             schedule,
+            last_poll_time: now.time,
             members: BTreeMap::new(),
             nodes_by_link: BTreeMap::new(),
         };
@@ -82,22 +90,27 @@ impl Cells {
             }
             addresses.contains_key(node)
         });
+        self.timers.retain_links(|node| addresses.contains_key(node));
         for (node, address) in addresses {
             let shape =
                 if node.role == Role::Worker { self.shapes.store_to_worker } else { self.shapes.store_to_frontend };
             let config = PeerConfig { id: node.into(), address, shape, interval: self.schedule.get_interval() };
-            self.members.entry(node).or_insert_with(|| Member {
-                link_index: self.links.add_peer(config),
-                lane: LaneSender::new(),
-                status: WorkerStatus::default(),
-                request: None,
+            self.members.entry(node).or_insert_with(|| {
+                let offset = compute_link_offset(node.index as usize, config.interval);
+                self.timers.add_link(node, self.schedule.get_next_deadline() + offset, self.last_poll_time);
+                Member {
+                    link_index: self.links.add_peer(config),
+                    lane: LaneSender::new(),
+                    status: WorkerStatus::default(),
+                    request: None,
+                }
             });
         }
         self.nodes_by_link = self.members.iter().map(|(&node, member)| (member.link_index, node)).collect();
     }
 
     pub fn get_next_deadline(&self) -> Time {
-        self.schedule.get_next_deadline()
+        self.timers.get_next_deadline()
     }
 
     pub fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
@@ -123,7 +136,7 @@ impl Cells {
         }
     }
 
-    /// Sends the tick that is due, if any. `resolve` gets a member, its link's index and the object that it requests.
+    /// Sends the ticks that are due. `resolve` gets a member, its link's index and the object that it requests.
     pub fn send_due_tick(
         &mut self,
         now: Now,
@@ -131,11 +144,14 @@ impl Cells {
         create_announcement: impl FnOnce() -> Option<Announcement>,
         mut resolve: impl FnMut(NodeId, usize, ObjectName) -> Option<Object>,
     ) {
-        if self.schedule.poll_tick(now.time).is_none() {
+        self.schedule.poll_tick(now.time);
+        self.last_poll_time = now.time;
+        if now.time < self.timers.get_next_deadline() {
             return;
         }
         let announcement = create_announcement();
-        for (&node, member) in &mut self.members {
+        while let Some(node) = self.timers.poll_link(now.time) {
+            let member = self.members.get_mut(&node).expect("only members have timers");
             self.links.send_tick(now, member.link_index, output, |writer| {
                 let Some(Announcement { assignment, validities }) = &announcement else { return };
                 match (node.role, member.request) {

@@ -2,10 +2,12 @@
 
 mod assignments;
 mod evaluator;
+mod load;
 mod maintenance;
+mod queue;
 mod rotation;
+mod scan_job;
 mod slices;
-mod speed;
 mod table;
 mod table_files;
 mod verification;
@@ -25,7 +27,6 @@ use zerocopy::FromBytes;
 
 use self::evaluator::Evaluator;
 pub use self::evaluator::EvaluatorCounters;
-use self::rotation::Rotation;
 use self::slices::SliceSet;
 use self::table::TableFormat;
 use self::table_files::TableFiles;
@@ -58,6 +59,9 @@ pub struct WorkerReport {
     /// The slots per second that the worker estimates it can answer in time. It is inexact far below that load,
     /// and 0 while the scan stalls.
     pub speed: u32,
+    /// The time that the scan needs for the keys that it has.
+    #[serde(default)]
+    pub backlog_ms: u32,
     /// What became of the keys.
     pub keys: EvaluatorCounters,
     /// Batch ticks that were skipped because the process ran late.
@@ -74,8 +78,6 @@ pub struct Worker {
     slices: SliceSet,
     evaluator: Evaluator,
     layout: BatchLayout,
-    frontends_per_group: usize,
-    group_count: usize,
     malformed_frame_count: u64,
 }
 
@@ -96,9 +98,8 @@ impl Worker {
         let control_shape = ControlShapes::new(settings)?.worker_to_store;
         let layout = BatchLayout::new(generation, settings, coding.slice_answer_size())?;
         let specs = list_slice_specs(coding, settings.get_assignment(), worker_index);
-        let rotation = Rotation::new(options.scanner, generation.get_slot_format()?, specs.clone(), layout.answer_size);
-        let format =
-            TableFormat { backend: options.backend, specs, has_whole_rows: settings.get_assignment().is_pool() };
+        let has_whole_rows = settings.get_assignment().is_pool();
+        let format = TableFormat { backend: options.backend, specs: specs.clone(), has_whole_rows };
         let files = TableFiles::new(resources.disk, &config.trust, settings, worker_index, format);
         Ok(Self {
             links: OperatorLinks::new(
@@ -111,10 +112,8 @@ impl Worker {
                 now,
             )?,
             slices: SliceSet::new(files, resources.disk_executor, &trust, settings, worker_index, now.time),
-            evaluator: Evaluator::new(generation, settings, &layout, rotation, resources.compute_executor),
+            evaluator: Evaluator::new(generation, settings, layout, specs, options, resources.compute_executor)?,
             layout,
-            frontends_per_group: generation.frontends_per_client.into(),
-            group_count: settings.groups_per_cell,
             malformed_frame_count: 0,
         })
     }
@@ -133,7 +132,8 @@ impl Worker {
             lane_backlog_bytes: self.slices.get_missing_size(),
             disk_error_count: self.slices.maintenance.disk_error_count,
             table_mismatch_count: self.slices.table_mismatch_count,
-            speed: self.evaluator.get_speed(),
+            speed: self.evaluator.load.get_speed(),
+            backlog_ms: self.evaluator.load.estimate_backlog().as_millis() as u32,
             keys: self.evaluator.counters,
             skipped_tick_count: self.links.batch_schedule.get_skipped_tick_count(),
             malformed_frame_count: self.malformed_frame_count,
@@ -166,7 +166,7 @@ impl Worker {
                 let (header, key) =
                     KeyHeader::ref_from_prefix(body).ok().filter(|(_, key)| key.len() == self.layout.keys_size)?;
                 let version = self.slices.find_version(header.version);
-                self.evaluator.handle_key(now, frontend_index / self.frontends_per_group, version, header, key);
+                self.evaluator.handle_key(now, frontend_index, version, header, key);
             }
             _ => return None,
         }
@@ -174,27 +174,22 @@ impl Worker {
     }
 
     fn create_status_frame(&self) -> WorkerStatus {
-        WorkerStatus { held: self.slices.get_held_keys(), speed: self.evaluator.get_speed() }
+        WorkerStatus { held: self.slices.get_held_keys(), speed: self.evaluator.load.get_weight() }
     }
 
+    /// Sends the ticks that are due on the links to frontends.
     fn send_answers(&mut self, now: Now, output: &mut dyn Transmit) {
-        self.evaluator.collect_answers(now.time);
         let mut status = self.create_status_frame();
-        let (speed, timeout) = (status.speed, MAX_SILENT_TICKS * self.links.batch_schedule.get_interval());
-        for group_index in 0..self.group_count {
-            // Every member gets every answer, so a key that reached the worker through one of them serves both.
-            let answers = self.evaluator.take_answers(now.time, group_index);
-            for member_index in 0..self.frontends_per_group {
-                let peer_index = STORE_COUNT + group_index * self.frontends_per_group + member_index;
-                // A frontend whose keys do not arrive would otherwise keep sending them here.
-                status.speed = if self.links.links.get_silence(peer_index, now) > timeout { 0 } else { speed };
-                self.links.links.send_tick(now, peer_index, output, |writer| {
-                    status.write_frame(writer);
-                    for answer in &answers {
-                        self.layout.write_answer(writer, answer.destination.address, &answer.bytes);
-                    }
-                });
-            }
+        let (weight, timeout) = (status.speed, MAX_SILENT_TICKS * self.links.batch_schedule.get_interval());
+        while let Some(frontend_index) = self.links.batch_timers.poll_link(now.time) {
+            let (peer_index, answers) =
+                (STORE_COUNT + frontend_index, self.evaluator.take_answers(now.time, frontend_index));
+            // A frontend whose keys do not arrive would otherwise keep sending them here.
+            status.speed = if self.links.links.get_silence(peer_index, now) > timeout { 0 } else { weight };
+            self.links.links.send_tick(now, peer_index, output, |writer| {
+                status.write_frame(writer);
+                answers.for_each(|answer| self.layout.write_answer(writer, answer.destination.address, &answer.bytes));
+            });
         }
     }
 }
@@ -210,7 +205,9 @@ impl Node for Worker {
     }
 
     fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
-        if self.links.batch_schedule.poll_tick(now.time).is_some() {
+        let is_batch_tick = self.links.batch_schedule.poll_tick(now.time).is_some();
+        if is_batch_tick || now.time >= self.links.batch_timers.get_next_deadline() {
+            self.evaluator.collect_answers(now.time);
             self.send_answers(now, output);
             self.evaluator.start_scan(now.time);
         }

@@ -270,11 +270,11 @@ impl VersionSlices {
     }
 }
 
-/// Keys for one version, and the room for their answers.
+/// Keys for one version, and for each the bytes into which its answer is XORed.
 pub(super) struct KeyRun<'a> {
     pub version: &'a VersionSlices,
     pub keys: &'a [u8],
-    pub answers: &'a mut [u8],
+    pub answers: Vec<&'a mut [u8]>,
 }
 
 /// Answers the keys of all `runs` from the worker's slice at `slice_index`, in one pass for each table.
@@ -286,7 +286,12 @@ pub(super) fn scan_slice(scanner: &Scanner, slice_index: usize, mut runs: Vec<Ke
         let overlays: Vec<_> = runs.iter().map(|run| lock(&run.version.overlays[slice_index]).clone()).collect();
         let scan_runs = runs.iter_mut().zip(&overlays).map(|(KeyRun { version, keys, answers }, overlay)| {
             version.scanned_key_count.fetch_add((keys.len() / key_size) as u64, Ordering::Relaxed);
-            blindlist_scan::KeyRun { prg: &version.prg, overlay: overlay.as_deref(), keys, answers }
+            blindlist_scan::KeyRun {
+                prg: &version.prg,
+                overlay: overlay.as_deref(),
+                keys,
+                answers: std::mem::take(answers),
+            }
         });
         scanner.scan_runs(&slice, &mut scan_runs.collect::<Vec<_>>());
     }

@@ -68,7 +68,7 @@ impl Workers {
         let (coding, assignment) = (create_coding(trust.geometry(), settings)?, settings.get_assignment());
         let layout = BatchLayout::new(trust.generation(), settings, coding.slice_answer_size())?;
         let dispatcher = if assignment.is_pool() {
-            Dispatcher::Pool(Pool::new(settings, layout, ticket_key, group_index, random))
+            Dispatcher::Pool(Pool::new(trust.generation(), settings, layout, ticket_key, group_index, random))
         } else {
             Dispatcher::Coded(CodedCell::new(coding, trust.generation().get_slot_format()?, assignment))
         };

@@ -7,14 +7,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader, SlotAddress};
-use blindlist_protocol::{OperatorSettings, SecretKey, encode};
+use blindlist_protocol::{Generation, OperatorSettings, SecretKey, encode};
 use blindlist_runtime::{Random, Time};
 
 use super::probes::Probes;
 use super::{SlotKeys, WorkerHealth};
 
-/// No worker gets more than this many times the mean share, which its link could not carry.
-const MAX_RELATIVE_WEIGHT: f64 = 1.6;
+/// With every lease taken, a worker's keys fill at most this fraction of its link, so that the link's queue stays short.
+const MAX_LINK_UTILIZATION: f64 = 0.95;
 /// A link whose backlog exceeds this many ticks sends the keys of the highest priority first.
 const MAX_BACKLOG_TICKS: usize = 2;
 
@@ -36,6 +36,8 @@ pub(super) struct Pool {
     /// Both members of a group have the same key, and so choose the same worker for a slot.
     routing_key: [u8; 32],
     link_slot_count: usize,
+    /// The largest fraction of the keys that one link carries.
+    max_share: f64,
     reply_timeout: Duration,
     queues: Vec<WorkerQueues>,
     /// 0 for an unusable worker.
@@ -46,15 +48,18 @@ pub(super) struct Pool {
 
 impl Pool {
     pub fn new(
+        generation: &Generation,
         settings: &OperatorSettings,
         layout: BatchLayout,
         ticket_key: &SecretKey,
         group_index: usize,
         random: Box<dyn Random>,
     ) -> Self {
+        let leased_count = settings.get_leases_per_batch(generation) * usize::from(generation.slots_per_request);
         Self {
             routing_key: blake3::derive_key("blindlist key routing v1", &encode(&(ticket_key, group_index))),
             link_slot_count: layout.slot_count,
+            max_share: MAX_LINK_UTILIZATION * layout.slot_count as f64 / leased_count as f64,
             reply_timeout: settings.reply_timeout(),
             queues: std::iter::repeat_with(WorkerQueues::default).take(settings.get_worker_count()).collect(),
             weights: vec![0.0; settings.get_worker_count()],
@@ -71,7 +76,7 @@ impl Pool {
         mut is_awaited: impl FnMut(&SlotAddress) -> bool,
     ) {
         let deadline = now + self.reply_timeout;
-        for (worker_index, slot) in self.probes.advance_probes(now, health) {
+        for (worker_index, slot) in self.probes.advance_probes(now, health, &batch) {
             self.queues[worker_index].unsent.push_back(RoutedKeys { slot, deadline, is_repeatable: false });
         }
         self.update_weights(health);
@@ -109,11 +114,7 @@ impl Pool {
         for (worker_index, weight) in self.weights.iter_mut().enumerate() {
             *weight = health.get_usable_status(worker_index).map_or(0.0, |status| status.speed.max(1).into());
         }
-        let mean =
-            self.weights.iter().sum::<f64>() / self.weights.iter().filter(|&&weight| weight > 0.0).count() as f64;
-        for weight in self.weights.iter_mut().filter(|weight| **weight > 0.0) {
-            *weight = weight.min(mean * MAX_RELATIVE_WEIGHT);
-        }
+        limit_weights(&mut self.weights, self.max_share);
     }
 
     /// Moves the unanswered keys of an unusable worker to the front of other queues.
@@ -167,5 +168,43 @@ impl Pool {
             }
         }
         best.map(|(_, worker_index)| worker_index)
+    }
+}
+
+/// Lowers the largest `weights` until none exceeds `max_share` of their sum, or all positive ones are equal.
+fn limit_weights(weights: &mut [f64], max_share: f64) {
+    let mut descending: Vec<f64> = weights.iter().copied().filter(|&weight| weight > 0.0).collect();
+    descending.sort_by(|left, right| right.total_cmp(left));
+    let (mut remaining_sum, mut remaining_share, mut limit) = (descending.iter().sum::<f64>(), 1.0, f64::INFINITY);
+    for weight in descending {
+        if weight * remaining_share <= max_share * remaining_sum {
+            limit = max_share * remaining_sum / remaining_share;
+            break;
+        }
+        (remaining_sum, remaining_share, limit) = (remaining_sum - weight, remaining_share - max_share, weight);
+    }
+    weights.iter_mut().for_each(|weight| *weight = weight.min(limit));
+}
+
+#[cfg(test)]
+mod tests {
+    use blindlist_runtime::SeededRandom;
+
+    use super::*;
+
+    #[test]
+    fn limited_weights_fit_the_links_and_only_full_links_lose_weight() {
+        let mut random = SeededRandom::new(1);
+        for _ in 0..2000 {
+            let original = Vec::from_iter((0..1 + random.next_below(12)).map(|_| random.next_below(6).pow(2) as f64));
+            let (mut weights, max_share) = (original.clone(), (1 + random.next_below(120)) as f64 / 100.0);
+            limit_weights(&mut weights, max_share);
+            let usable_count = original.iter().filter(|&&weight| weight > 0.0).count().max(1);
+            let limit = max_share.max(1.0 / usable_count as f64) * weights.iter().sum::<f64>();
+            for (weight, original) in weights.iter().zip(&original) {
+                assert!((weight - original.min(limit)).abs() < 1e-9, "{weights:?} max_share={max_share}");
+                assert_eq!(*weight > 0.0, *original > 0.0);
+            }
+        }
     }
 }

@@ -47,7 +47,12 @@ impl Probes {
     }
 
     /// Compares the answers of finished probes, and returns the keys of the probes that are due with their workers.
-    pub fn advance_probes(&mut self, now: Time, health: &mut WorkerHealth) -> Vec<(usize, SlotKeys)> {
+    pub fn advance_probes(
+        &mut self,
+        now: Time,
+        health: &mut WorkerHealth,
+        batch: &[SlotKeys],
+    ) -> Vec<(usize, SlotKeys)> {
         let is_finished = |probe: &mut Probe| {
             now >= probe.deadline || probe.answers.iter().all(|(_, answers)| answers.decodable_time.is_some())
         };
@@ -61,7 +66,7 @@ impl Probes {
         let mut keys = Vec::new();
         while now >= self.next_probe_time {
             self.next_probe_time += interval;
-            keys.extend(self.start_probe(now, health).unwrap_or_default());
+            keys.extend(self.start_probe(now, health, batch).unwrap_or_default());
         }
         keys
     }
@@ -75,11 +80,10 @@ impl Probes {
         }
     }
 
-    fn start_probe(&mut self, now: Time, health: &WorkerHealth) -> Option<Vec<(usize, SlotKeys)>> {
+    fn start_probe(&mut self, now: Time, health: &WorkerHealth, batch: &[SlotKeys]) -> Option<Vec<(usize, SlotKeys)>> {
         if self.remaining_workers.is_empty() {
             self.remaining_workers = self.shuffle_workers(health);
         }
-        // Each version has its own changed rows, so all of them take turns.
         let held = &health
             .get_responsive_status(*self.remaining_workers.last()?)
             .or_else(|| {
@@ -87,7 +91,10 @@ impl Probes {
                 None
             })?
             .held;
-        let version = held[self.random.next_below(held.len() as u64) as usize];
+        // Each version has its own changed rows, but one that no client uses would cost the scan a vector of keys.
+        let index = self.random.next_u64() as usize;
+        let used_version = index.checked_rem(batch.len()).map(|index| batch[index].header.version);
+        let version = used_version.filter(|version| held.contains(version)).unwrap_or(held[index % held.len()]);
         let is_holder =
             |&index: &usize| health.get_responsive_status(index).is_some_and(|status| status.held.contains(&version));
         let mut workers =

@@ -1,0 +1,187 @@
+//! How many keys a worker scans at once, and the weight with which it asks the frontends for keys.
+//!
+//! The weight is the speed, reduced exponentially with the time that the backlog takes. So the delays of a pool's
+//! workers stay close to each other, and no key expires at one worker while another has room.
+
+mod speed;
+
+use std::time::Duration;
+
+use blindlist_protocol::OperatorSettings;
+use blindlist_runtime::Time;
+use blindlist_scan::CHUNK_KEY_COUNT;
+
+use self::speed::SpeedEstimate;
+use super::rotation::AdmissionLimits;
+
+/// A backlog of one second multiplies the weight by `exp(-DELAY_GAIN)`. A larger gain makes the weights change faster,
+/// and the members of a group, which see a change at different times, then send more keys to two workers.
+const DELAY_GAIN: f64 = 0.7;
+/// The time constant of the weight's moving average.
+const WEIGHT_AVERAGING_TIME: Duration = Duration::from_millis(300);
+/// A full rotation of a pool has the fewest blocks of keys that take this fraction of `reply_timeout`. More blocks are
+/// no faster per key, and would take time from the queue, which absorbs changes of the speed.
+const ROTATION_FRACTION: f64 = 0.2;
+/// The least limit of a worker in a coded cell, whose keys no other worker can take.
+const MIN_CODED_ACTIVE_LIMIT: usize = 512;
+/// A longer gap between two calls is a pause of the process, which says nothing about the speed afterwards.
+const MAX_TICKS_PER_SAMPLE: u32 = 4;
+/// A step that takes a tick more than this multiple of its expected time shows a lower speed.
+const SLOWDOWN_FACTOR: f64 = 1.25;
+/// A step that takes this many ticks more than twice its expected time has stalled.
+const STALL_TICK_COUNT: u32 = 3;
+
+/// How the keys of a rotation are limited, besides by the timeout.
+enum RotationSize {
+    /// A pool's worker scans whole blocks of keys for about `duration`, and queues the other keys.
+    Blocks { block_key_count: usize, duration: Duration },
+    /// A coded worker gets every key of its cell, and must not drop any of them after a short delay.
+    AtLeast(usize),
+}
+
+pub(super) struct LoadControl {
+    speed: SpeedEstimate,
+    rotation_size: RotationSize,
+    slice_count: usize,
+    tick_interval: Duration,
+    reply_timeout: Duration,
+    max_rotation_time: Duration,
+    /// The sum over all unfinished keys of the slices that each lacks.
+    remaining_slice_count: usize,
+    /// The keys of the current step.
+    active_count: usize,
+    /// The busy time since the last completed step.
+    pending_time: Duration,
+    last_time: Time,
+    /// The time between the last two calls of `advance_time`.
+    elapsed: Duration,
+    weight: f64,
+}
+
+impl LoadControl {
+    pub fn new(settings: &OperatorSettings, link_slot_count: usize, block_key_count: usize) -> Self {
+        let (assignment, tick_interval, reply_timeout) =
+            (settings.get_assignment(), settings.batch_interval(), settings.reply_timeout());
+        let slice_count = assignment.get_slice_indices(0).len();
+        // A key waits for a step, takes a rotation, and its link drains the answers of a step in 0.6 steps.
+        let transit_time = (2 * tick_interval).min(reply_timeout / 2);
+        let max_rotation_time = (reply_timeout - transit_time).div_f64(1.0 + 1.6 / slice_count as f64);
+        Self {
+            speed: SpeedEstimate::new(tick_interval.min(max_rotation_time / 2)),
+            rotation_size: if assignment.is_pool() {
+                RotationSize::Blocks { block_key_count, duration: reply_timeout.mul_f64(ROTATION_FRACTION) }
+            } else {
+                RotationSize::AtLeast((4 * settings.groups_per_cell * link_slot_count).max(MIN_CODED_ACTIVE_LIMIT))
+            },
+            slice_count,
+            tick_interval,
+            reply_timeout,
+            max_rotation_time,
+            remaining_slice_count: 0,
+            active_count: 0,
+            pending_time: Duration::ZERO,
+            last_time: Time::default(),
+            elapsed: Duration::ZERO,
+            weight: 0.0,
+        }
+    }
+
+    pub fn record_arrivals(&mut self, key_count: usize) {
+        self.remaining_slice_count += key_count * self.slice_count;
+    }
+
+    /// Records that `key_count` keys expired before their first step.
+    pub fn record_drops(&mut self, key_count: usize) {
+        self.remaining_slice_count -= key_count * self.slice_count;
+    }
+
+    /// `was_busy` tells whether a scan ran after the previous call.
+    pub fn advance_time(&mut self, now: Time, was_busy: bool) {
+        self.elapsed =
+            (now - std::mem::replace(&mut self.last_time, now)).min(MAX_TICKS_PER_SAMPLE * self.tick_interval);
+        // A job without a step, whose keys had all expired, does not count towards the next one.
+        self.pending_time = if was_busy { self.pending_time + self.elapsed } else { Duration::ZERO };
+    }
+
+    /// Records that one slice was scanned for `key_count` keys.
+    pub fn record_step(&mut self, key_count: usize) {
+        self.remaining_slice_count -= key_count;
+        // Beyond this a step is a stall, and a longer one would only delay the recovery.
+        let duration = std::mem::take(&mut self.pending_time).min(2 * self.max_rotation_time);
+        // The past says little about a worker that has slowed down.
+        if duration > self.estimate_step_time(key_count).mul_f64(SLOWDOWN_FACTOR) + self.tick_interval {
+            self.speed.decay_samples(0.25);
+        }
+        self.speed.record_sample(key_count, 1.0 / self.slice_count as f64, duration);
+    }
+
+    /// Runs after the time and the steps are recorded. The current step has `active_count` keys.
+    pub fn update_weight(&mut self, active_count: usize) {
+        self.active_count = active_count;
+        let weight = self.estimate_speed() * (-DELAY_GAIN * self.estimate_backlog().as_secs_f64()).exp();
+        self.weight += (weight - self.weight) * self.elapsed.div_duration_f64(self.elapsed + WEIGHT_AVERAGING_TIME);
+    }
+
+    /// Returns the weight by which frontends route keys to the worker, or 0 while its scan stalls.
+    pub fn get_weight(&self) -> u32 {
+        if self.is_stalled() { 0 } else { (self.weight as u32).max(1) }
+    }
+
+    /// Returns the keys per second of full rotations, or 0 while the scan stalls.
+    pub fn get_speed(&self) -> u32 {
+        if self.is_stalled() { 0 } else { (self.estimate_speed() as u32).max(1) }
+    }
+
+    /// Returns the time that the scan needs for the keys that it has.
+    ///
+    /// It counts the work that is left, which unlike the number of keys does not jump when a step ends.
+    pub fn estimate_backlog(&self) -> Duration {
+        let convert_to_time =
+            |slice_count| Duration::from_secs_f64(slice_count as f64 / self.slice_count as f64 / self.estimate_speed());
+        let current_progress = self.pending_time.min(convert_to_time(self.active_count));
+        convert_to_time(self.remaining_slice_count).saturating_sub(current_progress)
+    }
+
+    pub fn compute_limits(&self, now: Time) -> AdmissionLimits {
+        let rotation_time = self.speed.estimate_duration(self.active_count).min(self.max_rotation_time);
+        // The workers of a coded cell must drop the same keys, which only the order of priority ensures.
+        let has_queue = matches!(self.rotation_size, RotationSize::Blocks { .. });
+        AdmissionLimits {
+            max_active_count: self.compute_active_limit(),
+            completion_time: now + rotation_time + self.tick_interval.min(self.reply_timeout / 4),
+            queue_speed: if has_queue { self.estimate_speed() } else { 0.0 },
+            queue_margin: self.tick_interval + 2 * rotation_time / self.slice_count as u32,
+        }
+    }
+
+    /// Returns the keys of a full rotation.
+    fn compute_active_limit(&self) -> usize {
+        let max_count = self.speed.estimate_key_count(self.max_rotation_time);
+        match self.rotation_size {
+            RotationSize::Blocks { block_key_count, duration } => {
+                let count = self.speed.estimate_key_count(duration).max(1).next_multiple_of(block_key_count);
+                // A smaller rotation than one vector would not end sooner.
+                count.min(max_count).max(CHUNK_KEY_COUNT)
+            }
+            RotationSize::AtLeast(count) => max_count.max(count),
+        }
+    }
+
+    fn estimate_speed(&self) -> f64 {
+        let key_count = self.compute_active_limit();
+        key_count as f64 / self.speed.estimate_duration(key_count).as_secs_f64()
+    }
+
+    fn estimate_step_time(&self, key_count: usize) -> Duration {
+        self.speed.estimate_duration(key_count) / self.slice_count as u32
+    }
+
+    fn is_stalled(&self) -> bool {
+        let expected_time =
+            self.estimate_step_time(self.active_count).min(self.max_rotation_time / self.slice_count as u32);
+        self.pending_time > 2 * expected_time + STALL_TICK_COUNT * self.tick_interval
+    }
+}
+
+#[cfg(test)]
+mod tests;
