@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use blindlist_protocol::messages::client::{ResponseStatus, TagKey, VersionTag, compute_version_tag};
-use blindlist_protocol::{Generation, MAX_LIVE_VERSIONS, VersionId};
+use blindlist_protocol::{Generation, MAX_LISTED_VERSIONS, VersionId};
 use blindlist_runtime::Time;
 
 /// The listings whose expiry is remembered.
-const MAX_LISTING_COUNT: usize = 4 * MAX_LIVE_VERSIONS;
+const MAX_LISTING_COUNT: usize = 4 * MAX_LISTED_VERSIONS;
 
 /// A version as a status names it. The client may not have its manifest yet.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,7 +25,7 @@ impl Listing {
 
 fn iter_listings(status: &ResponseStatus) -> impl Iterator<Item = (Listing, u32)> {
     let key = status.admission.get_tag_key();
-    let versions = status.versions.iter().take(MAX_LIVE_VERSIONS).filter(|version| version.number > 0);
+    let versions = status.versions.iter().take(MAX_LISTED_VERSIONS).filter(|version| version.number > 0);
     versions.map(move |version| (Listing { number: version.number, key, tag: version.tag }, version.validity_ms))
 }
 

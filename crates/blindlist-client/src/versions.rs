@@ -9,7 +9,7 @@ use std::time::Duration;
 use blindlist_protocol::messages::ObjectName;
 use blindlist_protocol::messages::client::{ListedVersion, ResponseStatus};
 use blindlist_protocol::{
-    CertifiedManifest, IssuedVersion, MAX_LIVE_VERSIONS, Operator, SavedVersion, Trust, VersionId, decode_prefix,
+    CertifiedManifest, IssuedVersion, MAX_LISTED_VERSIONS, Operator, SavedVersion, Trust, VersionId, decode_prefix,
 };
 use blindlist_runtime::{Now, Time};
 
@@ -29,7 +29,7 @@ pub(crate) struct VersionTracker {
     common: BTreeMap<u64, Time>,
     /// Under a number in `common` there is only the manifest that both operators serve.
     manifests: BTreeMap<u64, Arc<SavedVersion>>,
-    /// While `common` is empty, the newest number that one operator serves. The other will serve it after its outage.
+    /// The newest number that only one operator serves, while the other is silent or `common` is empty.
     prefetch_number: Option<u64>,
     /// A manifest that was fetched as `prefetch_number`. It moves to `manifests` once both operators serve it.
     prefetched: Option<IssuedVersion>,
@@ -42,6 +42,8 @@ pub(crate) struct VersionTracker {
     has_history_change: bool,
     /// The version of the prefilter once `filter_updates` are applied.
     filter_version: Option<Arc<SavedVersion>>,
+    /// The latest expiry of `filter_version`. The listings forget it when one operator lists many newer versions.
+    filter_expiry: Time,
     /// Prefilter files that are ahead of the versions that the operators serve.
     early_files: Vec<VerifiedFilterFile>,
     /// The files that the queue must apply, in order.
@@ -72,6 +74,7 @@ impl VersionTracker {
             chosen: BTreeMap::new(),
             has_history_change: false,
             filter_version: None,
+            filter_expiry: Time(0),
             early_files: Vec::new(),
             filter_updates: Vec::new(),
         }
@@ -105,6 +108,11 @@ impl VersionTracker {
         self.get_filter_id().map(|version| version.number)
     }
 
+    /// Returns the prefilter's version and the time until which it proves absence, whichever version the slots name.
+    pub fn get_filter_validity(&self) -> Option<(VersionId, Time)> {
+        Some((self.get_filter_id()?, self.filter_expiry))
+    }
+
     /// Returns, once, whether version numbers have changed their meaning.
     pub fn take_history_change(&mut self) -> bool {
         std::mem::take(&mut self.has_history_change)
@@ -134,6 +142,9 @@ impl VersionTracker {
             self.prefetched = None;
         }
         self.advance_filter(now);
+        if let Some(version) = self.get_filter_id() {
+            self.filter_expiry = self.filter_expiry.max(self.get_version_expiry(version));
+        }
         let kept_numbers = [self.get_filter_number(), Some(self.get_current_number())];
         self.manifests.retain(|&number, version| match self.common.contains_key(&number) {
             true => is_served(&self.listings, version.id(), now),
@@ -171,7 +182,7 @@ impl VersionTracker {
         }
         self.filter_version.take_if(|filter| is_rival(filter, &version) || has_history_change && filter.id() != id);
         self.chosen.insert(id.number, id);
-        if self.chosen.len() > MAX_LIVE_VERSIONS {
+        if self.chosen.len() > MAX_LISTED_VERSIONS {
             self.chosen.pop_first();
         }
         if self.current.replace(version).is_none_or(|previous| previous.id() != id) {
@@ -282,7 +293,12 @@ impl VersionTracker {
 
     fn update_common(&mut self, now: Time, links: &[OperatorLink; 2]) {
         let is_listed = |versions: &[ListedVersion], number| versions.iter().any(|version| version.number == number);
-        for (listings, link) in self.listings.iter_mut().zip(links) {
+        let is_silent = |link: &OperatorLink| link.iter_statuses().next().is_none();
+        // During one operator's outage the client moves on to the newest version that it listed, which it will serve
+        // afterwards. New links start with both silent, so no listing outlives a change of network.
+        let has_outage = is_silent(&links[0]) != is_silent(&links[1]);
+        for (listings, link) in self.listings.iter_mut().zip(links).filter(|(_, link)| !(has_outage && is_silent(link)))
+        {
             listings.set_latest(link.iter_statuses());
         }
         let [first, second] = &self.listings;
@@ -290,7 +306,8 @@ impl VersionTracker {
             .filter(|&number| second.iter_served_numbers(now).any(|other| other == number))
             .collect();
         let served_numbers = first.iter_served_numbers(now).chain(second.iter_served_numbers(now));
-        self.prefetch_number = served_numbers.max().filter(|_| candidates.is_empty());
+        self.prefetch_number =
+            served_numbers.max().filter(|number| candidates.is_empty() || has_outage && !candidates.contains(number));
         self.common.retain(|number, _| candidates.contains(number));
         for number in candidates {
             let ready_time = self.common.entry(number).or_insert(now + ROLLOUT_TIMEOUT);
@@ -302,8 +319,11 @@ impl VersionTracker {
 
     /// Passes on the prefilter files that lead to a served version. A client without a usable prefilter takes any.
     fn advance_filter(&mut self, now: Time) {
-        let ready = self.common.iter().rfind(|&(_, &ready_time)| now >= ready_time).map_or(0, |(&number, _)| number);
-        let is_usable = self.is_filter_current() && now < self.get_fresh_version().valid_until;
+        // Statuses leave out versions, so a file that is below a served version may itself lead to none.
+        let has_file = |number| self.early_files.iter().any(|file| file.get_version_number() == number);
+        let ready = self.common.iter().rfind(|&(&number, &ready_time)| now >= ready_time && has_file(number));
+        let ready = ready.map_or(0, |(&number, _)| number);
+        let is_usable = self.get_filter_validity().is_some_and(|(_, expiry)| now < expiry);
         if let Some(current) = self.current.as_ref().filter(|current| is_served(&self.listings, current.id(), now)) {
             self.early_files.retain(|file| !is_rival(&file.version, current));
         }
@@ -314,7 +334,7 @@ impl VersionTracker {
             } else if file.can_follow(self.get_filter_id())
                 && *self.manifests.entry(file.get_version_number()).or_insert(Arc::clone(&file.version)) == file.version
             {
-                self.filter_version = Some(Arc::clone(&file.version));
+                (self.filter_version, self.filter_expiry) = (Some(Arc::clone(&file.version)), Time(0));
                 self.filter_updates.push(file);
             }
         }

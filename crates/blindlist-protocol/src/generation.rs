@@ -37,7 +37,7 @@ pub struct Generation {
     pub freshness_ms: u32,
     /// The publisher issues a version at this interval even if nothing changed.
     pub publish_interval_ms: u32,
-    /// The least time between two versions, so that every client can follow.
+    /// The least time between two versions. A longer series is also limited to the rate that clients can follow.
     pub min_version_interval_ms: u32,
 }
 

@@ -31,5 +31,6 @@ pub use topology::{Cell, Directory, DirectoryGroup, FrontendAddresses, OperatorS
 pub use trust::{Roots, Trust, TrustAnchors, TrustError};
 pub use version::{
     Certificate, CertifiedManifest, Delegated, FilterDigests, FilterFile, FilterFileKind, IssuedVersion,
-    MAX_LIVE_VERSIONS, Manifest, Receipt, STORE_COUNT, STORE_QUORUM, SavedVersion, VersionId, VersionKey,
+    MAX_LISTED_VERSIONS, MAX_LIVE_VERSIONS, MIN_LIVE_VERSIONS, Manifest, Receipt, STORE_COUNT, STORE_QUORUM,
+    SavedVersion, VersionId, VersionKey,
 };

@@ -167,7 +167,7 @@ impl DeploymentSpec {
             prefilter_bits: is_fleet.then_some(DEFAULT_PREFILTER_BITS),
             freshness_ms: 600_000,
             publish_interval_ms: 300_000,
-            min_version_interval_ms: if is_fleet { (4 * tick_ms).min(300_000) } else { tick_ms.max(500) },
+            min_version_interval_ms: if is_fleet { (4 * tick_ms).min(2000) } else { tick_ms.max(500) },
         };
         let mut spec = Self {
             generation,

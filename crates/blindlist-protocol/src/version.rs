@@ -14,7 +14,11 @@ pub const STORE_COUNT: usize = 3;
 /// The stores of one operator whose receipts confirm a version, and whose grants form a freshness lease.
 pub const STORE_QUORUM: usize = 2;
 /// The most saved versions that an operator serves at once.
-pub const MAX_LIVE_VERSIONS: usize = 3;
+pub const MAX_LIVE_VERSIONS: usize = 8;
+/// The newest saved versions that workers hold even if no client uses them.
+pub const MIN_LIVE_VERSIONS: usize = 3;
+/// The most versions in the status of one response.
+pub const MAX_LISTED_VERSIONS: usize = 3;
 
 /// Names one manifest. Two unsaved manifests may share a number; two saved ones never do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

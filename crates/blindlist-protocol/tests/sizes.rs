@@ -26,7 +26,7 @@ fn largest_messages_fill_their_reserved_size() {
         acknowledged_sequence: u32::MAX,
         admission: Admission::Admitted(ticket),
         directory_serial: u32::MAX,
-        versions: vec![ListedVersion { number: u64::MAX, tag: [0; 6], validity_ms: u32::MAX }; MAX_LIVE_VERSIONS],
+        versions: vec![ListedVersion { number: u64::MAX, tag: [0; 6], validity_ms: u32::MAX }; MAX_LISTED_VERSIONS],
     });
     assert_fills_reserved_size(SliceAssignment {
         live: vec![version; MAX_LIVE_VERSIONS],
@@ -36,6 +36,7 @@ fn largest_messages_fill_their_reserved_size() {
     });
     assert_fills_reserved_size(WorkerStatus { held: vec![[0; 8]; MAX_LIVE_VERSIONS + 1], speed: u32::MAX });
     assert_fills_reserved_size(request);
+    assert_fills_reserved_size(VersionUse { oldest_number: Some(u64::MAX) });
     assert_fills_reserved_size(FreshnessGrant {
         request,
         validities: vec![VersionValidity { version, validity_ms: u32::MAX }; MAX_LIVE_VERSIONS],

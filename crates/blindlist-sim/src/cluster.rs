@@ -142,7 +142,8 @@ impl Cluster {
     }
 
     /// Returns the simulation's time.
-    pub(crate) fn get_time(&self) -> Time {
+    /// Returns the simulated time.
+    pub fn get_time(&self) -> Time {
         self.world.get_time()
     }
 

@@ -38,6 +38,7 @@ impl ClientNode {
         let (version, has_new_files) = (self.versions.get_fresh_version(), !self.versions.filter_updates.is_empty());
         let mut view = try_lock(&self.shared.view)?;
         view.set_filter_deadline(self.filter_deadline);
+        view.set_filter_validity(self.versions.get_filter_validity());
         view.set_version(version, self.versions.get_current().map(|current| current.id()), has_new_files);
         let (is_filter_updating, filter_number) = (view.is_filter_updating(), view.get_filter_number());
         self.version_deadline =

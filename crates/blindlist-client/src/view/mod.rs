@@ -33,6 +33,8 @@ pub(crate) struct ListView {
     filter: Option<VersionedFilter>,
     /// Until this time `filter` proves that an expression is not listed.
     filter_valid_until: Time,
+    /// The version of the prefilter once its updates are applied, and the expiry of that version.
+    filter_validity: Option<(VersionId, Time)>,
     /// Whether the link thread has passed on files that `filter` does not yet include.
     is_filter_updating: bool,
     /// Until this time checks wait for the version's prefilter to be loaded, rather than look up every expression.
@@ -81,6 +83,11 @@ impl ListView {
     /// Call [`set_version`](Self::set_version) afterwards.
     pub fn set_filter_deadline(&mut self, deadline: Time) {
         self.filter_deadline = deadline;
+    }
+
+    /// Sets until when the prefilter of a version is valid. Call [`set_version`](Self::set_version) afterwards.
+    pub fn set_filter_validity(&mut self, validity: Option<(VersionId, Time)>) {
+        self.filter_validity = validity;
     }
 
     /// Returns the previous prefilter, so that the caller frees it without holding a lock.
@@ -155,8 +162,11 @@ impl ListView {
     /// While its successor is computed, a prefilter keeps the validity that it had as the current one.
     fn finish_change(&mut self) {
         self.revision += 1;
+        let filter_id = self.filter.as_ref().filter(|_| self.version_id.is_some()).map(|filter| filter.version.id());
         if self.is_filter_current() {
             self.filter_valid_until = self.version.valid_until;
+        } else if let Some((_, expiry)) = self.filter_validity.filter(|&(version, _)| Some(version) == filter_id) {
+            self.filter_valid_until = expiry;
         } else if !self.is_filter_updating || self.version_id.is_none() {
             self.filter_valid_until = Time::default();
         }

@@ -127,7 +127,7 @@ pub struct ResponseStatus {
     pub admission: Admission,
     /// The serial of the operator's current directory.
     pub directory_serial: u32,
-    /// At most [`MAX_LIVE_VERSIONS`](crate::MAX_LIVE_VERSIONS) versions, in ascending order.
+    /// At most [`MAX_LISTED_VERSIONS`](crate::MAX_LISTED_VERSIONS) versions, in ascending order.
     pub versions: Vec<ListedVersion>,
 }
 

@@ -9,7 +9,8 @@ use crate::{ConfigError, OperatorSettings, VersionId, VersionKey};
 /// The versions that a worker should hold. Only a store that has caught up sends it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SliceAssignment {
-    /// The newest saved versions, at most [`MAX_LIVE_VERSIONS`](crate::MAX_LIVE_VERSIONS), in ascending order.
+    /// The saved versions from the oldest in use, at most [`MAX_LIVE_VERSIONS`](crate::MAX_LIVE_VERSIONS), in
+    /// ascending order.
     pub live: Vec<VersionId>,
     /// A version that is not saved yet.
     pub staged: Option<VersionId>,
@@ -27,7 +28,7 @@ impl SliceAssignment {
 
 impl Message for SliceAssignment {
     const KIND: u8 = 48;
-    const MAX_SIZE: usize = 309;
+    const MAX_SIZE: usize = 519;
 }
 
 /// The versions that a worker holds completely. It goes to the stores and to the frontends of the worker's cell.
@@ -42,7 +43,7 @@ pub struct WorkerStatus {
 
 impl Message for WorkerStatus {
     const KIND: u8 = 49;
-    const MAX_SIZE: usize = 38;
+    const MAX_SIZE: usize = 78;
 }
 
 /// A frontend's request for a freshness lease.
@@ -59,6 +60,18 @@ impl Message for FreshnessRequest {
     const MAX_SIZE: usize = 20;
 }
 
+/// The oldest valid version that a frontend's clients use. The stores keep it and its successors on the workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionUse {
+    /// The version number, or `None` if no client uses a valid version.
+    pub oldest_number: Option<u64>,
+}
+
+impl Message for VersionUse {
+    const KIND: u8 = 52;
+    const MAX_SIZE: usize = 11;
+}
+
 /// A store's statement that a saved version stays within the freshness bound.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VersionValidity {
@@ -73,13 +86,14 @@ pub struct VersionValidity {
 pub struct FreshnessGrant {
     /// The frontend counts each validity from the `send_time` of this request.
     pub request: FreshnessRequest,
-    /// At most [`MAX_LIVE_VERSIONS`](crate::MAX_LIVE_VERSIONS) versions, in ascending order.
+    /// At most [`MAX_LIVE_VERSIONS`](crate::MAX_LIVE_VERSIONS) versions, newest first, so that a frontend that serves
+    /// fewer takes the newest.
     pub validities: Vec<VersionValidity>,
 }
 
 impl Message for FreshnessGrant {
     const KIND: u8 = 51;
-    const MAX_SIZE: usize = 162;
+    const MAX_SIZE: usize = 397;
 }
 
 /// What each control link carries in every control interval.
@@ -91,7 +105,7 @@ pub struct ControlShapes {
     pub worker_to_store: Shape,
     /// A [`FreshnessGrant`] and the lane.
     pub store_to_frontend: Shape,
-    /// A [`FreshnessRequest`] and a lane request.
+    /// A [`FreshnessRequest`], a [`VersionUse`] and a lane request.
     pub frontend_to_store: Shape,
 }
 
@@ -106,7 +120,10 @@ impl ControlShapes {
             store_to_worker: fit_frames(&[SliceAssignment::MAX_SIZE], settings.worker_lane_bytes)?,
             worker_to_store: fit_frames(&[WorkerStatus::MAX_SIZE, ObjectName::get_long_request_size()], 0)?,
             store_to_frontend: fit_frames(&[FreshnessGrant::MAX_SIZE], settings.frontend_lane_bytes)?,
-            frontend_to_store: fit_frames(&[FreshnessRequest::MAX_SIZE, ObjectName::get_short_request_size()], 0)?,
+            frontend_to_store: fit_frames(
+                &[FreshnessRequest::MAX_SIZE, VersionUse::MAX_SIZE, ObjectName::get_short_request_size()],
+                0,
+            )?,
         })
     }
 }

@@ -72,6 +72,18 @@ impl Message for ReplicaReport {
     const MAX_SIZE: usize = 978;
 }
 
+/// A publisher's statement of how long ago its process created its newest versions. None was saved before that.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreationAges {
+    /// At most [`MAX_LIVE_VERSIONS`](crate::MAX_LIVE_VERSIONS) versions, each with its age on the monotonic clock.
+    pub ages_ms: Vec<(VersionId, u32)>,
+}
+
+impl Message for CreationAges {
+    const KIND: u8 = 65;
+    const MAX_SIZE: usize = 377;
+}
+
 /// The name of an object that a store or publisher pulls through its lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum HistoryObject {
@@ -102,8 +114,14 @@ impl HistoryObject {
 }
 
 /// Returns what every replication link carries in each tick: a report, two lane requests and the lane.
+///
+/// A publisher also sends its [`CreationAges`].
 pub fn compute_replication_shape(replication: &Replication, sender: Role) -> Result<Shape, ConfigError> {
-    let frames = [(ReplicaReport::MAX_SIZE, 1), (get_lane_request_size(HistoryObject::MAX_NAME_SIZE), 2)];
+    let frames = [
+        (ReplicaReport::MAX_SIZE, 1),
+        (CreationAges::MAX_SIZE, usize::from(sender == Role::Publisher)),
+        (get_lane_request_size(HistoryObject::MAX_NAME_SIZE), 2),
+    ];
     Shape::fit_frames(replication.datagram_size, &frames, replication.get_lane_bytes(sender))
         .map_err(ConfigError::from_cause)
 }
@@ -135,6 +153,8 @@ mod tests {
             current: Some(CurrentVersion { version, age_ms: u64::MAX }),
         };
         assert_eq!(encode(&report).len(), ReplicaReport::MAX_SIZE);
+        let ages = CreationAges { ages_ms: vec![(version, u32::MAX); crate::MAX_LIVE_VERSIONS] };
+        assert_eq!(encode(&ages).len(), CreationAges::MAX_SIZE);
         let name = HistoryObject::Deltas { first: u64::MAX, last: version };
         assert_eq!(encode(&name).len(), HistoryObject::MAX_NAME_SIZE);
     }

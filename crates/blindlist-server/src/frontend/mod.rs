@@ -95,7 +95,7 @@ impl Frontend {
             pacer: ClientPacer::new(client_count, interval, max_lateness.max(interval), &mut *random),
             links: OperatorLinks::new(config, &secret, &trust, control_shape, workers.layout.key_shape, random, now)?,
             clients: ClientSet::new(generation, settings, leases, SlotTagger::new(ticket_key, position.0)),
-            versions: VersionSet::new(Arc::clone(&trust), settings),
+            versions: VersionSet::new(Arc::clone(&trust), settings, now.time),
             workers,
             directory: load_directory(config, &trust, now)?,
             lease_capacity: settings.leases_per_group,
@@ -139,7 +139,7 @@ impl Frontend {
                 let keys_size = self.layout.slot.get_keys_size();
                 let (header, keys) =
                     SlotHeader::ref_from_prefix(body).ok().filter(|(_, keys)| keys.len() == keys_size)?;
-                let version = self.versions.find_served_key(now.time, header.version.get());
+                let version = self.versions.use_version(now.time, header.version.get());
                 self.clients.handle_slot(id.index, header, version, keys);
             }
             FRAME_LANE_REQUEST => self.clients.get_session(id.index)?.lane.handle_request(body),
@@ -243,6 +243,7 @@ impl Node for Frontend {
             for store_index in 0..STORE_COUNT {
                 self.links.links.send_tick(now, store_index, output, |writer| {
                     request.write_frame(writer);
+                    self.versions.describe_use(now.time).write_frame(writer);
                     self.versions.write_request(writer, store_index);
                 });
             }

@@ -49,7 +49,7 @@ impl From<VersionValidity> for ServedVersion {
 /// A frontend's state for its operator. Real and dummy slots count alike, so nothing here depends on demand.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FrontendReport {
-    /// The versions that responses list, with the remaining freshness lease of each.
+    /// The versions that the frontend serves, with the remaining freshness lease of each.
     pub versions: Vec<ServedVersion>,
     /// The Unix time at which the publisher issued the newest of `versions`.
     pub issue_time: Option<u64>,
@@ -94,7 +94,7 @@ impl Frontend {
     /// Returns the frontend's state.
     pub fn get_status(&self, now: Now) -> FrontendReport {
         FrontendReport {
-            versions: self.versions.list_versions(now.time).into_iter().map(ServedVersion::from).collect(),
+            versions: self.versions.list_versions(now.time).validities.into_iter().map(ServedVersion::from).collect(),
             issue_time: self.versions.get_issue_time(now.time),
             directory: self.directory.0,
             lease_count: self.clients.leases.count_leases(),

@@ -5,13 +5,13 @@ use std::time::Duration;
 use blindlist_protocol::decode;
 use blindlist_protocol::messages::batch::SlotAddress;
 use blindlist_protocol::messages::client::{Admission, ListedVersion, ResponseStatus};
-use blindlist_protocol::messages::control::VersionValidity;
 use blindlist_protocol::messages::fragments::FragmentHeader;
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_runtime::Now;
 
 use super::Frontend;
 use super::session::DueSlot;
+use super::versions::ServedVersions;
 
 impl Frontend {
     /// Passes the pacer the responses that are due in `tick`. The ticks from `first_skipped_tick` up to it did not run.
@@ -47,7 +47,7 @@ impl Frontend {
     }
 
     /// Sends a response to a session that has a phase, and a lone status to any other.
-    fn send_to_client(&mut self, now: Now, session_index: u32, versions: &[VersionValidity], slots: &[DueSlot]) {
+    fn send_to_client(&mut self, now: Now, session_index: u32, versions: &ServedVersions, slots: &[DueSlot]) {
         let lease_index = self.clients.get_session(session_index).and_then(|session| session.lease_index);
         let ticket = lease_index.and_then(|lease_index| self.clients.leases.issue_ticket(now, lease_index));
         let admission = ticket.map_or_else(|| Admission::Full(self.clients.leases.draw_tag_key()), Admission::Admitted);
@@ -57,7 +57,7 @@ impl Frontend {
             admission,
             directory_serial: self.directory.0.serial,
             versions: versions
-                .iter()
+                .iter_listed(session.version_number.map(u64::from))
                 .map(|listed| ListedVersion::new(listed.version, listed.validity_ms, &admission))
                 .collect(),
         };

@@ -5,18 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{FrameWriter, Object};
-use blindlist_protocol::messages::control::{FreshnessGrant, VersionValidity};
+use blindlist_protocol::messages::control::{FreshnessGrant, VersionUse, VersionValidity};
 use blindlist_protocol::messages::{Fetcher, ObjectName};
 use blindlist_protocol::{
-    CertifiedManifest, Digest, MAX_LIVE_VERSIONS, Manifest, OperatorSettings, STORE_COUNT, STORE_QUORUM, Trust,
-    VersionId, VersionKey, decode, encode,
+    CertifiedManifest, Digest, MAX_LISTED_VERSIONS, MAX_LIVE_VERSIONS, Manifest, OperatorSettings, STORE_COUNT,
+    STORE_QUORUM, Trust, VersionId, VersionKey, decode, encode,
 };
 use blindlist_runtime::{Now, Time};
 
 use super::workers::{Coverage, WorkerHealth};
 
 /// More than the live versions, so that a client whose prefilter lags can still fetch the deltas in between.
-const MAX_KNOWN_VERSIONS: usize = 8;
+const MAX_KNOWN_VERSIONS: usize = MAX_LIVE_VERSIONS + 4;
 
 /// A saved version that some store has vouched for.
 struct KnownVersion {
@@ -31,6 +31,10 @@ struct KnownVersion {
     filter_update: Option<Object>,
     decodable_since: Option<Time>,
     is_rolled_out: bool,
+    /// Whether the workers can serve a newer version but no longer this one.
+    is_dropped: bool,
+    /// When a slot last named the version, or else when the frontend started: its clients may not have returned yet.
+    use_time: Time,
 }
 
 impl KnownVersion {
@@ -41,8 +45,34 @@ impl KnownVersion {
         expiries[STORE_COUNT - STORE_QUORUM]
     }
 
+    fn is_served(&self, now: Time) -> bool {
+        self.is_rolled_out && !self.is_dropped && now < self.get_expiry()
+    }
+
     fn has_grant(&self, now: Time) -> bool {
         self.expiries.iter().any(|&expiry| now < expiry)
+    }
+}
+
+/// The versions that a frontend serves at one time.
+pub(super) struct ServedVersions {
+    /// In ascending order.
+    pub validities: Vec<VersionValidity>,
+    /// Whether every client has had a response since the newest version reached the workers.
+    is_newest_announced: bool,
+}
+
+impl ServedVersions {
+    /// Returns the versions for the status of a client whose last slot named `named_number`: that one and the newest two.
+    ///
+    /// A client that stays behind after it has seen the newest version may be unable to fetch static files. It gets the
+    /// successor of its version in place of the second newest, so that its lanes can catch up one version at a time.
+    pub fn iter_listed(&self, named_number: Option<u64>) -> impl Iterator<Item = &VersionValidity> {
+        let (older, newest) = self.validities.split_at(self.validities.len().saturating_sub(MAX_LISTED_VERSIONS));
+        let named_index = older.iter().position(|validity| Some(validity.version.number) == named_number);
+        let own_count = 1 + usize::from(self.is_newest_announced);
+        let own = named_index.map_or(&[][..], |index| &self.validities[index..index + own_count]);
+        own.iter().chain(&newest[own.len()..])
     }
 }
 
@@ -52,11 +82,13 @@ pub(super) struct VersionSet {
     fetcher: Fetcher,
     lane_bytes: usize,
     rollout_timeout: Duration,
+    start_time: Time,
 }
 
 impl VersionSet {
-    pub fn new(trust: Arc<Trust>, settings: &OperatorSettings) -> Self {
+    pub fn new(trust: Arc<Trust>, settings: &OperatorSettings, now: Time) -> Self {
         Self {
+            start_time: now,
             rollout_timeout: settings.get_rollout_timeout(trust.generation()),
             trust,
             known: BTreeMap::new(),
@@ -79,6 +111,8 @@ impl VersionSet {
                 filter_update: None,
                 decodable_since: None,
                 is_rolled_out: false,
+                is_dropped: false,
+                use_time: self.start_time,
             });
             let expiry = request_time + self.trust.generation().discount_validity(validity.validity_ms);
             version.expiries[store_index] = version.expiries[store_index].max(expiry);
@@ -115,14 +149,18 @@ impl VersionSet {
         self.fetcher.set_target(self.select_object(now.time));
         self.remove_replaced_versions(now.time);
         let newest_number = self.known.keys().next_back().map(|version| version.number);
-        for version in self.known.values_mut().filter(|version| !version.is_rolled_out) {
+        // While the workers can serve nothing, all versions stay listed, so that the clients' prefilters stay valid.
+        let mut is_newer_served = false;
+        for version in self.known.values_mut().rev() {
             let coverage = workers.get_coverage(version.id.get_key());
+            version.is_dropped = coverage == Coverage::Insufficient && is_newer_served;
             if coverage != Coverage::Insufficient && version.signed_manifest.is_some() {
                 let waited = now.time - *version.decodable_since.get_or_insert(now.time);
                 // With frequent versions, the workers would retire each one before its timeout.
                 let has_successor = Some(version.id.number) < newest_number;
-                version.is_rolled_out =
+                version.is_rolled_out |=
                     coverage == Coverage::Complete || has_successor || waited >= self.rollout_timeout;
+                is_newer_served |= version.is_served(now.time);
             }
         }
     }
@@ -142,21 +180,34 @@ impl VersionSet {
         candidates.max_by_key(|version| (version.get_expiry(), version.expiries.into_iter().max()))
     }
 
-    /// Returns the versions to list in responses, in ascending order.
-    pub fn list_versions(&self, now: Time) -> Vec<VersionValidity> {
-        let mut versions: Vec<_> = (self.iter_served(now).take(MAX_LIVE_VERSIONS))
+    pub fn list_versions(&self, now: Time) -> ServedVersions {
+        let mut validities: Vec<_> = (self.iter_served(now).take(MAX_LIVE_VERSIONS))
             .map(|version| VersionValidity {
                 version: version.id,
                 validity_ms: (version.get_expiry() - now).as_millis() as u32,
             })
             .collect();
-        versions.reverse();
-        versions
+        validities.reverse();
+        let newest_time = self.iter_served(now).next().and_then(|version| version.decodable_since);
+        let announcement_time = self.rollout_timeout + self.trust.generation().request_interval();
+        ServedVersions {
+            validities,
+            is_newest_announced: newest_time.is_some_and(|time| now - time > announcement_time),
+        }
     }
 
-    /// Returns the key of the version with `number` if the frontend may answer from it at `now`.
-    pub fn find_served_key(&self, now: Time, number: u64) -> Option<VersionKey> {
-        self.find_version(number).filter(|version| now < version.get_expiry()).map(|version| version.id.get_key())
+    /// Records that a slot names the version `number`, and returns its key if the frontend may answer from it at `now`.
+    pub fn use_version(&mut self, now: Time, number: u64) -> Option<VersionKey> {
+        let id = self.find_version(number).filter(|version| now < version.get_expiry())?.id;
+        self.known.get_mut(&id)?.use_time = now;
+        Some(id.get_key())
+    }
+
+    /// Returns the oldest valid version that a slot has named within a lease timeout.
+    pub fn describe_use(&self, now: Time) -> VersionUse {
+        let timeout = self.trust.generation().get_lease_timeout();
+        let oldest = self.known.values().find(|version| now < version.get_expiry() && now - version.use_time < timeout);
+        VersionUse { oldest_number: oldest.map(|version| version.id.number) }
     }
 
     /// Returns the issue time of the newest version that responses list.
@@ -178,7 +229,7 @@ impl VersionSet {
 
     /// Returns the fresh versions that have reached the workers, newest first.
     fn iter_served(&self, now: Time) -> impl Iterator<Item = &KnownVersion> {
-        self.known.values().rev().filter(move |version| version.is_rolled_out && now < version.get_expiry())
+        self.known.values().rev().filter(move |version| version.is_served(now))
     }
 
     fn select_object(&self, now: Time) -> Option<(ObjectName, usize)> {

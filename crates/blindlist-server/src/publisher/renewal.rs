@@ -4,29 +4,39 @@
 
 use std::time::Duration;
 
+use blindlist_protocol::Generation;
 use blindlist_runtime::Time;
 
 /// The replication ticks in which restarted stores may start to vouch on their peers' word, without a renewal.
 const DEBOUNCE_TICKS: u32 = 5;
 /// The least time between two renewals if `min_version_interval_ms` is shorter.
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
+/// The mean client ticks between renewals, so that an operator that demands them cannot use up the rate of versions.
+const MEAN_INTERVAL_TICKS: u32 = 4;
+/// The renewals that may follow each other faster than that, as when both operators restart in turn.
+const BURST_COUNT: u32 = 4;
 
 pub(super) struct RenewalTimer {
     debounce_interval: Duration,
     /// Limits the versions that a malicious operator can cause.
     min_interval: Duration,
+    mean_interval: Duration,
     /// The version that lacks a vouching quorum, and since when.
     unvouched: Option<(u64, Time)>,
     earliest_time: Time,
+    /// When a whole burst is available again.
+    refill_time: Time,
 }
 
 impl RenewalTimer {
-    pub fn new(replication_interval: Duration, min_version_interval: Duration) -> Self {
+    pub fn new(replication_interval: Duration, generation: &Generation) -> Self {
         Self {
             debounce_interval: replication_interval * DEBOUNCE_TICKS,
-            min_interval: min_version_interval.max(MIN_INTERVAL),
+            min_interval: Duration::from_millis(generation.min_version_interval_ms.into()).max(MIN_INTERVAL),
+            mean_interval: generation.request_interval() * MEAN_INTERVAL_TICKS,
             unvouched: None,
             earliest_time: Time(0),
+            refill_time: Time(0),
         }
     }
 
@@ -35,10 +45,12 @@ impl RenewalTimer {
         self.unvouched.take_if(|(number, _)| Some(*number) != unvouched_number);
         let Some(number) = unvouched_number else { return false };
         let (_, since) = *self.unvouched.get_or_insert((number, now));
-        let is_due = now >= self.earliest_time.max(since + self.debounce_interval);
+        let is_due = now >= self.earliest_time.max(since + self.debounce_interval)
+            && self.refill_time - now <= self.mean_interval * (BURST_COUNT - 1);
         if is_due {
             tracing::info!(version = number, "an operator does not vouch for the version; issuing its successor");
             self.earliest_time = now + self.min_interval;
+            self.refill_time = self.refill_time.max(now) + self.mean_interval;
         }
         is_due
     }

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use blindlist_protocol::messages::control::SliceAssignment;
-use blindlist_protocol::{ByteArray, Delegated, Digest, FilterDigests, MAX_LIVE_VERSIONS, Manifest, Trust, VersionId};
+use blindlist_protocol::{
+    ByteArray, Delegated, Digest, FilterDigests, MAX_LIVE_VERSIONS, MIN_LIVE_VERSIONS, Manifest, Trust, VersionId,
+};
 use blindlist_table::{
     Applied, Delta, Metadata, PopularSites, PrefilterApplied, PrefilterState, ROW_SIZE, SUBTABLE_COUNT, Seed, Table,
     TableDiff,
@@ -196,13 +198,23 @@ impl List {
         if self.steps.len() as u64 > RECENT_VERSION_COUNT {
             self.steps.pop_front();
         }
+        self.trim_steps();
+    }
+
+    /// Frees the differences that lead to versions which no worker needs, or which take too much memory.
+    ///
+    /// Clients use every live version, so a worker that restarts must be able to obtain each.
+    fn trim_steps(&mut self) {
         // Diffs are kept up to half the size of the table, beyond which a whole slice is about as cheap.
-        let mut row_budget = Some(self.table.geometry().row_count() as usize * SUBTABLE_COUNT / 2);
-        for (age, step) in self.steps.iter_mut().rev().enumerate() {
-            row_budget = row_budget.zip(step.diff.as_ref()).and_then(|(rows, diff)| rows.checked_sub(diff.rows.len()));
-            // Clients use every live version, so a worker that restarts must be able to obtain each.
-            let is_parent_live = age + 1 < MAX_LIVE_VERSIONS;
-            step.diff.take_if(|_| row_budget.is_none() && !is_parent_live);
+        let max_row_count = self.table.geometry().row_count() as usize * SUBTABLE_COUNT / 2;
+        let (mut row_count, mut replacement_count) = (0, 0);
+        for (parent_age, step) in (1..).zip(self.steps.iter_mut().rev()) {
+            row_count += step.diff.as_ref().map_or(0, |diff| diff.rows.len());
+            replacement_count += usize::from(step.diff.is_none());
+            // A pool's worker has room for one replaced table.
+            let is_parent_live =
+                parent_age < if replacement_count <= 1 { MAX_LIVE_VERSIONS } else { MIN_LIVE_VERSIONS };
+            step.diff.take_if(|_| !is_parent_live && (row_count > max_row_count || replacement_count > 0));
             step.replacement.take_if(|_| !is_parent_live);
         }
     }

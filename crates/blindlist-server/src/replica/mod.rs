@@ -25,7 +25,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_protocol::messages::replication::{Ballot, HistoryObject, ReplicaReport};
+use blindlist_protocol::messages::replication::{Ballot, CreationAges, HistoryObject, ReplicaReport};
 use blindlist_protocol::{
     CertifiedManifest, ConfigError, Delegated, Manifest, NodeConfig, NodeId, NodeSecret, Operator, Receipt,
     Replication, Role, Trust, VersionId, decode,
@@ -168,6 +168,7 @@ impl Replica {
         &mut self,
         now: Now,
         output: &mut dyn Transmit,
+        ages: Option<&CreationAges>,
         create_report: impl FnOnce(&Self) -> Option<ReplicaReport>,
     ) {
         let Some(sequence) = self.peers.poll_tick(now) else { return };
@@ -177,7 +178,7 @@ impl Replica {
             report.snapshots = self.archive.coverage.get_snapshot_range();
             self.reported_staged = report.staged.as_ref().and_then(|ballot| ballot.get_unverified().version);
         }
-        self.peers.send_tick(now, output, report.as_ref(), |peer_index, peer, lane, writer| {
+        self.peers.send_tick(now, output, report.as_ref(), ages, |peer_index, peer, lane, writer| {
             self.downloads.write_requests(writer, peer_index);
             let other_operator = peer.party.operator().filter(|_| peer.party != self.config.node.party);
             lane.write_chunks(writer, |name| {

@@ -10,7 +10,7 @@ use blindlist_link::{
     compute_link_offset,
 };
 use blindlist_protocol::messages::control::{
-    ControlShapes, FreshnessGrant, FreshnessRequest, SliceAssignment, VersionValidity, WorkerStatus,
+    ControlShapes, FreshnessGrant, FreshnessRequest, SliceAssignment, VersionUse, VersionValidity, WorkerStatus,
 };
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::{
@@ -27,6 +27,7 @@ struct Member {
     lane: LaneSender,
     status: WorkerStatus,
     request: Option<FreshnessRequest>,
+    oldest_used_number: Option<u64>,
 }
 
 /// What a store that has caught up tells the members of its cells.
@@ -46,6 +47,8 @@ pub(super) struct Cells {
     last_poll_time: Time,
     members: BTreeMap<NodeId, Member>,
     nodes_by_link: BTreeMap<usize, NodeId>,
+    /// The oldest valid version that the clients of a responsive frontend use, as of the last tick.
+    oldest_used_number: Option<u64>,
 }
 
 impl Cells {
@@ -69,6 +72,7 @@ impl Cells {
             last_poll_time: now.time,
             members: BTreeMap::new(),
             nodes_by_link: BTreeMap::new(),
+            oldest_used_number: None,
         };
         cells.set_topology(topology);
         Ok(cells)
@@ -103,6 +107,7 @@ impl Cells {
                     lane: LaneSender::new(),
                     status: WorkerStatus::default(),
                     request: None,
+                    oldest_used_number: None,
                 }
             });
         }
@@ -122,6 +127,10 @@ impl Cells {
             match kind {
                 FRAME_LANE_REQUEST => member.lane.handle_request(body),
                 WorkerStatus::KIND => member.status = WorkerStatus::decode_frame(body).unwrap_or_default(),
+                VersionUse::KIND => {
+                    member.oldest_used_number =
+                        VersionUse::decode_frame(body).ok().and_then(|frame| frame.oldest_number);
+                }
                 FreshnessRequest::KIND => {
                     let Ok(request) = FreshnessRequest::decode_frame(body) else { continue };
                     let is_newer = |last: FreshnessRequest| {
@@ -141,15 +150,18 @@ impl Cells {
         &mut self,
         now: Now,
         output: &mut dyn Transmit,
-        create_announcement: impl FnOnce() -> Option<Announcement>,
+        create_announcement: impl FnOnce(Option<u64>) -> Option<Announcement>,
         mut resolve: impl FnMut(NodeId, usize, ObjectName) -> Option<Object>,
     ) {
-        self.schedule.poll_tick(now.time);
+        if self.schedule.poll_tick(now.time).is_some() {
+            let frontends = self.iter_responsive(Role::Frontend, now);
+            self.oldest_used_number = frontends.filter_map(|(_, member)| member.oldest_used_number).min();
+        }
         self.last_poll_time = now.time;
         if now.time < self.timers.get_next_deadline() {
             return;
         }
-        let announcement = create_announcement();
+        let announcement = create_announcement(self.oldest_used_number);
         while let Some(node) = self.timers.poll_link(now.time) {
             let member = self.members.get_mut(&node).expect("only members have timers");
             self.links.send_tick(now, member.link_index, output, |writer| {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindlist_protocol::{MAX_LIVE_VERSIONS, VersionId};
+use blindlist_protocol::{MIN_LIVE_VERSIONS, VersionId};
 use blindlist_runtime::{Now, Time};
 
 use super::cells::Cells;
@@ -82,7 +82,7 @@ impl Staging {
                 // A store that has just started has not heard its workers yet.
                 return now.time - self.start_time > cells.get_silence_timeout() && can_serve(parent, staged);
             }
-            let oldest_age = MAX_LIVE_VERSIONS as u64 - 1;
+            let oldest_age = MIN_LIVE_VERSIONS as u64 - 1;
             if wait.replaces_table {
                 return (1..=oldest_age).filter_map(get_ancestor).all(|ancestor| can_serve(ancestor, parent));
             }

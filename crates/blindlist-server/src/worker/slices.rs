@@ -8,7 +8,7 @@ use std::time::Duration;
 use blindlist_link::{FrameWriter, UnverifiedObject};
 use blindlist_protocol::messages::control::SliceAssignment;
 use blindlist_protocol::messages::{Fetcher, ObjectName};
-use blindlist_protocol::{MAX_LIVE_VERSIONS, OperatorSettings, Trust, VersionId, VersionKey};
+use blindlist_protocol::{MAX_LIVE_VERSIONS, MIN_LIVE_VERSIONS, OperatorSettings, Trust, VersionId, VersionKey};
 use blindlist_runtime::{Executor, Task, Time};
 use blindlist_scan::{Slice, SliceSpec};
 
@@ -22,6 +22,8 @@ use crate::SliceObject;
 const MAX_HELD_VERSIONS: usize = MAX_LIVE_VERSIONS + 1;
 /// The tables in the memory of a pool's worker, counting the one that it downloads.
 const MAX_POOL_TABLE_COUNT: usize = 2;
+/// The same for a worker of a coded cell, whose table is one slice.
+const MAX_CODED_TABLE_COUNT: usize = MIN_LIVE_VERSIONS + 1;
 /// Bounds the size of a download. It is more versions than a store keeps patches for.
 const MAX_PATCH_COUNT: usize = 64;
 /// The control ticks after which a silent store's assignment, or a download without chunks, is given up.
@@ -92,7 +94,11 @@ impl SliceSet {
             lane_bytes: settings.worker_lane_bytes,
             timeout: TIMEOUT_TICKS * settings.control_interval(),
             rollout_timeout: settings.get_rollout_timeout(trust.generation()),
-            max_table_count: if settings.get_assignment().is_pool() { MAX_POOL_TABLE_COUNT } else { usize::MAX },
+            max_table_count: if settings.get_assignment().is_pool() {
+                MAX_POOL_TABLE_COUNT
+            } else {
+                MAX_CODED_TABLE_COUNT
+            },
             up_to_date_time: None,
             held: Vec::new(),
             partial: None,

@@ -56,7 +56,7 @@ fn worker_that_missed_versions_catches_up_by_patches() {
     cluster.world.start_host(host);
     cluster.world.run_for(4 * SECOND);
     let report = get_report(&mut cluster, host);
-    assert_eq!((report.held_versions, report.is_caught_up), (vec![10, 11, 12], true));
+    assert_eq!((report.held_versions, report.is_caught_up), ((5..=12).collect(), true));
 }
 
 #[test]

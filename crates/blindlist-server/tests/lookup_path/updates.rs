@@ -100,11 +100,9 @@ fn update_of_any_size_reaches_clients_within_five_minutes() {
 fn prefilter_stays_usable_when_versions_outpace_the_lane() {
     for change_count in [900, 1000] {
         let mut fleet = Fleet::start(10_000, 21);
-        let interval_seconds =
-            fleet.cluster.deployment.trust.generation.get_unverified().min_version_interval_ms / 1000;
         for _ in 0..6 {
             fleet.publish_additions(change_count);
-            (0..interval_seconds).for_each(|_| _ = fleet.run_one_second());
+            (0..120).for_each(|_| _ = fleet.run_one_second());
         }
         assert!((0..300).any(|_| fleet.run_one_second()), "change_count={change_count}");
     }

@@ -2,6 +2,7 @@
 
 use blindlist_protocol::messages::replication::{CurrentVersion, Recovery, ReplicaReport};
 use blindlist_protocol::{DeploymentSpec, NodeId, Operator, Role};
+use blindlist_runtime::Time;
 use blindlist_runtime::simulation::HostId;
 
 use crate::cluster::*;
@@ -25,13 +26,15 @@ pub fn list_validities_ms(cluster: &Cluster, frontend: HostId, number: u64) -> [
     [0, 1, 2].map(|store_index| cluster.get_validity_ms(frontend, store_index, number))
 }
 
-/// Starts `A[0]` while its peers are down or lagging, and expects no validity for versions 1 and 2 from it. Then starts
-/// the other stores of A, and expects them to vouch for the new version `number`.
+/// Starts `A[0]` while its peers are down or lagging, and expects no validity from it for version 1, and for version 2 only
+/// one that counts down from a saved successor. Then starts the other stores of A, and expects them to vouch for `number`.
 fn expect_refusal_until_renewal(cluster: &mut Cluster, frontend: HostId, number: u64) {
     cluster.start_hosts(&[A[0]]);
     cluster.wait_for_stores(&[A[0]], 2);
     cluster.run_for(SECOND / 2);
-    assert_eq!([1, 2].map(|number| cluster.get_validity_ms(frontend, 0, number)), [0; 2]);
+    let max_validity_ms = if cluster.get_newest_number() > 2 { FRESHNESS_MS - 500 } else { 0 };
+    assert_eq!(cluster.get_validity_ms(frontend, 0, 1), 0);
+    assert!(cluster.get_validity_ms(frontend, 0, 2) <= max_validity_ms);
     cluster.start_hosts(&A);
     expect_renewal(cluster, frontend, number);
     assert_eq!(cluster.get_validity_ms(frontend, 0, 1), 0);
@@ -98,14 +101,62 @@ fn staged_version_without_receipts_expires_nothing() {
 #[test]
 fn rolling_restart_keeps_the_newest_version_and_needs_no_other() {
     let (mut cluster, frontend) = start_with_frontend(4);
-    cluster.publish_versions(2);
+    let save_times = publish_timed_versions(&mut cluster, 2);
     for host in A {
         cluster.restart_hosts(&[host]);
         cluster.wait_until("the store vouches", |cluster| cluster.get_status(host).unwrap().is_vouching);
     }
     expect_renewal(&mut cluster, frontend, 3);
-    // The restarted processes do not know when their stores signed the successors of these.
-    assert_eq!([1, 2].map(|number| list_validities_ms(&cluster, frontend, number)), [[0; 3]; 2]);
+    expect_remaining_validities(&cluster, frontend, &save_times);
+}
+
+/// Publishes `count` versions, and returns the time at which the first node had the certificate of each.
+fn publish_timed_versions(cluster: &mut Cluster, count: u64) -> Vec<Time> {
+    let publish_version = |number| {
+        cluster.submit_changes(PUBLISHER, Vec::new());
+        cluster.wait_until("the version is saved", |cluster| cluster.get_newest_number() == number);
+        cluster.world.get_time()
+    };
+    (2..2 + count).map(publish_version).collect()
+}
+
+/// Expects that all stores of A vouch for version 1 and its successors until the bound after the corresponding
+/// `successor_times`, less at most 1.5 s.
+#[track_caller]
+fn expect_remaining_validities(cluster: &Cluster, frontend: HostId, successor_times: &[Time]) {
+    for (number, &time) in (1..).zip(successor_times) {
+        let remaining_ms = FRESHNESS_MS - (cluster.world.get_time() - time).as_millis() as u32;
+        let (validities, expected) = (list_validities_ms(cluster, frontend, number), remaining_ms - 1500..remaining_ms);
+        assert!(
+            validities.iter().all(|validity| expected.contains(validity)),
+            "{number}: {validities:?}, {expected:?}"
+        );
+    }
+}
+
+#[test]
+fn stores_that_restart_together_vouch_for_every_live_version_until_its_original_expiry() {
+    let (mut cluster, frontend) = start_with_frontend(11);
+    let save_times = publish_timed_versions(&mut cluster, 6);
+    cluster.run_for(SECOND);
+    cluster.crash_hosts(&A);
+    cluster.run_for(SECOND);
+    cluster.start_hosts(&A);
+    expect_renewal(&mut cluster, frontend, 8);
+    expect_remaining_validities(&cluster, frontend, &save_times);
+    cluster.run_for(7 * SECOND);
+    assert!((1..8).all(|number| list_validities_ms(&cluster, frontend, number) == [0; 3]));
+}
+
+#[test]
+fn stores_that_restart_with_the_publisher_vouch_for_the_parent_from_their_start() {
+    let (mut cluster, frontend) = start_with_frontend(12);
+    cluster.publish_versions(1);
+    cluster.restart_hosts(&[A[0], A[1], A[2], PUBLISHER]);
+    expect_renewal(&mut cluster, frontend, 3);
+    assert_eq!(list_validities_ms(&cluster, frontend, 1), [0; 3]);
+    let validities = list_validities_ms(&cluster, frontend, 2);
+    assert!(validities.iter().all(|validity| (6800..=7100).contains(validity)), "{validities:?}");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use blindlist_link::{FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, FrameWriter, LaneSend
 use blindlist_protocol::messages::client::{ListedVersion, ResponseStatus, SlotHeader};
 use blindlist_protocol::messages::fragments::FragmentHeader;
 use blindlist_protocol::messages::{Message, ObjectName};
-use blindlist_protocol::{ByteArray, Delegated, MAX_LIVE_VERSIONS, Manifest, NodeSecret, VersionId, decode, encode};
+use blindlist_protocol::{ByteArray, Delegated, MAX_LISTED_VERSIONS, Manifest, NodeSecret, VersionId, decode, encode};
 use blindlist_runtime::Random;
 use blindlist_table::RECORD_SIZE;
 use zerocopy::FromBytes;
@@ -155,7 +155,7 @@ impl Attacker {
                     let number = status.versions.last().map_or(1, |version| version.number + 1);
                     [status.versions, vec![ListedVersion { number, tag: [0; 6], validity_ms: 0 }]].concat()
                 };
-                let listed = &versions[versions.len().saturating_sub(MAX_LIVE_VERSIONS)..];
+                let listed = &versions[versions.len().saturating_sub(MAX_LISTED_VERSIONS)..];
                 status.versions =
                     listed.iter().map(|&version| ListedVersion { validity_ms: u32::MAX, ..version }).collect();
                 *body = encode(&status);

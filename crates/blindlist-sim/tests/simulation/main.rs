@@ -9,6 +9,7 @@ mod planted;
 mod pool;
 mod privacy;
 mod seeds;
+mod version_window;
 mod versions;
 
 use std::time::Duration;

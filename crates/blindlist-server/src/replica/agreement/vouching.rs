@@ -1,13 +1,15 @@
 //! From which version a store process vouches.
 //!
 //! A frontend's two grants and a certificate's two receipts share a store, so it suffices that a granting process knows
-//! every receipt that its store has signed for a successor. No disk can prove that. A process therefore vouches only for
-//! versions whose successors no earlier process of its store can have signed.
+//! every receipt that its store has signed for a successor. No disk can prove that. A process therefore vouches in full only for
+//! versions whose successors no earlier process of its store can have signed. For an older version it counts the validity
+//! from the creation of the successor, which precedes every receipt.
 
 #[cfg(test)]
 mod model;
 
 use std::collections::BTreeMap;
+use std::ops::RangeFrom;
 
 use blindlist_protocol::{STORE_COUNT, VersionId};
 
@@ -20,6 +22,8 @@ pub(crate) struct VouchingRule {
     first_number: Option<u64>,
     /// Maps an epoch to the lowest version number that its publisher has reported as not proposed.
     unproposed_numbers: BTreeMap<u64, u64>,
+    /// Each version was created at most this many milliseconds before the process started.
+    creation_ages_ms: BTreeMap<VersionId, u32>,
 }
 
 impl VouchingRule {
@@ -50,6 +54,25 @@ impl VouchingRule {
     /// A receipt for a successor needs the vote of one of those stores, which would still hold that successor.
     pub fn accept_peer_versions(&mut self, saved: VersionId, current: impl Iterator<Item = VersionId>) -> bool {
         current.filter(|&version| version == saved).count() == STORE_COUNT - 1 && self.start_vouching(saved)
+    }
+
+    /// Records that the publisher that created `version` has reported its age as `age_ms`.
+    pub fn record_creation_age(&mut self, version: VersionId, age_ms: u32) {
+        let known_ms = self.creation_ages_ms.entry(version).or_insert(age_ms);
+        *known_ms = age_ms.min(*known_ms);
+    }
+
+    /// Forgets the ages of the versions outside `numbers`.
+    pub fn retain_creation_ages(&mut self, numbers: RangeFrom<u64>) {
+        self.creation_ages_ms.retain(|version, _| numbers.contains(&version.number));
+    }
+
+    /// Returns for how many milliseconds, at most, the parent of the saved `successor` had been superseded when the
+    /// process started.
+    ///
+    /// The digest must match, because a fenced publisher may have created another version with that number much later.
+    pub fn find_parent_staleness_ms(&self, successor: VersionId) -> Option<u32> {
+        self.creation_ages_ms.get(&successor).copied()
     }
 
     /// Returns whether a store may report its newest saved version as current while it has the durable `state`.

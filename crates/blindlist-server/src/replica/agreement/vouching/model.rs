@@ -6,13 +6,14 @@
 
 use std::collections::BTreeSet;
 
-use blindlist_protocol::{Operator, STORE_QUORUM};
+use blindlist_protocol::{ByteArray, Operator, STORE_QUORUM};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::*;
 use crate::replica::agreement::{Proposal, Report, View};
 
 const SAFETY: &str = "a process vouches for no version whose successor an earlier process of its store has signed";
+const INHERITANCE: &str = "the validity of an older version counts from before its successor was saved";
 
 /// A weaker rule, which the model applies by falsifying the input of the production rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +32,12 @@ enum Defect {
     AnyEpoch,
     /// The version that a publisher has already proposed counts as new.
     IgnoresProposal,
+    /// The age of a fenced publisher's version counts for the saved version with that number.
+    AgeByNumber,
+    /// A publisher that proposes its predecessor's version again reports that as its creation.
+    AgeFromProposal,
+    /// An age counts back from when the store uses it, not from the start of the process.
+    AgeFromUse,
 }
 
 #[derive(Clone, Copy)]
@@ -41,6 +48,8 @@ struct Vouching {
     restarting_store_count: usize,
     /// Whether stores hear the publishers.
     has_publisher_reports: bool,
+    /// Whether they hear only the ages of versions, which no other rule reads. The clock is the newest certified number.
+    has_creation_ages: bool,
     defect: Option<Defect>,
 }
 
@@ -57,6 +66,8 @@ struct Store {
     signed: u64,
     /// The highest number that an earlier process has signed.
     forgotten: u64,
+    /// When the process started, if the model has creation ages.
+    start_time: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -79,6 +90,7 @@ enum Action {
     Restart { index: usize, saved: u64 },
     HearPeer { index: usize, peer: usize },
     HearPublisher { index: usize, epoch: u64 },
+    HearAges { index: usize, epoch: u64 },
 }
 
 fn create_id(number: u64) -> VersionId {
@@ -136,6 +148,32 @@ impl Vouching {
             }
             _ => {}
         }
+    }
+
+    fn hear_ages(&self, system: &mut System, index: usize, epoch: u64) {
+        let time = system.get_certified_number();
+        let rule = &mut system.stores[index].rule;
+        for (number, _) in (1..).zip(&system.epochs).filter(|&(_, &creator)| creator == epoch) {
+            rule.record_creation_age(create_id(number), (time - (number - 1)) as u32);
+        }
+        // At this very moment, the first publisher may create a conflicting version, or the second repeat a proposal.
+        let last_of_first = system.epochs.iter().filter(|&&creator| creator == 1).count() as u64;
+        let conflicting = VersionId { number: last_of_first + 1, digest: ByteArray([1; 32]) };
+        match (epoch, self.defect) {
+            (1, Some(Defect::AgeByNumber)) => rule.record_creation_age(create_id(conflicting.number), 0),
+            (1, _) => rule.record_creation_age(conflicting, 0),
+            (_, Some(Defect::AgeFromProposal)) => rule.record_creation_age(create_id(last_of_first), 0),
+            _ => {}
+        }
+    }
+
+    /// Returns each version that `store` inherits a validity for, and the time from which that validity counts.
+    fn iter_inherited(&self, system: &System, store: &Store) -> impl Iterator<Item = (u64, u64)> {
+        let time =
+            if self.defect == Some(Defect::AgeFromUse) { system.get_certified_number() } else { store.start_time };
+        (1..store.state.saved).filter_map(move |number| {
+            Some((number, time.saturating_sub(store.rule.find_parent_staleness_ms(create_id(number + 1))?.into())))
+        })
     }
 
     /// Applies the rule at every store, and sends the votes.
@@ -199,7 +237,9 @@ impl Model for Vouching {
             if may_restart && index < self.restarting_store_count {
                 actions.extend((1..=state.saved).map(|saved| Action::Restart { index, saved }));
             }
-            if rule.first_number.is_none() {
+            if self.has_creation_ages && index < self.restarting_store_count {
+                actions.extend((1..=last_epoch).map(|epoch| Action::HearAges { index, epoch }));
+            } else if rule.first_number.is_none() {
                 let peers = (0..STORE_COUNT).filter(|&peer| peer != index);
                 actions.extend(peers.map(|peer| Action::HearPeer { index, peer }));
                 let epochs = (1..=last_epoch).filter(|_| self.has_publisher_reports);
@@ -226,9 +266,12 @@ impl Model for Vouching {
                 incarnations[index] += 1;
                 let state = State { saved, ..State::default() };
                 system.stores[index] = Store { state, incarnations, signed, forgotten: signed, ..Store::default() };
+                system.stores[index].start_time =
+                    if self.has_creation_ages { system.get_certified_number() } else { 0 };
             }
             Action::HearPeer { index, peer } => self.hear_peer(&mut system, index, peer),
             Action::HearPublisher { index, epoch } => self.hear_publisher(&mut system, index, epoch),
+            Action::HearAges { index, epoch } => self.hear_ages(&mut system, index, epoch),
         }
         self.advance_stores(&mut system);
         (system != *previous).then_some(system)
@@ -239,9 +282,25 @@ impl Model for Vouching {
             Property::always(SAFETY, |_, system: &System| {
                 system.stores.iter().all(|store| (1..store.forgotten).all(|number| !store.rule.allows_number(number)))
             }),
+            Property::always(INHERITANCE, |model: &Self, system: &System| {
+                system
+                    .stores
+                    .iter()
+                    .flat_map(|store| model.iter_inherited(system, store))
+                    .all(|(number, time)| time <= number)
+            }),
+            Property::sometimes(
+                "a restarted store vouches for the parent and its parent",
+                |model: &Self, system: &System| {
+                    let store = &system.stores[0];
+                    !model.has_creation_ages
+                        || store.forgotten > 1 && model.iter_inherited(system, store).eq([(1, 1), (2, 2)])
+                },
+            ),
             Property::sometimes("after all restarts every store vouches again", |model: &Self, system: &System| {
                 system.get_incarnations().iter().sum::<u64>() == model.restart_count
-                    && system.stores.iter().all(|store| store.rule.allows_number(model.version_count))
+                    && (model.has_creation_ages
+                        || system.stores.iter().all(|store| store.rule.allows_number(model.version_count)))
                     && system.stores[0].forgotten > 1
             }),
         ]
@@ -253,6 +312,7 @@ const PEER_REPORTS: Vouching = Vouching {
     restart_count: 3,
     restarting_store_count: STORE_COUNT,
     has_publisher_reports: false,
+    has_creation_ages: false,
     defect: None,
 };
 const PUBLISHER_REPORTS: Vouching = Vouching {
@@ -260,8 +320,10 @@ const PUBLISHER_REPORTS: Vouching = Vouching {
     restart_count: 2,
     restarting_store_count: 1,
     has_publisher_reports: true,
+    has_creation_ages: false,
     defect: None,
 };
+const CREATION_AGES: Vouching = Vouching { has_creation_ages: true, ..PUBLISHER_REPORTS };
 
 fn check_model(model: Vouching) {
     let checker = model.checker().threads(2).spawn_dfs().join();
@@ -280,14 +342,21 @@ fn fenced_publisher_and_replayed_certificates_renew_no_version() {
 }
 
 #[test]
+fn creation_ages_extend_no_validity() {
+    check_model(CREATION_AGES);
+}
+
+#[test]
 fn each_weaker_rule_has_a_counterexample() {
     use Defect::*;
     let peer_models =
         [OnePeerSuffices, IgnoresStaged, PeerNeedNotVouch, NoIncarnations].map(|defect| (PEER_REPORTS, defect));
     let publisher_models = [NewestSuffices, AnyEpoch, IgnoresProposal].map(|defect| (PUBLISHER_REPORTS, defect));
-    for (model, defect) in peer_models.into_iter().chain(publisher_models) {
+    let age_models = [AgeByNumber, AgeFromProposal, AgeFromUse].map(|defect| (CREATION_AGES, defect));
+    for (model, defect) in peer_models.into_iter().chain(publisher_models).chain(age_models) {
+        let property = if model.has_creation_ages { INHERITANCE } else { SAFETY };
         let checker = Vouching { defect: Some(defect), ..model }.checker();
-        let path = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join().discovery(SAFETY);
+        let path = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join().discovery(property);
         let path = path.unwrap_or_else(|| panic!("the model has no counterexample for {defect:?}"));
         println!("{defect:?}: {:?}", path.into_actions());
     }

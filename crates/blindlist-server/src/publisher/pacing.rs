@@ -1,0 +1,127 @@
+//! The ages of the newest versions, and when the next one may follow without retiring a version that clients use.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use blindlist_protocol::messages::replication::CreationAges;
+use blindlist_protocol::{Generation, MAX_LIVE_VERSIONS, VersionId};
+use blindlist_runtime::Time;
+
+/// The client ticks for which a version stays live after its successor was saved. A client sees the successor within one
+/// tick, and then takes a small delta from its lanes or several from the static files.
+const FOLLOW_TICKS: u32 = 4;
+
+/// An age that was `initial_age` at `time`.
+#[derive(Clone, Copy)]
+struct SaveTime {
+    time: Time,
+    initial_age: Duration,
+}
+
+pub(super) struct VersionPacer {
+    client_tick: Duration,
+    /// The newest saved versions, by number.
+    save_times: BTreeMap<u64, SaveTime>,
+    /// The newest versions that this process has created, each with a time before it signed their manifest.
+    creation_times: VecDeque<(VersionId, Time)>,
+    /// The number of the last version of this process that replaced the table.
+    replacement_number: Option<u64>,
+}
+
+impl VersionPacer {
+    pub fn new(generation: &Generation) -> Self {
+        Self {
+            client_tick: generation.request_interval(),
+            save_times: BTreeMap::new(),
+            creation_times: VecDeque::new(),
+            replacement_number: None,
+        }
+    }
+
+    /// Records that the version `number` was saved `initial_age` before `now`, unless its age is known.
+    pub fn record_saved_version(&mut self, number: u64, initial_age: Duration, now: Time) {
+        self.save_times.entry(number).or_insert(SaveTime { time: now, initial_age });
+        if self.save_times.len() > MAX_LIVE_VERSIONS {
+            self.save_times.pop_first();
+        }
+    }
+
+    /// Records that this process began to build `version` at `start_time`.
+    pub fn record_creation(&mut self, version: VersionId, start_time: Time) {
+        self.creation_times.push_front((version, start_time));
+        self.creation_times.truncate(MAX_LIVE_VERSIONS);
+    }
+
+    pub fn list_creation_ages(&self, now: Time) -> CreationAges {
+        let get_age_ms = |time: Time| u32::try_from((now - time).as_millis() + 1).unwrap_or(u32::MAX);
+        CreationAges {
+            ages_ms: self.creation_times.iter().map(|&(version, time)| (version, get_age_ms(time))).collect(),
+        }
+    }
+
+    /// Returns the time since the version `number` was saved. It is unlimited for a version that is not recent.
+    pub fn get_age(&self, number: u64, now: Time) -> Duration {
+        self.save_times.get(&number).map_or(Duration::MAX, |saved| saved.initial_age.saturating_add(now - saved.time))
+    }
+
+    /// Returns whether the version that the successor of `saved` retires has been superseded for [`FOLLOW_TICKS`].
+    ///
+    /// Each younger version needs one tick less, so that a burst is followed by waits of one tick instead of a long one.
+    pub fn allows_successor(&self, saved: u64, now: Time) -> bool {
+        (1..=FOLLOW_TICKS).all(|tick_count| {
+            let distance = MAX_LIVE_VERSIONS as u64 - 2 - u64::from(FOLLOW_TICKS - tick_count);
+            self.get_age(saved.saturating_sub(distance), now) >= self.client_tick * tick_count
+        })
+    }
+
+    /// Returns whether the version `number`, which replaces the table, may be proposed, and records it if so.
+    ///
+    /// A pool's worker holds two tables, so it drops the one before the previous replacement.
+    pub fn admit_replacement(&mut self, number: u64, now: Time) -> bool {
+        let previous = self.replacement_number.filter(|&previous| previous < number);
+        let is_admitted =
+            previous.is_none_or(|previous| self.get_age(previous, now) >= self.client_tick * FOLLOW_TICKS);
+        if is_admitted && number > 1 {
+            self.replacement_number = Some(number);
+        }
+        is_admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindlist_protocol::{DeploymentSpec, Profile};
+    use blindlist_runtime::{Random, SeededRandom};
+
+    use super::*;
+
+    /// Returns the second at which each version is saved, if each is submitted `gaps` seconds after the previous one.
+    fn list_save_seconds(gaps: &[u64]) -> Vec<u64> {
+        let mut pacer = VersionPacer::new(&DeploymentSpec::new(Profile::Fleet, 16_000_000).unwrap().generation);
+        let (get_time, mut second) = (|second| Time(0) + Duration::from_secs(second), 0);
+        let save_version = |(saved, gap): (u64, &u64)| {
+            second = (second + gap..).find(|&second| pacer.allows_successor(saved, get_time(second))).unwrap();
+            pacer.record_saved_version(saved + 1, Duration::ZERO, get_time(second));
+            second
+        };
+        (0..).zip(gaps).map(save_version).collect()
+    }
+
+    #[test]
+    fn four_versions_at_once_and_one_in_every_tick_do_not_wait() {
+        assert_eq!(list_save_seconds(&[2; 6]), [2, 4, 6, 8, 32, 62]);
+        let gaps = [[30; 20].as_slice(), &[2; 3]].concat();
+        assert_eq!(list_save_seconds(&gaps).last(), Some(&606));
+    }
+
+    #[test]
+    fn every_version_stays_live_for_four_ticks_and_none_waits_over_one() {
+        let mut random = SeededRandom::new(1);
+        for max_gap in [1, 5, 20, 60] {
+            let gaps: Vec<_> = (0..500).map(|_| random.next_below(max_gap)).collect();
+            let seconds = list_save_seconds(&gaps);
+            assert!(seconds.windows(MAX_LIVE_VERSIONS).all(|window| window[MAX_LIVE_VERSIONS - 1] - window[0] >= 120));
+            assert!(seconds.windows(2).zip(&gaps[1..]).all(|(pair, &gap)| pair[1] - pair[0] <= gap.max(30)));
+        }
+    }
+}
