@@ -143,8 +143,8 @@ check_planted_bug adoption-renews-lease blindlist-server/src/frontend/session.rs
 check_planted_bug different-keys-mix blindlist-server/src/frontend/tags.rs \
     '&[header.as_bytes(), keys]' '&[header.as_bytes(), &keys[..0]]' \
     different_keys_at_the_two_members 'panicked'
-check_planted_bug unlimited-lease blindlist-server/src/worker/evaluator.rs \
-    '**time - now <= self.burst_tolerance' '**time - now <= self.burst_tolerance * 1000' \
+check_planted_bug second-key-for-one-slot blindlist-server/src/worker/evaluator.rs \
+    'seen_tags.get(&address.owner_tag)' 'seen_tags.get(&address.owner_tag).filter(|tag| **tag == address.key_tag)' \
     different_keys_at_the_two_members 'answered_count'
 check_planted_bug no-stagger blindlist-client/src/node/mod.rs \
     'if intent == Intent::Join { Duration::ZERO }' 'if true { Duration::ZERO }' \

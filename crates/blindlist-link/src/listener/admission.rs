@@ -13,8 +13,6 @@ use crate::datagram::COOKIE_SIZE;
 use crate::handshake::read_array;
 
 const SECOND: Duration = Duration::from_secs(1);
-/// Addresses are hashed into this many groups, so that a flood of addresses allocates nothing.
-const GROUP_COUNT: usize = 1 << 14;
 /// Unvalidated hellos, and the address groups with the highest counts, get no handshake beyond this utilization.
 const SHARED_UTILIZATION: f64 = 0.5;
 /// The utilization limit of a group falls in this many steps, one for each doubling of its handshake count.
@@ -32,6 +30,21 @@ struct GroupUsage {
 /// The index of the hash bucket of an IPv4 address or an IPv6 /56 prefix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct AddressGroup(u16);
+
+impl AddressGroup {
+    /// Addresses are hashed into this many groups, so that a flood of addresses allocates nothing.
+    pub const COUNT: usize = 1 << 14;
+
+    /// Returns the group of an address with `hash`.
+    pub fn from_hash(hash: u16) -> Self {
+        Self(hash % Self::COUNT as u16)
+    }
+
+    /// Returns an index below [`Self::COUNT`].
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
 
 pub(super) enum HelloDecision {
     Admitted,
@@ -62,7 +75,7 @@ impl Admission {
             handshakes: TokenBucket::new(limits.handshakes_per_second),
             unvalidated_hellos: TokenBucket::new(limits.handshakes_per_second / 2),
             overload_end: Time(0),
-            groups: vec![GroupUsage::default(); GROUP_COUNT],
+            groups: vec![GroupUsage::default(); AddressGroup::COUNT],
         }
     }
 
@@ -117,7 +130,7 @@ impl Admission {
             IpAddr::V6(address) => IpAddr::V6((address.to_bits() >> 72 << 72).into()),
             address => address,
         };
-        AddressGroup(u16::from_le_bytes(read_array(&self.hash_hello(u64::MAX, prefix, &[]))) % GROUP_COUNT as u16)
+        AddressGroup::from_hash(u16::from_le_bytes(read_array(&self.hash_hello(u64::MAX, prefix, &[]))))
     }
 
     /// Charges one handshake to the group of `address`.
@@ -131,7 +144,7 @@ impl Admission {
         queue_length: usize,
     ) -> Result<(), DropCause> {
         let (period, utilization) = (self.get_period(now) as u32, self.get_utilization(now, queue_length));
-        let group_index = usize::from(self.get_group(address).0);
+        let group_index = self.get_group(address).index();
         let usage = &mut self.groups[group_index];
         let handshake_count = usage.handshake_count.unbounded_shr(period.wrapping_sub(usage.period));
         let level = (u32::BITS - handshake_count.leading_zeros()).min(PRIORITY_LEVEL_COUNT);

@@ -3,7 +3,6 @@
 //! Any address may use the first half of the leases, so a carrier NAT is not limited while there is room. The second half
 //! is for addresses that hold few. A client that is refused tries other groups, each with its own limit.
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use blindlist_link::AddressGroup;
@@ -13,37 +12,60 @@ const MIN_FAIR_SHARE: usize = 256;
 /// In a larger group the share is this fraction, because many addresses then hash to one [`AddressGroup`].
 const FAIR_SHARE_DIVISOR: usize = 1024;
 
+/// The address of a session, as the limits count it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct ClientAddress {
+    pub group: AddressGroup,
+    /// Any other address is the operator's own, and may take every lease: a load balancer, a canary or a load test.
+    is_public: bool,
+}
+
+impl ClientAddress {
+    pub fn new(address: IpAddr, group: AddressGroup) -> Self {
+        let is_public = match address.to_canonical() {
+            IpAddr::V4(address) => !address.is_loopback() && !address.is_private(),
+            IpAddr::V6(address) => !address.is_loopback() && !address.is_unique_local(),
+        };
+        Self { group, is_public }
+    }
+
+    fn get_counter_index(self) -> usize {
+        2 * self.group.index() + usize::from(self.is_public)
+    }
+}
+
 pub(super) struct AddressLimit {
     capacity: usize,
-    lease_counts: BTreeMap<AddressGroup, usize>,
+    /// Indexed by [`ClientAddress::get_counter_index`].
+    lease_counts: Vec<u32>,
 }
 
 impl AddressLimit {
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, lease_counts: BTreeMap::new() }
+        Self { capacity, lease_counts: vec![0; 2 * AddressGroup::COUNT] }
     }
 
-    /// Returns whether `group` may take one more lease while `total_count` are taken.
-    pub fn has_capacity(&self, group: AddressGroup, total_count: usize) -> bool {
+    /// Returns the leases of all addresses in `group`.
+    pub fn count_leases(&self, group: AddressGroup) -> usize {
+        let addresses = [false, true].map(|is_public| ClientAddress { group, is_public });
+        addresses.iter().map(|address| self.lease_counts[address.get_counter_index()] as usize).sum()
+    }
+
+    /// Returns whether `address` may take one more lease while `total_count` are taken.
+    pub fn has_capacity(&self, address: ClientAddress, total_count: usize) -> bool {
         let fair_share = MIN_FAIR_SHARE.max(self.capacity / FAIR_SHARE_DIVISOR);
-        total_count < self.capacity / 2 || self.lease_counts.get(&group).is_none_or(|&count| count < fair_share)
+        !address.is_public
+            || total_count < self.capacity / 2
+            || (self.lease_counts[address.get_counter_index()] as usize) < fair_share
     }
 
-    /// Records that a lease has passed from the address group `previous` to `next`.
-    pub fn move_lease(&mut self, previous: Option<AddressGroup>, next: Option<AddressGroup>) {
-        if let Some(group) = previous {
-            self.lease_counts.entry(group).and_modify(|count| *count -= 1);
+    /// Records that a lease has passed from the address `previous` to `next`.
+    pub fn move_lease(&mut self, previous: Option<ClientAddress>, next: Option<ClientAddress>) {
+        if let Some(address) = previous {
+            self.lease_counts[address.get_counter_index()] -= 1;
         }
-        if let Some(group) = next {
-            *self.lease_counts.entry(group).or_default() += 1;
+        if let Some(address) = next {
+            self.lease_counts[address.get_counter_index()] += 1;
         }
-    }
-}
-
-/// Returns whether `address` is limited. Any other is the operator's own: a load balancer, a canary or a load test.
-pub(super) fn is_public_address(address: IpAddr) -> bool {
-    match address.to_canonical() {
-        IpAddr::V4(address) => !address.is_loopback() && !address.is_private(),
-        IpAddr::V6(address) => !address.is_loopback() && !address.is_unique_local(),
     }
 }

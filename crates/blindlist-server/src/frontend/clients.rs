@@ -4,29 +4,32 @@ use std::collections::VecDeque;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use blindlist_link::{AddressGroup, SessionId};
+use blindlist_link::SessionId;
 use blindlist_protocol::messages::batch::{KeyHeader, SlotAddress};
 use blindlist_protocol::messages::client::{Intent, RequestHeader, SlotHeader};
 use blindlist_protocol::messages::is_sequence_after;
 use blindlist_protocol::{Generation, OperatorSettings, VersionKey};
 use blindlist_runtime::{Now, Time};
 
-use super::leases::{Claimant, LeaseTable};
-use super::phases::PhaseTable;
+use super::address_limit::ClientAddress;
+use super::leases::{Holder, LeaseRequester, LeaseTable};
+use super::phases::{PhaseRequester, PhaseTable};
+use super::reply_schedule::ReplySchedule;
+use super::request_rate::{RateClass, RequestRate, SPARE_PRIORITY, compute_priority};
 use super::session::{ReplyTiming, Session, Slot};
 use super::tags::SlotTagger;
 use super::workers::{SlotAnswers, SlotKeys};
 
 /// A session without a lease outlives its last datagram by one client tick and this time.
 const UNADMITTED_TIMEOUT: Duration = Duration::from_secs(3);
-/// A lease ends when this many of its requests have found no batch within the deadline. One delayed datagram does not.
+/// A session with a phase loses its lease when this many consecutive requests have found no batch within the deadline.
 const MAX_MISSED_BATCHES: u8 = 3;
 /// The time in which every session is checked for silence once.
 const SWEEP_PERIOD_MS: u32 = 1000;
 
 /// The clients that send slots and present the ticket of their lease.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Census {
+pub(super) struct ConfirmedLeaseSummary {
     pub lease_count: usize,
     /// The lowest served version that the last slot of any of them named.
     pub oldest_version: Option<NonZeroU64>,
@@ -37,7 +40,11 @@ pub(super) struct ClientSet {
     sessions: Vec<Option<Session>>,
     pub leases: LeaseTable,
     pub phases: PhaseTable,
+    pub replies: ReplySchedule,
     pub timing: ReplyTiming,
+    request_rate: RequestRate,
+    /// The requests that were ignored because their session sent too many.
+    pub over_rate_count: u64,
     /// The session index and sequence number of each request with keys to forward.
     forward_queue: VecDeque<(u32, u32)>,
     /// The sessions that get a lone status in the next tick.
@@ -51,12 +58,16 @@ pub(super) struct ClientSet {
     sweep_tick_count: usize,
     sweep_index: usize,
     /// What the current sweep has counted so far.
-    partial_census: Census,
+    partial_summary: ConfirmedLeaseSummary,
     /// The result of the last complete sweep.
-    pub census: Census,
+    pub confirmed_leases: ConfirmedLeaseSummary,
     eviction_index: usize,
     /// The batch tick after the last one that ran.
     next_tick: u64,
+    last_tick_time: Option<Time>,
+    batch_interval: Duration,
+    /// Until this tick, requests that queued up during skipped ticks may fill the batches.
+    recovery_end_tick: u64,
 }
 
 impl ClientSet {
@@ -79,7 +90,10 @@ impl ClientSet {
             sessions: Vec::new(),
             leases,
             phases,
+            replies: ReplySchedule::new(timing),
             timing,
+            request_rate: RequestRate::new(generation),
+            over_rate_count: 0,
             forward_queue: VecDeque::new(),
             status_queue: Vec::new(),
             tagger,
@@ -90,10 +104,13 @@ impl ClientSet {
             unadmitted_timeout: generation.request_interval() + UNADMITTED_TIMEOUT,
             sweep_tick_count: SWEEP_PERIOD_MS.div_ceil(settings.batch_interval_ms) as usize,
             sweep_index: 0,
-            partial_census: Census::default(),
-            census: Census::default(),
+            partial_summary: ConfirmedLeaseSummary::default(),
+            confirmed_leases: ConfirmedLeaseSummary::default(),
             eviction_index: 0,
             next_tick: 0,
+            last_tick_time: None,
+            batch_interval: settings.batch_interval(),
+            recovery_end_tick: 0,
         }
     }
 
@@ -106,20 +123,14 @@ impl ClientSet {
     }
 
     /// Records an authenticated datagram of the session `id`, which is created if it is new.
-    pub fn touch_session(
-        &mut self,
-        now: Time,
-        id: SessionId,
-        get_address_group: impl FnOnce() -> Option<AddressGroup>,
-    ) {
+    pub fn touch_session(&mut self, now: Time, id: SessionId, get_address: impl FnOnce() -> ClientAddress) {
         if self.get_session(id.index).is_some_and(|session| session.id != id) {
             self.remove_session(id.index);
         }
         if self.sessions.len() <= id.index as usize {
             self.sessions.resize_with(id.index as usize + 1, || None);
         }
-        self.sessions[id.index as usize].get_or_insert_with(|| Session::new(id, get_address_group(), now)).last_heard =
-            now;
+        self.sessions[id.index as usize].get_or_insert_with(|| Session::new(id, get_address(), now)).last_heard = now;
     }
 
     /// Grants, renews or ends the session's lease. Returns the index of the session that lost its lease to it.
@@ -134,45 +145,50 @@ impl ClientSet {
             return None;
         }
         let ticket = header.ticket.filter(|ticket| Some(ticket.id) != session.displacing_ticket_id);
-        let claimant = Claimant { session_index, address_group: session.address_group };
-        let grant = self.leases.grant_lease(now, claimant, session.lease_index, ticket);
+        let requester = LeaseRequester { session_index, address: session.address };
+        let previous_holder = ticket.and_then(|ticket| self.leases.get_holder(ticket.lease_index));
+        let grant = self.leases.grant_lease(now, requester, session.lease_index, ticket);
         session.lease_index = grant.lease_index;
-        if let Some(displaced_session) = grant.displaced_session {
-            self.revoke_lease(displaced_session);
-            if let Some(displaced) = self.get_session(displaced_session) {
-                displaced.displacing_ticket_id = ticket.map(|ticket| ticket.id);
-            }
+        if let (Some(_), Some(displaced), Some(ticket)) = (grant.displaced_session, previous_holder, ticket) {
+            self.displace_holder(displaced, ticket.id);
         }
         if header.intent == Intent::Query && grant.lease_index.is_some() {
-            self.assign_phase(session_index);
+            self.begin_request(now.time, session_index, header.sequence);
+        } else {
+            self.remove_phase(session_index);
+        }
+        let session = self.get_session(session_index)?;
+        if session.missed_batch_count >= session.phase.map_or(1, |_| MAX_MISSED_BATCHES) {
+            self.release_lease(session_index);
         }
         let session = self.sessions[session_index as usize].as_mut()?;
-        if header.intent != Intent::Query || session.lease_index.is_none() {
-            self.phases.remove_session(session_index, session.phase.take());
-            if !std::mem::replace(&mut session.is_in_status_queue, true) {
-                self.status_queue.push(session_index);
-            }
+        if session.phase.is_none() && !std::mem::replace(&mut session.is_in_status_queue, true) {
+            self.status_queue.push(session_index);
         }
         grant.displaced_session
     }
 
-    /// Stores a slot. Slots of a session without a lease, repeated slots and slots of answered requests are ignored.
-    pub fn handle_slot(&mut self, session_index: u32, header: &SlotHeader, version: Option<VersionKey>, keys: &[u8]) {
-        let Some(session) = self.sessions[session_index as usize].as_mut() else { return };
-        let holder = session.lease_index.and_then(|lease_index| self.leases.get_holder(lease_index));
-        let (Some(holder), Some(lease_index), Some(_)) = (holder, session.lease_index, session.phase) else { return };
-        session.version_number = version.and(NonZeroU64::new(header.version.get()));
+    /// Stores a slot, unless it is repeated, its request is answered or over the rate, or its session has no batch.
+    pub fn handle_slot(
+        &mut self,
+        now: Time,
+        session_index: u32,
+        header: &SlotHeader,
+        version: Option<VersionKey>,
+        keys: &[u8],
+    ) {
+        let lease_index = self.get_session(session_index).and_then(|session| session.phase.and(session.lease_index));
+        let holder = lease_index.and_then(|lease_index| self.leases.get_holder(lease_index));
+        let (Some(holder), Some(lease_index)) = (holder, lease_index) else { return };
+        // The datagram with the request's header may be lost or late.
         let sequence = header.sequence.get();
+        self.begin_request(now, session_index, sequence);
+        let Some(session) = self.sessions[session_index as usize].as_mut() else { return };
+        session.version_number = version.and(NonZeroU64::new(header.version.get()));
         let max_requests = ((self.timing.delay + self.timing.slack) / self.timing.period) as usize + 4;
-        if session.open_request(sequence, self.slot_count, max_requests) {
-            if session.can_change_phase(self.next_tick, self.timing) {
-                let phase = self.phases.place_session(session_index, session.phase, self.next_tick);
-                session.phase = phase.or(session.phase);
-            }
-            if self.phases.is_tick_past_deadline() {
-                // A request that missed its batch would take the batch of this one, and so on for ever.
-                session.requests.retain(|request| request.due_tick.is_some() || request.sequence == sequence);
-            }
+        if session.open_request(sequence, self.slot_count, max_requests) && self.phases.is_tick_past_deadline() {
+            // A request that missed its batch would take the batch of this one, and so on for ever.
+            session.requests.retain(|request| request.due_tick.is_some() || request.sequence == sequence);
         }
         let address = self.tagger.create_address(holder.ticket_id, lease_index, header, keys);
         let answers = session.take_adopted_answers(&address);
@@ -181,7 +197,12 @@ impl ClientSet {
         let entry = request.slots.get_mut(slot_index).filter(|_| slot_index >= request.next_slot_index);
         let Some(slot @ None) = entry else { return };
         let keys = version.map(|version| SlotKeys {
-            header: KeyHeader { address, version, timeout_ms: self.timeout_ms.into(), priority: header.priority },
+            header: KeyHeader {
+                address,
+                version,
+                timeout_ms: self.timeout_ms.into(),
+                priority: compute_priority(header),
+            },
             keys: keys.into(),
         });
         *slot = Some(Slot { address, is_served: version.is_some(), keys, answers });
@@ -197,7 +218,7 @@ impl ClientSet {
     /// that of a received slot, or carry the MAC of a ticket that the session has presented.
     pub fn find_answers(&mut self, address: &SlotAddress) -> Option<&mut SlotAnswers> {
         let holder = self.leases.get_holder(address.lease_index.get())?;
-        let session = self.sessions.get_mut(holder.claimant.session_index as usize)?.as_mut()?;
+        let session = self.sessions.get_mut(holder.requester.session_index as usize)?.as_mut()?;
         if session.find_slot(address).is_some() {
             return session.find_slot(address).map(|slot| &mut slot.answers);
         }
@@ -208,20 +229,29 @@ impl ClientSet {
     /// Returns whether a session waits for the answer to its slot at `address`.
     pub fn is_answer_awaited(&mut self, address: &SlotAddress) -> bool {
         let holder = self.leases.get_holder(address.lease_index.get());
-        let slot = holder.and_then(|holder| self.get_session(holder.claimant.session_index)?.find_slot(address));
+        let slot = holder.and_then(|holder| self.get_session(holder.requester.session_index)?.find_slot(address));
         slot.is_some_and(|slot| slot.answers.decodable_time.is_none())
     }
 
     /// Returns the slots to forward in `tick`, at most `batch_slot_count`.
-    pub fn take_batch(&mut self, tick: u64) -> Vec<SlotKeys> {
+    pub fn take_batch(&mut self, now: Time, tick: u64) -> Vec<SlotKeys> {
+        if tick > self.next_tick {
+            self.recovery_end_tick = tick + self.timing.delay;
+        }
         // After skipped ticks, the requests of their phases still go out if they can be on time.
         let first_tick = self.next_tick.max(tick.saturating_sub(self.timing.delay / 2 + self.timing.slack));
-        self.next_tick = tick + 1;
+        (self.next_tick, self.last_tick_time) = (tick + 1, Some(now));
+        let request_capacity = self.batch_slot_count.div_ceil(self.slot_count);
         for batch_tick in first_tick..=tick {
-            self.schedule_requests(batch_tick, usize::MAX);
+            self.schedule_requests(batch_tick, true, None);
         }
-        // A second request of a session uses spare room only, so a client that sends too fast delays nobody.
-        self.schedule_requests(tick, self.batch_slot_count.div_ceil(self.slot_count));
+        for batch_tick in first_tick..=tick {
+            self.schedule_requests(batch_tick, false, Some(request_capacity * (tick - first_tick + 1) as usize));
+        }
+        // A second request of a session, which drains its backlog.
+        for is_reserved in [true, false] {
+            self.schedule_requests(tick, is_reserved, Some(request_capacity));
+        }
         let mut batch = Vec::new();
         while let Some(&(session_index, sequence)) = self.forward_queue.front() {
             if self.forward_request(session_index, sequence, &mut batch) == Some(false) {
@@ -232,18 +262,24 @@ impl ClientSet {
         batch
     }
 
+    /// Returns the session if it gets a response in `tick`.
+    pub fn begin_response(&mut self, session_index: u32, tick: u64) -> Option<&mut Session> {
+        let session = self.sessions[session_index as usize].as_mut()?;
+        self.replies.begin_response(session, tick).then_some(session)
+    }
+
     /// Checks the next part of the sessions for silence, and removes and returns those that have timed out.
     pub fn remove_silent_sessions(&mut self, now: Time) -> Vec<SessionId> {
         let mut removed = Vec::new();
         for _ in 0..self.sessions.len().div_ceil(self.sweep_tick_count) {
             self.sweep_index = (self.sweep_index + 1) % self.sessions.len();
             if self.sweep_index == 0 {
-                self.census = std::mem::take(&mut self.partial_census);
+                self.confirmed_leases = std::mem::take(&mut self.partial_summary);
             }
             let Some(session) = &self.sessions[self.sweep_index] else { continue };
             let holder = session.phase.and(session.lease_index).and_then(|index| self.leases.get_holder(index));
             if holder.is_some_and(|holder| holder.has_presented_ticket()) {
-                let Census { lease_count, oldest_version } = &mut self.partial_census;
+                let ConfirmedLeaseSummary { lease_count, oldest_version } = &mut self.partial_summary;
                 *lease_count += 1;
                 *oldest_version = oldest_version.iter().copied().chain(session.version_number).min();
             }
@@ -267,14 +303,17 @@ impl ClientSet {
         Some(id)
     }
 
-    /// Queues one waiting request of each session in the phase of `tick`, up to a queue of `max_queue_length`.
-    fn schedule_requests(&mut self, tick: u64, max_queue_length: usize) {
-        for &session_index in self.phases.get_sessions(tick) {
-            if self.forward_queue.len() >= max_queue_length {
+    /// Queues one waiting request of each reserved or unreserved session in the phase of `tick`.
+    ///
+    /// With a `max_queue_length`, the requests use spare capacity only.
+    fn schedule_requests(&mut self, tick: u64, is_reserved: bool, max_queue_length: Option<usize>) {
+        for &session_index in self.phases.get_sessions(tick, is_reserved) {
+            if max_queue_length.is_some_and(|length| self.forward_queue.len() >= length) {
                 break;
             }
-            let session = self.sessions[session_index as usize].as_mut();
-            if let Some(sequence) = session.and_then(|session| session.schedule_request(tick + self.timing.delay)) {
+            if let Some(session) = &mut self.sessions[session_index as usize]
+                && let Some(sequence) = session.schedule_request(tick + self.timing.delay, max_queue_length.is_some())
+            {
                 self.forward_queue.push_back((session_index, sequence));
             }
         }
@@ -288,24 +327,61 @@ impl ClientSet {
             if batch.len() == self.batch_slot_count {
                 return Some(false);
             }
+            if let Some(keys) = slot.keys.as_mut().filter(|_| request.uses_spare_capacity) {
+                keys.header.priority = SPARE_PRIORITY;
+            }
             batch.extend(slot.keys.take());
         }
         request.is_in_forward_queue = false;
         Some(true)
     }
 
-    /// Puts the session in a batch that meets the deadline, or else ends its lease, so that its status is `Full`.
-    fn assign_phase(&mut self, session_index: u32) {
+    /// Charges a new request to the session's rate. If it is within that, moves the session to a batch that meets the deadline.
+    fn begin_request(&mut self, now: Time, session_index: u32, sequence: u32) {
         let Some(session) = self.sessions[session_index as usize].as_mut() else { return };
-        if !session.can_change_phase(self.next_tick, self.timing) {
+        let Some(class) = session.limiter.classify_request(now, sequence, self.request_rate) else { return };
+        if class == RateClass::OverRate {
+            self.over_rate_count += 1;
             return;
         }
-        match self.phases.place_session(session_index, session.phase, self.next_tick) {
-            Some(phase) => session.phase = Some(phase),
-            None if session.phase.is_some() && session.missed_batch_count + 1 < MAX_MISSED_BATCHES => {
-                session.missed_batch_count += 1;
+        session.unopened_request = Some((sequence, class));
+        let due_tick_count = (now - self.last_tick_time.unwrap_or(now)).div_duration_f64(self.batch_interval) as u64;
+        let next_tick = self.next_tick + due_tick_count.saturating_sub(1);
+        let is_frontend_late = next_tick > self.next_tick;
+        // The request's arrival time is unknown, and the next tick also forwards the skipped batches.
+        if is_frontend_late && session.phase.is_some() {
+            return;
+        }
+        let address_group = session.address.group;
+        let lease_count = self.leases.address_limit.count_leases(address_group);
+        let requester = PhaseRequester { session_index, address_group, lease_count };
+        if let Some(phase) = self.phases.place_session(requester, session.phase, next_tick) {
+            session.missed_batch_count = 0;
+            if session.phase.replace(phase) != Some(phase) {
+                self.replies.follow_phase(session, next_tick);
             }
-            None => self.release_lease(session_index),
+        } else if !is_frontend_late && next_tick >= self.recovery_end_tick {
+            session.missed_batch_count = session.missed_batch_count.saturating_add(1);
+        }
+    }
+
+    /// Handles the session that has lost its lease to the ticket `ticket_id`. Another client gets another lease.
+    fn displace_holder(&mut self, displaced: Holder, ticket_id: [u8; 8]) {
+        let session_index = displaced.requester.session_index;
+        let Some(session) = self.sessions[session_index as usize].as_mut() else { return };
+        session.displacing_ticket_id = Some(ticket_id);
+        let is_other_client = displaced.ticket_id != ticket_id;
+        session.lease_index = is_other_client.then(|| self.leases.allocate_lease(displaced.requester)).flatten();
+        if session.lease_index.is_none() {
+            self.revoke_lease(session_index);
+        }
+    }
+
+    /// Stops the session's responses.
+    fn remove_phase(&mut self, session_index: u32) {
+        if let Some(session) = self.sessions[session_index as usize].as_mut() {
+            self.phases.remove_session(session_index, session.address.group, session.phase.take());
+            self.replies.follow_phase(session, self.next_tick);
         }
     }
 
@@ -317,28 +393,23 @@ impl ClientSet {
 
     /// Stops the session's responses and returns the lease that it held.
     fn revoke_lease(&mut self, session_index: u32) -> Option<u32> {
+        self.remove_phase(session_index);
         let session = self.sessions[session_index as usize].as_mut()?;
-        self.phases.remove_session(session_index, session.phase.take());
         (session.requests, session.adopted_slots, session.missed_batch_count) = (VecDeque::new(), VecDeque::new(), 0);
         session.lease_index.take()
     }
 
-    /// Removes a session whose client has a new one. Both are one link, so the least time between responses carries over.
+    /// Removes a session whose client has a new one. Both are one link, so the phase and the response times carry over.
     pub fn replace_session(&mut self, old_index: u32, new_index: u32) {
-        let (next_tick, timing) = (self.next_tick, self.timing);
-        // With a `delay` of over half a period, a new phase could postpone the next response beyond 1.5 periods.
-        let is_long_delay = timing.delay % timing.period > timing.period / 2;
-        let (next_reply_tick, kept_phase) = self.get_session(old_index).map_or((0, None), |session| {
-            let keeps_phase = is_long_delay && !session.can_change_phase(next_tick, timing);
-            (session.next_reply_tick, session.phase.filter(|_| keeps_phase))
-        });
-        self.remove_session(old_index);
-        if let Some(session) = self.sessions[new_index as usize].as_mut() {
-            session.next_reply_tick = session.next_reply_tick.max(next_reply_tick);
-            if let (None, Some(phase)) = (session.phase, kept_phase) {
-                session.phase = self.phases.place_session(new_index, None, phase.into());
+        if let Ok([Some(old), Some(new)]) = self.sessions.get_disjoint_mut([old_index as usize, new_index as usize]) {
+            new.next_reply_tick = new.next_reply_tick.max(old.next_reply_tick);
+            if let (None, Some(phase)) = (new.phase, old.phase) {
+                (new.phase, new.is_reply_move_deferred) = (old.phase, old.is_reply_move_deferred);
+                self.phases.insert_session(new_index, new.address.group, phase);
+                self.replies.copy_schedule(old_index, new_index);
             }
         }
+        self.remove_session(old_index);
     }
 
     /// Ends the session's lease and forgets it.

@@ -6,43 +6,41 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use blindlist_link::AddressGroup;
 use blindlist_protocol::messages::client::{TagKey, Ticket};
 use blindlist_protocol::{ByteArray, SecretKey, encode};
 use blindlist_runtime::{Now, Random, Time};
 use subtle::ConstantTimeEq;
 
-use super::address_limit::AddressLimit;
+use super::address_limit::{AddressLimit, ClientAddress};
 
-/// A ticket displaces a holder of a lower rank.
+/// A ticket displaces a holder of a lower priority.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Rank {
+enum LeasePriority {
     /// The client has not presented the ticket, and may have adopted the other member's.
     Offered,
     /// The lease was granted in the grace period after a start.
     Provisional,
-    Firm,
+    Confirmed,
 }
 
 /// The session that asks for a lease.
 #[derive(Clone, Copy)]
-pub(super) struct Claimant {
+pub(super) struct LeaseRequester {
     pub session_index: u32,
-    /// `None` if the session's address is exempt from the [`AddressLimit`].
-    pub address_group: Option<AddressGroup>,
+    pub address: ClientAddress,
 }
 
 /// One client's hold on a lease.
 #[derive(Clone, Copy)]
 pub(super) struct Holder {
     pub ticket_id: [u8; 8],
-    pub claimant: Claimant,
-    rank: Rank,
+    pub requester: LeaseRequester,
+    priority: LeasePriority,
 }
 
 impl Holder {
     pub fn has_presented_ticket(&self) -> bool {
-        self.rank > Rank::Offered
+        self.priority > LeasePriority::Offered
     }
 }
 
@@ -58,10 +56,10 @@ pub(super) struct Grant {
 pub(super) struct LeaseTable {
     holders: Vec<Option<Holder>>,
     free_indices: BTreeSet<u32>,
-    address_limit: AddressLimit,
+    pub address_limit: AddressLimit,
     mac_key: [u8; 32],
-    /// The second member grants from the highest index down, so that the members rarely grant the same one.
-    grants_descending: bool,
+    /// The second member offers the upper half of the free indices, so that the members rarely offer the same one.
+    offers_upper_half: bool,
     /// Until then, new leases yield to the tickets of clients from before a restart.
     grace_end: Time,
     ticket_lifetime: Duration,
@@ -82,7 +80,7 @@ impl LeaseTable {
             free_indices: (0..lease_count).collect(),
             address_limit: AddressLimit::new(lease_count as usize),
             mac_key: blake3::derive_key("blindlist ticket v1", &encode(&(ticket_key, group_index))),
-            grants_descending: member_index > 0,
+            offers_upper_half: member_index > 0,
             grace_end: now.time + lease_timeout,
             ticket_lifetime: 4 * lease_timeout,
             random,
@@ -102,41 +100,45 @@ impl LeaseTable {
     }
 
     /// Decides on the lease of a session that holds `current` and presents `ticket`.
-    pub fn grant_lease(&mut self, now: Now, claimant: Claimant, current: Option<u32>, ticket: Option<Ticket>) -> Grant {
+    pub fn grant_lease(
+        &mut self,
+        now: Now,
+        requester: LeaseRequester,
+        current: Option<u32>,
+        ticket: Option<Ticket>,
+    ) -> Grant {
         if let Some(lease_index) = current {
             let holder = self.get_holder(lease_index).expect("a session's lease has a holder");
-            let rank = match ticket.filter(|ticket| ticket.id == holder.ticket_id) {
-                None => Rank::Offered,
-                Some(_) if now.time >= self.grace_end => Rank::Firm,
-                Some(ticket) if self.is_valid(now, &ticket) => holder.rank.max(get_rank(&ticket)),
-                Some(_) => holder.rank.max(Rank::Provisional),
+            let priority = match ticket.filter(|ticket| ticket.id == holder.ticket_id) {
+                None => LeasePriority::Offered,
+                Some(_) if now.time >= self.grace_end => LeasePriority::Confirmed,
+                Some(ticket) if self.is_valid(now, &ticket) => holder.priority.max(get_ticket_priority(&ticket)),
+                Some(_) => holder.priority.max(LeasePriority::Provisional),
             };
-            self.holders[lease_index as usize] = Some(Holder { rank, ..holder });
-            if rank > Rank::Offered {
+            self.holders[lease_index as usize] = Some(Holder { priority, ..holder });
+            if priority > LeasePriority::Offered {
                 return Grant { lease_index: current, displaced_session: None };
             }
         }
-        let has_capacity = current.is_some()
-            || claimant.address_group.is_none_or(|group| self.address_limit.has_capacity(group, self.count_leases()));
+        let has_capacity = current.is_some() || self.address_limit.has_capacity(requester.address, self.count_leases());
         // A ticket does not lift the limit, since one address could collect many. A reconnection adds no lease to it.
         let is_reconnection = |ticket: &Ticket| {
-            self.get_holder(ticket.lease_index)
-                .is_some_and(|held| held.claimant.address_group == claimant.address_group)
+            self.get_holder(ticket.lease_index).is_some_and(|held| held.requester.address == requester.address)
         };
         if let Some(ticket) =
-            ticket.filter(|ticket| (has_capacity || is_reconnection(ticket)) && self.is_honoured(now, ticket))
+            ticket.filter(|ticket| (has_capacity || is_reconnection(ticket)) && self.is_ticket_accepted(now, ticket))
         {
             if let Some(lease_index) = current {
                 self.release_lease(lease_index);
             }
-            let holder = Holder { ticket_id: ticket.id, claimant, rank: get_rank(&ticket) };
+            let holder = Holder { ticket_id: ticket.id, requester, priority: get_ticket_priority(&ticket) };
             let displaced = self.replace_holder(ticket.lease_index, Some(holder));
             return Grant {
                 lease_index: Some(ticket.lease_index),
-                displaced_session: displaced.map(|holder| holder.claimant.session_index),
+                displaced_session: displaced.map(|holder| holder.requester.session_index),
             };
         }
-        let lease_index = if current.is_none() && has_capacity { self.allocate_lease(claimant) } else { current };
+        let lease_index = if current.is_none() && has_capacity { self.allocate_lease(requester) } else { current };
         Grant { lease_index, displaced_session: None }
     }
 
@@ -151,7 +153,7 @@ impl LeaseTable {
             id: holder.ticket_id,
             lease_index,
             not_after: now.unix_seconds.saturating_add(self.ticket_lifetime.as_secs()),
-            is_provisional: now.time < self.grace_end && holder.rank < Rank::Firm,
+            is_provisional: now.time < self.grace_end && holder.priority < LeasePriority::Confirmed,
             mac: ByteArray::default(),
         };
         Some(Ticket { mac: self.compute_mac(&ticket), ..ticket })
@@ -167,17 +169,17 @@ impl LeaseTable {
     }
 
     /// Returns whether `ticket` is valid and names a lease that it may take.
-    fn is_honoured(&self, now: Now, ticket: &Ticket) -> bool {
+    fn is_ticket_accepted(&self, now: Now, ticket: &Ticket) -> bool {
         let is_available = |holder: &Option<Holder>| {
-            holder.is_none_or(|held| held.rank < get_rank(ticket) || held.ticket_id == ticket.id)
+            holder.is_none_or(|held| held.priority < get_ticket_priority(ticket) || held.ticket_id == ticket.id)
         };
         self.holders.get(ticket.lease_index as usize).is_some_and(is_available) && self.is_valid(now, ticket)
     }
 
     fn replace_holder(&mut self, lease_index: u32, holder: Option<Holder>) -> Option<Holder> {
         let previous = std::mem::replace(&mut self.holders[lease_index as usize], holder);
-        let get_address_group = |holder: Option<Holder>| holder?.claimant.address_group;
-        self.address_limit.move_lease(get_address_group(previous), get_address_group(holder));
+        let get_address = |holder: Holder| holder.requester.address;
+        self.address_limit.move_lease(previous.map(get_address), holder.map(get_address));
         if holder.is_some() {
             self.free_indices.remove(&lease_index);
         } else {
@@ -186,10 +188,17 @@ impl LeaseTable {
         previous
     }
 
-    fn allocate_lease(&mut self, claimant: Claimant) -> Option<u32> {
-        let lease_index = *if self.grants_descending { self.free_indices.last() } else { self.free_indices.first() }?;
+    /// Offers a random free lease. If a client could predict it, that client could take it with an old ticket.
+    pub fn allocate_lease(&mut self, requester: LeaseRequester) -> Option<u32> {
+        let (lowest_index, highest_index) = (*self.free_indices.first()?, *self.free_indices.last()?);
+        let offset = self.random.next_below(u64::from(highest_index - lowest_index) / 2 + 1) as u32;
+        let lease_index = *if self.offers_upper_half {
+            self.free_indices.range(highest_index - offset..).next()
+        } else {
+            self.free_indices.range(..=lowest_index + offset).next_back()
+        }?;
         let ticket_id = self.draw_tag_key();
-        self.replace_holder(lease_index, Some(Holder { ticket_id, claimant, rank: Rank::Offered }));
+        self.replace_holder(lease_index, Some(Holder { ticket_id, requester, priority: LeasePriority::Offered }));
         Some(lease_index)
     }
 
@@ -200,12 +209,13 @@ impl LeaseTable {
     }
 }
 
-fn get_rank(ticket: &Ticket) -> Rank {
-    if ticket.is_provisional { Rank::Provisional } else { Rank::Firm }
+fn get_ticket_priority(ticket: &Ticket) -> LeasePriority {
+    if ticket.is_provisional { LeasePriority::Provisional } else { LeasePriority::Confirmed }
 }
 
 #[cfg(test)]
 mod tests {
+    use blindlist_link::AddressGroup;
     use blindlist_runtime::SeededRandom;
 
     use super::*;
@@ -222,14 +232,15 @@ mod tests {
         LeaseTable::new(lease_count, &key, position, TIMEOUT, random, get_now(start_seconds))
     }
 
-    fn create_claimant(session_index: u32) -> Claimant {
-        Claimant { session_index, address_group: None }
+    fn create_requester(session_index: u32) -> LeaseRequester {
+        LeaseRequester { session_index, address: ClientAddress::new([10, 0, 0, 1].into(), AddressGroup::from_hash(0)) }
     }
 
     fn admit_session(table: &mut LeaseTable, seconds: u64, session_index: u32) -> Option<Ticket> {
-        let lease_index = table.grant_lease(get_now(seconds), create_claimant(session_index), None, None).lease_index?;
+        let lease_index =
+            table.grant_lease(get_now(seconds), create_requester(session_index), None, None).lease_index?;
         let ticket = table.issue_ticket(get_now(seconds), lease_index);
-        table.grant_lease(get_now(seconds), create_claimant(session_index), Some(lease_index), ticket);
+        table.grant_lease(get_now(seconds), create_requester(session_index), Some(lease_index), ticket);
         ticket
     }
 
@@ -250,7 +261,7 @@ mod tests {
         {
             let mut restarted = create_table(1, (0, 0), 21);
             admit_session(&mut restarted, newcomer_seconds, 7).unwrap();
-            assert_eq!(restarted.grant_lease(get_now(newcomer_seconds), create_claimant(8), None, ticket), expected);
+            assert_eq!(restarted.grant_lease(get_now(newcomer_seconds), create_requester(8), None, ticket), expected);
         }
     }
 
@@ -258,9 +269,10 @@ mod tests {
     fn second_member_adopts_the_ticket_of_the_first() {
         let (mut first, mut second) = (create_table(4, (3, 0), 0), create_table(4, (3, 1), 0));
         let ticket = admit_session(&mut first, 20, 0);
-        let own = second.grant_lease(get_now(20), create_claimant(5), None, None).lease_index;
-        assert_eq!(own, Some(3));
-        assert_eq!(second.grant_lease(get_now(20), create_claimant(5), own, ticket).lease_index, Some(0));
+        let own = second.grant_lease(get_now(20), create_requester(5), None, None).lease_index;
+        let expected = ticket.map(|ticket| ticket.lease_index);
+        assert!(matches!((expected, own), (Some(0..2), Some(2..4))));
+        assert_eq!(second.grant_lease(get_now(20), create_requester(5), own, ticket).lease_index, expected);
         assert_eq!(second.count_leases(), 1);
     }
 
@@ -271,7 +283,7 @@ mod tests {
         for (group_index, seconds, ticket) in [(0, 21, forged), (0, 61, ticket), (1, 21, ticket)] {
             let mut table = create_table(1, (group_index, 0), seconds);
             admit_session(&mut table, seconds, 7).unwrap();
-            assert_eq!(table.grant_lease(get_now(seconds), create_claimant(8), None, Some(ticket)), Grant::default());
+            assert_eq!(table.grant_lease(get_now(seconds), create_requester(8), None, Some(ticket)), Grant::default());
         }
     }
 }

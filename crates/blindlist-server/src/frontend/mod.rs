@@ -5,9 +5,12 @@ mod clients;
 mod leases;
 mod margin;
 mod phases;
+mod reply_schedule;
 mod report;
+mod request_rate;
 mod responses;
 mod session;
+mod session_lists;
 mod tags;
 mod versions;
 mod workers;
@@ -25,7 +28,7 @@ use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT,
 use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
 use zerocopy::FromBytes;
 
-use self::address_limit::is_public_address;
+use self::address_limit::ClientAddress;
 use self::clients::ClientSet;
 use self::leases::LeaseTable;
 pub use self::margin::MarginHistogram;
@@ -115,8 +118,8 @@ impl Frontend {
 
     fn handle_client_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
         let Some((id, frames)) = self.listener.handle_datagram(now, source, datagram) else { return };
-        let get_address_group = || is_public_address(source.ip()).then(|| self.listener.get_address_group(source.ip()));
-        self.clients.touch_session(now.time, id, get_address_group);
+        let get_address = || ClientAddress::new(source.ip(), self.listener.get_address_group(source.ip()));
+        self.clients.touch_session(now.time, id, get_address);
         for (frame_index, (kind, body)) in frames.enumerate() {
             // A header has as few as 6 bytes and can move a lease, so a datagram full of them would be costly.
             let is_misplaced = kind == RequestHeader::KIND && frame_index > 0;
@@ -140,7 +143,7 @@ impl Frontend {
                 let (header, keys) =
                     SlotHeader::ref_from_prefix(body).ok().filter(|(_, keys)| keys.len() == keys_size)?;
                 let version = self.versions.use_version(now.time, header.version.get());
-                self.clients.handle_slot(id.index, header, version, keys);
+                self.clients.handle_slot(now.time, id.index, header, version, keys);
             }
             FRAME_LANE_REQUEST => self.clients.get_session(id.index)?.lane.handle_request(body),
             _ => return None,
@@ -187,7 +190,7 @@ impl Frontend {
     /// Routes the keys of the batch `tick`, and seals everything for clients that is due in it.
     fn process_batch(&mut self, now: Now, tick: u64, output: &mut dyn Transmit) {
         let first_skipped_tick = self.clients.get_next_tick();
-        let batch = self.clients.take_batch(tick);
+        let batch = self.clients.take_batch(now.time, tick);
         self.workers.dispatch_keys(now.time, batch, |address| self.clients.is_answer_awaited(address));
         self.send_keys(now, output);
         self.seal_responses(now, first_skipped_tick, tick);

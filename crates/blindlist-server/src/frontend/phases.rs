@@ -1,15 +1,57 @@
 //! The assignment of sessions to the batches within one tick of a client link.
 //!
 //! A client sends on its own clock, at the same instant to both operators. Each frontend places the session in the
-//! first batch with room after its requests arrive, so no client waits for two misaligned schedules, and clients that
-//! crowd one instant cannot displace those that were there first.
+//! first batch with room after its requests arrive, so no client waits for two misaligned schedules.
+//!
+//! A reservation in a batch is never taken away. An address gets as many as its leases would need at random phases, so
+//! it cannot crowd others out of any batch. Its further sessions are unreserved: they use the room that is left.
+
+use std::collections::BTreeMap;
+
+use blindlist_link::AddressGroup;
+
+use super::session_lists::SessionLists;
 
 /// A session stays in its phase while its requests wait at most this many batches, which absorbs jitter.
 const JITTER_TICKS: usize = 1;
 
+/// The batch of a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Phase {
+    pub index: u32,
+    pub is_reserved: bool,
+}
+
+impl Phase {
+    fn get_list_index(self) -> usize {
+        2 * self.index as usize + usize::from(self.is_reserved)
+    }
+}
+
+/// The session that asks for a phase.
+#[derive(Clone, Copy)]
+pub(super) struct PhaseRequester {
+    pub session_index: u32,
+    pub address_group: AddressGroup,
+    /// The leases of `address_group`.
+    pub lease_count: usize,
+}
+
+/// The reservations that an address group has made in one client tick.
+#[derive(Clone, Copy, Default)]
+struct RecentReservations {
+    /// The number of that tick, modulo 2^32.
+    period: u32,
+    count: u32,
+}
+
 pub(super) struct PhaseTable {
-    /// The session indices of each phase.
-    phases: Vec<Vec<u32>>,
+    /// Indexed by [`Phase::get_list_index`].
+    sessions: SessionLists,
+    /// The current reservations of each address group in each phase. No count is 0.
+    reservation_counts: Vec<BTreeMap<AddressGroup, u32>>,
+    /// Indexed by address group.
+    recent_reservations: Vec<RecentReservations>,
     phase_capacity: usize,
     /// The most batches that a request can skip and still be answered within the deadline.
     max_wait_ticks: usize,
@@ -17,72 +59,150 @@ pub(super) struct PhaseTable {
 
 impl PhaseTable {
     pub fn new(phase_count: usize, phase_capacity: usize, max_wait_ticks: usize) -> Self {
-        Self { phases: vec![Vec::new(); phase_count], phase_capacity, max_wait_ticks }
-    }
-
-    pub fn get_phase_count(&self) -> u64 {
-        self.phases.len() as u64
+        Self {
+            sessions: SessionLists::new(2 * phase_count),
+            reservation_counts: vec![BTreeMap::new(); phase_count],
+            recent_reservations: vec![RecentReservations::default(); AddressGroup::COUNT],
+            phase_capacity,
+            max_wait_ticks,
+        }
     }
 
     /// Returns whether a request that waits for a whole client tick misses the deadline.
     pub fn is_tick_past_deadline(&self) -> bool {
-        self.phases.len() > self.max_wait_ticks + 1
+        self.get_phase_count() > self.max_wait_ticks + 1
     }
 
-    /// Returns the sessions whose batch is forwarded in `tick`.
-    pub fn get_sessions(&self, tick: u64) -> &[u32] {
-        &self.phases[(tick % self.get_phase_count()) as usize]
+    /// Returns the sessions with or without a reservation whose batch is forwarded in `tick`.
+    pub fn get_sessions(&self, tick: u64, is_reserved: bool) -> &[u32] {
+        self.sessions.get_list(Phase { index: self.get_phase_index(tick), is_reserved }.get_list_index())
     }
 
     /// Moves a session whose request arrived before `next_tick` to a phase that meets the deadline, and returns it.
     ///
     /// Returns `None`, and leaves the session in its `current` phase, if no such phase has room.
-    pub fn place_session(&mut self, session_index: u32, current: Option<u32>, next_tick: u64) -> Option<u32> {
-        let phase_count = self.phases.len();
-        let first_phase = (next_tick % phase_count as u64) as usize;
-        let wait = current.map_or(phase_count, |phase| (phase as usize + phase_count - first_phase) % phase_count);
-        let timely_phase = current.filter(|_| wait <= self.max_wait_ticks);
-        if timely_phase.is_some() && wait <= JITTER_TICKS {
-            return timely_phase;
+    pub fn place_session(
+        &mut self,
+        requester: PhaseRequester,
+        current: Option<Phase>,
+        next_tick: u64,
+    ) -> Option<Phase> {
+        let phase = self.select_phase(requester, current, next_tick)?;
+        if Some(phase) != current {
+            let PhaseRequester { session_index, address_group, .. } = requester;
+            self.remove_session(session_index, address_group, current);
+            self.insert_session(session_index, address_group, phase);
+            let count = self.count_recent_reservations(address_group, next_tick) + u32::from(phase.is_reserved);
+            self.recent_reservations[address_group.index()] =
+                RecentReservations { period: self.get_period(next_tick), count };
         }
-        let mut nearer_phases =
-            (0..wait.min(self.max_wait_ticks + 1)).map(|offset| (first_phase + offset) % phase_count);
-        let Some(phase) = nearer_phases.find(|&phase| self.phases[phase].len() < self.phase_capacity) else {
-            return timely_phase;
-        };
-        self.remove_session(session_index, current);
-        self.phases[phase].push(session_index);
-        Some(phase as u32)
+        Some(phase)
     }
 
-    pub fn remove_session(&mut self, session_index: u32, phase: Option<u32>) {
-        let Some(sessions) = phase.map(|phase| &mut self.phases[phase as usize]) else { return };
-        if let Some(position) = sessions.iter().position(|&index| index == session_index) {
-            sessions.swap_remove(position);
+    /// Adds a session without a phase to `phase`, whatever its room.
+    pub fn insert_session(&mut self, session_index: u32, address_group: AddressGroup, phase: Phase) {
+        self.sessions.move_session(session_index, phase.get_list_index());
+        if phase.is_reserved {
+            *self.reservation_counts[phase.index as usize].entry(address_group).or_default() += 1;
         }
+    }
+
+    pub fn remove_session(&mut self, session_index: u32, address_group: AddressGroup, phase: Option<Phase>) {
+        self.sessions.remove_session(session_index);
+        if let Some(Phase { index, is_reserved: true }) = phase {
+            let counts = &mut self.reservation_counts[index as usize];
+            match counts.get_mut(&address_group) {
+                Some(count @ 2..) => *count -= 1,
+                _ => _ = counts.remove(&address_group),
+            }
+        }
+    }
+
+    fn select_phase(&self, requester: PhaseRequester, current: Option<Phase>, next_tick: u64) -> Option<Phase> {
+        let timely_count = self.get_phase_count().min(self.max_wait_ticks + 1);
+        let timely_indices = (next_tick..).take(timely_count).map(|tick| self.get_phase_index(tick));
+        let is_current = |index: u32| current.is_some_and(|phase| phase.index == index);
+        let wait = timely_indices.clone().position(is_current);
+        let near_phase = current.filter(|_| wait.is_some_and(|wait| wait <= JITTER_TICKS));
+        let mut indices = near_phase.map(|phase| phase.index).into_iter().chain(timely_indices);
+
+        let count_others = |index, is_reserved| {
+            let phase = Phase { index, is_reserved };
+            self.sessions.get_list(phase.get_list_index()).len() - usize::from(current == Some(phase))
+        };
+        let has_room = |index| count_others(index, true) + count_others(index, false) < self.phase_capacity;
+        let is_held = |index| current == Some(Phase { index, is_reserved: true });
+        let can_reserve = |index| {
+            count_others(index, true) < self.phase_capacity && self.is_within_share(requester, index, next_tick)
+        };
+        // A reservation may take the room of an unreserved session, whose responses continue.
+        let reserved_index = indices.clone().find(|&index| is_held(index) || can_reserve(index));
+        let index = reserved_index.or_else(|| indices.find(|&index| has_room(index)))?;
+        Some(Phase { index, is_reserved: reserved_index.is_some() })
+    }
+
+    /// Returns whether the requester's address group may make one more reservation in the phase `index`.
+    fn is_within_share(&self, requester: PhaseRequester, index: u32, next_tick: u64) -> bool {
+        let PhaseRequester { address_group, lease_count, .. } = requester;
+        // Three standard deviations above the mean.
+        let mean_count = lease_count.div_ceil(self.get_phase_count());
+        let share = mean_count + (9 * mean_count).isqrt();
+        let reserved_count = self.reservation_counts[index as usize].get(&address_group).copied().unwrap_or(0);
+        // A new session has a new rate limit, so an address could otherwise send a slot in every batch under one lease.
+        let recent_count = self.count_recent_reservations(address_group, next_tick);
+        (reserved_count as usize) < share && (recent_count as usize) < 2 * (lease_count + 1)
+    }
+
+    fn count_recent_reservations(&self, address_group: AddressGroup, tick: u64) -> u32 {
+        let recent = self.recent_reservations[address_group.index()];
+        if recent.period == self.get_period(tick) { recent.count } else { 0 }
+    }
+
+    fn get_phase_count(&self) -> usize {
+        self.reservation_counts.len()
+    }
+
+    fn get_phase_index(&self, tick: u64) -> u32 {
+        (tick % self.get_phase_count() as u64) as u32
+    }
+
+    fn get_period(&self, tick: u64) -> u32 {
+        (tick / self.get_phase_count() as u64) as u32
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use blindlist_runtime::{Random, SeededRandom};
+
     use super::*;
+
+    fn create_requester(session_index: u32, address: u16, lease_count: usize) -> PhaseRequester {
+        PhaseRequester { session_index, address_group: AddressGroup::from_hash(address), lease_count }
+    }
+
+    /// Places a session that has an address of its own, and returns its phase index.
+    fn place_new_session(table: &mut PhaseTable, session_index: u32, next_tick: u64) -> Option<u32> {
+        let requester = create_requester(session_index, session_index as u16, 1);
+        table.place_session(requester, None, next_tick).map(|phase| phase.index)
+    }
 
     #[test]
     fn crowded_phase_keeps_its_first_sessions() {
         let mut table = PhaseTable::new(4, 1, 3);
-        let phases: Vec<_> = (0..5).map(|session_index| table.place_session(session_index, None, 6)).collect();
+        let phases: Vec<_> = (0..5).map(|session_index| place_new_session(&mut table, session_index, 6)).collect();
         assert_eq!(phases, [Some(2), Some(3), Some(0), Some(1), None]);
-        assert_eq!(table.get_sessions(10), [0]);
+        assert_eq!(table.get_sessions(10, true), [0]);
     }
 
     #[test]
     fn session_is_never_placed_past_the_deadline() {
         let mut table = PhaseTable::new(10, 1, 1);
-        let phases: Vec<_> = (0..3).map(|session_index| table.place_session(session_index, None, 9)).collect();
+        let phases: Vec<_> = (0..3).map(|session_index| place_new_session(&mut table, session_index, 9)).collect();
         assert_eq!(phases, [Some(9), Some(0), None]);
-        let phase = table.place_session(3, None, 5);
-        assert_eq!(table.place_session(3, phase, 9), None);
-        assert_eq!(table.get_sessions(5), [3]);
+        let phase = table.place_session(create_requester(3, 3, 1), None, 5);
+        assert_eq!(table.place_session(create_requester(3, 3, 1), phase, 9), None);
+        assert_eq!(table.get_sessions(5, true), [3]);
     }
 
     #[test]
@@ -92,10 +212,44 @@ mod tests {
             let mut phase = None;
             for request_index in 0..1000_u64 {
                 let next_tick = request_index * 300 + request_index / 3 * step;
-                phase = table.place_session(9, phase, next_tick);
-                assert!((next_tick..next_tick + 2).any(|tick| table.get_sessions(tick) == [9]));
+                phase = table.place_session(create_requester(9, 0, 1), phase, next_tick);
+                assert!((next_tick..next_tick + 2).any(|tick| table.get_sessions(tick, true) == [9]));
             }
-            assert_eq!(table.phases.iter().flatten().count(), 1);
+            assert_eq!((0..600).flat_map(|list_index| table.sessions.get_list(list_index)).count(), 1);
+        }
+    }
+
+    #[test]
+    fn address_that_replaces_its_session_in_every_batch_gets_four_reservations_per_tick() {
+        let (mut table, requester) = (PhaseTable::new(300, 129, 2), create_requester(0, 0, 1));
+        let reserved_ticks = (0..600).filter(|&tick| {
+            let phase = table.place_session(requester, None, tick);
+            table.remove_session(0, requester.address_group, phase);
+            phase.unwrap().is_reserved
+        });
+        assert_eq!(Vec::from_iter(reserved_ticks), [0, 1, 2, 3, 300, 301, 302, 303]);
+    }
+
+    /// The sizes are those of profile `fleet`, with 97% of the leases in use.
+    #[test]
+    fn random_moves_of_one_address_leave_a_reservation_for_every_other_client() {
+        const MOVING_COUNT: u32 = 1000;
+        for seed in 0..10 {
+            let (mut table, mut random) = (PhaseTable::new(300, 129, 2), SeededRandom::new(seed));
+            let (mut phases, mut session_indices) = ([None; MOVING_COUNT as usize], MOVING_COUNT..);
+            for tick in 0..600 {
+                for _ in 0..random.next_below(1 << seed) {
+                    let session_index = random.next_below(MOVING_COUNT.into()) as u32;
+                    let phase = &mut phases[session_index as usize];
+                    let requester = create_requester(session_index, 0, MOVING_COUNT as usize);
+                    *phase = table.place_session(requester, *phase, tick).or(*phase);
+                }
+                for session_index in session_indices.by_ref().take(if tick < 300 { 0 } else { 96 }) {
+                    let requester = create_requester(session_index, 1 + (session_index % 16_000) as u16, 2);
+                    let phase = table.place_session(requester, None, tick);
+                    assert!(phase.is_some_and(|phase| phase.is_reserved), "seed={seed} tick={tick}");
+                }
+            }
         }
     }
 }

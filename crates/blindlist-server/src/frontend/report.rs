@@ -78,6 +78,9 @@ pub struct FrontendReport {
     pub inconsistent_slot_count: u64,
     /// Keys that went to a second worker of the pool because the first had become unusable.
     pub repeated_key_count: u64,
+    /// Requests that were ignored because their session sent more than one in each tick.
+    #[serde(default)]
+    pub over_rate_request_count: u64,
     /// The stores that were heard recently.
     pub responsive_store_count: usize,
     /// Slots and frames.
@@ -98,8 +101,8 @@ impl Frontend {
             issue_time: self.versions.get_issue_time(now.time),
             directory: self.directory.0,
             lease_count: self.clients.leases.count_leases(),
-            confirmed_lease_count: self.clients.census.lease_count,
-            oldest_used_version: self.clients.census.oldest_version.map(u64::from),
+            confirmed_lease_count: self.clients.confirmed_leases.lease_count,
+            oldest_used_version: self.clients.confirmed_leases.oldest_version.map(u64::from),
             lease_capacity: self.lease_capacity,
             spare_shard_count: self.workers.health.count_spare_workers(),
             excluded_workers: self.workers.health.get_excluded_workers(),
@@ -108,6 +111,7 @@ impl Frontend {
             lane_backlog_bytes: self.versions.get_missing_size(),
             inconsistent_slot_count: self.workers.health.inconsistency_count,
             repeated_key_count: self.workers.get_repeated_key_count(),
+            over_rate_request_count: self.clients.over_rate_count,
             responsive_store_count: self.links.count_responsive_stores(now),
             counters: self.counters,
             skipped_tick_count: self.links.batch_schedule.get_skipped_tick_count(),

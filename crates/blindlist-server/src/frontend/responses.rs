@@ -20,11 +20,11 @@ impl Frontend {
         let timing = self.clients.timing;
         // A skipped batch is only a small part of a long client tick, so its sessions still get that tick's response.
         let first_tick = first_skipped_tick.max(tick.saturating_sub((timing.period / 4).min(timing.delay)));
-        for reply_tick in first_tick.max(timing.delay)..=tick {
-            for session_index in self.clients.phases.get_sessions(reply_tick - timing.delay).to_vec() {
-                let Some(session) = self.clients.get_session(session_index) else { continue };
-                if reply_tick >= session.next_reply_tick {
-                    session.next_reply_tick = reply_tick + timing.period.div_ceil(2);
+        for reply_tick in first_tick..=tick {
+            // A session may leave the list, and the last one then takes its position.
+            for position in (0..self.clients.replies.get_sessions(reply_tick).len()).rev() {
+                let session_index = self.clients.replies.get_sessions(reply_tick)[position];
+                if let Some(session) = self.clients.begin_response(session_index, reply_tick) {
                     let slots = session.take_due_slots(reply_tick, timing, &self.workers);
                     slots.iter().filter(|due| due.slot.is_served).for_each(|due| self.record_margin(due));
                     self.send_to_client(now, session_index, &versions, &slots);

@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::num::NonZeroU64;
 
-use blindlist_link::{AddressGroup, LaneSender, SessionId};
+use blindlist_link::{LaneSender, SessionId};
 use blindlist_protocol::messages::batch::SlotAddress;
-use blindlist_protocol::messages::is_sequence_after;
 use blindlist_runtime::Time;
 
+use super::address_limit::ClientAddress;
+use super::phases::Phase;
+use super::request_rate::{RateClass, RequestLimiter};
 use super::workers::{SlotAnswers, SlotKeys, Workers};
 
 /// A member accepts the share of a request that it has not received up to this far past its newest one.
@@ -28,6 +30,8 @@ pub(super) struct Request {
     /// The batch tick from which the response may leave. It is set when the session's batch comes up.
     pub due_tick: Option<u64>,
     pub is_in_forward_queue: bool,
+    /// Whether its slots have the lowest priority, so that they take only capacity that no other client needs.
+    pub uses_spare_capacity: bool,
     /// `None` for a slot whose datagram has not arrived, or that has been answered.
     pub slots: Vec<Option<Slot>>,
     /// The slots before this index have been answered.
@@ -56,14 +60,13 @@ pub(super) struct ReplyTiming {
 
 pub(super) struct Session {
     pub id: SessionId,
-    /// `None` if the session's address is exempt from the limit on leases.
-    pub address_group: Option<AddressGroup>,
+    pub address: ClientAddress,
     pub lease_index: Option<u32>,
     /// The ticket that last took this session's lease. Two clients with copies of it would otherwise take turns for ever.
     pub displacing_ticket_id: Option<[u8; 8]>,
     /// Set while the session receives a response in every tick.
-    pub phase: Option<u32>,
-    /// The requests under this lease that found no batch with room within the deadline.
+    pub phase: Option<Phase>,
+    /// The consecutive requests that found no batch with room within the deadline.
     pub missed_batch_count: u8,
     /// The version of the last slot, if it was served.
     pub version_number: Option<NonZeroU64>,
@@ -72,20 +75,24 @@ pub(super) struct Session {
     pub acknowledged_sequence: Option<u32>,
     /// No response leaves before this tick, however the client moves its phase.
     pub next_reply_tick: u64,
+    /// Whether the next response still follows the previous phase.
+    pub is_reply_move_deferred: bool,
     pub is_in_status_queue: bool,
     pub lane: LaneSender,
     /// Oldest first.
     pub requests: VecDeque<Request>,
-    newest_request: Option<u32>,
+    pub limiter: RequestLimiter,
+    /// The sequence number and class of the newest request within the rate, until its first slot arrives.
+    pub unopened_request: Option<(u32, RateClass)>,
     /// The slots of requests that have reached only the other member so far, oldest first.
     pub adopted_slots: VecDeque<Slot>,
 }
 
 impl Session {
-    pub fn new(id: SessionId, address_group: Option<AddressGroup>, now: Time) -> Self {
+    pub fn new(id: SessionId, address: ClientAddress, now: Time) -> Self {
         Self {
             id,
-            address_group,
+            address,
             lease_index: None,
             displacing_ticket_id: None,
             phase: None,
@@ -94,32 +101,23 @@ impl Session {
             last_heard: now,
             acknowledged_sequence: None,
             next_reply_tick: 0,
+            is_reply_move_deferred: false,
             is_in_status_queue: false,
             lane: LaneSender::default(),
             requests: VecDeque::new(),
-            newest_request: None,
+            limiter: RequestLimiter::default(),
+            unopened_request: None,
             adopted_slots: VecDeque::new(),
         }
-    }
-
-    /// Returns whether a move to the batch of `next_tick` keeps the next response within 1.5 periods of the last one.
-    ///
-    /// Otherwise each of several irregular requests could postpone it further.
-    pub fn can_change_phase(&self, next_tick: u64, ReplyTiming { delay, period, .. }: ReplyTiming) -> bool {
-        let has_responses = self.phase.is_some() && self.next_reply_tick > 0;
-        !has_responses || next_tick + delay % period <= self.next_reply_tick + period - period % 2
     }
 
     pub fn find_request(&mut self, sequence: u32) -> Option<&mut Request> {
         self.requests.iter_mut().find(|request| request.sequence == sequence)
     }
 
-    /// Adds a request if `sequence` is newer than all before it. Beyond `max_requests`, the oldest is dropped.
+    /// Adds the request `sequence` if it is the `unopened_request`. Beyond `max_requests`, the oldest is dropped.
     pub fn open_request(&mut self, sequence: u32, slot_count: usize, max_requests: usize) -> bool {
-        if self.newest_request.is_some_and(|newest| !is_sequence_after(sequence, newest)) {
-            return false;
-        }
-        self.newest_request = Some(sequence);
+        let Some((_, class)) = self.unopened_request.take_if(|unopened| unopened.0 == sequence) else { return false };
         if self.requests.len() >= max_requests {
             self.requests.pop_front();
         }
@@ -128,6 +126,7 @@ impl Session {
             sequence,
             due_tick: None,
             is_in_forward_queue: false,
+            uses_spare_capacity: class != RateClass::Conforming,
             slots,
             next_slot_index: 0,
         });
@@ -174,9 +173,10 @@ impl Session {
     }
 
     /// Gives the oldest request that waits for a batch its `due_tick`, and returns its sequence number.
-    pub fn schedule_request(&mut self, due_tick: u64) -> Option<u32> {
+    pub fn schedule_request(&mut self, due_tick: u64, uses_spare_capacity: bool) -> Option<u32> {
         let request = self.requests.iter_mut().find(|request| request.due_tick.is_none())?;
         (request.due_tick, request.is_in_forward_queue) = (Some(due_tick), true);
+        request.uses_spare_capacity |= uses_spare_capacity;
         Some(request.sequence)
     }
 

@@ -1,11 +1,11 @@
-//! The path of a key through a worker: the per-lease limit, the hand-over to the scan job and the answer queues.
+//! The path of a key through a worker: de-duplication, the hand-over to the scan job and the answer queues.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader, SlotAddress};
+use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader};
 use blindlist_protocol::{ConfigError, Generation, OperatorSettings, SlotFormat};
 use blindlist_runtime::{Executor, Time};
 use blindlist_scan::SliceSpec;
@@ -24,7 +24,7 @@ pub struct EvaluatorCounters {
     pub evaluated: u64,
     /// Keys for a version that the worker does not hold.
     pub unknown_version: u64,
-    /// Keys beyond the rate of their lease.
+    /// Keys for a slot that the other member of the group has sent with other keys.
     pub over_rate: u64,
     /// Keys and answers that were dropped because they could no longer be on time.
     pub expired: u64,
@@ -40,17 +40,13 @@ pub(super) struct Evaluator {
     /// Whether the job ran after the last hand-over.
     is_busy: bool,
     pub load: LoadControl,
-    /// For each lease of each group, the theoretical arrival time of the generic cell rate algorithm.
-    theoretical_arrival_times: Vec<Vec<Time>>,
     /// For each frontend, the answers that its link has not carried, oldest first.
     answers: Vec<VecDeque<Arc<Answer>>>,
     member_count: usize,
-    /// The tags of the current and the previous `reply_timeout`, so that a key from both members is evaluated once.
-    seen_tags: [HashSet<[[u8; 8]; 2]>; 2],
+    /// The key tag of each owner tag in the current and the previous `reply_timeout`, so that a slot is evaluated once.
+    seen_tags: [HashMap<[u8; 8], [u8; 8]>; 2],
     next_tag_rotation: Time,
     max_backlog: usize,
-    slot_cost: Duration,
-    burst_tolerance: Duration,
     /// The second member of a group gets a request, and answers it, this much later than the first.
     member_delay: Duration,
     reply_timeout: Duration,
@@ -67,7 +63,6 @@ impl Evaluator {
         executor: Arc<dyn Executor>,
     ) -> Result<Self, ConfigError> {
         let format = generation.get_slot_format()?;
-        let lease_times = vec![Time::default(); settings.leases_per_group as usize];
         Ok(Self {
             format,
             subtables: specs[0].subtable()..specs[specs.len() - 1].subtable() + 1,
@@ -80,16 +75,12 @@ impl Evaluator {
                 options.backend.get_block_key_count(&specs[0].coding()),
             ),
             job: ScanJob::new(Rotation::new(options.scanner, format, specs), executor),
-            theoretical_arrival_times: vec![lease_times; settings.groups_per_cell],
             answers: vec![VecDeque::new(); settings.get_frontend_count(generation)],
             member_count: generation.frontends_per_client.into(),
             seen_tags: Default::default(),
             next_tag_rotation: Time::default(),
             max_backlog: layout.slot_count
                 * (settings.reply_timeout_ms / settings.batch_interval_ms / 2).max(2) as usize,
-            // A sixteenth below the true cost, so that a client with a fast clock is never limited.
-            slot_cost: generation.request_interval() * 15 / 16 / generation.slots_per_request.into(),
-            burst_tolerance: settings.reply_timeout() + 3 * generation.request_interval(),
             member_delay: settings.batch_interval() + generation.get_member_stagger(),
             reply_timeout: settings.reply_timeout(),
             counters: EvaluatorCounters::default(),
@@ -113,21 +104,12 @@ impl Evaluator {
             self.counters.unknown_version += 1;
             return;
         };
-        let (address, tags) = (header.address, [header.address.owner_tag, header.address.key_tag]);
-        if self.seen_tags.iter().any(|seen_tags| seen_tags.contains(&tags)) {
+        let (address, group_index) = (header.address, frontend_index / self.member_count);
+        if let Some(key_tag) = self.seen_tags.iter().find_map(|seen_tags| seen_tags.get(&address.owner_tag)) {
+            self.counters.over_rate += u64::from(*key_tag != address.key_tag);
             return;
         }
-        let group_index = frontend_index / self.member_count;
-        if address.lease_index != SlotAddress::PROBE_LEASE_INDEX {
-            // A client that sends different keys to the two members of its group uses up only its own lease.
-            let time = self.theoretical_arrival_times[group_index].get_mut(address.lease_index.get() as usize);
-            let Some(time) = time.filter(|time| **time - now <= self.burst_tolerance) else {
-                self.counters.over_rate += 1;
-                return;
-            };
-            *time = now.max(*time) + self.slot_cost;
-        }
-        self.seen_tags[0].insert(tags);
+        self.seen_tags[0].insert(address.owner_tag, address.key_tag);
         let deadline = now + Duration::from_millis(header.timeout_ms.get().into());
         let key_size = self.format.get_subtable_key_size();
         let mut subtable_keys = vec![0; self.subtables.len() * key_size];

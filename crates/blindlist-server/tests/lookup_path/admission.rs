@@ -144,11 +144,11 @@ fn restarted_member_confirms_a_lease_only_once_its_client_sends_slots_again() {
     let restarted = cluster.get_host(Operator::A, Role::Frontend, 0);
     cluster.world.crash_host(restarted, Crash::Kill);
     cluster.world.start_host(restarted);
-    let mut get_census = |seconds| {
+    let mut get_confirmed_leases = |seconds| {
         cluster.world.run_for(seconds * SECOND);
         let report = cluster.get_frontend_report(Operator::A, 0);
         (report.confirmed_lease_count, report.oldest_used_version)
     };
-    assert_eq!(get_census(2), (0, None));
-    assert_eq!(get_census(25), (20, Some(1)));
+    assert_eq!(get_confirmed_leases(2), (0, None));
+    assert_eq!(get_confirmed_leases(25), (20, Some(1)));
 }

@@ -69,6 +69,14 @@ impl ManualClient {
         Self(host)
     }
 
+    /// Abandons the session with a member, and runs until the handshake of a new one is complete.
+    pub fn reconnect(self, cluster: &mut Cluster, member_index: usize) {
+        cluster.world.with_node(self.0, |node: &mut ManualNode, _| node.links[member_index].reconnect());
+        assert!(cluster.world.run_until(20 * SECOND, |world| {
+            world.get_node::<ManualNode>(self.0).unwrap().links[member_index].is_connected()
+        }));
+    }
+
     /// Sends `request` within 50 ms.
     pub fn send_request(self, cluster: &mut Cluster, request: Request) {
         cluster.world.with_node(self.0, |node: &mut ManualNode, _| node.requests.push(request));

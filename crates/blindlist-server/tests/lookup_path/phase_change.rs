@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use blindlist_protocol::Profile;
+use blindlist_protocol::messages::client::{Intent, RequestHeader};
+use blindlist_protocol::{Operator, Profile, Role};
 use blindlist_runtime::simulation::NetworkConditions;
 
 use crate::cluster::{Cluster, SECOND, create_spec};
 use crate::count_failed_slots;
+use crate::manual_client::{ManualClient, Request};
 
 /// The deadline lets no request skip a batch, and the tick equals `reply_timeout_ms`, so a request has one response.
 #[test]
@@ -31,4 +33,77 @@ fn jitter_across_a_batch_boundary_costs_no_slot() {
     let (failed_after, on_time_after) = count_slots(&cluster);
     assert_eq!(failed_after - failed_before, 0);
     assert!(on_time_after - on_time_before >= 29 * CLIENT_COUNT as u64);
+}
+
+fn start_fleet(tick: Duration, client_count: u32, lease_count: u32, seed: u64) -> Cluster {
+    let mut cluster = Cluster::start(&create_spec(Profile::Fleet, tick.as_millis() as u32, lease_count, 1), seed);
+    cluster.add_clients(client_count as usize);
+    cluster.wait_until_ready(client_count as usize, 14 * SECOND);
+    cluster.world.run_for(2 * tick);
+    cluster
+}
+
+/// The requests of a pause arrive at once, and are more than the three batches within the deadline hold.
+#[test]
+fn repeated_pauses_of_both_members_end_no_lease_in_a_half_empty_group() {
+    const TICK: Duration = Duration::from_secs(10);
+    for pause_interval in [TICK, 2 * TICK] {
+        let mut cluster = start_fleet(TICK, 500, 1000, 2);
+        let members = [0, 1].map(|index| cluster.get_host(Operator::A, Role::Frontend, index));
+        for _ in 0..5 {
+            members.iter().for_each(|&host| cluster.world.pause_host(host));
+            cluster.world.run_for(2 * SECOND);
+            members.iter().for_each(|&host| cluster.world.resume_host(host));
+            for _ in 2..pause_interval.as_secs() {
+                cluster.world.run_for(SECOND);
+                assert_eq!(cluster.get_frontend_report(Operator::A, 0).lease_count, 500, "{pause_interval:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn late_request_costs_no_later_slot() {
+    for (tick_ms, lateness_ms) in [1000, 2000, 2600, 3000, 4000].into_iter().flat_map(|tick| [(tick, 500), (tick, 800)])
+    {
+        let (tick, lateness) = (Duration::from_millis(tick_ms), Duration::from_millis(lateness_ms));
+        let mut cluster = start_fleet(tick, 20, 2000, 3);
+        let set_conditions = |cluster: &mut Cluster, conditions: NetworkConditions| {
+            cluster.clients.iter().for_each(|client| cluster.world.set_host_conditions(client.0, conditions.clone()));
+        };
+        set_conditions(&mut cluster, NetworkConditions { delay: lateness..=lateness, ..NetworkConditions::default() });
+        cluster.world.run_for(tick);
+        set_conditions(&mut cluster, NetworkConditions::default());
+        cluster.world.run_for(10 * tick + 5 * SECOND);
+        // The delay also affects the responses to one earlier slot.
+        let failed_count = count_failed_slots(&cluster);
+        assert!(failed_count <= 2 * 20, "tick={tick:?} lateness={lateness:?} failed_count={failed_count}");
+    }
+}
+
+/// With a tick of 4 s, the delay of 2.4 s is over half a tick.
+#[test]
+fn responses_stay_within_half_a_tick_of_their_time_when_a_client_replaces_its_session() {
+    const TICK: Duration = Duration::from_secs(4);
+    let mut cluster = start_fleet(TICK, 0, 100, 4);
+    let frontend = cluster.deployment.topologies[0].cells[0].frontends[0].public;
+    let client = ManualClient::connect(&mut cluster, 1);
+    let ticket = Some(client.obtain_ticket(&mut cluster, 0));
+    let (sender, receiver) = std::sync::mpsc::channel();
+    cluster.world.set_send_observer(move |sent| {
+        if sent.source == frontend {
+            sender.send(sent.time).unwrap();
+        }
+    });
+    for sequence in 2..30 {
+        let header = RequestHeader { sequence, intent: Intent::Query, ticket };
+        client.send_request(&mut cluster, Request { member_index: 0, header, key_seed: None });
+        cluster.world.run_for(SECOND / 10);
+        client.reconnect(&mut cluster, 0);
+        cluster.world.run_for(TICK * sequence / 30);
+    }
+    let times = Vec::from_iter(receiver.try_iter());
+    let gaps = Vec::from_iter(times.windows(2).map(|pair| pair[1] - pair[0]));
+    let range = TICK / 2 - SECOND / 10..=TICK * 3 / 2 + SECOND / 10;
+    assert!(gaps.len() >= 27 && gaps.iter().all(|gap| range.contains(gap)), "{gaps:?}");
 }

@@ -74,6 +74,7 @@ struct FrontendLinks {
 struct Timing {
     interval: Duration,
     lease_timeout: Duration,
+    deadline: Duration,
     /// With a tick of several batches, a session's responses follow its requests to another batch.
     max_slew: Duration,
 }
@@ -107,7 +108,9 @@ impl ResponseLink {
         if self.has_request_since_response && !self.must_continue(now, timing) {
             return None;
         }
-        let slew = timing.max_slew * self.has_request_since_response.into() + TOLERANCE;
+        // The response to a request that moved the session may follow one that was already due at the previous time.
+        let follows_request = self.has_request_since_response || now - self.request_time <= timing.deadline;
+        let slew = timing.max_slew * follows_request.into() + TOLERANCE;
         // A process that wakes sends the tick that is due at once, and the next one at its usual time.
         let was_late = previous_time - resume_time <= CLOCK_ERROR;
         Some(if was_late { Duration::from_nanos(1) } else { timing.interval - slew }..=timing.interval + slew)
@@ -194,7 +197,12 @@ impl ResponseChecker {
         let hosts = cluster.list_role(Role::Frontend).into_iter();
         Self {
             layout,
-            timing: Timing { interval, lease_timeout: generation.get_lease_timeout(), max_slew },
+            timing: Timing {
+                interval,
+                lease_timeout: generation.get_lease_timeout(),
+                deadline: generation.deadline(),
+                max_slew,
+            },
             frontends: hosts.filter_map(|host| Some((cluster.get_node_id(host)?, FrontendLinks::new(host)))).collect(),
             hello_routes: BTreeMap::new(),
             session_routes: BTreeMap::new(),
@@ -295,6 +303,7 @@ mod tests {
     const TIMING: Timing = Timing {
         interval: Duration::from_millis(250),
         lease_timeout: Duration::from_secs(10),
+        deadline: Duration::from_millis(1500),
         max_slew: Duration::ZERO,
     };
 

@@ -1,0 +1,57 @@
+//! When each session gets its response: once in every client tick, a fixed delay after its batch.
+//!
+//! A session's batch follows its requests at once. Its responses follow the batch, but stay between half a tick and one
+//! and a half ticks apart.
+
+use super::session::{ReplyTiming, Session};
+use super::session_lists::SessionLists;
+
+pub(super) struct ReplySchedule {
+    /// Indexed by the tick of the response, modulo `timing.period`.
+    sessions: SessionLists,
+    timing: ReplyTiming,
+}
+
+impl ReplySchedule {
+    pub fn new(timing: ReplyTiming) -> Self {
+        Self { sessions: SessionLists::new(timing.period as usize), timing }
+    }
+
+    /// Returns the sessions for which [`Self::begin_response`] must be called in `tick`.
+    pub fn get_sessions(&self, tick: u64) -> &[u32] {
+        self.sessions.get_list((tick % self.timing.period) as usize)
+    }
+
+    /// Returns whether the session gets a response in `tick`, and schedules the next one.
+    pub fn begin_response(&mut self, session: &mut Session, tick: u64) -> bool {
+        let is_due = tick >= session.next_reply_tick;
+        if is_due {
+            session.next_reply_tick = tick + self.timing.period.div_ceil(2);
+            if session.is_reply_move_deferred {
+                self.follow_phase(session, tick + 1);
+            }
+        }
+        is_due
+    }
+
+    /// Moves the responses to the session's phase: from `next_tick` on, or else after the next response.
+    pub fn follow_phase(&mut self, session: &mut Session, next_tick: u64) {
+        let (ReplyTiming { delay, period, .. }, session_index) = (self.timing, session.id.index);
+        let Some(phase) = session.phase else { return self.sessions.remove_session(session_index) };
+        let list_index = (u64::from(phase.index) + delay) % period;
+        let earliest_tick = next_tick.max(session.next_reply_tick);
+        let reply_tick = earliest_tick + (list_index + period - earliest_tick % period) % period;
+        let has_responses = session.next_reply_tick > 0 && self.sessions.find_list(session_index).is_some();
+        session.is_reply_move_deferred = has_responses && reply_tick > session.next_reply_tick + period - period % 2;
+        if !session.is_reply_move_deferred {
+            self.sessions.move_session(session_index, list_index as usize);
+        }
+    }
+
+    /// Gives the session `new_index` the response times of the session `old_index`.
+    pub fn copy_schedule(&mut self, old_index: u32, new_index: u32) {
+        if let Some(list_index) = self.sessions.find_list(old_index) {
+            self.sessions.move_session(new_index, list_index);
+        }
+    }
+}

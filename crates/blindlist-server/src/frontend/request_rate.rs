@@ -1,0 +1,152 @@
+//! What a session may claim: one request in each tick, and an even share of the high priorities.
+
+use std::time::Duration;
+
+use blindlist_protocol::Generation;
+use blindlist_protocol::messages::client::SlotHeader;
+use blindlist_protocol::messages::is_sequence_after;
+use blindlist_runtime::Time;
+
+/// The priority of a slot that may use only spare capacity. [`compute_priority`] returns higher ones.
+pub(super) const SPARE_PRIORITY: u8 = 0;
+
+/// Returns the priority of a slot at an overloaded link or worker. Both operators compute the same.
+///
+/// Multiples of the golden ratio spread consecutive sequence numbers evenly over the range. The client's own byte only
+/// breaks ties: it moves a slot by at most a sixteenth of the range.
+pub(super) fn compute_priority(header: &SlotHeader) -> u8 {
+    let fraction = header.sequence.get().wrapping_add(header.slot_index.get().into()).wrapping_mul(0x9e37_79b9);
+    1 + ((u64::from(fraction) * 240) >> 32) as u8 + header.priority / 16
+}
+
+/// The parameters of the generic cell rate algorithm.
+#[derive(Clone, Copy)]
+pub(super) struct RequestRate {
+    request_cost: Duration,
+    burst_tolerance: Duration,
+}
+
+impl RequestRate {
+    pub fn new(generation: &Generation) -> Self {
+        Self {
+            // A sixteenth below the tick, so that a client with a fast clock is never limited.
+            request_cost: generation.request_interval() * 15 / 16,
+            // After a pause of the frontend, the requests of at most this time arrive at once.
+            burst_tolerance: generation.get_lease_timeout(),
+        }
+    }
+
+    /// Advances `theoretical_time` by `request_count` requests and returns true, unless that exceeds the tolerance.
+    fn charge_requests(self, now: Time, theoretical_time: &mut Time, request_count: u32) -> bool {
+        let cost = self.request_cost * request_count;
+        let is_conforming = cost <= (now + self.burst_tolerance) - *theoretical_time;
+        if is_conforming {
+            *theoretical_time = now.max(*theoretical_time + cost);
+        }
+        is_conforming
+    }
+}
+
+/// How a request relates to its session's rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RateClass {
+    Conforming,
+    /// The sequence numbers advance faster than the ticks, which would let the client choose its priorities.
+    SkippedSequence,
+    OverRate,
+}
+
+#[derive(Default)]
+pub(super) struct RequestLimiter {
+    newest_sequence: Option<u32>,
+    /// The theoretical arrival time of the last request, if each request takes one tick.
+    request_time: Time,
+    /// The same, if each sequence number takes one tick.
+    sequence_time: Time,
+}
+
+impl RequestLimiter {
+    /// Charges the request `sequence`. Returns `None` if it is not newer than all before it.
+    pub fn classify_request(&mut self, now: Time, sequence: u32, rate: RequestRate) -> Option<RateClass> {
+        let previous = self.newest_sequence.unwrap_or(sequence.wrapping_sub(1));
+        if !is_sequence_after(sequence, previous) {
+            return None;
+        }
+        self.newest_sequence = Some(sequence);
+        Some(if !rate.charge_requests(now, &mut self.request_time, 1) {
+            RateClass::OverRate
+        } else if rate.charge_requests(now, &mut self.sequence_time, sequence.wrapping_sub(previous)) {
+            RateClass::Conforming
+        } else {
+            rate.charge_requests(now, &mut self.sequence_time, 1);
+            RateClass::SkippedSequence
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindlist_protocol::{DeploymentSpec, Profile};
+    use blindlist_runtime::{Random, SeededRandom};
+
+    use super::*;
+
+    fn create_generation(profile: Profile) -> Generation {
+        DeploymentSpec::new(profile, 16_000_000).unwrap().generation
+    }
+
+    fn compute_highest_priority(sequence: u32) -> u8 {
+        compute_priority(&SlotHeader {
+            sequence: sequence.into(),
+            slot_index: 0.into(),
+            version: 1.into(),
+            priority: 255,
+        })
+    }
+
+    #[test]
+    fn fast_clock_loss_and_pauses_of_the_frontend_leave_every_request_conforming() {
+        for (seed, profile) in (0..30).zip([Profile::Small, Profile::Reference, Profile::Fleet].into_iter().cycle()) {
+            let (generation, mut random) = (create_generation(profile), SeededRandom::new(seed));
+            let (rate, mut limiter) = (RequestRate::new(&generation), RequestLimiter::default());
+            let (first_sequence, mut resume_time) = (random.next_u64() as u32, Time(0));
+            for index in 0..5000 {
+                let send_time = Time(0) + generation.request_interval() * index * 999 / 1000;
+                if random.next_below(300) == 0 {
+                    resume_time = send_time + generation.get_lease_timeout();
+                }
+                if random.next_below(4) > 0 {
+                    let class =
+                        limiter.classify_request(send_time.max(resume_time), first_sequence.wrapping_add(index), rate);
+                    assert_eq!(class, Some(RateClass::Conforming), "seed={seed} index={index}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn flood_gets_a_burst_of_five_and_a_fifteenth_more_than_one_request_per_tick() {
+        let (rate, mut limiter) = (RequestRate::new(&create_generation(Profile::Fleet)), RequestLimiter::default());
+        let classes = (0..=15 * 300)
+            .map(|index| limiter.classify_request(Time(10_u64.pow(12) + u64::from(index) * 100_000_000), index, rate));
+        assert_eq!(classes.filter(|&class| class != Some(RateClass::OverRate)).count(), 5 + 16);
+    }
+
+    #[test]
+    fn client_that_skips_to_sequences_of_high_priority_gains_under_a_sixth_of_its_slots() {
+        const TICK_COUNT: u32 = 1000;
+        let generation = create_generation(Profile::Fleet);
+        // The thresholds of 1.3, 1.5 and 2 times overload.
+        for threshold in [60, 85, 128] {
+            let (mut limiter, mut sequence, mut served_count) = (RequestLimiter::default(), 0, 0);
+            for index in 0..TICK_COUNT {
+                sequence = (sequence + 1..).find(|&next| compute_highest_priority(next) >= threshold).unwrap();
+                let now = Time(0) + generation.request_interval() * index;
+                let class = limiter.classify_request(now, sequence, RequestRate::new(&generation));
+                served_count += u32::from(class == Some(RateClass::Conforming));
+            }
+            let fair_count = TICK_COUNT * (256 - u32::from(threshold)) / 256;
+            assert!(served_count < fair_count + TICK_COUNT / 6, "threshold={threshold} served_count={served_count}");
+        }
+    }
+}
