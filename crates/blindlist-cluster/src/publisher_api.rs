@@ -3,12 +3,12 @@
 //! A request is a [`Command`] line, or a [`RequestHeader`] line and then `change_count` binary changes. The response is a
 //! [`Response`] line.
 
-use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use blindlist_sources::{BlockedEntries, EntryCounts, HeldEntry};
+pub use blindlist_sources::PublishReport;
+use blindlist_sources::{BlockedEntries, EntryCounts, FeedsReport, FileEnding};
 use blindlist_table::{Change, Record, ThreatType};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -26,18 +26,28 @@ pub struct PublishOptions {
     pub replace: bool,
     /// Reports the effect without writing a version.
     pub dry_run: bool,
+    /// Accepts a replacement whose size falls or rises by any amount.
+    pub accept_size: bool,
+    /// See [`RequestHeader::hold_popular_sites`].
+    pub hold_popular_sites: bool,
     /// The longest wait for the version to be saved.
     pub timeout: Duration,
 }
 
 impl Default for PublishOptions {
     fn default() -> Self {
-        Self { replace: false, dry_run: false, timeout: Duration::from_secs(1800) }
+        Self {
+            replace: false,
+            dry_run: false,
+            accept_size: false,
+            hold_popular_sites: true,
+            timeout: Duration::from_secs(1800),
+        }
     }
 }
 
 /// The first line of a publication.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RequestHeader {
     /// See [`PublishOptions::replace`].
@@ -47,11 +57,24 @@ pub struct RequestHeader {
     /// The changes that follow. A request that ends early is discarded whole.
     pub change_count: u64,
     /// With `replace`, the changes are an earlier version, whose entries return to their feeds.
-    #[serde(default)]
     pub rollback: bool,
     /// Leaves out additions that cover the whole of a popular site.
-    #[serde(default)]
     pub hold_popular_sites: bool,
+    /// What the guard is told. Without it the guard judges by the size alone.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub guard: Option<GuardInput>,
+}
+
+/// What a requester states about the origin of its changes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct GuardInput {
+    /// See [`PublishOptions::accept_size`].
+    pub accept_size: bool,
+    /// Whether the list holds only recent entries, so that its size varies.
+    pub rolling_window: bool,
+    /// How each file of the changes ends.
+    pub files: Vec<FileEnding>,
 }
 
 /// A request that concerns the sources of the list. One that writes a version completes with a [`PublishReport`].
@@ -59,7 +82,7 @@ pub struct RequestHeader {
 #[serde(tag = "command", rename_all = "snake_case", deny_unknown_fields)]
 #[allow(missing_docs, reason = "the fields are the arguments of `blindlist allow` and `blindlist feeds`")]
 pub enum Command {
-    /// Unlists URLs and adds them to the allowlist.
+    /// Unlists URLs and adds them to the allowlist. Completes with an [`AllowResult`].
     Allow { urls: Vec<String>, dry_run: bool },
     /// Lets the feeds list URLs again.
     Disallow { urls: Vec<String>, dry_run: bool },
@@ -68,7 +91,7 @@ pub enum Command {
     /// Lists a held entry.
     AcceptEntry { url: String, dry_run: bool },
     /// Ends the effects of rollbacks and replacements, and removes unattributed entries.
-    Reset { dry_run: bool },
+    Reset { dry_run: bool, accept_size: Option<bool> },
     /// Completes with the allowlisted expressions.
     GetAllowlist,
     /// Completes with a [`SourcesStatus`].
@@ -84,34 +107,6 @@ pub enum Request {
     Publish(RequestHeader, Vec<Change>),
     /// Any other request.
     Command(Command),
-}
-
-/// The name under which [`FeedsReport::feeds`] has the feed directory itself.
-pub const FEED_DIRECTORY_NAME: &str = ".";
-
-/// The state of one feed.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FeedReport {
-    /// The entries of the last imported file.
-    pub entry_count: u64,
-    /// Why the list does not follow the feed's file. It starts with `missing`, `refused`, `shrunk` or `outdated`.
-    pub fault: Option<String>,
-}
-
-/// The part of a publisher's status that concerns its feeds.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct FeedsReport {
-    /// By file name.
-    pub feeds: BTreeMap<String, FeedReport>,
-    /// The entries that wait for a person.
-    pub held_entries: Vec<HeldEntry>,
-}
-
-impl FeedsReport {
-    /// Returns one sentence for each fault.
-    pub fn describe_faults(&self) -> impl Iterator<Item = String> {
-        self.feeds.iter().filter_map(|(name, feed)| Some(format!("feed {name} is {}", feed.fault.as_ref()?)))
-    }
 }
 
 /// The result of [`Command::GetStatus`].
@@ -135,19 +130,14 @@ pub struct PublicationResult {
     pub blocked: BlockedEntries,
 }
 
-/// The effect of a publication.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PublishReport {
-    /// The saved version; after a dry run, the version that the counts are relative to.
-    pub version: u64,
-    /// The records with a new hash.
-    pub added: u64,
-    /// The records with a new threat type or detail.
-    pub changed: u64,
-    /// The records that are no longer listed.
-    pub removed: u64,
-    /// The records in the resulting list.
-    pub record_count: u64,
+/// The result of [`Command::Allow`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AllowResult {
+    /// Its effect.
+    #[serde(flatten)]
+    pub report: PublishReport,
+    /// The expressions that were not listed before.
+    pub not_listed: Vec<String>,
 }
 
 /// The publisher's answer.
@@ -162,25 +152,32 @@ pub enum Response<T> {
     Unavailable(String),
 }
 
-/// Sends `changes` to the publisher at `socket_path` and waits until the version is saved.
+/// Sends `changes` to the publisher at `socket_path` and waits until the version is saved. It is an error if the
+/// publisher omits one of them.
 pub fn publish_changes(
     socket_path: &Path,
     changes: &[Change],
     options: PublishOptions,
 ) -> Result<PublishReport, ClusterError> {
-    let PublishOptions { replace, dry_run, timeout } = options;
-    let header = RequestHeader { replace, dry_run, ..RequestHeader::default() };
-    Ok(send_publication(socket_path, header, changes, timeout)?.report)
+    let PublishOptions { replace, dry_run, accept_size, hold_popular_sites, timeout } = options;
+    let change_count = changes.len() as u64;
+    let guard = accept_size.then(|| GuardInput { accept_size, ..GuardInput::default() });
+    let header = RequestHeader { replace, dry_run, change_count, rollback: false, hold_popular_sites, guard };
+    let PublicationResult { report, blocked } = send_publication(socket_path, &header, changes, timeout)?;
+    let allowlisted = blocked.allowlisted.first().map(|expression| format!("{expression} is on the allowlist"));
+    let cause = blocked.held.first().map(ToString::to_string).or(allowlisted);
+    cause
+        .map_or(Ok(report), |cause| Err(ClusterError::InvalidRequest(format!("the publisher omits an entry: {cause}"))))
 }
 
-/// Like [`publish_changes`], with all fields of the `header`. Its `change_count` is replaced.
+/// Like [`publish_changes`], with all fields of the `header`.
 pub fn send_publication(
     socket_path: &Path,
-    header: RequestHeader,
+    header: &RequestHeader,
     changes: &[Change],
     timeout: Duration,
 ) -> Result<PublicationResult, ClusterError> {
-    send_request(socket_path, &RequestHeader { change_count: changes.len() as u64, ..header }, changes, timeout)
+    send_request(socket_path, header, changes, timeout)
 }
 
 /// Sends `command` to the publisher at `socket_path` and waits for its result.
@@ -238,7 +235,8 @@ pub fn read_request(reader: &mut impl BufRead, max_change_count: u64) -> io::Res
             format!("change_count is {}; the limit from max_records is {max_change_count}", header.change_count);
         return Err(io::Error::other(message));
     }
-    Ok(Request::Publish(header, (0..header.change_count).map(|_| read_change(reader)).collect::<io::Result<_>>()?))
+    let changes = (0..header.change_count).map(|_| read_change(reader)).collect::<io::Result<_>>()?;
+    Ok(Request::Publish(header, changes))
 }
 
 /// Writes the hash, the code, the size of the detail and the detail.
@@ -276,7 +274,7 @@ mod tests {
     fn request_round_trips_and_every_truncation_is_an_error() {
         let changes = [Change::Delete([1; 32]), Change::Upsert(Record::new([2; 32], ThreatType::Other, "é").unwrap())];
         let mut bytes = Vec::new();
-        write_message(&mut bytes, &serde_json::json!({ "replace": true, "dry_run": false, "change_count": 2 }))
+        write_message(&mut bytes, &serde_json::json!({ "replace": true, "dry_run": false, "change_count": 2, "rollback": false, "hold_popular_sites": true }))
             .unwrap();
         changes.iter().for_each(|change| write_change(&mut bytes, change).unwrap());
         assert!(matches!(read_request(&mut &bytes[..], 2), Ok(Request::Publish(_, actual)) if actual == changes));

@@ -35,6 +35,7 @@ pub(crate) struct VersionRecord {
 /// The only writer of a list during a run.
 pub(crate) struct Updater {
     socket_path: PathBuf,
+    options: PublishOptions,
     /// The newest saved update.
     step: u64,
     /// The newest update whose publication has begun.
@@ -44,20 +45,22 @@ pub(crate) struct Updater {
 }
 
 impl Updater {
-    /// Connects to a publisher whose list has `step` as its newest update. With `list`, makes that the list first.
+    /// Connects to a publisher whose list has `step` as its newest update. With `list`, makes that the list first;
+    /// `options` has the overrides of all publications.
     pub fn connect(
         socket_path: PathBuf,
         step: u64,
         list: Option<&[Change]>,
+        options: PublishOptions,
         timeout: Duration,
         interrupt: &AtomicBool,
     ) -> Result<Self, LoadError> {
-        let mut updater = Self { socket_path, step, started_step: step, versions: BTreeMap::new() };
+        let mut updater = Self { socket_path, options, step, started_step: step, versions: BTreeMap::new() };
         let deadline = read_clock().time + timeout;
-        let options = PublishOptions { replace: list.is_some(), dry_run: true, ..PublishOptions::default() };
+        let options = PublishOptions { replace: list.is_some(), dry_run: true, ..options };
         let changes = list.unwrap_or_default();
         let (mut report, _) = updater.retry_request(changes, options, deadline, interrupt)?;
-        if has_changes(&report) {
+        if report.has_changes() {
             (report, _) =
                 updater.retry_request(changes, PublishOptions { dry_run: false, ..options }, deadline, interrupt)?;
         }
@@ -100,10 +103,10 @@ impl Updater {
     }
 
     fn publish_update(&mut self, changes: &[Change], stop: &AtomicBool) -> Result<(), LoadError> {
-        let (report, has_failed) = self.retry_request(changes, PublishOptions::default(), Time::MAX, stop)?;
+        let (report, has_failed) = self.retry_request(changes, self.options, Time::MAX, stop)?;
         let (previous, step) = (self.step, self.step + 1);
         let parent = report.version.saturating_sub(1);
-        if has_failed && !has_changes(&report) {
+        if has_failed && !report.has_changes() {
             // An attempt that seemed to fail was saved, as the parent or before it.
             self.record_versions(parent.saturating_sub(1), previous..=step);
         } else {
@@ -118,7 +121,7 @@ impl Updater {
     /// Records the saved version if the publisher responds. Takes at least [`POLL_INTERVAL`].
     fn poll_version(&mut self, stop: &AtomicBool) -> Result<(), LoadError> {
         let end_time = read_clock().time + POLL_INTERVAL;
-        let options = PublishOptions { replace: false, dry_run: true, timeout: POLL_TIMEOUT };
+        let options = PublishOptions { dry_run: true, timeout: POLL_TIMEOUT, ..PublishOptions::default() };
         if let Ok(report) = publish_changes(&self.socket_path, &[], options) {
             self.record_versions(report.version, self.step..=self.step);
         }
@@ -172,10 +175,6 @@ impl Updater {
             }
         }
     }
-}
-
-fn has_changes(report: &PublishReport) -> bool {
-    report.added + report.changed + report.removed > 0
 }
 
 /// Waits for the thread of [`Updater::publish_updates`], and sets its `stop` flag after `timeout` or soon after

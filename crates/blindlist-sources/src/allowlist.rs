@@ -1,10 +1,38 @@
 //! The allowlist and the held entries. No expression of an allowlisted URL is ever listed.
 
-use blindlist_url::hash_expression;
+use blindlist_table::Metadata;
+use blindlist_url::{CanonicalUrl, hash_expression};
 
-use crate::entry::Entry;
+use crate::catalog::Catalog;
 use crate::rewrite::{Effect, Resolver, Scope};
-use crate::{HeldEntry, HoldCause, SourceError, Sources, Update, parse_url};
+use crate::{Hash, HeldEntry, HoldCause, SourceError, Sources, Update, parse_argument};
+
+/// Returns the expressions that a visit to the allowlisted `expression` looks up.
+pub(crate) fn list_expressions(expression: &str) -> Vec<String> {
+    CanonicalUrl::parse(format!("http://{expression}").as_bytes()).map(|url| url.get_expressions()).unwrap_or_default()
+}
+
+/// Returns the other entries that a person takes for `expression`: with `www.`, and with or without a closing slash.
+fn list_variants(expression: &str) -> [String; 3] {
+    let toggled = expression.strip_suffix('/').map_or_else(|| format!("{expression}/"), str::to_owned);
+    [format!("www.{expression}"), format!("www.{toggled}"), toggled]
+}
+
+/// Returns the hashes that the allowlist in `metadata` exempts from prefix collisions in the prefilter.
+pub fn list_exempt_hashes(metadata: &Metadata) -> Vec<Hash> {
+    let allowlist = Catalog::decode(metadata).map(|catalog| catalog.allowlist).unwrap_or_default();
+    let urls = allowlist.into_values().flat_map(|expression| [format!("www.{expression}"), expression]);
+    urls.flat_map(|url| list_expressions(&url)).map(|expression| hash_expression(&expression)).collect()
+}
+
+/// Parses an argument that must name exactly one entry.
+fn parse_entry(url: &str) -> Result<CanonicalUrl, SourceError> {
+    let location = parse_argument(url)?;
+    if location.has_host_wildcard || location.has_path_wildcard {
+        return Err(SourceError::Wildcard { url: url.to_owned() });
+    }
+    Ok(location.url)
+}
 
 impl Sources<'_> {
     /// Returns the allowlisted expressions in alphabetical order.
@@ -19,24 +47,40 @@ impl Sources<'_> {
         self.catalog.held.values().cloned().collect()
     }
 
-    /// Unlists `urls` and adds them to the allowlist. Fails if another entry would still list one of them.
-    pub fn allow_urls(&self, urls: &[String]) -> Result<Update, SourceError> {
-        let urls = urls.iter().map(|url| parse_url(url)).collect::<Result<Vec<_>, _>>()?;
+    /// Unlists URLs and adds them to the allowlist. Fails if another entry would still list one of them. Also
+    /// returns the expressions that are not listed anyway.
+    pub fn allow_urls(&self, arguments: &[String]) -> Result<(Update, Vec<String>), SourceError> {
+        let urls = arguments.iter().map(|url| parse_entry(url)).collect::<Result<Vec<_>, _>>()?;
         let mut catalog = self.catalog.clone();
         let mut hashes: Vec<_> = urls.iter().map(|url| hash_expression(url.as_entry_expression())).collect();
         catalog.allowlist.extend(hashes.iter().copied().zip(urls.iter().map(|url| url.get_entry_expression())));
-        for url in &urls {
-            for parent in url.get_expressions() {
-                let hash = hash_expression(&parent);
-                if self.is_listed(&hash) && !catalog.allowlist.contains_key(&hash) {
-                    return Err(SourceError::ListedParent { expression: url.get_entry_expression(), parent });
-                }
+        let stays_listed = |expression: &String| {
+            let hash = hash_expression(expression);
+            self.is_listed(&hash) && !catalog.allowlist.contains_key(&hash)
+        };
+        let mut not_listed = Vec::new();
+        for ((url, hash), argument) in urls.iter().zip(&hashes).zip(arguments) {
+            let expression = url.get_entry_expression();
+            if let Some(parent) = url.get_expressions().into_iter().find(stays_listed) {
+                return Err(SourceError::ListedParent { expression, parent });
             }
+            if let Some(variant) = list_variants(&expression).into_iter().find(stays_listed) {
+                return Err(SourceError::ListedVariant { expression, variant });
+            }
+            if self.is_listed(hash) {
+                continue;
+            }
+            // A path may contain these delimiters, so several URLs can parse as one.
+            let parts = argument.split([',', ';', '|', ' ', '\t', '\n']).filter_map(|part| parse_entry(part).ok());
+            if let Some(variant) = parts.flat_map(|part| part.get_expressions()).find(stays_listed) {
+                return Err(SourceError::ListedVariant { expression, variant });
+            }
+            not_listed.push(expression);
         }
         // The cause of a hold may change.
         hashes.extend(catalog.held.keys());
         hashes.sort_unstable();
-        self.rewrite_entries(&catalog, &hashes, Scope::Items, |_, _, _| Effect::Changed)
+        Ok((self.rewrite_entries(&catalog, &hashes, Scope::Items, |_, _, _| Effect::Changed)?, not_listed))
     }
 
     /// Lets the feeds list `urls` again, after [`allow_urls`](Self::allow_urls), a manual delete or a rollback.
@@ -44,10 +88,11 @@ impl Sources<'_> {
         let mut catalog = self.catalog.clone();
         let mut hashes: Vec<_> = catalog.held.keys().copied().collect();
         for url in urls {
-            let expression = parse_url(url)?.get_entry_expression();
+            // The allowlist may have expressions that are not valid arguments.
+            let is_verbatim = self.catalog.allowlist.contains_key(&hash_expression(url));
+            let expression = if is_verbatim { url.clone() } else { parse_entry(url)?.get_entry_expression() };
             let hash = hash_expression(&expression);
-            let entry = Entry::decode(self.metadata.get_value(&hash).unwrap_or_default())?;
-            let is_deleted = entry.manual_override.is_some() && !self.is_listed(&hash);
+            let is_deleted = self.find_entry(&hash)?.manual_override.is_some() && !self.is_listed(&hash);
             if !self.catalog.allowlist.contains_key(&hash) && !is_deleted {
                 return Err(SourceError::NotAllowlisted { expression });
             }
@@ -63,7 +108,7 @@ impl Sources<'_> {
 
     /// Lists the held entry `url`, for as long as a feed lists it.
     pub fn accept_entry(&self, url: &str) -> Result<Update, SourceError> {
-        let expression = parse_url(url)?.get_entry_expression();
+        let expression = parse_entry(url)?.get_entry_expression();
         let hash = hash_expression(&expression);
         if !self.catalog.held.contains_key(&hash) {
             return Err(SourceError::NotHeld { expression });

@@ -1,4 +1,7 @@
 //! The state that is not per entry: the feeds, the allowlist and the held entries.
+//!
+//! The encodings are those of release 0.2.0, so that publishers of both releases can succeed each other. A new field needs
+//! a new reserved key.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -7,9 +10,7 @@ use blindlist_table::{Metadata, MetadataKey, write_metadata_entry};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{FeedEnding, Hash, SourceError};
-
-const PEAK_WINDOW_SECONDS: u64 = 24 * 3600;
+use crate::{Hash, SourceError};
 
 /// The last byte of a reserved key. The other bytes are 0xff, so these keys follow those of all entries.
 #[derive(Clone, Copy)]
@@ -17,6 +18,7 @@ enum ReservedKey {
     Feeds,
     Allowlist,
     Held,
+    FeedFlags,
 }
 
 impl ReservedKey {
@@ -44,66 +46,73 @@ pub(crate) fn is_reserved_key(key: &MetadataKey) -> bool {
 
 /// Identifies the file that a feed was last imported from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FileVersion {
+pub(crate) struct FileVersion {
     /// Changes whenever the file or the import options may have changed. It differs between hosts.
     pub fingerprint: String,
     /// The modification time, in Unix seconds and nanoseconds.
     pub modification_time: (i64, i64),
-    /// See [`compute_content_digest`](crate::compute_content_digest).
+    /// A digest of the records, which does not depend on the file's format.
     pub content_digest: [u8; 32],
     /// The distinct entries of the file.
     pub entry_count: u64,
-    /// If it has a truncation, the digest and the count are without the last line.
-    pub ending: FeedEnding,
 }
 
-/// A feed's fall in size, which keeps it from removing entries.
+/// A file that may end before the feed does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shrinkage {
-    /// The highest count of the day before the fall. It does not expire.
-    pub peak_count: u64,
+pub(crate) struct Truncation {
+    /// The number of the unterminated last line, or 0.
+    line: u64,
+    /// Whether the feed's missing entries stay listed.
+    pub blocks_removals: bool,
+    reserved: i64,
 }
 
-/// An entry count that a feed had until `end_time`, in Unix seconds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct PastCount {
-    entry_count: u64,
-    end_time: u64,
+impl Truncation {
+    pub fn new(line: Option<u64>, blocks_removals: bool) -> Self {
+        Self { line: line.unwrap_or(0), blocks_removals, reserved: 0 }
+    }
+
+    pub fn get_line(self) -> Option<u64> {
+        (self.line > 0).then_some(self.line)
+    }
+}
+
+/// How the last file that could remove entries ended, and whether the present file is truncated.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FeedEnding {
+    pub is_terminated: bool,
+    pub last_entry: Option<Hash>,
+    pub entry_count: u64,
+    pub truncation: Option<Truncation>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FeedFlags {
+    /// Whether the last file that could remove entries was provably complete.
+    pub is_complete: bool,
+    /// Whether the present file had new entries when it was first imported.
+    pub adds_entries: bool,
 }
 
 /// What the publisher knows of one feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FeedState {
+pub(crate) struct FeedState {
     /// Names the feed in the state of its entries.
-    pub(crate) id: u32,
+    pub id: u32,
     /// The last imported file.
     pub file: FileVersion,
-    /// Present while the feed removes nothing.
-    pub shrinkage: Option<Shrinkage>,
-    /// The counts of the last day that no later count reaches, oldest and highest first.
-    past_counts: Vec<PastCount>,
+    pub ending: FeedEnding,
+    /// While the guard holds the file for its size, the entry count that it is compared with.
+    pub count_before_hold: Option<u64>,
+    reserved: Vec<(u64, u64)>,
+    /// Stored under [`ReservedKey::FeedFlags`].
+    #[serde(skip)]
+    pub flags: FeedFlags,
 }
 
 impl FeedState {
-    pub(crate) fn new(id: u32, file: FileVersion) -> Self {
-        Self { id, file, ..Self::default() }
-    }
-
-    pub(crate) fn may_remove_entries(&self) -> bool {
-        self.shrinkage.is_none() && !self.file.ending.truncation.is_some_and(|truncation| truncation.blocks_removals)
-    }
-
-    /// Replaces the file at the Unix time `now`, and decides whether the feed has shrunk.
-    pub(crate) fn replace_file(&mut self, file: FileVersion, now: u64) {
-        let previous_count = self.shrinkage.map_or(self.file.entry_count, |shrinkage| shrinkage.peak_count);
-        self.past_counts.retain(|past| {
-            past.entry_count > previous_count && now.saturating_sub(past.end_time) < PEAK_WINDOW_SECONDS
-        });
-        self.past_counts.push(PastCount { entry_count: previous_count, end_time: now });
-        let peak_count = self.past_counts[0].entry_count;
-        let lost_count = peak_count.saturating_sub(file.entry_count);
-        self.shrinkage = (lost_count > peak_count / 5).then_some(Shrinkage { peak_count });
-        self.file = file;
+    pub fn new(id: u32) -> Self {
+        Self { id, ..Self::default() }
     }
 }
 
@@ -149,8 +158,11 @@ pub(crate) struct Catalog {
 
 impl Catalog {
     pub fn decode(metadata: &Metadata) -> Result<Self, SourceError> {
+        let mut feeds: BTreeMap<String, FeedState> = ReservedKey::Feeds.read_value(metadata)?;
+        let flags: BTreeMap<String, FeedFlags> = ReservedKey::FeedFlags.read_value(metadata)?;
+        feeds.iter_mut().for_each(|(name, feed)| feed.flags = flags.get(name).copied().unwrap_or_default());
         Ok(Self {
-            feeds: ReservedKey::Feeds.read_value(metadata)?,
+            feeds,
             allowlist: ReservedKey::Allowlist.read_value(metadata)?,
             held: ReservedKey::Held.read_value(metadata)?,
         })
@@ -161,32 +173,10 @@ impl Catalog {
         ReservedKey::Feeds.write_change(output, &previous.feeds, &self.feeds);
         ReservedKey::Allowlist.write_change(output, &previous.allowlist, &self.allowlist);
         ReservedKey::Held.write_change(output, &previous.held, &self.held);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Returns whether the feed has shrunk after each `(hour, entry_count)`.
-    fn detect_shrinkage(first_count: u64, steps: &[(u64, u64)]) -> Vec<bool> {
-        let create_file = |entry_count| FileVersion { entry_count, ..FileVersion::default() };
-        let mut feed = FeedState::new(0, create_file(first_count));
-        let apply_step = |&(hour, entry_count): &(u64, u64)| {
-            feed.replace_file(create_file(entry_count), hour * 3600);
-            feed.shrinkage.is_some()
-        };
-        steps.iter().map(apply_step).collect()
+        ReservedKey::FeedFlags.write_change(output, &previous.list_flags(), &self.list_flags());
     }
 
-    #[test]
-    fn fall_is_measured_from_the_peak_of_the_last_day() {
-        assert_eq!(detect_shrinkage(100, &[(1, 80), (2, 79), (3, 80)]), [false, true, false]);
-        assert_eq!(detect_shrinkage(100, &[(1, 90), (2, 81), (24, 73)]), [false, false, true]);
-        assert_eq!(detect_shrinkage(100, &[(1, 90), (2, 81), (25, 73)]), [false; 3]);
-        assert_eq!(detect_shrinkage(100, &[(1000, 60)]), [true], "the count lasted until the fall");
-        assert_eq!(detect_shrinkage(100, &[(1, 60), (100, 61), (200, 79)]), [true; 3], "time accepts no fall");
-        assert_eq!(detect_shrinkage(5, &[(1, 4), (2, 3)]), [false, true]);
-        assert_eq!(detect_shrinkage(2, &[(1, 2), (2, 1), (3, 2)]), [false, true, false]);
+    fn list_flags(&self) -> BTreeMap<&String, FeedFlags> {
+        self.feeds.iter().map(|(name, feed)| (name, feed.flags)).collect()
     }
 }

@@ -1,31 +1,39 @@
 //! The sources of a list's entries: feeds, manual publications and the allowlist. `docs/feeds.md` has the rules.
 //!
-//! All state is in the [`Metadata`] of a version. Each operation is a pure function from one version to an [`Update`],
-//! so the state and the list change atomically, and a publisher that has a version also has its state.
+//! All state is in the [`Metadata`](blindlist_table::Metadata) of a version. Each operation is a pure function from
+//! [`Sources`] to an [`Update`], so the state and the list change atomically, and a publisher that has a version also
+//! has its state.
 
 #![forbid(unsafe_code)]
 
 mod allowlist;
 mod catalog;
+mod editor;
 mod entry;
+mod feed_files;
 mod feed_update;
+mod feed_watcher;
+mod guard;
 mod manual;
 mod popular_sites;
 mod provenance;
 mod rewrite;
-mod truncation;
+mod state;
 
-use blindlist_table::{Change, Metadata, Table};
-use blindlist_url::{CanonicalUrl, UrlError};
+use blindlist_feed::{Location, SkipReason, parse_location};
 
-use catalog::Catalog;
-pub use catalog::{FeedState, FileVersion, HeldEntry, HoldCause, Shrinkage};
+pub use allowlist::list_exempt_hashes;
+pub use catalog::{HeldEntry, HoldCause};
+pub use editor::{EditContext, Failure, ListEditor, Planner, PublishReport, Query, VersionWriter};
 pub use entry::Override;
-pub use feed_update::{FeedAction, FeedBatch, compute_content_digest};
+pub use feed_files::FeedDirectory;
+pub use feed_update::{FeedAction, FeedBatch, ParsedFile};
+pub use feed_watcher::{FEED_DIRECTORY_NAME, FeedReport, FeedWatcher, FeedsReport};
+pub use guard::{FileEnding, LastLine, check_first_list};
 pub use manual::{BlockedEntries, ManualMode, ManualOptions};
 pub use popular_sites::PopularHosts;
 pub use provenance::{EntryCounts, EntrySources, FeedListing, UrlSources};
-pub use truncation::{EndingEvidence, FeedEnding, Truncation};
+pub use state::{Sources, Update};
 
 /// The SHA-256 of an expression.
 type Hash = [u8; 32];
@@ -36,15 +44,40 @@ type Hash = [u8; 32];
 pub enum SourceError {
     #[error("the feed state of the saved version is not in a format of this release: {0}")]
     Format(#[from] postcard::Error),
-    #[error("the list is refused: {0}")]
+    #[error(transparent)]
     Table(#[from] blindlist_table::TableError),
-    #[error("{url:?} is not a URL with a host: {error}")]
-    InvalidUrl { url: String, error: UrlError },
+    #[error("the feed state would take {size} bytes; the limit from max_records is {max_size}")]
+    StateTooLarge { size: usize, max_size: usize },
+    #[error(
+        "the list would shrink from {previous_count} to {record_count} records; pass --allow-shrink if that is \
+         intended, or use `publish --update` for changes"
+    )]
+    Shrunk { previous_count: u64, record_count: u64 },
+    #[error(
+        "the list would grow from {previous_count} to {record_count} records; pass --allow-growth if that is intended"
+    )]
+    Grown { previous_count: u64, record_count: u64 },
+    #[error(
+        "{file}:{line}: the last line has no line terminator and may be incomplete; if the file is complete, end it \
+         with a newline or pass --allow-unterminated"
+    )]
+    UnterminatedLine { file: String, line: u64 },
+    #[error("{file}: the export lacks its trailer and may be truncated; if it is complete, pass --allow-unterminated")]
+    MissingTrailer { file: String },
+    #[error("{url:?} is not one URL, host name or IP address: {reason}")]
+    InvalidUrl { url: String, reason: SkipReason },
+    #[error(
+        "{url:?} has a wildcard, but the list holds only hashes, so the entries that match it cannot be found; name \
+         each blocked host or URL"
+    )]
+    Wildcard { url: String },
     #[error(
         "{expression} is below the listed entry {parent}, and the table has no negative records; \
          allow {parent} to unlist all that it covers"
     )]
     ListedParent { expression: String, parent: String },
+    #[error("the site of {expression} would stay listed as the entry {variant}; pass that entry too")]
+    ListedVariant { expression: String, variant: String },
     #[error("{expression} is neither on the allowlist nor deleted manually")]
     NotAllowlisted { expression: String },
     #[error("{expression} is not a held entry")]
@@ -57,41 +90,7 @@ pub enum SourceError {
     ReservedHash,
 }
 
-/// The changes from one version to the next.
-#[derive(Default)]
-pub struct Update {
-    /// The changes to the table.
-    pub changes: Vec<Change>,
-    /// Whether every record that `changes` does not mention is deleted.
-    pub replace: bool,
-    /// The input of [`Metadata::apply_changes`].
-    pub metadata_changes: Vec<u8>,
-}
-
-/// One version of the list with the sources of its entries.
-pub struct Sources<'a> {
-    table: &'a Table,
-    metadata: &'a Metadata,
-    popular_hosts: &'a PopularHosts,
-    catalog: Catalog,
-}
-
-impl<'a> Sources<'a> {
-    /// Decodes the part of `metadata` that does not grow with the list.
-    pub fn open(
-        table: &'a Table,
-        metadata: &'a Metadata,
-        popular_hosts: &'a PopularHosts,
-    ) -> Result<Self, SourceError> {
-        Ok(Self { table, metadata, popular_hosts, catalog: Catalog::decode(metadata)? })
-    }
-
-    /// Returns whether the table has a record for `hash`.
-    pub fn is_listed(&self, hash: &Hash) -> bool {
-        self.table.get_record(hash).is_some()
-    }
-}
-
-fn parse_url(url: &str) -> Result<CanonicalUrl, SourceError> {
-    CanonicalUrl::parse(url.as_bytes()).map_err(|error| SourceError::InvalidUrl { url: url.to_owned(), error })
+/// Parses an argument of a command as an import parses an entry.
+fn parse_argument(url: &str) -> Result<Location, SourceError> {
+    parse_location(url).map_err(|reason| SourceError::InvalidUrl { url: url.to_owned(), reason })
 }

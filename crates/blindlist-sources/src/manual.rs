@@ -5,7 +5,8 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::rewrite::{Effect, Item, Resolver, Scope};
-use crate::{Hash, HeldEntry, HoldCause, Override, SourceError, Sources, Update};
+use crate::state::{find_change, get_upsert};
+use crate::{FileEnding, Hash, HeldEntry, HoldCause, Override, SourceError, Sources, Update};
 
 /// What the changes of a manual publication are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,7 +20,7 @@ pub enum ManualMode {
 }
 
 /// How to apply a manual publication.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct ManualOptions {
     /// What the changes are.
     pub mode: ManualMode,
@@ -27,6 +28,12 @@ pub struct ManualOptions {
     pub hold_popular_sites: bool,
     /// Records overrides even though no feed has been imported yet.
     pub has_feed_directory: bool,
+    /// Accepts a list whose size falls or rises by any amount.
+    pub accept_size: bool,
+    /// Whether the list holds only recent entries, so that its size varies.
+    pub is_rolling_window: bool,
+    /// The files that the changes come from.
+    pub files: Vec<FileEnding>,
 }
 
 /// The additions that a manual publication leaves out.
@@ -50,18 +57,22 @@ impl Sources<'_> {
     pub fn publish_manually(
         &self,
         mut changes: Vec<Change>,
-        options: ManualOptions,
+        options: &ManualOptions,
     ) -> Result<(Update, BlockedEntries), SourceError> {
         let blocked = self.remove_blocked_additions(&mut changes, options.hold_popular_sites);
-        let replace = options.mode != ManualMode::Update;
-        if self.catalog.feeds.is_empty() && !options.has_feed_directory {
-            return Ok((Update { changes, replace, ..Update::default() }, blocked));
+        if !changes.is_sorted_by(|left, right| left.hash() < right.hash()) {
+            changes.reverse();
+            changes.par_sort_by_cached_key(Change::hash);
+            changes.dedup_by_key(|change| change.hash());
         }
-        if replace {
+        if options.mode != ManualMode::Update {
             // An entry that the new list shares with the saved one keeps its source.
-            changes = self.table.compute_delta(changes, true)?.0.iter_changes().collect();
-        } else {
-            changes.par_sort_by_key(Change::hash);
+            self.subtract_list(&mut changes);
+        }
+        self.guard_publication(&changes, options)?;
+        if self.catalog.feeds.is_empty() && !options.has_feed_directory {
+            self.retain_effective_changes(&mut changes);
+            return Ok((Update { changes, ..Update::default() }, blocked));
         }
         let update = self.rewrite_entries(&self.catalog, &changes, Scope::Items, |hash, changes, entry| {
             let record = match changes.last() {
@@ -78,6 +89,24 @@ impl Sources<'_> {
             Effect::Overwritten(record)
         })?;
         Ok((update, blocked))
+    }
+
+    pub(crate) fn has_effect(&self, change: &Change) -> bool {
+        self.get_record(&change.hash()).as_ref() != get_upsert(change)
+    }
+
+    fn retain_effective_changes(&self, changes: &mut Vec<Change>) {
+        let mut effects = changes.par_iter().map(|change| self.has_effect(change)).collect::<Vec<_>>().into_iter();
+        changes.retain(|_| effects.next() == Some(true));
+    }
+
+    /// Turns the sorted and distinct `changes` of a whole list into its difference from the present one.
+    fn subtract_list(&self, changes: &mut Vec<Change>) {
+        let hashes = self.list_hashes().into_par_iter();
+        let absent_hashes: Vec<_> = hashes.filter(|hash| find_change(changes, hash).is_none()).collect();
+        self.retain_effective_changes(changes);
+        changes.extend(absent_hashes.into_iter().map(Change::Delete));
+        changes.par_sort_unstable_by_key(Change::hash);
     }
 
     fn remove_blocked_additions(&self, changes: &mut Vec<Change>, hold_popular_sites: bool) -> BlockedEntries {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::is_reserved_key;
 use crate::entry::Entry;
-use crate::{HoldCause, Override, SourceError, Sources, parse_url};
+use crate::{Hash, HoldCause, Override, SourceError, Sources, parse_argument};
 
 /// One feed's record for an entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,34 +61,31 @@ pub struct EntryCounts {
 }
 
 impl Sources<'_> {
+    /// Returns the feeds that have the entry `hash`.
+    pub fn list_feed_listings(&self, hash: &Hash) -> Result<Vec<FeedListing>, SourceError> {
+        let listings = self.find_entry(hash)?.listings;
+        let feeds = self.catalog.feeds.iter().filter_map(|(name, feed)| {
+            let listing = listings.iter().find(|listing| listing.feed_id == feed.id)?;
+            Some(FeedListing {
+                feed: name.clone(),
+                threat_type: listing.threat_type,
+                detail: listing.detail.to_string(),
+            })
+        });
+        Ok(feeds.collect())
+    }
+
     /// Returns the sources of the entries that match `url`.
     pub fn find_sources(&self, url: &str) -> Result<UrlSources, SourceError> {
         let mut entries = Vec::new();
-        for expression in parse_url(url)?.get_expressions() {
+        for expression in parse_argument(url)?.url.get_expressions() {
             let hash = hash_expression(&expression);
-            let value = self.metadata.get_value(&hash);
             let (is_listed, is_allowlisted) = (self.is_listed(&hash), self.catalog.allowlist.contains_key(&hash));
-            if value.is_none() && !is_listed && !is_allowlisted {
-                continue;
+            let (feeds, manual_override) = (self.list_feed_listings(&hash)?, self.find_entry(&hash)?.manual_override);
+            if is_listed || is_allowlisted || !feeds.is_empty() || manual_override.is_some() {
+                let held = self.catalog.held.get(&hash).map(|held| held.cause.clone());
+                entries.push(EntrySources { expression, is_listed, feeds, manual_override, is_allowlisted, held });
             }
-            let Entry { listings, manual_override } = Entry::decode(value.unwrap_or_default())?;
-            let feeds = self.catalog.feeds.iter().filter_map(|(name, feed)| {
-                let listing = listings.iter().find(|listing| listing.feed_id == feed.id)?;
-                Some(FeedListing {
-                    feed: name.clone(),
-                    threat_type: listing.threat_type,
-                    detail: listing.detail.into(),
-                })
-            });
-            let held = self.catalog.held.get(&hash).map(|held| held.cause.clone());
-            entries.push(EntrySources {
-                expression,
-                is_listed,
-                feeds: feeds.collect(),
-                manual_override,
-                is_allowlisted,
-                held,
-            });
         }
         Ok(UrlSources { url: url.to_owned(), entries })
     }
@@ -98,9 +95,14 @@ impl Sources<'_> {
         let count_shard = |index| {
             let (mut counts, mut attributed_count) = (EntryCounts::default(), 0);
             for (hash, value) in self.metadata.iter_shard(index).filter(|(key, _)| !is_reserved_key(key)) {
-                let is_listed = self.is_listed(hash);
+                let manual_override = Entry::decode(value, || None)?.manual_override;
+                // Every other entry follows its feeds, which saves a random read of the table for each.
+                let is_exception = manual_override.is_some()
+                    || self.catalog.allowlist.contains_key(hash)
+                    || self.catalog.held.contains_key(hash);
+                let is_listed = !is_exception || self.is_listed(hash);
                 attributed_count += u64::from(is_listed);
-                match Entry::decode(value)?.manual_override {
+                match manual_override {
                     Some(Override::Manual) if is_listed => counts.manual += 1,
                     Some(Override::Manual) => counts.deleted += 1,
                     Some(Override::Temporary) => counts.temporary += 1,
@@ -115,7 +117,7 @@ impl Sources<'_> {
             manual: shards.iter().map(|(counts, _)| counts.manual).sum(),
             deleted: shards.iter().map(|(counts, _)| counts.deleted).sum(),
             temporary: shards.iter().map(|(counts, _)| counts.temporary).sum(),
-            unattributed: self.table.record_count() - shards.iter().map(|(_, count)| count).sum::<u64>(),
+            unattributed: self.record_count.saturating_sub(shards.iter().map(|(_, count)| count).sum()),
             allowlisted: self.catalog.allowlist.len() as u64,
         })
     }

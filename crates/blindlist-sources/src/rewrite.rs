@@ -5,12 +5,13 @@ use std::collections::HashMap;
 use blindlist_table::{
     Change, METADATA_SHARD_COUNT, Record, ThreatType, get_metadata_shard_index, write_metadata_entry,
 };
-use blindlist_url::{CanonicalUrl, hash_expression};
+use blindlist_url::hash_expression;
 use rayon::prelude::*;
 
+use crate::allowlist::list_expressions;
 use crate::catalog::{Catalog, is_reserved_key};
 use crate::entry::Entry;
-use crate::{Hash, HeldEntry, HoldCause, Override, SourceError, Sources, Update, parse_url};
+use crate::{Hash, HeldEntry, HoldCause, Override, SourceError, Sources, Update};
 
 /// The input of an operation for one entry.
 pub(crate) trait Item: Sync {
@@ -61,7 +62,7 @@ impl<'a> Resolver<'a> {
     pub fn new(sources: &'a Sources<'a>, catalog: &'a Catalog) -> Self {
         let mut allowlist_parents = HashMap::new();
         for allowed in catalog.allowlist.values() {
-            for expression in parse_url(&format!("http://{allowed}")).iter().flat_map(CanonicalUrl::get_expressions) {
+            for expression in list_expressions(allowed) {
                 let cause = HoldCause::CoversAllowlisted(allowed.clone());
                 allowlist_parents.insert(hash_expression(&expression), HeldEntry { expression, cause });
             }
@@ -121,22 +122,22 @@ impl<'a> Resolver<'a> {
             if scope == Scope::Items && entry_items.is_empty() {
                 continue;
             }
-            let mut entry = Entry::decode(old_value)?;
+            let mut entry = Entry::decode(old_value, || self.sources.get_record(&hash))?;
             let overwritten = match edit(&hash, entry_items, &mut entry) {
                 Effect::Unchanged => continue,
                 Effect::Changed => None,
                 Effect::Overwritten(record) => Some(record),
             };
-            let old_record = self.sources.table.get_record(&hash);
+            let old_record = self.sources.get_record(&hash);
             let result = self.resolve_entry(&hash, &mut entry, overwritten.unwrap_or_else(|| old_record.clone()));
             let (record, held) = result.map_or_else(|held| (None, Some(held)), |record| (record, None));
+            let value = entry.encode(record.as_ref());
             if record != old_record {
                 update.changes.push(record.map_or(Change::Delete(hash), Change::Upsert));
             }
             if held.as_ref() != self.catalog.held.get(&hash) {
                 update.holds.push((hash, held));
             }
-            let value = entry.encode();
             if value != old_value {
                 write_metadata_entry(&mut update.metadata_changes, &hash, &value);
             }

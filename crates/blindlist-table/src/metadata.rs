@@ -130,6 +130,25 @@ impl Metadata {
         Ok(if shards.iter().all(Option::is_none) { Self::default() } else { Self { shards } })
     }
 
+    /// Returns the changes that turn `previous` into this map. It reads only the shards that the two do not share.
+    pub fn compute_changes(&self, previous: &Self) -> Vec<u8> {
+        let is_changed = |&index: &usize| !std::ptr::eq(self.get_shard_bytes(index), previous.get_shard_bytes(index));
+        let mut changes = Vec::new();
+        for index in (0..METADATA_SHARD_COUNT).filter(is_changed) {
+            let mut old_entries = previous.iter_shard(index).peekable();
+            for (key, value) in self.iter_shard(index) {
+                while let Some((removed_key, _)) = old_entries.next_if(|(old_key, _)| *old_key < key) {
+                    write_metadata_entry(&mut changes, removed_key, &[]);
+                }
+                if old_entries.next_if(|(old_key, _)| *old_key == key) != Some((key, value)) {
+                    write_metadata_entry(&mut changes, key, value);
+                }
+            }
+            old_entries.for_each(|(removed_key, _)| write_metadata_entry(&mut changes, removed_key, &[]));
+        }
+        changes
+    }
+
     /// Returns the size of [`Metadata::encode`].
     pub fn get_encoded_size(&self) -> usize {
         self.shards.iter().flatten().map(|shard| shard.bytes.len()).sum()
@@ -174,7 +193,11 @@ mod tests {
                 let create_key = |id: u8| std::array::from_fn(|index| if index < 2 { id / 8 * 127 } else { id });
                 let changes: BTreeMap<_, _> = step.iter().map(|(&id, &size)| (create_key(id), vec![id; size])).collect();
                 let (previous_model, previous_digest) = (model.clone(), metadata.compute_digest());
+                let previous = metadata.clone();
                 metadata = metadata.apply_changes(&encode_map(&changes)).unwrap();
+                let mut effective_changes = changes.clone();
+                effective_changes.retain(|key, value| previous.get_value(key).unwrap_or_default() != value);
+                prop_assert_eq!(metadata.compute_changes(&previous), encode_map(&effective_changes));
                 model.extend(changes.clone());
                 model.retain(|_, value| !value.is_empty());
                 for key in changes.keys() {

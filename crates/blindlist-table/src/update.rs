@@ -8,7 +8,7 @@ use crate::geometry::{CELLS_PER_ROW, LEAF_ROWS, ROW_SIZE, Row, SUBTABLE_COUNT, S
 use crate::merkle::{Node, Roots};
 use crate::parallel;
 use crate::placement::{CellId, PlacementEdit, RowSummary, Source, UndoLog, get_cell_id};
-use crate::record::{CompactRecord, RECORD_SIZE};
+use crate::record::{CompactRecord, RECORD_SIZE, Record, get_cell_hash};
 use crate::table::{Table, TableError, get_subtable_rows};
 
 /// A delta with more than one entry per this many rows is written to a new table instead of producing a diff. With
@@ -75,6 +75,28 @@ impl Applied {
             Undo::Patch { .. } => None,
             Undo::Replace(previous) => Some(previous),
         }
+    }
+
+    /// Returns the number of records before the delta.
+    pub fn get_previous_record_count(&self) -> u64 {
+        match &self.undo {
+            Undo::Patch { record_count, .. } => *record_count,
+            Undo::Replace(previous) => previous.record_count,
+        }
+    }
+
+    /// Returns the record that `hash` had before the delta, of which `table` is the result.
+    pub fn get_previous_record(&self, table: &Table, hash: &[u8; 32]) -> Option<Record> {
+        let Some(diff) = self.diff() else { return self.previous_table()?.get_record(hash) };
+        let get_row_id = |row: &RowDiff| row.subtable as u32 * table.geometry.row_count() + row.index;
+        table.get_row_ids(hash).into_iter().find_map(|row_id| {
+            let mut row = table.rows[row_id as usize];
+            if let Ok(index) = diff.rows.binary_search_by_key(&row_id, get_row_id) {
+                row = xor_arrays(&row, &diff.rows[index].difference);
+            }
+            let cell = row.as_chunks().0.iter().find(|cell| get_cell_hash(cell) == Some(hash))?;
+            Record::decode_cell(cell).ok()?
+        })
     }
 
     /// Returns the same as [`Applied::diff`] and releases the undo state.

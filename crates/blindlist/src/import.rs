@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use blindlist_feed::{FeedSettings, Import, ImportMode, ImportOptions, UnterminatedLine, import_files};
-use blindlist_sources::PopularHosts;
+use blindlist_feed::{FeedSettings, Import, ImportMode, ImportOptions, import_files};
+use blindlist_sources::{FileEnding, PopularHosts, check_first_list};
 use blindlist_table::Change;
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -25,6 +25,9 @@ pub struct ImportArguments {
     /// Accept entries that block a whole public suffix, such as co.uk/
     #[arg(long)]
     allow_public_suffixes: bool,
+    /// Take files as complete although they lack a final line terminator or a trailer
+    #[arg(long)]
+    allow_unterminated: bool,
 }
 
 impl ImportArguments {
@@ -33,6 +36,15 @@ impl ImportArguments {
         options.settings = self.settings.clone();
         options.allow_public_suffixes = self.allow_public_suffixes;
         options
+    }
+
+    /// Returns what the guard needs to know of the files of `import`.
+    pub fn describe_endings(&self, import: &Import) -> Vec<FileEnding> {
+        let describe_file = |file| match FileEnding::from(file) {
+            ending if self.allow_unterminated => FileEnding { lacks_trailer: false, last_line: None, ..ending },
+            ending => ending,
+        };
+        import.files.iter().map(describe_file).collect()
     }
 }
 
@@ -50,7 +62,9 @@ impl InitialImportArguments {
     /// Returns the records of `paths`, and names on stderr those that it leaves out.
     pub fn import_records(&self, paths: &[PathBuf], max_records: u64) -> Result<Vec<Change>> {
         let options = self.import.create_options(ImportMode::Replace, max_records);
-        let mut changes = import_with_progress(paths, &options)?.changes;
+        let import = import_with_progress(paths, &options)?;
+        check_first_list(&self.import.describe_endings(&import), import.changes.len() as u64)?;
+        let mut changes = import.changes;
         if !self.allow_popular_sites {
             let popular_hosts = PopularHosts::default();
             changes.retain(|change| {
@@ -63,16 +77,6 @@ impl InitialImportArguments {
         }
         Ok(changes)
     }
-}
-
-/// Names `last_line` of the file `path` as a possible truncation.
-pub fn describe_unterminated_line(path: &Path, last_line: &UnterminatedLine) -> String {
-    escape_text(&format!(
-        "{}:{}: the last line has no line terminator and may be incomplete",
-        path.display(),
-        last_line.line
-    ))
-    .to_string()
 }
 
 fn get_regular_file_size(path: &Path) -> Option<u64> {
@@ -101,7 +105,8 @@ pub fn import_with_progress(paths: &[PathBuf], options: &ImportOptions) -> Resul
     for (file, initial_size) in import.files.iter().zip(initial_sizes) {
         if let Some(last_line) = file.unterminated_line.filter(|line| !line.is_delimited) {
             check_file_is_stable(&file.file, initial_size)?;
-            print_progress(format_args!("warning: {}", describe_unterminated_line(&file.file, &last_line)));
+            let location = escape_text(&format!("{}:{}", file.file.display(), last_line.line));
+            print_progress(format_args!("warning: {location}: the last line has no line terminator"));
         }
     }
     let shown_entries = &import.skipped[..import.skipped.len().min(MAX_SHOWN_ENTRIES)];

@@ -7,7 +7,6 @@ mod import;
 mod machine;
 mod output;
 mod roles;
-mod shrinkage;
 mod small_profile;
 
 use std::io;

@@ -105,7 +105,9 @@ pub fn run_load(options: &LoadOptions, interrupt: &AtomicBool) -> Result<LoadSum
     let step = AtomicU64::new(initial_step);
     let mut streams = create_streams(options, &step)?;
 
-    let connect = |socket_path| Updater::connect(socket_path, initial_step, None, run.get_timeout(), interrupt);
+    let connect = |socket_path| {
+        Updater::connect(socket_path, initial_step, None, Default::default(), run.get_timeout(), interrupt)
+    };
     let mut updater = run.publisher_socket.clone().map(connect).transpose()?;
     let mut pool = SessionPool::new(&config, options.count_sessions(), run)?;
     pool.add_sessions(options.clients as usize);

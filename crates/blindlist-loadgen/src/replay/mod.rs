@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use blindlist_cluster::LocalCluster;
 use blindlist_cluster::config::read_toml;
+use blindlist_cluster::publisher_api::PublishOptions;
 use blindlist_protocol::{DeploymentSpec, Operator, Profile};
 use blindlist_runtime::read_clock;
 use serde::Serialize;
@@ -55,6 +56,9 @@ pub struct ReplayOptions {
     /// First port of the local cluster [default: a free range]
     #[arg(long, conflicts_with = "client_config")]
     pub base_port: Option<u16>,
+    /// Replace the list behind --publisher-socket even if its size falls or rises by a large amount
+    #[arg(long, visible_alias = "allow-growth")]
+    pub allow_shrink: bool,
     /// Fail above this share of slots that are not on time [default: the value in workload.json, or 0.001]
     #[arg(long, value_parser = parse_share)]
     pub max_missed_slot_share: Option<f64>,
@@ -125,7 +129,12 @@ pub fn run_replay(
     let mut pool = SessionPool::new(&config, clients.len(), &run)?;
     pool.add_sessions(clients.len());
     let list = cluster.is_none().then_some(&workload.sources[0].changes[..]);
-    let connect = |socket_path| Updater::connect(socket_path, 0, list, run.get_timeout(), interrupt);
+    let overrides = PublishOptions {
+        accept_size: options.allow_shrink,
+        hold_popular_sites: cluster.is_none(),
+        ..PublishOptions::default()
+    };
+    let connect = |socket_path| Updater::connect(socket_path, 0, list, overrides, run.get_timeout(), interrupt);
     let updater = run.publisher_socket.clone().map(connect).transpose()?;
     let min_version = updater.as_ref().and_then(Updater::get_newest_version).unwrap_or(1);
     pool.wait_until_ready(min_version, None, &run, interrupt)?;

@@ -32,6 +32,7 @@ pub(super) struct VersionBuilder {
     pub unix_seconds: u64,
     /// `None` keeps the set of the parent version.
     pub popular_sites: Option<PopularSites>,
+    pub list_exempt_hashes: fn(&Metadata) -> Vec<[u8; 32]>,
 }
 
 /// Returns a seed file with a signed version 1 that has `contents`, such as a `Vec` of changes.
@@ -46,7 +47,15 @@ pub fn create_seed_file(
     unix_seconds: u64,
 ) -> Result<Vec<u8>, PublishError> {
     let (trust, secret, random) = (Arc::new(trust.clone()), secret.clone(), random.fork());
-    let mut builder = VersionBuilder { trust, secret, random, epoch: SEED_EPOCH, unix_seconds, popular_sites: None };
+    let mut builder = VersionBuilder {
+        trust,
+        secret,
+        random,
+        epoch: SEED_EPOCH,
+        unix_seconds,
+        popular_sites: None,
+        list_exempt_hashes: |_| Vec::new(),
+    };
     let edit = contents.into();
     let request = Request { planner: Box::new(|_, _| Ok(edit)), mode: RequestMode::Write };
     let (_, proposed) = builder.stage_publication(&mut None, request)?;
@@ -117,10 +126,7 @@ impl VersionBuilder {
         metadata: Metadata,
         metadata_changes: &[u8],
     ) -> Result<ProposedVersion, HistoryError> {
-        let current_sites = list.get_base_prefilter().map(|state| state.popular_sites());
-        let new_sites =
-            self.popular_sites.clone().filter(|sites| current_sites.is_some_and(|current| current != sites));
-        self.try_seeds(Some(list.table().seed()), |seed| list.stage_delta(delta, seed, new_sites.as_ref()))?;
+        let new_sites = self.stage_delta(list, delta, &(self.list_exempt_hashes)(&metadata))?;
         let (popular_sites, payload) = (&new_sites.map(|sites| sites.encode()).unwrap_or_default(), delta.as_bytes());
         let section = (!metadata.is_empty() || !metadata_changes.is_empty()).then_some(metadata_changes);
         let changes = VersionFile::compute_delta_digest(popular_sites, payload, section);
@@ -136,6 +142,37 @@ impl VersionBuilder {
         };
         list.set_staged_file(&file, VersionMetadata { contents: metadata, digests });
         Ok(ProposedVersion { signed, bytes: list.encode_newest_file() })
+    }
+
+    /// Stages `delta` so that none of `exempt_hashes` is a false match, and returns the popular sites if they change.
+    fn stage_delta(
+        &mut self,
+        list: &mut List,
+        delta: &Delta,
+        exempt_hashes: &[[u8; 32]],
+    ) -> Result<Option<PopularSites>, HistoryError> {
+        let current_sites = list.get_base_prefilter().map(|state| state.popular_sites().clone());
+        let mut sites = self.popular_sites.clone().or(current_sites.clone()).unwrap_or_default();
+        let contains = |sites: &PopularSites, hash: &[u8; 32]| sites.as_slice().binary_search(hash).is_ok();
+        // A changed set is replicated whole, up to 32 MiB, so a hash enters it only when it collides.
+        let was_exempt = |hash: &&[u8; 32]| current_sites.as_ref().is_some_and(|current| contains(current, hash));
+        let mut additions: Vec<_> = exempt_hashes.iter().filter(was_exempt).collect();
+        loop {
+            let mut is_full = false;
+            if !additions.is_empty() {
+                let extended = PopularSites::new(sites.as_slice().iter().chain(additions).copied());
+                is_full = extended.is_err();
+                sites = extended.unwrap_or(sites);
+            }
+            let new_sites = current_sites.as_ref().is_some_and(|current| *current != sites).then(|| sites.clone());
+            self.try_seeds(Some(list.table().seed()), |seed| list.stage_delta(delta, seed, new_sites.as_ref()))?;
+            let is_false_match = |hash: &&[u8; 32]| list.has_prefix_collision(hash) && !contains(&sites, hash);
+            additions = exempt_hashes.iter().filter(is_false_match).collect();
+            if additions.is_empty() || is_full {
+                return Ok(new_sites);
+            }
+            list.discard_staged();
+        }
     }
 
     /// Calls `apply` with the `current` seed, and then with random ones for as long as an insertion fails.

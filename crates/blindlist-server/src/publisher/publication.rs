@@ -43,8 +43,6 @@ pub enum RequestMode {
     Write,
     /// It is only counted, after all earlier requests.
     DryRun,
-    /// It is only counted, ahead of the requests that wait.
-    Query,
 }
 
 /// A publication whose changes depend on the version that they apply to.

@@ -243,6 +243,16 @@ impl List {
         &self.table
     }
 
+    /// Returns the change from the table of the last step to [`table`](Self::table).
+    pub fn get_staged_change(&self) -> Option<&Applied> {
+        self.staged.as_ref().map(|staged| &staged.table)
+    }
+
+    /// Returns whether `hash` is absent from [`table`](Self::table), and shares its prefilter prefix with a record.
+    pub fn has_prefix_collision(&self, hash: &[u8; 32]) -> bool {
+        self.prefilter.as_ref().is_some_and(|state| state.has_prefix_collision(&self.table, hash))
+    }
+
     pub fn into_table(self) -> Table {
         self.table
     }

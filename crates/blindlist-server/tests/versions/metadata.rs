@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use blindlist_protocol::Digest;
 use blindlist_runtime::Disk;
-use blindlist_server::{Edit, Planner, Publisher, Request, RequestMode, read_saved_version};
+use blindlist_server::{Edit, Planner, Publisher, Query, Request, RequestMode, read_saved_version};
 use blindlist_table::write_metadata_entry;
 
 use crate::cluster::{A, Cluster, PUBLISHER, SECOND, STORES, create_spec, create_upserts};
@@ -25,11 +25,11 @@ fn set_value(cluster: &mut Cluster, key: u8, value: &[u8]) {
 fn get_values(cluster: &mut Cluster) -> [Vec<u8>; 2] {
     let values = Arc::new(OnceLock::new());
     let output = Arc::clone(&values);
-    let planner: Planner = Box::new(move |_, metadata| {
+    let query: Query = Box::new(move |_, _, metadata| {
         output.get_or_init(|| [1, 2].map(|key| metadata.get_value(&[key; 32]).unwrap_or_default().to_vec()));
-        Ok(Edit::default())
     });
-    run_request(cluster, RequestMode::Query, planner);
+    cluster.world.with_node(PUBLISHER, |publisher: &mut Publisher, _| publisher.submit_query(query)).unwrap();
+    run_request(cluster, RequestMode::DryRun, Box::new(|_, _| Ok(Edit::default())));
     values.get().unwrap().clone()
 }
 

@@ -99,6 +99,11 @@ impl PrefilterState {
         &self.popular_sites
     }
 
+    /// Returns whether `hash` has the prefix of a record of `table`, the table of this state, but no record.
+    pub fn has_prefix_collision(&self, table: &Table, hash: &[u8; 32]) -> bool {
+        is_exempt(&self.filter, table, hash)
+    }
+
     /// Updates the filter for `applied`, the result of the last [`Table::apply_delta`] of `table`, and adopts
     /// `new_popular_sites` if given. The result equals [`PrefilterState::from_table`]. Only the changed rows are read,
     /// unless `applied` has no diff. On error the state is unchanged.

@@ -1,10 +1,10 @@
 //! `allow`: the publisher's allowlist.
 
 use anyhow::Result;
-use blindlist_cluster::publisher_api::Command;
+use blindlist_cluster::publisher_api::{AllowResult, Command, send_command};
 
-use super::publisher_client::WriteArguments;
-use crate::output::print_line;
+use super::publisher_client::{WriteArguments, check_url_arguments};
+use crate::output::{print_json, print_line, print_progress};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,7 +25,18 @@ pub fn run(Arguments { write, remove, list, urls }: Arguments) -> Result<()> {
     if list {
         return write.publisher.run_query::<Vec<String>>(&Command::GetAllowlist)?.iter().try_for_each(print_line);
     }
-    write.run_command(
-        |dry_run| if remove { Command::Disallow { urls, dry_run } } else { Command::Allow { urls, dry_run } },
-    )
+    check_url_arguments(&urls)?;
+    if remove {
+        return write.run_command(|dry_run| Command::Disallow { urls, dry_run });
+    }
+    let (client, dry_run) = (write.publisher.find_publisher()?, write.dry_run);
+    let send = || send_command::<AllowResult>(&client.socket, &Command::Allow { urls, dry_run }, client.timeout);
+    let summary = client.write_version(dry_run, send, |result| result.report)?;
+    for expression in &summary.result.not_listed {
+        print_progress(format_args!(
+            "warning: {expression} was not listed. The allowlist does not affect entries for its subdomains or paths; \
+             if a URL is blocked, pass that URL"
+        ));
+    }
+    print_json(&summary)
 }

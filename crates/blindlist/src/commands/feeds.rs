@@ -3,10 +3,10 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use blindlist_cluster::publisher_api::{self, FEED_DIRECTORY_NAME, SourcesStatus};
-use blindlist_sources::{EntryCounts, EntrySources, HeldEntry, Override, UrlSources};
+use blindlist_cluster::publisher_api::{self, SourcesStatus};
+use blindlist_sources::{EntryCounts, EntrySources, FEED_DIRECTORY_NAME, HeldEntry, Override, UrlSources};
 
-use super::publisher_client::{PublisherArguments, WriteArguments};
+use super::publisher_client::{PublisherArguments, WriteArguments, check_url_arguments};
 use crate::output::{escape_text, print_json, print_line};
 
 #[derive(clap::Subcommand)]
@@ -29,7 +29,7 @@ pub enum Command {
         #[arg(required = true, value_name = "URL")]
         urls: Vec<String>,
     },
-    /// Accept a feed's shrunk, truncated or outdated file, or remove the entries of a feed whose file is missing
+    /// Accept a feed's held, outdated or empty file, or remove the entries of a feed whose file is missing
     Accept {
         #[command(flatten)]
         write: WriteArguments,
@@ -47,6 +47,9 @@ pub enum Command {
     Reset {
         #[command(flatten)]
         write: WriteArguments,
+        /// Accept a large fall or rise of the list's size
+        #[arg(long, visible_alias = "allow-growth")]
+        allow_shrink: bool,
     },
 }
 
@@ -59,6 +62,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
             return Ok(u8::from(!is_ok).into());
         }
         Command::Which { publisher, json, urls } => {
+            check_url_arguments(&urls)?;
             let results: Vec<UrlSources> = publisher.run_query(&publisher_api::Command::FindSources { urls })?;
             results.iter().try_for_each(|sources| if json { print_json(sources) } else { print_sources(sources) })
         }
@@ -68,7 +72,9 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::AcceptEntry { write, url } => {
             write.run_command(|dry_run| publisher_api::Command::AcceptEntry { url, dry_run })
         }
-        Command::Reset { write } => write.run_command(|dry_run| publisher_api::Command::Reset { dry_run }),
+        Command::Reset { write, allow_shrink } => {
+            write.run_command(|dry_run| publisher_api::Command::Reset { dry_run, accept_size: Some(allow_shrink) })
+        }
     }?;
     Ok(ExitCode::SUCCESS)
 }

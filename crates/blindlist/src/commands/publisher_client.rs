@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use blindlist_cluster::config::{NodeFile, read_toml};
 use blindlist_cluster::publisher_api::{Command, PublishReport, send_command};
 use blindlist_cluster::{ClusterError, LocalCluster};
@@ -54,6 +54,17 @@ pub struct PublisherClient {
     cluster_directory: Option<PathBuf>,
 }
 
+/// Refuses the name of an existing file, which is often also a valid host name.
+pub fn check_url_arguments(urls: &[String]) -> Result<()> {
+    for url in urls {
+        ensure!(
+            !Path::new(url).is_file(),
+            "{url:?} is a file; pass its URLs as arguments, or start a URL with http://"
+        );
+    }
+    Ok(())
+}
+
 impl PublisherArguments {
     pub fn find_publisher(&self) -> Result<PublisherClient> {
         let path = match &self.dir {
@@ -84,7 +95,7 @@ impl WriteArguments {
     pub fn run_command(&self, create_command: impl FnOnce(bool) -> Command) -> Result<()> {
         let (client, dry_run) = (self.publisher.find_publisher()?, self.dry_run);
         let send = || send_command::<PublishReport>(&client.socket, &create_command(dry_run), client.timeout);
-        print_json(&client.write_version(dry_run, send, |report| report.version)?)
+        print_json(&client.write_version(dry_run, send, |report| *report)?)
     }
 }
 
@@ -94,18 +105,18 @@ impl PublisherClient {
         &self,
         dry_run: bool,
         send: impl FnOnce() -> Result<T, ClusterError>,
-        get_version: impl FnOnce(&T) -> u64,
+        get_report: impl FnOnce(&T) -> PublishReport,
     ) -> Result<Summary<T>> {
         if !dry_run {
-            print_progress(format_args!(
-                "waiting until {} s after the previous version (min_version_interval_ms), \
-                 and then for both operators to save the changes. Ctrl-C may not withdraw them",
-                f64::from(self.trust.generation().min_version_interval_ms) / 1000.0
-            ));
+            print_progress("waiting for both operators to save the changes; Ctrl-C may not withdraw them");
         }
         let result = send()?;
+        let report = get_report(&result);
+        if !report.has_changes() {
+            print_progress("no record is added, changed or removed");
+        }
         if let Some(directory) = self.cluster_directory.as_deref().filter(|_| !dry_run) {
-            self.wait_for_agent(directory, get_version(&result));
+            self.wait_for_agent(directory, report.version);
         }
         Ok(Summary { result, dry_run })
     }

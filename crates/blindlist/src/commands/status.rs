@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use blindlist_cluster::ProcessName;
 use blindlist_cluster::management::StatusReport;
-use blindlist_cluster::publisher_api::FeedsReport;
 use blindlist_protocol::NodeId;
 use blindlist_runtime::read_clock;
+use blindlist_sources::FeedsReport;
 use serde::{Deserialize, Serialize};
 
 use super::selection::NodeSelection;

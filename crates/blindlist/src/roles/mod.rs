@@ -3,9 +3,6 @@
 // The link thread may run at real-time priority, where a channel's spinning starves the thread that it waits for.
 #![deny(clippy::disallowed_methods)]
 
-mod feed_files;
-mod feed_watcher;
-mod list_editor;
 mod operator;
 mod publisher;
 mod publisher_requests;

@@ -10,16 +10,14 @@ use blindlist_feed::{ImportMode, ImportOptions, read_url_lines};
 use blindlist_protocol::{NodeConfig, Role};
 use blindlist_runtime::{FileDisk, Now, lower_thread_priority, read_clock};
 use blindlist_server::{Publisher, PublisherStatus};
-use blindlist_sources::PopularHosts;
+use blindlist_sources::{FeedDirectory, FeedWatcher, ListEditor, PopularHosts, list_exempt_hashes};
 use blindlist_table::PopularSites;
 use blindlist_url::{CanonicalUrl, hash_expression};
 
-use super::feed_files::FeedDirectory;
-use super::feed_watcher::FeedWatcher;
-use super::list_editor::ListEditor;
 use super::publisher_requests::RequestHandler;
 use super::submitter::Submitter;
 use super::{ManagedNode, NodeArguments, NodeProcess};
+use crate::import::DEBOUNCE_INTERVAL;
 use blindlist_service::{UploadLimit, serve_local_api, spawn_thread};
 
 const MAX_CONNECTIONS: usize = 64;
@@ -29,7 +27,8 @@ const MAX_UPLOADS: usize = 4;
 pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     let (process, resources) = NodeProcess::open(arguments, Role::Publisher)?;
     let section = process.loaded.file.publisher.clone().context("the configuration lacks the [publisher] section")?;
-    let mut publisher = Publisher::new(&process.loaded.config, process.loaded.secret.clone(), resources, read_clock())?;
+    let mut publisher = Publisher::new(&process.loaded.config, process.loaded.secret.clone(), resources, read_clock())?
+        .with_exempt_hashes(list_exempt_hashes);
     if let Some(directory) = &section.filter_directory {
         let disk = std::fs::create_dir_all(directory).and_then(|()| FileDisk::open_unlocked(directory));
         publisher = publisher.with_filter_disk(Arc::new(disk.context("cannot open filter_directory")?));
@@ -42,12 +41,14 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     }
 
     let (submitter, exchange_requests) = Submitter::new();
-    let editor = ListEditor::new(submitter, popular_hosts);
+    let (editor, write_versions) = ListEditor::new(Arc::new(submitter), popular_hosts);
+    spawn_thread("list-editor", write_versions)?;
     let generation = process.trust.generation().clone();
     let mut options = ImportOptions::new(ImportMode::Replace, generation.max_records);
     options.allow_public_suffixes = section.allow_public_suffixes;
     let has_feed_directory = section.feed_directory.is_some();
-    let directory = FeedDirectory::new(section.feed_directory, options, &process.loaded.file.data_directory);
+    let directory =
+        FeedDirectory::new(section.feed_directory, options, &process.loaded.file.data_directory, DEBOUNCE_INTERVAL);
     // It also runs without a directory, to report the feeds of another publisher as missing.
     let watcher = Arc::new(FeedWatcher::new(directory, editor.clone()));
     let (polled_watcher, interval) =

@@ -7,17 +7,17 @@ use std::time::Duration;
 
 use blindlist_cluster::local_socket::write_message;
 use blindlist_cluster::publisher_api::{
-    Command, PublicationResult, PublishReport, Request, RequestHeader, Response, SourcesStatus, read_request,
+    AllowResult, Command, PublicationResult, PublishReport, Request, RequestHeader, Response, SourcesStatus,
+    read_request,
 };
 use blindlist_runtime::lower_thread_priority;
-use blindlist_sources::{ManualMode, ManualOptions, SourceError, Sources, Update};
+use blindlist_sources::{
+    EditContext, Failure, FeedWatcher, ListEditor, ManualMode, ManualOptions, SourceError, Sources, Update,
+};
 use blindlist_table::Change;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use serde_json::{Value, json};
 
-use super::feed_watcher::FeedWatcher;
-use super::list_editor::{EditContext, ListEditor};
-use super::submitter::Failure;
 use blindlist_service::{LocalConnection, UploadLimit};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
@@ -35,12 +35,14 @@ impl RequestHandler {
         let mut stream = &connection.socket;
         lower_thread_priority();
         stream.set_read_timeout(Some(READ_TIMEOUT))?;
-        let is_current = &|| !is_closed(stream);
+        let requester = Arc::downgrade(connection);
+        let is_current = Arc::new(move || requester.upgrade().is_some_and(|connection| !is_closed(&connection.socket)));
+        let context = EditContext { dry_run: false, is_current };
         let request = read_request(&mut BufReader::new(self.uploads.create_reader(connection)), self.max_change_count);
         let _guard = connection.begin_request();
         let result = match request {
-            Ok(Request::Publish(header, changes)) => self.publish_changes(header, changes, is_current),
-            Ok(Request::Command(command)) => self.run_command(command, is_current),
+            Ok(Request::Publish(header, changes)) => self.publish_changes(header, changes, context),
+            Ok(Request::Command(command)) => self.run_command(command, context),
             Err(error) => Err(Failure::Refused(format!("invalid request: {error}"))),
         };
         let response = match result {
@@ -55,27 +57,37 @@ impl RequestHandler {
         &self,
         header: RequestHeader,
         changes: Vec<Change>,
-        is_current: &dyn Fn() -> bool,
+        context: EditContext,
     ) -> Result<Value, Failure> {
         let mode = match header {
             RequestHeader { replace: false, .. } => ManualMode::Update,
             RequestHeader { rollback: false, .. } => ManualMode::Replace,
             RequestHeader { rollback: true, .. } => ManualMode::Rollback,
         };
-        let has_feed_directory = self.has_feed_directory;
-        let options = ManualOptions { mode, hold_popular_sites: header.hold_popular_sites, has_feed_directory };
-        let context = EditContext { dry_run: header.dry_run, is_current };
+        let guard = header.guard.unwrap_or_default();
+        let options = ManualOptions {
+            mode,
+            hold_popular_sites: header.hold_popular_sites,
+            has_feed_directory: self.has_feed_directory,
+            accept_size: guard.accept_size,
+            is_rolling_window: guard.rolling_window,
+            files: guard.files,
+        };
+        let context = EditContext { dry_run: header.dry_run, ..context };
         let (report, blocked) =
-            self.editor.edit_list(context, move |sources| sources.publish_manually(changes, options))?;
+            self.editor.edit_list(context, move |sources| sources.publish_manually(changes, &options))?;
         self.watcher.refresh_held_entries();
         Ok(json!(PublicationResult { report, blocked }))
     }
 
-    fn run_command(&self, command: Command, is_current: &dyn Fn() -> bool) -> Result<Value, Failure> {
-        let create_context = |dry_run| EditContext { dry_run, is_current };
+    fn run_command(&self, command: Command, context: EditContext) -> Result<Value, Failure> {
+        let create_context = |dry_run| EditContext { dry_run, ..context };
         Ok(match command {
             Command::Allow { urls, dry_run } => {
-                json!(self.edit_list(create_context(dry_run), move |sources| sources.allow_urls(&urls))?)
+                let (report, not_listed) =
+                    self.editor.edit_list(create_context(dry_run), move |sources| sources.allow_urls(&urls))?;
+                self.watcher.refresh_held_entries();
+                json!(AllowResult { report, not_listed })
             }
             Command::Disallow { urls, dry_run } => {
                 json!(self.edit_list(create_context(dry_run), move |sources| sources.disallow_urls(&urls))?)
@@ -84,12 +96,14 @@ impl RequestHandler {
                 json!(self.edit_list(create_context(dry_run), move |sources| sources.accept_entry(&url))?)
             }
             Command::AcceptFeed { feed, dry_run } => json!(self.watcher.accept_feed(&feed, create_context(dry_run))?),
-            Command::Reset { dry_run } => {
+            Command::Reset { dry_run, accept_size } => {
                 // The unattributed entries may be those of a feed that has never been imported.
                 if let Some(fault) = self.watcher.get_report().describe_faults().next() {
                     return Err(Failure::Refused(format!("{fault}; resolve that first")));
                 }
-                json!(self.edit_list(create_context(dry_run), |sources| sources.reset_to_feeds())?)
+                json!(self.edit_list(create_context(dry_run), move |sources| {
+                    sources.reset_to_feeds(accept_size == Some(true))
+                })?)
             }
             Command::GetAllowlist => json!(self.editor.query_list(|sources| Ok(sources.list_allowlist()))?),
             Command::GetStatus => {
@@ -105,7 +119,7 @@ impl RequestHandler {
 
     fn edit_list(
         &self,
-        context: EditContext<'_>,
+        context: EditContext,
         operation: impl FnOnce(&Sources<'_>) -> Result<Update, SourceError> + Send + 'static,
     ) -> Result<PublishReport, Failure> {
         let (report, ()) = self.editor.edit_list(context, |sources| Ok((operation(sources)?, ())))?;

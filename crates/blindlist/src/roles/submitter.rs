@@ -3,38 +3,31 @@
 use std::mem;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
-use blindlist_server::{Outcome, PublishError, Publisher, Request, RequestMode};
+use blindlist_server::{Edit, PublishError, Publisher, Request, RequestMode};
+use blindlist_sources::{Failure, Planner, Query, Update, VersionWriter};
 
 /// Setting the value wakes the waiting thread, and neither blocks nor spins.
-type ResultSlot = Arc<OnceLock<Result<Outcome, Failure>>>;
+type ResultSlot = Arc<OnceLock<Result<u64, Failure>>>;
 
-/// Why a request has no result.
-#[derive(Clone, Debug, thiserror::Error)]
-pub(super) enum Failure {
-    /// The list is unchanged.
-    #[error("{0}")]
-    Refused(String),
-    /// The request may be repeated.
-    #[error("{0}")]
-    Unavailable(String),
+enum Submission {
+    Request(Request, ResultSlot),
+    Query(Query),
 }
 
-impl From<PublishError> for Failure {
-    fn from(error: PublishError) -> Self {
-        match error {
-            PublishError::Interrupted | PublishError::QueueFull { .. } => Self::Unavailable(error.to_string()),
-            _ => Self::Refused(error.to_string()),
-        }
+fn convert_error(error: PublishError) -> Failure {
+    match error {
+        PublishError::Interrupted | PublishError::QueueFull { .. } => Failure::Unavailable(error.to_string()),
+        _ => Failure::Refused(error.to_string()),
     }
 }
 
-/// Passes requests to the link thread: queries at once, and the others one at a time.
+/// Passes requests to the link thread.
 #[derive(Default)]
 pub(super) struct Submitter {
     /// The link thread only tries this lock.
-    queue: Arc<Mutex<Vec<(Request, ResultSlot)>>>,
-    /// Held until the result, so that a request whose sender disconnects before its turn has no effect.
-    turn: Mutex<()>,
+    queue: Arc<Mutex<Vec<Submission>>>,
+    /// Held during a dry run, so that dry runs never fill the publisher's queue.
+    dry_run_lock: Mutex<()>,
 }
 
 impl Submitter {
@@ -43,27 +36,42 @@ impl Submitter {
         let submitter = Self::default();
         let (queue, mut pending) = (Arc::clone(&submitter.queue), Vec::new());
         let exchange_requests = move |publisher: &mut Publisher| {
-            for (request, slot) in queue.try_lock().map(|mut queue| mem::take(&mut *queue)).unwrap_or_default() {
-                pending.push((publisher.submit_request(request), slot));
+            for submission in queue.try_lock().map(|mut queue| mem::take(&mut *queue)).unwrap_or_default() {
+                match submission {
+                    Submission::Request(request, slot) => pending.push((publisher.submit_request(request), slot)),
+                    Submission::Query(query) => publisher.submit_query(query),
+                }
             }
             while let Some((id, result)) = publisher.poll_outcome() {
                 if let Some((_, slot)) = pending.extract_if(.., |(pending_id, _)| *pending_id == id).next() {
-                    slot.get_or_init(|| Ok(result?));
+                    slot.get_or_init(|| result.map(|outcome| outcome.version).map_err(convert_error));
                 }
             }
         };
         (submitter, exchange_requests)
     }
 
-    /// Waits for the result of `request`, unless `is_current` is false by its turn.
-    pub fn submit_request(&self, request: Request, is_current: &dyn Fn() -> bool) -> Result<Outcome, Failure> {
-        let _turn =
-            (request.mode != RequestMode::Query).then(|| self.turn.lock().unwrap_or_else(PoisonError::into_inner));
-        if !is_current() {
-            return Err(Failure::Unavailable("the request was withdrawn".into()));
-        }
+    fn push_submission(&self, submission: Submission) {
+        self.queue.lock().unwrap_or_else(PoisonError::into_inner).push(submission);
+    }
+}
+
+impl VersionWriter for Submitter {
+    fn write_version(&self, planner: Planner, dry_run: bool) -> Result<u64, Failure> {
+        let _guard = dry_run.then(|| self.dry_run_lock.lock().unwrap_or_else(PoisonError::into_inner));
+        let request = Request {
+            planner: Box::new(move |table, metadata| {
+                let Update { changes, metadata_changes } = planner(table, metadata)?;
+                Ok(Edit { changes, replace: false, metadata_changes })
+            }),
+            mode: if dry_run { RequestMode::DryRun } else { RequestMode::Write },
+        };
         let slot = ResultSlot::default();
-        self.queue.lock().unwrap_or_else(PoisonError::into_inner).push((request, Arc::clone(&slot)));
+        self.push_submission(Submission::Request(request, Arc::clone(&slot)));
         slot.wait().clone()
+    }
+
+    fn submit_query(&self, query: Query) {
+        self.push_submission(Submission::Query(query));
     }
 }

@@ -92,12 +92,13 @@ fn shrunken_list_needs_confirmation() {
         command.arg(fixture.cluster_directory.join("nodes/publisher-0/config.toml"));
         run_command(command.current_dir(fixture.root.path()), b"")
     };
-    publish("").expect_error("under half of the 3000");
+    publish("--dry-run").expect_error("shrink from 3000 to 1 ");
+    publish("").expect_error("shrink from 3000 to 1 ");
     assert_eq!(fixture.run_json("cluster status --json")["saved_version"], 2);
     assert_eq!(publish("--allow-shrink").expect_exit_code(0).parse_lines()[0]["removed"], 2999);
 
     assert_eq!(fixture.run_json("rollback --to 1")["version"], 4);
-    fixture.run("publish cut.txt").expect_error("under half of the 3000");
+    fixture.run("publish cut.txt").expect_error("shrink from 3000 to 1 ");
     assert_eq!(fixture.run_json("publish --allow-shrink cut.txt")["version"], 5);
 }
 
@@ -114,6 +115,7 @@ fn refused_publications_keep_the_saved_version() {
         ("publish more.txt missing.txt", "missing.txt"),
         ("publish two.txt more.txt", "max_records"),
         ("publish --update more.txt", "max_records"),
+        ("allow two.txt", "is a file"),
         ("rollback --to 9", "versions 1 to 3"),
         ("export --version 9", "versions 1 to 3"),
         ("export --seed-file two.txt", "is not a seed file"),

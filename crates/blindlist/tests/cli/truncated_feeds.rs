@@ -1,89 +1,11 @@
-//! Files that end within a line, and complete files without a final newline.
+//! Files that end within a line. The tests of `blindlist-sources` cover every offset of each format.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
 use std::time::{Duration, SystemTime};
 
 use crate::feeds::format_hosts;
 use crate::harness::{Fixture, wait_until};
-
-const LAST_ENTRY: &str = "docs.example.com/forms/evil";
-
-/// Returns the name and the text of one file per line-based format. Each has the same ten entries.
-fn create_samples() -> [(&'static str, String); 5] {
-    let hosts = (0..8).map(|index| format!("{index}.ex")).chain(["example.com".to_owned()]);
-    let format_lines = |header: &str, [start, end]: [&str; 2], last_line: String| {
-        let lines: String = hosts.clone().map(|host| format!("{start}{host}{end}\n")).collect();
-        format!("{header}{lines}{last_line}\n")
-    };
-    [
-        ("plain", format_lines("", ["", ""], format!("https://{LAST_ENTRY}"))),
-        ("hosts", format_lines("# hosts\n", ["0 ", ""], LAST_ENTRY.to_owned())),
-        ("adblock", format_lines("", ["||", "^"], format!("||{LAST_ENTRY}^$all"))),
-        ("csv", format_lines("id,url\n", ["1,", ""], format!("1,https://{LAST_ENTRY}"))),
-        ("jsonl", format_lines("", ["{\"url\":\"", "\"}"], format!("{{\"url\":\"{LAST_ENTRY}\"}}"))),
-    ]
-}
-
-/// Returns whether the first `offset` bytes of `text` are also a complete, shorter file.
-fn is_line_boundary(text: &str, offset: usize) -> bool {
-    text[..offset].ends_with('\n') || (!text.ends_with('\n') && text[offset..].starts_with('\n'))
-}
-
-impl Fixture {
-    /// Returns after a poll that started after the call has been published.
-    fn wait_for_poll(&self, marker: &str) {
-        for host in [format!("{marker}-0.example"), format!("{marker}-1.example")] {
-            self.write_feed(&host, &format!("{host}\n"));
-            wait_until("the marker is imported", || self.get_feeds_status()["feeds"][&host]["entry_count"] == 1);
-        }
-    }
-
-    fn count_records(&self) -> u64 {
-        self.write_file("empty.json", "[]");
-        self.run_json("publish --update --dry-run empty.json")["record_count"].as_u64().unwrap()
-    }
-
-    fn set_modification_time(&self, name: &str, time: SystemTime) {
-        File::open(self.root.path().join(name)).unwrap().set_modified(time).unwrap();
-    }
-}
-
-#[test]
-fn watched_feed_truncated_at_any_offset_lists_no_prefix_and_removes_nothing() {
-    // One feed per format, ending and offset.
-    let mut cases = Vec::new();
-    for (format, text) in create_samples() {
-        for text in [text.as_str(), text.trim_end()] {
-            let create_case = |offset| (format!("{format}-{}-{offset}", text.len()), text.to_owned(), offset);
-            cases.extend((0..text.len()).map(create_case));
-        }
-    }
-    let feeds: Vec<_> = cases.iter().map(|(name, text, _)| (name.as_str(), text.as_str())).collect();
-    let fixture = Fixture::start_with_feeds("", &feeds);
-    assert_eq!(fixture.count_records(), 10);
-
-    cases.iter().for_each(|(name, text, offset)| fixture.write_feed(name, &text[..*offset]));
-    fixture.wait_for_poll("truncated");
-    assert_eq!(fixture.count_records(), 10 + 2, "only the markers are new");
-    let entries = fixture.run_json(&format!("feeds which --json {LAST_ENTRY}"))["entries"].take();
-    let entry = entries.as_array().unwrap().iter().find(|entry| entry["expression"] == LAST_ENTRY).unwrap();
-    let listing_feeds: BTreeSet<_> =
-        entry["feeds"].as_array().unwrap().iter().map(|item| item["feed"].as_str().unwrap()).collect();
-    let status = fixture.get_feeds_status();
-    for (name, text, offset) in cases.iter().filter(|(_, text, offset)| !is_line_boundary(text, *offset)) {
-        let prefix = &text[..*offset];
-        assert!(listing_feeds.contains(name.as_str()), "prefix={prefix:?}");
-        let has_last_entry = prefix.contains(LAST_ENTRY);
-        assert!(has_last_entry || status["feeds"][name]["fault"].is_string(), "prefix={prefix:?}");
-    }
-
-    cases.iter().for_each(|(name, text, _)| fixture.write_feed(name, text));
-    fixture.wait_for_poll("recovered");
-    fixture.run("feeds status").expect_exit_code(0);
-    assert_eq!(fixture.count_records(), 10 + 4);
-}
 
 #[test]
 fn held_last_line_outlasts_a_restart_and_is_listed_once_it_is_confirmed() {
@@ -103,55 +25,24 @@ fn held_last_line_outlasts_a_restart_and_is_listed_once_it_is_confirmed() {
 }
 
 #[test]
-fn feed_that_never_has_a_final_newline_updates_without_a_person() {
-    let fixture = Fixture::start_with_feeds("", &[("feed", format_hosts("a", 10..30).trim_end())]);
-    fixture.expect_results("a-29.example", "a-30.example");
-    fixture.write_feed("feed", format_hosts("a", 11..31).trim_end());
-    fixture.expect_results("a-30.example", "a-10.example");
-    fixture.write_feed("feed", format_hosts("a", 9..29).trim_end());
-    fixture.expect_results("a-9.example a-28.example", "a-29.example a-30.example");
-    fixture.run("feeds status").expect_exit_code(0);
-
-    // A replacement of all entries is indistinguishable from a truncation, so its removals are delayed by a day.
-    fixture.write_feed("feed", format_hosts("b", 0..20).trim_end());
-    fixture.expect_results("b-18.example a-9.example", "b-19.example");
-    fixture.write_feed("feed", format_hosts("c", 0..20).trim_end());
-    fixture.set_modification_time("feeds/feed", SystemTime::now() + Duration::from_secs(25 * 3600));
-    fixture.expect_results("c-18.example", "a-9.example b-18.example c-19.example");
-    fixture.write_feed("feed", format_hosts("c", 1..21).trim_end());
-    fixture.expect_results("c-20.example c-19.example", "c-0.example");
-}
-
-#[test]
-fn publish_refuses_a_list_truncated_within_any_line() {
-    let fixture = Fixture::start_cluster("");
-    let comments = "# A comment that makes the file larger than one block.\n".repeat(80);
-    let publish_text = |text: &str, options: &str| {
-        fixture.write_file("list.txt", format!("{comments}{text}"));
-        fixture.set_modification_time("list.txt", SystemTime::UNIX_EPOCH);
-        fixture.run(&format!("publish list.txt {options}"))
+fn every_command_refuses_an_unterminated_new_line_until_it_is_accepted() {
+    let fixture = Fixture::new();
+    let run_with_file = |command: &str, last_line: &str| {
+        fixture.write_file("list.txt", format_hosts("a", 0..200) + last_line);
+        File::open(fixture.root.path().join("list.txt")).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        fixture.run(command)
     };
-    let [(_, text), ..] = create_samples();
-    publish_text(text.trim_end(), "--allow-unterminated").expect_exit_code(0);
-    let text = text.trim_end();
-    for offset in (1..text.len()).filter(|&offset| !is_line_boundary(text, offset)) {
-        publish_text(&text[..offset], "").expect_error("list.txt");
+    let expected = "list.txt:201: the last line has no line terminator and may be incomplete";
+    run_with_file("cluster up --list list.txt", "https://docs.example.com/").expect_error(expected);
+    run_with_file("cluster up --list list.txt --allow-unterminated", "https://docs.example.com/forms/1")
+        .expect_exit_code(0);
+    for options in ["", "--dry-run", "--update", "--update --dry-run", "--allow-shrink"] {
+        run_with_file(&format!("publish list.txt {options}"), "https://docs.example.com/").expect_error(expected);
     }
-    assert_eq!(fixture.count_records(), 10);
-
-    let truncated = text.strip_suffix("forms/evil").unwrap();
-    publish_text(truncated, "").expect_error("and 1 entries would be removed");
-    let without_first_line = text.split_once('\n').unwrap().1;
-    for (text, options, expected) in [
-        (without_first_line, "", [0, 1]),
-        (&format!("{without_first_line}\nnew.example"), "", [1, 0]),
-        ("other.example", "--allow-unterminated", [1, 10]),
-    ] {
-        let report = publish_text(text, options).expect_exit_code(0).parse_lines().remove(0);
-        assert_eq!([&report["added"], &report["removed"]], expected, "text={text:?}");
-    }
-    fixture.write_file("small.txt", "edited.example");
-    fixture.run("publish small.txt").expect_exit_code(0);
+    let outcome = run_with_file("publish list.txt", "https://docs.example.com/forms/1").expect_exit_code(0);
+    assert!(outcome.stderr.contains("no record is added, changed or removed"), "{outcome:?}");
+    run_with_file("publish --update --allow-unterminated list.txt", "new.example").expect_exit_code(0);
+    fixture.expect_results("new.example docs.example.com/forms/1", "docs.example.com");
 }
 
 #[test]

@@ -98,7 +98,7 @@ impl Load<'_> {
         let mut previous_version = 0;
         while !self.is_stopped.load(Ordering::Relaxed) {
             let index = INITIAL_RECORD_COUNT + self.additions.lock().unwrap().len() as u64;
-            let options = PublishOptions { replace: false, dry_run: false, timeout: TIMEOUT };
+            let options = PublishOptions { timeout: TIMEOUT, ..PublishOptions::default() };
             // A request that the publisher's restart interrupts may have been saved, so it is repeated until it is.
             let version = loop {
                 match publish_changes(socket, &[Change::Upsert(create_synthetic_record(index))], options) {

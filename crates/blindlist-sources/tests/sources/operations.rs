@@ -1,14 +1,14 @@
-//! Operations on a list and its metadata, without a cluster.
+//! The precedence of feeds, manual publications and the allowlist.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindlist_sources::{
-    FeedAction, FeedBatch, FileVersion, ManualMode, ManualOptions, PopularHosts, SourceError, Sources, Update,
-};
+use blindlist_sources::{FeedAction, FeedBatch, ManualMode, ParsedFile, PopularHosts, SourceError, Sources, Update};
 use blindlist_table::{Change, Geometry, Metadata, Record, Seed, Table, ThreatType};
 use blindlist_url::hash_expression;
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
+
+use crate::harness::create_options;
 
 /// The threat type of each expression.
 type Contents = BTreeMap<String, ThreatType>;
@@ -28,16 +28,27 @@ struct List {
     table: Table,
     metadata: Metadata,
     popular_hosts: PopularHosts,
+    /// The changes and metadata changes that the next version will have.
+    pending_updates: Vec<(Vec<Change>, Vec<u8>)>,
 }
 
 impl List {
     fn new(max_records: u64) -> Self {
         let table = Table::new(Geometry::new(max_records).unwrap(), Seed::default());
-        Self { table, metadata: Metadata::default(), popular_hosts: PopularHosts::default() }
+        Self {
+            table,
+            metadata: Metadata::default(),
+            popular_hosts: PopularHosts::default(),
+            pending_updates: Vec::new(),
+        }
     }
 
     fn open_sources(&self) -> Sources<'_> {
-        Sources::open(&self.table, &self.metadata, &self.popular_hosts).unwrap()
+        let mut sources = Sources::open(&self.table, None, &self.metadata, &self.popular_hosts).unwrap();
+        for (changes, metadata_changes) in self.pending_updates.clone() {
+            sources.apply_update(Update { changes, metadata_changes }).unwrap();
+        }
+        sources
     }
 
     fn apply_operation(
@@ -45,24 +56,34 @@ impl List {
         operation: impl FnOnce(Sources<'_>) -> Result<Update, SourceError>,
     ) -> Result<(), SourceError> {
         let update = operation(self.open_sources())?;
-        let (delta, _) = self.table.compute_delta(update.changes, update.replace).unwrap();
-        self.table.apply_delta(&delta, &Seed::default()).unwrap();
-        self.metadata = self.metadata.apply_changes(&update.metadata_changes).unwrap();
+        self.pending_updates.push((update.changes, update.metadata_changes));
         Ok(())
     }
 
+    /// Saves the pending updates as one version. While it is staged, queries must see the previous one.
+    fn save_version(&mut self) {
+        let run_queries = |table: &Table, staged| {
+            let sources = Sources::open(table, staged, &self.metadata, &self.popular_hosts).unwrap();
+            let entries: Vec<_> = (0..12).map(|index| sources.find_sources(&format!("host-{index}.example"))).collect();
+            format!("{entries:?} {:?}", sources.count_entries())
+        };
+        let (update, expected) = (self.open_sources().into_update(), run_queries(&self.table, None));
+        let (delta, _) = self.table.compute_delta(update.changes, false).unwrap();
+        // A new seed replaces the table instead of patching it.
+        let applied = self.table.apply_delta(&delta, &[u8::from(delta.len() > 4); 32]).unwrap();
+        assert_eq!(run_queries(&self.table, Some(&applied)), expected);
+        self.metadata = self.metadata.apply_changes(&update.metadata_changes).unwrap();
+        self.pending_updates.clear();
+    }
+
     /// Returns the names of the refused feeds.
-    fn update_feeds(
-        &mut self,
-        create_action: fn(FileVersion) -> FeedAction,
-        feeds: &[(&str, Contents)],
-    ) -> Vec<String> {
+    fn update_feeds(&mut self, create_action: fn(ParsedFile) -> FeedAction, feeds: &[(&str, Contents)]) -> Vec<String> {
         let mut batch = FeedBatch::default();
         for (name, contents) in feeds {
-            let file = FileVersion { entry_count: contents.len() as u64, ..FileVersion::default() };
-            batch.add_feed(name.to_string(), create_action(file), &create_upserts(contents));
+            let changes = create_upserts(contents);
+            batch.add_feed(name.to_string(), create_action(ParsedFile::new(&changes)), &changes);
         }
-        let (update, refusals) = self.open_sources().update_feeds(&batch, 0).unwrap();
+        let (update, refusals) = self.open_sources().update_feeds(&batch).unwrap();
         self.apply_operation(|_| Ok(update)).unwrap();
         refusals.into_keys().collect()
     }
@@ -72,12 +93,12 @@ impl List {
     }
 
     fn publish_manually(&mut self, mode: ManualMode, changes: Vec<Change>) {
-        let options = ManualOptions { mode, hold_popular_sites: true, has_feed_directory: true };
-        self.apply_operation(|sources| Ok(sources.publish_manually(changes, options)?.0)).unwrap();
+        self.apply_operation(|sources| Ok(sources.publish_manually(changes, &create_options(mode))?.0)).unwrap();
     }
 
     #[track_caller]
-    fn expect_contents(&self, expected: &Contents) {
+    fn expect_contents(&mut self, expected: &Contents) {
+        self.save_version();
         let actual: BTreeSet<_> =
             self.table.iter_records().map(|record| (record.hash(), record.threat_type())).collect();
         let hashes = expected.iter().map(|(expression, threat_type)| (hash_expression(expression), *threat_type));
@@ -85,7 +106,7 @@ impl List {
     }
 
     #[track_caller]
-    fn expect_entries(&self, expressions: &str) {
+    fn expect_entries(&mut self, expressions: &str) {
         self.expect_contents(&parse_contents(expressions));
     }
 }
@@ -118,7 +139,7 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
 /// Computes the list from all of its sources, without increments.
 #[derive(Default)]
 struct Model {
-    /// The peak count and the contents of each feed.
+    /// The accepted count and the contents of each feed.
     feeds: BTreeMap<u8, (usize, Contents)>,
     /// Whether each entry was published or deleted.
     manual: BTreeMap<String, bool>,
@@ -140,11 +161,11 @@ impl Model {
         match operation {
             Operation::Import(feed, contents) => {
                 list.update_feeds(FeedAction::Import, &[(&feed.to_string(), contents.clone())]);
-                let (peak_count, kept) = self.feeds.entry(feed).or_default();
-                if 5 * contents.len() >= 4 * *peak_count {
+                let (accepted_count, kept) = self.feeds.entry(feed).or_default();
+                if contents.len() + 5 >= *accepted_count {
                     kept.clear();
+                    *accepted_count = contents.len();
                 }
-                *peak_count = contents.len().max(*peak_count);
                 kept.extend(contents);
             }
             Operation::Accept(feed, contents) => {
@@ -156,7 +177,7 @@ impl Model {
                 self.feeds.remove(&feed);
             }
             Operation::Allow(url) => {
-                list.apply_operation(|sources| sources.allow_urls(std::slice::from_ref(&url))).unwrap();
+                list.apply_operation(|sources| Ok(sources.allow_urls(std::slice::from_ref(&url))?.0)).unwrap();
                 self.manual.remove(&url);
                 self.allowlist.insert(url);
             }
@@ -184,11 +205,14 @@ proptest! {
     #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::with_cases(48) })]
 
     #[test]
-    fn list_equals_a_model_after_every_operation(operations in vec(generate_operation(), 1..30)) {
-        let (mut list, mut model) = (List::new(100), Model::default());
-        for operation in operations {
-            model.apply_operation(&mut list, operation);
-            list.expect_contents(&model.compute_contents());
+    fn list_equals_a_model_after_every_version(operations in vec(generate_operation(), 1..30)) {
+        for operations_per_version in [1, 4] {
+            let (mut list, mut model) = (List::new(100), Model::default());
+            for operations in operations.chunks(operations_per_version) {
+                operations.iter().for_each(|operation| model.apply_operation(&mut list, operation.clone()));
+                list.expect_contents(&model.compute_contents());
+                assert_eq!(list.open_sources().count_entries().unwrap().unattributed, 0);
+            }
         }
     }
 }
@@ -205,7 +229,7 @@ fn rollback_lasts_until_the_feeds_agree_or_are_reset() {
     list.expect_entries("bad-1.test/ old-2.test/");
 
     list.publish_manually(ManualMode::Update, create_upserts(&parse_contents("manual.test/")));
-    list.apply_operation(|sources| sources.reset_to_feeds()).unwrap();
+    list.apply_operation(|sources| sources.reset_to_feeds(false)).unwrap();
     list.expect_entries("bad-1.test/ bad-2.test/ manual.test/");
 }
 
@@ -224,6 +248,7 @@ fn unattributed_record_stays_until_a_feed_lists_and_drops_it() {
     let mut list = List::new(100);
     let changes = create_upserts(&parse_contents("seed-1.test/ seed-2.test/"));
     list.apply_operation(|_| Ok(Update { changes, ..Update::default() })).unwrap();
+    list.save_version();
     list.set_feed("feed", "seed-1.test/");
     assert_eq!(list.open_sources().count_entries().unwrap().unattributed, 1);
     list.set_feed("feed", "new.test/");
@@ -242,7 +267,7 @@ fn feed_that_overfills_the_list_is_refused_alone() {
 #[test]
 fn parent_of_an_allowlisted_url_is_held_until_that_url_is_disallowed() {
     let (mut list, urls) = (List::new(100), ["https://www.site.test/page?a=1".to_owned()]);
-    list.apply_operation(|sources| sources.allow_urls(&urls)).unwrap();
+    list.apply_operation(|sources| Ok(sources.allow_urls(&urls)?.0)).unwrap();
     list.set_feed("feed", "site.test/ site.test/other");
     list.publish_manually(ManualMode::Update, create_upserts(&parse_contents("www.site.test/page")));
     list.expect_entries("site.test/other");

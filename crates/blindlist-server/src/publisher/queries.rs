@@ -1,0 +1,32 @@
+//! Reads of the newest saved version, which do not wait for the version that is being saved.
+
+use blindlist_table::{Applied, Metadata, Seed, Table};
+
+use super::Publisher;
+
+/// More than the connections of the local API, each of which has at most one query.
+const MAX_QUERY_COUNT: usize = 256;
+
+/// Receives a table, the staged change that the saved version lacks in comparison with it, and the saved metadata.
+pub type Query = Box<dyn FnOnce(&Table, Option<&Applied>, &Metadata) + Send>;
+
+impl Publisher {
+    /// Runs `query` in a job once the publisher leads. It is dropped if too many are waiting or the publisher exits.
+    pub fn submit_query(&mut self, query: Query) {
+        if self.queries.len() < MAX_QUERY_COUNT && self.exit_reason.is_none() {
+            self.queries.push(query);
+        }
+    }
+
+    /// The list must have every version that is known to be saved.
+    pub(super) fn start_queries(&mut self) {
+        let (has_saved_version, geometry) = (self.replica.pipeline.saved > 0, self.replica.trust.geometry());
+        for query in self.queries.drain(..) {
+            let list = self.replica.pipeline.list.clone();
+            self.replica.jobs.spawn_compute(move || match list.lock_list().as_ref().filter(|_| has_saved_version) {
+                Some(list) => query(list.table(), list.get_staged_change(), list.get_base_metadata()),
+                None => query(&Table::new(geometry, Seed::default()), None, &Metadata::default()),
+            });
+        }
+    }
+}

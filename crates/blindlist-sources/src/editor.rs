@@ -1,0 +1,181 @@
+//! Runs operations on the [`Sources`] of the newest saved version, and puts all that are queued into one version.
+
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex, PoisonError};
+
+use blindlist_table::{Applied, ChangeCounts, Metadata, Table};
+use serde::{Deserialize, Serialize};
+
+use crate::{PopularHosts, SourceError, Sources, Update};
+
+/// Why a request has no result.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Failure {
+    /// The list is unchanged.
+    #[error("{0}")]
+    Refused(String),
+    /// The request may be repeated.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl From<SourceError> for Failure {
+    fn from(error: SourceError) -> Self {
+        Self::Refused(error.to_string())
+    }
+}
+
+impl From<mpsc::RecvError> for Failure {
+    fn from(_: mpsc::RecvError) -> Self {
+        Self::Unavailable("the publisher has discarded the request".into())
+    }
+}
+
+/// The effect of a publication.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublishReport {
+    /// The saved version; after a dry run, the version that the counts are relative to.
+    pub version: u64,
+    /// The records with a new hash.
+    pub added: u64,
+    /// The records with a new threat type or detail.
+    pub changed: u64,
+    /// The records that are no longer listed.
+    pub removed: u64,
+    /// The records in the resulting list.
+    pub record_count: u64,
+}
+
+impl PublishReport {
+    /// Returns whether the publication adds, changes or removes a record.
+    pub fn has_changes(&self) -> bool {
+        self.added + self.changed + self.removed > 0
+    }
+}
+
+/// Computes the next version from the newest saved one, or returns why there is none.
+pub type Planner = Box<dyn FnOnce(&Table, &Metadata) -> Result<Update, String> + Send>;
+
+/// Reads the newest saved version, in the form that [`Sources::open`] takes.
+pub type Query = Box<dyn FnOnce(&Table, Option<&Applied>, &Metadata) + Send>;
+
+/// The node that holds the list and saves versions.
+pub trait VersionWriter: Send + Sync {
+    /// Runs `planner` when the next version starts, and returns its number once it is saved. A dry run returns the
+    /// number of the version that `planner` has read.
+    fn write_version(&self, planner: Planner, dry_run: bool) -> Result<u64, Failure>;
+
+    /// Runs `query` without waiting for a version that is being saved, or drops it.
+    fn submit_query(&self, query: Query);
+}
+
+/// Whether an edit is saved, and whether its requester still waits for it.
+#[derive(Clone)]
+pub struct EditContext {
+    /// Reports the effect without writing a version.
+    pub dry_run: bool,
+    /// An edit has no effect if this returns `false` when its version starts.
+    pub is_current: Arc<dyn Fn() -> bool + Send + Sync>,
+}
+
+impl Default for EditContext {
+    fn default() -> Self {
+        Self { dry_run: false, is_current: Arc::new(|| true) }
+    }
+}
+
+type VersionSender = Sender<Result<u64, Failure>>;
+
+/// Applies one operation, and returns who waits for the version unless the operation is refused.
+type QueuedEdit = Box<dyn FnOnce(&mut Result<Sources<'_>, Failure>) -> Option<VersionSender> + Send>;
+
+/// The entry point of all changes to the list.
+#[derive(Clone)]
+pub struct ListEditor {
+    writer: Arc<dyn VersionWriter>,
+    popular_hosts: Arc<PopularHosts>,
+    queue: Sender<QueuedEdit>,
+}
+
+/// Writes one version with the edits that `take_edits` returns when it starts.
+fn write_edits(
+    writer: &dyn VersionWriter,
+    popular_hosts: &Arc<PopularHosts>,
+    dry_run: bool,
+    take_edits: impl FnOnce() -> Vec<QueuedEdit> + Send + 'static,
+) {
+    let ((requester_sender, requesters), popular_hosts) = (mpsc::channel(), Arc::clone(popular_hosts));
+    let planner: Planner = Box::new(move |table, metadata| {
+        let mut sources = Sources::open(table, None, metadata, &popular_hosts).map_err(Failure::from);
+        let requesters: Vec<_> = take_edits().into_iter().filter_map(|edit| edit(&mut sources)).collect();
+        let sources = sources.ok().filter(|_| !requesters.is_empty()).ok_or("every edit is refused")?;
+        let _ = requester_sender.send(requesters);
+        Ok(sources.into_update())
+    });
+    let result = writer.write_version(planner, dry_run);
+    for requester in requesters.try_iter().flatten() {
+        let _ = requester.send(result.clone());
+    }
+}
+
+impl ListEditor {
+    /// Also returns the body of the thread that writes versions. It ends when every clone of the editor is dropped.
+    pub fn new(writer: Arc<dyn VersionWriter>, popular_hosts: PopularHosts) -> (Self, impl FnOnce() + Send) {
+        let ((queue, receiver), popular_hosts) = (mpsc::channel(), Arc::new(popular_hosts));
+        let editor = Self { writer: Arc::clone(&writer), popular_hosts: Arc::clone(&popular_hosts), queue };
+        let receiver: Arc<Mutex<Receiver<QueuedEdit>>> = Arc::new(Mutex::new(receiver));
+        (editor, move || {
+            let wait_for_edit = || receiver.lock().unwrap_or_else(PoisonError::into_inner).recv();
+            while let Ok(first_edit) = wait_for_edit() {
+                let receiver = Arc::clone(&receiver);
+                write_edits(&*writer, &popular_hosts, false, move || {
+                    let receiver = receiver.lock().unwrap_or_else(PoisonError::into_inner);
+                    [first_edit].into_iter().chain(receiver.try_iter()).collect()
+                });
+            }
+        })
+    }
+
+    /// Saves the update that `operation` returns, and passes its other result on.
+    pub fn edit_list<T: Send + 'static>(
+        &self,
+        EditContext { dry_run, is_current }: EditContext,
+        operation: impl FnOnce(&Sources<'_>) -> Result<(Update, T), SourceError> + Send + 'static,
+    ) -> Result<(PublishReport, T), Failure> {
+        let apply_operation = move |sources: &mut Sources<'_>| {
+            if !is_current() {
+                return Err(Failure::Unavailable("the request was withdrawn".into()));
+            }
+            let (update, value) = operation(sources)?;
+            Ok((sources.apply_update(update)?, sources.record_count, value))
+        };
+        let ((result_sender, result), (version_sender, version)) = (mpsc::channel(), mpsc::channel());
+        let edit: QueuedEdit = Box::new(move |sources| {
+            let result = sources.as_mut().map_err(|failure| failure.clone()).and_then(apply_operation);
+            let version_sender = result.is_ok().then_some(version_sender);
+            let _ = result_sender.send(result);
+            version_sender
+        });
+        if dry_run {
+            write_edits(&*self.writer, &self.popular_hosts, true, || vec![edit]);
+        } else {
+            // A failure drops the edit, which ends the wait below.
+            let _ = self.queue.send(edit);
+        }
+        let (ChangeCounts { added, changed, removed }, record_count, value) = result.recv()??;
+        Ok((PublishReport { version: version.recv()??, added, changed, removed, record_count }, value))
+    }
+
+    /// Returns the result of `query` on the newest saved version.
+    pub fn query_list<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&Sources<'_>) -> Result<T, SourceError> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let ((sender, result), popular_hosts) = (mpsc::channel(), Arc::clone(&self.popular_hosts));
+        self.writer.submit_query(Box::new(move |table, staged, metadata| {
+            let sources = Sources::open(table, staged, metadata, &popular_hosts);
+            let _ = sender.send(sources.and_then(|sources| query(&sources)));
+        }));
+        Ok(result.recv()??)
+    }
+}

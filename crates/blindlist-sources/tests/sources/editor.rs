@@ -1,0 +1,43 @@
+//! Several edits in one version.
+
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use blindlist_feed::ImportMode;
+use blindlist_sources::{EditContext, ManualMode};
+
+use crate::harness::{Publisher, create_options, format_hosts, import_text};
+
+#[test]
+fn queued_edits_share_one_version_and_fail_alone() {
+    // Nothing shows that a thread has queued its edit, so a slow start repeats the attempt with a longer wait.
+    let run_attempt = |wait_ms| {
+        let publisher = Publisher::with_capacity(10);
+        let publish_hosts = |indices, is_current, started: mpsc::Sender<()>| {
+            let changes = import_text(format_hosts("a", indices).as_bytes(), ImportMode::Update).unwrap().changes;
+            let context = EditContext { dry_run: false, is_current: Arc::new(move || is_current) };
+            drop(started);
+            publisher
+                .editor
+                .edit_list(context, |sources| sources.publish_manually(changes, &create_options(ManualMode::Update)))
+        };
+        let [first, second, overfull, withdrawn] = thread::scope(|scope| {
+            let (previous_version, (started, all_started)) = (publisher.writer.0.lock().unwrap(), mpsc::channel());
+            let threads = [(0..2, true), (2..5, true), (10..21, true), (5..6, false)].map(|(indices, is_current)| {
+                let started = started.clone();
+                scope.spawn(move || publish_hosts(indices, is_current, started))
+            });
+            drop(started);
+            all_started.recv().unwrap_err();
+            thread::sleep(Duration::from_millis(wait_ms));
+            drop(previous_version);
+            threads.map(|thread| thread.join().unwrap().map(|(report, _)| report).map_err(|error| error.to_string()))
+        });
+        assert_eq!([first.unwrap().added, second.unwrap().added], [2, 3]);
+        assert!(overfull.unwrap_err().contains("max_records is 10") && withdrawn.unwrap_err().contains("withdrawn"));
+        publisher.expect_list(format_hosts("a", 0..5));
+        publisher.get_version().number
+    };
+    assert!([20, 200, 5000].into_iter().any(|wait_ms| run_attempt(wait_ms) == 1));
+}

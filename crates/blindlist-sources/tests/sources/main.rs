@@ -1,0 +1,7 @@
+//! Operations on a list and its metadata, without a cluster.
+
+mod editor;
+mod harness;
+mod operations;
+mod publications;
+mod watched_feeds;
