@@ -1,4 +1,4 @@
-//! Imports feeds without publishing them: `import [--update] [--quiet] FILE...`.
+//! Imports feeds without publishing them.
 //!
 //! Prints the changes to stdout, unless `--quiet` is given, and the skipped entries and a summary to stderr.
 
@@ -7,16 +7,27 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use blindlist_feed::{ImportMode, ImportOptions, import_files};
+use blindlist_feed::{FeedSettings, ImportMode, ImportOptions, import_files};
 use blindlist_table::Change;
+use clap::Parser;
+
+#[derive(Parser)]
+struct Arguments {
+    /// Read the files as changes to a list
+    #[arg(long)]
+    update: bool,
+    /// Do not print the changes
+    #[arg(long)]
+    quiet: bool,
+    #[command(flatten)]
+    settings: FeedSettings,
+    paths: Vec<PathBuf>,
+}
 
 fn main() -> io::Result<ExitCode> {
-    let (flags, paths): (Vec<_>, Vec<_>) = std::env::args().skip(1).partition(|argument| argument.starts_with("--"));
-    let has_flag = |name: &str| flags.iter().any(|flag| flag == name);
-    let mode = if has_flag("--update") { ImportMode::Update } else { ImportMode::Replace };
-    let paths: Vec<PathBuf> = paths.into_iter().map(PathBuf::from).collect();
-
-    let options = ImportOptions { max_skipped_samples: 1_000_000, ..ImportOptions::new(mode, 1 << 24) };
+    let Arguments { update, quiet, settings, paths } = Arguments::parse();
+    let mode = if update { ImportMode::Update } else { ImportMode::Replace };
+    let options = ImportOptions { settings, max_skipped_samples: 1_000_000, ..ImportOptions::new(mode, 1 << 24) };
     let start_time = Instant::now();
     let import = match import_files(&paths, &options, &|_| {}) {
         Ok(import) => import,
@@ -27,7 +38,7 @@ fn main() -> io::Result<ExitCode> {
     };
     let seconds = start_time.elapsed().as_secs_f64();
 
-    if !has_flag("--quiet") {
+    if !quiet {
         print_changes(&import.changes)?;
     }
     import.skipped.iter().for_each(|entry| eprintln!("{entry}"));

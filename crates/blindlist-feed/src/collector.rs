@@ -24,7 +24,7 @@ const MIN_TITLED_LIST_SITES: usize = 3;
 
 /// The state of an import across its files.
 pub(crate) struct Collector<'a> {
-    options: &'a ImportOptions,
+    pub options: &'a ImportOptions,
     entries: EntrySet,
     skipped: Vec<SkippedEntry>,
     pub files: Vec<FileSummary>,
@@ -35,12 +35,13 @@ impl<'a> Collector<'a> {
         Self { options, entries: EntrySet::default(), skipped: Vec::new(), files: Vec::new() }
     }
 
-    /// Starts a file whose items (blocks of lines, records or elements) are parsed by `parse_item`.
-    pub fn start_file<'b, Item>(
+    /// Starts a file whose items (blocks of lines, records or elements) are parsed by the result of `create_parser`,
+    /// which receives the first batch of them.
+    pub fn start_file<'b, Item, Parse: Fn(&Item, &mut EntryBuffer) + Send + Sync + 'static>(
         &'b mut self,
         file: &Path,
         format: FeedFormat,
-        parse_item: impl Fn(&Item, &mut EntryBuffer) + Send + Sync + 'static,
+        create_parser: impl FnOnce(&[Item]) -> Result<Parse, RefusalReason> + 'b,
     ) -> FileCollector<'a, 'b, Item> {
         let summary = FileSummary {
             file: file.to_owned(),
@@ -53,7 +54,8 @@ impl<'a> Collector<'a> {
         };
         FileCollector {
             collector: self,
-            parse_item: Arc::new(parse_item),
+            create_parser: Some(Box::new(|items| Ok(Arc::new(create_parser(items)?)))),
+            parse_item: None,
             previous_batch: None,
             batch: Vec::new(),
             batch_bytes: 0,
@@ -79,7 +81,8 @@ impl<'a> Collector<'a> {
         let hashes: Vec<_> = self.files.iter().filter_map(|file| file.unterminated_line?.exclusive_hash).collect();
         for line in self.files.iter_mut().filter_map(|file| file.unterminated_line.as_mut()) {
             line.exclusive_hash.take_if(|hash| {
-                self.entries.get_occurrence_count(hash) > hashes.iter().filter(|other| *other == hash).count()
+                let line_count = hashes.iter().filter(|other| *other == hash).count();
+                !(1..=line_count).contains(&self.entries.get_occurrence_count(hash))
             });
         }
         let changes = self.entries.into_changes();
@@ -94,6 +97,7 @@ impl<'a> Collector<'a> {
 }
 
 type ParseItem<Item> = dyn Fn(&Item, &mut EntryBuffer) + Send + Sync;
+type CreateParser<'a, Item> = dyn FnOnce(&[Item]) -> Result<Arc<ParseItem<Item>>, RefusalReason> + 'a;
 
 struct ParsedBatch<Item> {
     buffers: Vec<EntryBuffer>,
@@ -104,7 +108,9 @@ struct ParsedBatch<Item> {
 /// The state of one file of an import.
 pub(crate) struct FileCollector<'a, 'b, Item> {
     collector: &'b mut Collector<'a>,
-    parse_item: Arc<ParseItem<Item>>,
+    /// Replaced by `parse_item` at the first batch.
+    create_parser: Option<Box<CreateParser<'b, Item>>>,
+    parse_item: Option<Arc<ParseItem<Item>>>,
     /// Parsed while the next batch is read.
     previous_batch: Option<BackgroundTask<ParsedBatch<Item>>>,
     batch: Vec<Item>,
@@ -133,9 +139,8 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
     pub fn finish_file(mut self) -> Result<(), RefusalReason> {
         self.parse_batch()?;
         self.merge_previous_batch()?;
-        let cancelled_hashes = std::mem::take(&mut self.exceptions).into_cancelled_hashes();
-        let cancelled_count = self.entries.remove_hashes(&cancelled_hashes);
-        self.summary.last_entry.take_if(|entry| cancelled_hashes.contains(&entry.hash));
+        let cancellations = std::mem::take(&mut self.exceptions).into_cancellations();
+        let cancelled_count = self.entries.cancel_entries(cancellations);
         self.summary.entry_count -= cancelled_count;
         self.summary.skipped_count = self.counts.skipped + cancelled_count;
         self.check_counts()?;
@@ -144,14 +149,10 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         self.collector.entries.enforce_max_records(self.collector.options.max_records)
     }
 
-    /// Refuses a file that is ambiguous, empty or mostly unreadable.
+    /// Refuses a file that has no valid entry or is mostly unreadable.
     fn check_counts(&self) -> Result<(), RefusalReason> {
         let FileSummary { format, entry_count, skipped_count, .. } = self.summary;
         let total_count = entry_count + skipped_count;
-        let title_count = u64::from(self.has_title);
-        if 2 * self.counts.multi_column > total_count.saturating_sub(title_count) {
-            return Err(RefusalReason::NoUrlColumn);
-        }
         let first_skipped = self.first_skipped.filter(|_| !self.collector.options.allow_empty);
         if let Some((Position { line, .. }, reason)) = self.first_unreadable.or(first_skipped)
             && entry_count == 0
@@ -172,7 +173,11 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
     }
 
     fn parse_batch(&mut self) -> Result<(), RefusalReason> {
-        let (options, parse_item) = (self.collector.options.clone(), Arc::clone(&self.parse_item));
+        if let Some(create_parser) = self.create_parser.take() {
+            self.parse_item = Some(create_parser(&self.batch)?);
+        }
+        let parse_item = self.parse_item.clone().expect("a failure of create_parser ends the import");
+        let options = Arc::new(self.collector.options.clone());
         let batch = std::mem::take(&mut self.batch);
         self.batch_bytes = 0;
         let task = BackgroundTask::spawn(move || {
@@ -207,7 +212,6 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         self.exceptions.append(&mut buffer.exceptions);
         self.counts.skipped += buffer.counts.skipped;
         self.counts.unreadable += buffer.counts.unreadable;
-        self.counts.multi_column += buffer.counts.multi_column;
         self.first_skipped = self.first_skipped.or(buffer.skipped.first().copied());
         self.first_unreadable = self.first_unreadable.or(buffer.first_unreadable);
 

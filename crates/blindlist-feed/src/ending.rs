@@ -27,7 +27,7 @@ pub enum Completeness {
 pub struct LastEntry {
     /// The hash of its expression.
     pub hash: [u8; 32],
-    /// The line on which it starts, from 1.
+    /// The line on which it ends, from 1.
     pub line: u64,
 }
 
@@ -74,7 +74,11 @@ impl<Reader> LastLineTracker<Reader> {
 
     /// Sets `completeness` and `unterminated_line` of `summary`, after the whole text is read.
     pub fn describe_ending(&self, summary: &mut FileSummary, is_gzip: bool) {
-        let has_trailer = self.parse_trailer() == Some(summary.entry_count + summary.skipped_count);
+        let stated_count = self.parse_trailer();
+        if stated_count.is_some() {
+            summary.completeness = Completeness::Unknown;
+        }
+        let has_trailer = stated_count == Some(summary.entry_count + summary.skipped_count);
         let has_end_marker = is_gzip || summary.format == FeedFormat::Json;
         if has_trailer || (has_end_marker && summary.completeness == Completeness::Unknown) {
             summary.completeness = Completeness::Complete;

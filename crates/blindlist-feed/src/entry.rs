@@ -1,12 +1,15 @@
 //! Validates the fields that a format parser extracted and turns them into hashed entries.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use blindlist_table::{Change, MAX_DETAIL_SIZE, Record, ThreatType};
 use blindlist_url::{CanonicalUrl, hash_expression};
 
-use crate::location::{covers_public_suffix, get_site, is_local_host, parse_url, trim_padding};
-use crate::{ImportMode, ImportOptions, LastEntry, Operation, RefusalReason, SkipReason};
+use crate::location::{
+    covers_public_suffix, get_site, has_private_address, is_local_host, parse_location, trim_padding,
+};
+use crate::{ImportMode, ImportOptions, LastEntry, Location, Operation, RefusalReason, SkipReason};
 
 /// The most links that error text is assumed to have.
 pub(crate) const MAX_ERROR_TEXT_LINKS: usize = 20;
@@ -60,12 +63,13 @@ impl Entry {
 pub(crate) struct Fields<'a> {
     pub url: &'a str,
     pub operation: &'a str,
-    pub threat_type: &'a str,
+    /// The threat type that the entry states or its feed implies.
+    pub threat_type: Option<ThreatType>,
     pub detail: &'a str,
-    /// The threat type that the feed's format implies.
-    pub implied_threat_type: Option<ThreatType>,
     /// A third-party feed's description, which stands in for `detail` and is shortened to fit.
     pub description: &'a str,
+    /// Whether the entry is a line of the publisher's own JSONL format with a `threat_type` key.
+    pub is_list_line: bool,
     /// Whether `&amp;` in `url` may stand for `&`, as at PhishTank.
     pub is_html_escaped: bool,
 }
@@ -89,17 +93,17 @@ pub(crate) struct Counts {
     pub skipped: u64,
     /// The skipped entries that were not understood.
     pub unreadable: u64,
-    /// The lines of a plain list, valid or not, that may be rows of a table.
-    pub multi_column: u64,
 }
 
-/// The hashes with which Adblock rules cancel other rules of their file.
+/// The hashes with which Adblock exceptions and withdrawn rows cancel other entries of their file.
 #[derive(Default)]
 pub(crate) struct Exceptions {
     ordinary: Vec<[u8; 32]>,
     important: Vec<[u8; 32]>,
     /// Blocking rules with `$important`, which only an important exception cancels.
     important_rules: Vec<[u8; 32]>,
+    /// Each withdrawn row, with the number of entries that it cancels.
+    rows: Vec<([u8; 32], u32)>,
 }
 
 impl Exceptions {
@@ -107,17 +111,24 @@ impl Exceptions {
         self.ordinary.append(&mut other.ordinary);
         self.important.append(&mut other.important);
         self.important_rules.append(&mut other.important_rules);
+        self.rows.append(&mut other.rows);
     }
 
-    pub fn into_cancelled_hashes(self) -> HashSet<[u8; 32]> {
+    /// Returns the number of entries to cancel for each hash.
+    pub fn into_cancellations(self) -> HashMap<[u8; 32], u32> {
         let important_rules: HashSet<_> = self.important_rules.into_iter().collect();
-        self.ordinary.into_iter().filter(|hash| !important_rules.contains(hash)).chain(self.important).collect()
+        let rules = self.ordinary.into_iter().filter(|hash| !important_rules.contains(hash)).chain(self.important);
+        let mut counts = HashMap::new();
+        for (hash, count) in rules.map(|hash| (hash, u32::MAX)).chain(self.rows) {
+            counts.entry(hash).and_modify(|total| *total = count.saturating_add(*total)).or_insert(count);
+        }
+        counts
     }
 }
 
 /// The output of parsing one contiguous part of a file on one thread.
 pub(crate) struct EntryBuffer {
-    pub options: ImportOptions,
+    pub options: Arc<ImportOptions>,
     /// Position of the entry being parsed.
     pub position: Position,
     pub entries: Vec<Entry>,
@@ -133,7 +144,7 @@ pub(crate) struct EntryBuffer {
 }
 
 impl EntryBuffer {
-    pub fn new(options: ImportOptions) -> Self {
+    pub fn new(options: Arc<ImportOptions>) -> Self {
         Self {
             options,
             position: Position::default(),
@@ -166,20 +177,25 @@ impl EntryBuffer {
     }
 
     /// Adds an upsert with the default threat type and no detail.
-    pub fn add_url(&mut self, url: &CanonicalUrl) -> Result<(), SkipReason> {
-        reject_local_host(url)?;
+    pub fn add_location(&mut self, location: &Location) -> Result<(), SkipReason> {
+        reject_local_host(&location.url)?;
         if self.first_sites.len() < MAX_ERROR_TEXT_LINKS {
-            self.first_sites.push(get_site(url).to_owned());
+            self.first_sites.push(get_site(&location.url).to_owned());
         }
-        self.add_entry(url, Some(self.options.settings.threat_type.unwrap_or(ThreatType::Other)), "", false)
+        self.add_entry(location, Some(self.options.settings.threat_type.unwrap_or(ThreatType::Other)), "", false)
     }
 
     /// Adds the upsert of a blocking Adblock rule.
-    pub fn add_rule(&mut self, url: &CanonicalUrl, is_important: bool) -> Result<(), SkipReason> {
+    pub fn add_rule(&mut self, location: &Location, is_important: bool) -> Result<(), SkipReason> {
         if is_important {
-            self.exceptions.important_rules.push(hash_expression(url.as_entry_expression()));
+            self.exceptions.important_rules.push(hash_expression(location.url.as_entry_expression()));
         }
-        self.add_url(url)
+        self.add_location(location)
+    }
+
+    /// Cancels up to `count` of the file's entries for `url`, before or after this row.
+    pub fn cancel_entries(&mut self, url: &CanonicalUrl, count: u32) {
+        self.exceptions.rows.push((hash_expression(url.as_entry_expression()), count));
     }
 
     /// Cancels the file's entries for `url`, before or after this line.
@@ -189,8 +205,12 @@ impl EntryBuffer {
     }
 
     pub fn add_fields(&mut self, fields: &Fields<'_>) -> Result<(), SkipReason> {
-        let operations = [("upsert", Operation::Upsert), ("delete", Operation::Delete)];
-        let operation = parse_keyword(fields.operation, operations, SkipReason::InvalidOperation)?;
+        let operation = match fields.operation {
+            "" => None,
+            name if name.eq_ignore_ascii_case("upsert") => Some(Operation::Upsert),
+            name if name.eq_ignore_ascii_case("delete") => Some(Operation::Delete),
+            _ => return Err(SkipReason::InvalidOperation),
+        };
         if operation.is_some() && self.options.mode == ImportMode::Replace {
             self.refuse_import(RefusalReason::UpdateAsReplacement { line: self.position.line });
         }
@@ -198,31 +218,35 @@ impl EntryBuffer {
         if url_text.is_empty() {
             return Err(SkipReason::EmptyUrl);
         }
-        let url = parse_url(url_text)?;
+        let location = parse_location(url_text)?;
         let (threat_type, detail) = if operation == Some(Operation::Delete) {
             (None, "")
         } else {
-            let threat_types = ThreatType::ALL.map(|threat_type| (threat_type.as_str(), threat_type));
-            let threat_type = parse_keyword(fields.threat_type, threat_types, SkipReason::InvalidThreatType)?;
-            // The publisher's own list, which states its threat types, may name a local test server.
-            if threat_type.is_none() {
-                reject_local_host(&url)?;
-            }
-            let threat_type = threat_type
-                .or(fields.implied_threat_type)
-                .unwrap_or(self.options.settings.threat_type.unwrap_or(ThreatType::Other));
+            let threat_type = fields.threat_type.or(self.options.settings.threat_type);
+            // The publisher's own list may name a test server or an intranet host, but no unknown threat type.
+            let threat_type = if fields.is_list_line {
+                threat_type.ok_or(SkipReason::InvalidThreatType)?
+            } else {
+                reject_local_host(&location.url)?;
+                threat_type.unwrap_or(ThreatType::Other)
+            };
             (Some(threat_type), select_detail(fields)?)
         };
-        self.add_entry(&url, threat_type, detail, operation.is_some())?;
+        self.add_entry(&location, threat_type, detail, operation.is_some())?;
         if fields.is_html_escaped && url_text.contains("&amp;") {
-            self.add_entry(&parse_url(&url_text.replace("&amp;", "&"))?, threat_type, detail, operation.is_some())?;
+            self.add_entry(
+                &parse_location(&url_text.replace("&amp;", "&"))?,
+                threat_type,
+                detail,
+                operation.is_some(),
+            )?;
         }
         Ok(())
     }
 
     fn add_entry(
         &mut self,
-        url: &CanonicalUrl,
+        Location { url, has_host_wildcard, has_path_wildcard }: &Location,
         threat_type: Option<ThreatType>,
         detail: &str,
         has_operation: bool,
@@ -234,12 +258,15 @@ impl EntryBuffer {
         let hash = hash_expression(url.as_entry_expression());
         self.last_entry = Some(LastEntry { hash, line: self.position.line });
         self.entries.push(Entry { hash, threat_type, detail: detail.into(), has_operation, occurrence_count: 1 });
-        Ok(())
+        let is_partial =
+            (*has_host_wildcard && !url.covers_subdomains()) || (*has_path_wildcard && !url.covers_subpaths());
+        if is_partial && threat_type.is_some() { Err(SkipReason::WildcardTooDeep) } else { Ok(()) }
     }
 }
 
 fn reject_local_host(url: &CanonicalUrl) -> Result<(), SkipReason> {
-    if url.path_and_query() == "/" && is_local_host(url.host()) { Err(SkipReason::LocalName) } else { Ok(()) }
+    let is_local_machine = url.path_and_query() == "/" && is_local_host(url.host());
+    if is_local_machine || has_private_address(url) { Err(SkipReason::LocalName) } else { Ok(()) }
 }
 
 fn select_detail<'a>(fields: &Fields<'a>) -> Result<&'a str, SkipReason> {
@@ -249,20 +276,4 @@ fn select_detail<'a>(fields: &Fields<'a>) -> Result<&'a str, SkipReason> {
         1..=MAX_DETAIL_SIZE => Ok(fields.detail),
         _ => Err(SkipReason::DetailTooLong),
     }
-}
-
-/// Finds the keyword that `text` names, in any case. Returns `None` for empty `text`.
-fn parse_keyword<Keyword>(
-    text: &str,
-    keywords: impl IntoIterator<Item = (&'static str, Keyword)>,
-    reason: SkipReason,
-) -> Result<Option<Keyword>, SkipReason> {
-    if text.is_empty() {
-        return Ok(None);
-    }
-    keywords
-        .into_iter()
-        .find(|(name, _)| name.eq_ignore_ascii_case(text))
-        .map(|(_, keyword)| Some(keyword))
-        .ok_or(reason)
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::{MAX_COMPRESSION_RATIO, MAX_LINE_BYTES, SkipReason};
+use crate::{MAX_COMPRESSION_RATIO, MAX_LINE_BYTES, SettingHint, SkipReason};
 
 /// A refused import. Nothing of it may be published.
 #[derive(Debug, thiserror::Error)]
@@ -43,15 +43,30 @@ pub enum RefusalReason {
         /// `dnsmasq`, `Unbound`, `BIND` or `RPZ`.
         format: &'static str,
     },
-    /// Most lines have several columns or words, and no header names the one to list.
-    #[error(
-        "most lines have several columns or words, but no CSV header names a URL column; add a header with url, \
-         domain, host or indicator, or put each line in double quotes if it is one URL"
-    )]
-    NoUrlColumn,
+    /// The content is not in the format that the settings state.
+    #[error("content is not JSON, but the settings state the format json or jsonl")]
+    NotJson,
+    /// A table does not show which column holds the entries, or which rows are to be listed.
+    #[error("{cause}; the columns are {columns}{}", hint.as_ref().map(|hint| format!("; add {hint}")).unwrap_or_default())]
+    AmbiguousTable {
+        /// What is ambiguous.
+        cause: String,
+        /// The quoted names of the columns.
+        columns: String,
+        /// The most likely remedy.
+        hint: Option<SettingHint>,
+    },
     /// The content is a JSON object without entries, typically an error response.
-    #[error("content is a JSON object without an array of entries, such as an error response")]
-    NoEntryArray,
+    #[error(
+        "content is a JSON object without an array of entries; its keys are {keys}; unless it is an error \
+         response, add {hint}"
+    )]
+    NoEntryArray {
+        /// The quoted keys that are ignored.
+        keys: String,
+        /// The remedy for a real feed.
+        hint: SettingHint,
+    },
     /// Too few lines are understood for the file to be a feed in a supported format.
     #[error(
         "file is mostly unreadable, so it may be error text or an unsupported format: {unreadable_count} of \
@@ -143,4 +158,18 @@ impl From<io::Error> for RefusalReason {
             Err(error) => Self::Io(error),
         }
     }
+}
+
+/// Returns the start of `name`, which is text of a feed, in quotes and with control characters escaped.
+pub(crate) fn quote_name(name: &str) -> String {
+    format!("{:?}", format!("{name:.48}"))
+}
+
+/// Quotes and joins the first `names`.
+pub(crate) fn quote_names(names: impl IntoIterator<Item: AsRef<str>>) -> String {
+    const MAX_NAME_COUNT: usize = 40;
+    let mut names = names.into_iter().map(|name| quote_name(name.as_ref()));
+    let mut quoted_names: Vec<_> = names.by_ref().take(MAX_NAME_COUNT).collect();
+    quoted_names.extend(names.next().map(|_| "...".to_owned()));
+    format!("[{}]", quoted_names.join(", "))
 }

@@ -1,20 +1,20 @@
-//! Decides a feed's format from its first data line and runs its parser.
+//! Decides a feed's format once, from its settings or its first lines, and runs its parser.
 
 mod adblock;
 mod csv;
 mod json;
 mod lines;
 mod plain_text;
-mod record;
+mod table;
 
 use std::io::{Cursor, Read};
 use std::path::Path;
 
 use self::lines::LineSyntax;
-use crate::RefusalReason;
 use crate::collector::Collector;
 use crate::input::read_up_to;
 use crate::location::{has_prefix, trim_padding};
+use crate::{Completeness, FeedFormat, FeedSettings, RefusalReason};
 
 const DETECTION_BYTES: usize = 64 << 10;
 const BINARY_DETECTION_BYTES: usize = 512;
@@ -26,6 +26,10 @@ const RESOLVER_FORMATS: [(&str, &[&str]); 4] = [
     ("BIND", &["zone \""]),
     ("RPZ", &["$TTL", "$ORIGIN"]),
 ];
+
+/// Text in the banner or header of the ThreatFox and Feodo Tracker exports that end in a trailer.
+const TRAILER_MARKERS: [&str; 4] = ["# ThreatFox IOCs", "fk_malware", "c2_status", "# DstIP"];
+const MAX_BANNER_LINES: usize = 12;
 
 enum Parser {
     Lines(LineSyntax),
@@ -39,17 +43,26 @@ pub(crate) fn parse_feed(mut text: impl Read, file: &Path, collector: &mut Colle
     if is_binary(&prefix) {
         return Err(RefusalReason::NotText);
     }
-    let parser = select_parser(&String::from_utf8_lossy(&prefix))?;
-    let text = Cursor::new(prefix).chain(text);
-    match parser {
+    let settings = &collector.options.settings;
+    let prefix_text = String::from_utf8_lossy(&prefix);
+    let text = Cursor::new(&prefix).chain(text);
+    match select_parser(&prefix_text, settings)? {
         Parser::Lines(syntax) => lines::parse_lines(text, file, syntax, collector),
         Parser::Csv(header) => csv::parse_records(text, file, &header, collector),
         Parser::Json { first_line, root } => json::parse_document(text, file, first_line, root, collector),
+    }?;
+    let has_marker = |line: &str| TRAILER_MARKERS.iter().any(|marker| line.contains(marker));
+    let needs_trailer = prefix.starts_with(b"#") && prefix_text.lines().take(MAX_BANNER_LINES).any(has_marker);
+    if let Some(summary) = collector.files.last_mut().filter(|_| needs_trailer && settings.format.is_none()) {
+        summary.completeness = Completeness::MissingTrailer;
     }
+    Ok(())
 }
 
-/// The first data line is the first that belongs to some format. The lines above it are comments and titles.
-fn select_parser(prefix: &str) -> Result<Parser, RefusalReason> {
+/// The first line that belongs to a permitted format decides. The lines above it are comments and titles.
+fn select_parser(prefix: &str, settings: &FeedSettings) -> Result<Parser, RefusalReason> {
+    let format = settings.format.or(settings.array_key.as_ref().map(|_| FeedFormat::Json));
+    let is_permitted = |candidate| format.is_none_or(|format| format == candidate);
     let mut commented_header = None;
     let mut has_title = false;
     let mut remainder = prefix;
@@ -57,31 +70,56 @@ fn select_parser(prefix: &str) -> Result<Parser, RefusalReason> {
         let text = trim_padding(raw_text);
         let text_to_end = remainder;
         remainder = &remainder[raw_text.len()..];
+        let next_line = remainder.lines().next().unwrap_or_default();
+        let parse_header = || csv::Header::parse(text, line, next_line, settings.url_column.as_ref());
         if is_comment(text) || csv::is_blank_or_comment(text) {
             if text.trim_start_matches('"').starts_with('#') {
-                commented_header = csv::Header::parse(text, line).or(commented_header);
+                commented_header = parse_header().or(commented_header);
             }
-        } else if matches!(text.as_bytes(), [b'<', b'!' | b'?' | b'a'..=b'z' | b'A'..=b'Z', ..]) {
+        } else if is_markup(text) {
             return Err(RefusalReason::Html);
-        } else if let Some(format) = find_resolver_format(text) {
+        } else if let Some(format) = find_resolver_format(text).filter(|_| format.is_none()) {
             return Err(RefusalReason::ResolverFormat { format });
-        } else if let Some(root) = json::find_document_root(text_to_end) {
+        } else if is_permitted(FeedFormat::Json)
+            && let Some(root) = json::find_document_root(text_to_end, format.is_some())
+        {
             return Ok(Parser::Json { first_line: line, root });
-        } else if text.starts_with('{') {
+        } else if is_permitted(FeedFormat::Jsonl) && text.starts_with('{') {
             return Ok(Parser::Lines(LineSyntax::Jsonl));
-        } else if adblock::is_header(text) || adblock::is_rule(text) {
+        } else if is_permitted(FeedFormat::Adblock)
+            && (format.is_some() || adblock::is_header(text) || adblock::is_rule(text))
+        {
             return Ok(Parser::Lines(LineSyntax::Adblock { has_header: adblock::is_header(text) }));
-        } else if let Some(header) = csv::Header::parse(text, line)
-            .or_else(|| commented_header.as_ref()?.fit_to_record(text).filter(|_| !plain_text::is_hosts_line(text)))
+        } else if is_permitted(FeedFormat::Csv)
+            && !plain_text::is_hosts_line(text)
+            && let Some(header) = parse_header().or_else(|| commented_header.as_ref()?.fit_to_record(text))
         {
             return Ok(Parser::Csv(header));
         } else if plain_text::is_entry(text) {
             break;
         } else {
-            has_title |= !record::is_location_name(text);
+            has_title |= !plain_text::is_column_name(text);
         }
     }
-    Ok(Parser::Lines(LineSyntax::PlainText { has_title }))
+    let lines = (1..).zip(prefix.lines().map(trim_padding));
+    let lines = lines.filter(|(_, text)| !is_comment(text) && !csv::is_blank_or_comment(text));
+    let mut rows: Vec<_> = lines.take(table::SAMPLE_ROW_COUNT).collect();
+    let min_count = rows.len() / 2;
+    let is_table = format == Some(FeedFormat::Csv) || settings.url_column.is_some();
+    rows.retain(|(_, text)| is_table || plain_text::may_have_columns(text));
+    match (csv::Header::infer_from_rows(&rows, min_count), format) {
+        (Some(header), None | Some(FeedFormat::Csv)) => Ok(Parser::Csv(header)),
+        (_, Some(FeedFormat::Json | FeedFormat::Jsonl)) if !trim_padding(prefix).is_empty() => {
+            Err(RefusalReason::NotJson)
+        }
+        // A table of one column is a plain list.
+        _ => Ok(Parser::Lines(LineSyntax::PlainText { has_title })),
+    }
+}
+
+/// `<https://lure.example/>` is an entry.
+fn is_markup(line: &str) -> bool {
+    matches!(line.as_bytes(), [b'<', b'!' | b'?' | b'a'..=b'z' | b'A'..=b'Z', ..]) && !plain_text::is_entry(line)
 }
 
 /// Returns whether the trimmed `line` is blank or a comment.

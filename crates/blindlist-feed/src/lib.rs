@@ -37,9 +37,9 @@ pub use ending::{Completeness, LastEntry, UnterminatedLine};
 pub use entry::get_specificity;
 pub use error::{ImportError, RefusalReason};
 pub use list_line::{ListLine, Operation};
-pub use location::{Location, list_first_columns, parse_location};
+pub use location::{Location, list_url_columns, parse_location};
 pub use report::{FileSummary, Import, SkipReason, SkippedEntry};
-pub use settings::{ColumnName, FeedFormat, FeedSettings, RowCondition, RowConditionError};
+pub use settings::{ColumnName, FeedFormat, FeedSettings, RowCondition, RowConditionError, SettingHint};
 pub use url_lines::read_url_lines;
 
 /// Maximum size in bytes of one line, CSV record or JSON array element. A larger one refuses the import.

@@ -3,9 +3,9 @@
 //! Canonicalisation accepts nearly any text: `404` is an IPv4 address and `N/A` a URL. Feeds contain titles and error
 //! messages, so import is stricter.
 
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 
-use blindlist_url::{CanonicalUrl, UrlError};
+use blindlist_url::{CanonicalUrl, CheckTarget, UrlDefect};
 
 use crate::SkipReason;
 
@@ -27,15 +27,20 @@ pub(crate) fn remove_quotes(line: &str) -> Option<String> {
     is_one_field.then(|| trim_padding(&value.replace("\"\"", "\"")).to_owned())
 }
 
-/// Returns the first column of `line` for each delimiter with which it may be a row of a table or several words.
+/// Returns the first column of `line` for each delimiter with which it may be a row of a table or several words, and
+/// the next few columns that have a scheme.
 ///
 /// A URL may contain all of these delimiters. One whose further parts all have a `=` has parameters, not columns.
-pub fn list_first_columns(line: &str) -> Vec<&str> {
+pub fn list_url_columns(line: &str) -> Vec<&str> {
     const DELIMITERS: [char; 4] = [',', ';', '|', ' '];
-    if line.split(DELIMITERS).skip(1).all(|part| part.contains('=')) {
+    const MAX_LATER_URLS: usize = 8;
+    if line.split(DELIMITERS).skip(1).all(|part| part.contains('=') && !has_scheme(part)) {
         return Vec::new();
     }
-    DELIMITERS.into_iter().filter_map(|delimiter| Some(line.split_once(delimiter)?.0)).collect()
+    let (before_query, _) = line.split_once('?').unwrap_or((line, ""));
+    let later_columns = line.split(DELIMITERS).take(before_query.split(DELIMITERS).count()).skip(1);
+    let later_urls = later_columns.filter(|column| has_scheme(column)).take(MAX_LATER_URLS);
+    DELIMITERS.into_iter().filter_map(|delimiter| Some(line.split_once(delimiter)?.0)).chain(later_urls).collect()
 }
 
 /// Returns whether `text` contains one of the ASCII `bytes`. Without an early exit the loop vectorises.
@@ -70,6 +75,20 @@ pub(crate) fn is_local_host(host: &str) -> bool {
             .iter()
             .any(|name| name.eq_ignore_ascii_case(host)),
     }
+}
+
+/// Returns whether the host of `url` is an address that names another machine in each network.
+pub(crate) fn has_private_address(url: &CanonicalUrl) -> bool {
+    url.has_ip_host()
+        && url.host().trim_matches(['[', ']']).parse().is_ok_and(|address| match address {
+            IpAddr::V4(address) => {
+                let is_carrier_nat = matches!(address.octets(), [100, 64..128, ..]);
+                address.is_private() || address.is_link_local() || address.is_multicast() || is_carrier_nat
+            }
+            IpAddr::V6(address) => {
+                address.is_unique_local() || address.is_unicast_link_local() || address.is_multicast()
+            }
+        })
 }
 
 /// What the text of one entry names.
@@ -109,10 +128,6 @@ pub fn parse_location(text: &str) -> Result<Location, SkipReason> {
 }
 
 fn parse_literal_location(text: &str) -> Result<Location, SkipReason> {
-    // Canonicalisation deletes these bytes, which would join two columns or lines into one URL.
-    if contains_any(text, b"\t\n\r") {
-        return Err(SkipReason::InvalidUrl);
-    }
     let text = text.strip_prefix("*://").unwrap_or(text);
     let has_path_wildcard = text.ends_with("/*") && !text.contains(['?', '#']);
     let text = &text[..text.len() - usize::from(has_path_wildcard)];
@@ -131,43 +146,31 @@ fn parse_literal_location(text: &str) -> Result<Location, SkipReason> {
     {
         return Err(SkipReason::AddressRange);
     }
-    if !has_scheme && contains_any(text, b":") && text.parse::<Ipv6Addr>().is_ok() {
-        return parse_literal_location(&format!("[{text}]"));
-    }
     if contains_any(if has_scheme { authority } else { text }, b"*") && !path.contains('?') {
         return Err(SkipReason::UnsupportedWildcard);
     }
-    if !is_valid_authority(authority, has_scheme) {
-        return Err(SkipReason::InvalidUrl);
-    }
-    let url = canonicalize_url(text)?;
-    if !has_scheme && url.has_ip_host() && !authority.starts_with('[') && authority.matches('.').count() < 3 {
-        return Err(SkipReason::InvalidUrl);
-    }
-    if !has_scheme && !url.has_ip_host() && !url.host().contains('.') {
+    // A feed's URL may have any text after a space in its query.
+    let query_start = if contains_any(path, b" ") { text.find('?') } else { None };
+    let escaped = query_start.map(|index| [&text[..index], &text[index..].replace(' ', "%20")].concat());
+    let target =
+        CheckTarget::parse(escaped.as_deref().unwrap_or(text).as_bytes()).map_err(|_| SkipReason::UrlTooLong)?;
+    let url = target.url.ok_or(SkipReason::InvalidUrl)?;
+    if !has_scheme && !url.has_ip_host() && !url.host().contains('.') && target.defect != Some(UrlDefect::InvalidHost) {
         return Err(SkipReason::NameWithoutDot);
     }
-    Ok(Location { url, has_host_wildcard: false, has_path_wildcard })
-}
-
-/// Canonicalisation drops user information and the port unread, so `https://a.test: timeout` would list `a.test`.
-fn is_valid_authority(authority: &str, has_scheme: bool) -> bool {
-    if !contains_any(authority, b"@:") {
-        return !authority.is_empty();
+    // A feed's `192.000.002.010` is decimal, and a browser's is octal.
+    let is_padded =
+        |number: &str| number.len() > 1 && number.starts_with('0') && number.bytes().all(|byte| byte.is_ascii_digit());
+    // In `https://a.example,abuse@b.example` the user information is a column.
+    let has_user_column =
+        contains_any(authority, b"@") && authority.rsplit_once('@').is_some_and(|(user, _)| user.contains(','));
+    if target.defect.is_some()
+        || has_user_column
+        || (!has_scheme && url.has_ip_host() && authority.split('.').any(is_padded))
+    {
+        return Err(SkipReason::InvalidUrl);
     }
-    let (user, host) = authority.rsplit_once('@').map_or((None, authority), |(user, host)| (Some(user), host));
-    let port = host.rsplit_once(']').map_or(host, |(_, port)| port).split_once(':').map_or("", |(_, port)| port);
-    !host.is_empty()
-        && user.is_none_or(|user| has_scheme && !user.contains([' ', ',']))
-        && port.bytes().all(|byte| byte.is_ascii_digit())
-}
-
-fn canonicalize_url(text: &str) -> Result<CanonicalUrl, SkipReason> {
-    let url = CanonicalUrl::parse(text.as_bytes()).map_err(|error| match error {
-        UrlError::NoHost => SkipReason::InvalidUrl,
-        UrlError::TooLong { .. } => SkipReason::UrlTooLong,
-    })?;
-    if url.has_valid_host(has_scheme(text)) { Ok(url) } else { Err(SkipReason::InvalidUrl) }
+    Ok(Location { url, has_host_wildcard: false, has_path_wildcard })
 }
 
 /// Returns the registrable domain of `url`, or its host if it has none.

@@ -93,8 +93,8 @@ pub enum SkipReason {
     /// A name without a scheme has no dot.
     #[error("host name has no dot")]
     NameWithoutDot,
-    /// The whole of the local machine, such as `127.0.0.1` or `localhost.localdomain`.
-    #[error("name refers to the local machine, or is an IP address in a hosts-file line")]
+    /// The whole of the local machine, such as `127.0.0.1`, or a private address, such as `192.168.1.1`.
+    #[error("host is the local machine, a private address, or an IP address in a hosts-file line")]
     LocalName,
     /// A CIDR range, which no expression can represent.
     #[error("IP address ranges are not supported")]
@@ -102,6 +102,9 @@ pub enum SkipReason {
     /// A `*` other than a leading `*.` or a trailing `/*`.
     #[error("`*` is supported only as a leading `*.` or a trailing `/*`")]
     UnsupportedWildcard,
+    /// The wildcard has no effect, because no lookup tries so long a suffix or prefix. The entry itself is imported.
+    #[error("only the exact host or directory is listed: `*` covers nothing below six labels or four directories")]
+    WildcardTooDeep,
     /// An Adblock pattern, narrowed rule or element-hiding rule.
     #[error("Adblock rule does not block every navigation to one host or URL")]
     UnsupportedRule,
@@ -109,20 +112,26 @@ pub enum SkipReason {
     #[error("Adblock exception; it cancels this file's rules for the same host or URL")]
     Exception,
     /// A file hash, an e-mail address or another indicator that a browser does not open.
-    #[error("indicator type is not a URL, host name or IP address")]
+    #[error("indicator type is not a URL, host name or IP address, and no `row_filter` names it")]
     UnsupportedIndicator,
     /// The record is marked benign or deleted, or has MISP's `to_ids` off.
     #[error("record is marked as benign, deleted or not for detection")]
     NotAThreat,
+    /// A column that may withdraw the record has a value that is not understood.
+    #[error("a column such as a status may withdraw the record; state the values to list with `row_filter`")]
+    UnknownVerdict,
+    /// The record does not meet the settings' `row_filter`.
+    #[error("record does not meet `row_filter`")]
+    RowFilter,
+    /// A MISP attribute holds the host of a URL, whose other pages may be harmless.
+    #[error("MISP attribute is only a part of its object's URL")]
+    UrlPart,
     /// Two fields name different sites, so one may be a reference or the imitated site.
-    #[error("the URL and another URL or domain field name different sites; rename the one that is not to be listed")]
+    #[error("two columns name different sites; state the one to list with `url_column`")]
     ConflictingFields,
     /// Listing the host would ignore a path in a field with an unknown name.
-    #[error("a field with an unknown name has a path or URL on the host; name it `path` or `url`")]
+    #[error("a column with an unknown name has a path or URL on the host; state `path_column` or `url_column`")]
     UnnamedPath,
-    /// A line of a plain list has several columns.
-    #[error("line has several columns, but no CSV header names a URL column")]
-    UnnamedColumns,
     /// The JSON object has an `error` key.
     #[error("JSON object is an error response")]
     ErrorResponse,
@@ -160,10 +169,11 @@ impl SkipReason {
     pub(crate) fn is_unreadable(self) -> bool {
         use SkipReason::*;
         match self {
-            InvalidUrl | InvalidUtf8 | NameWithoutDot | ConflictingFields | UnnamedPath | UnnamedColumns
+            InvalidUrl | InvalidUtf8 | NameWithoutDot | ConflictingFields | UnnamedPath | UnknownVerdict
             | ErrorResponse | InvalidJson | MissingUrl | TooManyFields | InvalidOperation | InvalidThreatType => true,
             UrlTooLong | LocalName | AddressRange | UnsupportedWildcard | UnsupportedRule | Exception
-            | UnsupportedIndicator | NotAThreat | PublicSuffix | EmptyUrl | AboveHeader | DetailTooLong => false,
+            | UnsupportedIndicator | NotAThreat | PublicSuffix | EmptyUrl | AboveHeader | DetailTooLong
+            | WildcardTooDeep | RowFilter | UrlPart => false,
         }
     }
 }

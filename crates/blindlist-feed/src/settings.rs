@@ -20,7 +20,7 @@ pub struct FeedSettings {
     /// The column or JSON key that holds a path on the host of the URL column
     #[arg(long, value_name = "COLUMN")]
     pub path_column: Option<ColumnName>,
-    /// The key of the array that holds the entries of a JSON document
+    /// The key of the array that holds the entries of a JSON document; nested keys are joined with dots
     #[arg(long, value_name = "KEY")]
     pub array_key: Option<String>,
     /// List only the rows that meet each condition: COLUMN=A,B or COLUMN!=A,B; COLUMN= for empty; COLUMN=* for any
@@ -32,6 +32,13 @@ pub struct FeedSettings {
     /// The feed holds only recent entries, so its size may fall or rise by any amount
     #[arg(long)]
     pub rolling_window: bool,
+}
+
+impl FeedSettings {
+    pub(crate) fn list_columns_mut(&mut self) -> impl Iterator<Item = &mut ColumnName> {
+        let filter_columns = self.row_filter.iter_mut().map(|condition| &mut condition.column);
+        self.url_column.iter_mut().chain(&mut self.path_column).chain(filter_columns)
+    }
 }
 
 /// The syntax of a feed.
@@ -55,7 +62,7 @@ pub enum FeedFormat {
 /// The name of a column or JSON key, or the number of a column from 1.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(from = "NameOrNumber")]
-pub struct ColumnName(pub(crate) String);
+pub struct ColumnName(String);
 
 #[derive(Deserialize)]
 #[serde(untagged, expecting = "expected a column name or number")]
@@ -79,9 +86,23 @@ impl From<&str> for ColumnName {
     }
 }
 
-impl fmt::Display for ColumnName {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(formatter)
+impl ColumnName {
+    pub(crate) fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// Ignores case, spaces and punctuation.
+    pub(crate) fn matches_name(&self, name: &str) -> bool {
+        let [expected, actual] =
+            [&self.0, name].map(|name| name.chars().filter(|character| character.is_alphanumeric()));
+        expected.flat_map(char::to_lowercase).eq(actual.flat_map(char::to_lowercase))
+    }
+
+    /// Replaces a number with the name at that position of `header`.
+    pub(crate) fn resolve_number(&mut self, header: &[String]) {
+        if let Some(name) = self.0.parse::<usize>().ok().and_then(|number| header.get(number.checked_sub(1)?)) {
+            self.0.clone_from(name);
+        }
     }
 }
 
@@ -90,8 +111,17 @@ impl fmt::Display for ColumnName {
 #[serde(try_from = "String")]
 pub struct RowCondition {
     pub(crate) column: ColumnName,
-    is_negated: bool,
+    pub(crate) is_negated: bool,
     values: Vec<String>,
+}
+
+impl RowCondition {
+    /// Ignores case. `value` is empty if the row lacks the column.
+    pub(crate) fn matches_value(&self, value: &str) -> bool {
+        let is_equal =
+            |expected: &String| expected == "*" || value.chars().flat_map(char::to_lowercase).eq(expected.chars());
+        self.values.iter().any(is_equal) != self.is_negated
+    }
 }
 
 /// Text that is not a [`RowCondition`].
@@ -108,7 +138,8 @@ impl FromStr for RowCondition {
         if column.0.is_empty() || values.starts_with('=') {
             return Err(RowConditionError(text.to_owned()));
         }
-        let values = values.split(',').map(|value| value.trim().to_lowercase()).collect();
+        let values =
+            values.split(',').map(|value| value.trim().chars().flat_map(char::to_lowercase).collect()).collect();
         Ok(Self { column, is_negated: name.ends_with('!'), values })
     }
 }
@@ -118,5 +149,30 @@ impl TryFrom<String> for RowCondition {
 
     fn try_from(text: String) -> Result<Self, RowConditionError> {
         text.parse()
+    }
+}
+
+/// A setting that a refused file needs. `Display` gives it in TOML and as an option.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SettingHint {
+    /// The field of [`FeedSettings`].
+    pub name: &'static str,
+    /// Its value. The only text of the file in it is letters and digits, so it is safe in TOML and in a shell.
+    pub value: String,
+}
+
+impl SettingHint {
+    /// `suffix` follows the name of `column` in the value.
+    pub(crate) fn new(name: &'static str, column: &str, suffix: &str) -> Self {
+        let words = column.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty());
+        Self { name, value: format!("{:.64}{suffix}", words.collect::<Vec<_>>().join("_")) }
+    }
+}
+
+impl fmt::Display for SettingHint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { name, value } = self;
+        let toml_value = if *name == "row_filter" { format!("[\"{value}\"]") } else { format!("\"{value}\"") };
+        write!(formatter, "the setting `{name} = {toml_value}` (option `--{} {value}`)", name.replace('_', "-"))
     }
 }

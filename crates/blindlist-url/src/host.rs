@@ -58,6 +58,12 @@ pub(crate) fn is_valid_name(name: &str, allows_punctuation: bool) -> bool {
         && subdomain.bytes().all(|byte| is_name_byte(byte) || SUBDOMAIN_PUNCTUATION.contains(&byte))
 }
 
+/// A browser opens a host with commas, and a wildcard DNS record resolves it. One in the last label starts a column.
+pub(crate) fn is_valid_name_with_commas(name: &str) -> bool {
+    let has_valid_end = name.rsplit_once(',').is_some_and(|(_, end)| end.contains('.'));
+    has_valid_end && is_valid_name(&name.replace(',', "-"), true)
+}
+
 /// Applies IDNA as Chromium does: it escapes the ASCII characters that a host cannot contain, maps the name, and decodes
 /// again. A full-width `%` can so form an escape, and a combining mark can merge with the last digit of one.
 fn convert_name_to_ascii(name: &[u8]) -> Option<Vec<u8>> {

@@ -116,10 +116,15 @@ impl CanonicalUrl {
         self.host_kind == HostKind::IpAddress
     }
 
-    /// Returns whether the host is an IP address or a name that can resolve. With `allows_punctuation`, a subdomain may
-    /// contain characters such as `$` and `(`, which are part of the host only in text that has a scheme.
-    pub fn has_valid_host(&self, allows_punctuation: bool) -> bool {
-        self.has_ip_host() || host::is_valid_name(self.host(), allows_punctuation)
+    /// Returns whether the host is among the host suffixes of its subdomains.
+    pub fn covers_subdomains(&self) -> bool {
+        self.host().split('.').count() <= MAX_SUFFIX_LABEL_COUNT
+    }
+
+    /// Returns whether the path is a directory that is among the path prefixes of the URLs below it.
+    pub fn covers_subpaths(&self) -> bool {
+        let path = self.path_and_query();
+        self.path_end == self.text.len() && path.ends_with('/') && path.matches('/').count() <= MAX_DIRECTORY_DEPTH + 1
     }
 
     /// Returns the most specific expression without allocating.

@@ -4,6 +4,7 @@
 //! not listed says nothing about the URL that the user meant.
 
 use crate::components::{Components, NoAuthority, contains_byte, remove_ignored_bytes, split_before, trim_padding};
+use crate::host::{is_valid_name, is_valid_name_with_commas};
 use crate::{CanonicalUrl, MAX_URL_BYTES, UrlError};
 
 /// The reason why a text is not exactly one URL. No variant contains the text.
@@ -67,7 +68,12 @@ fn find_text_defect(text: &[u8]) -> Option<UrlDefect> {
 
 fn find_component_defect(components: &Components, url: &CanonicalUrl) -> Option<UrlDefect> {
     let &Components { scheme, user_information, host, port, path_and_query } = components;
-    if !url.has_valid_host(scheme.is_some()) || user_information.is_some_and(|text| text.contains(&b' ')) {
+    // `https://a.example,b.example` is two entries, and `https://a.example,b.example/login` is one.
+    let allows_commas = || !path_and_query.is_empty() || !split_before(host, |byte| byte == b',').0.contains(&b'.');
+    let is_valid_host = url.has_ip_host()
+        || is_valid_name(url.host(), scheme.is_some())
+        || (scheme.is_some() && allows_commas() && is_valid_name_with_commas(url.host()));
+    if !is_valid_host || user_information.is_some_and(|text| text.contains(&b' ')) {
         return Some(UrlDefect::InvalidHost);
     }
     // In `http://https://lure.example/` the host is `https`, and the port is empty.
@@ -86,17 +92,23 @@ fn find_component_defect(components: &Components, url: &CanonicalUrl) -> Option<
             return Some(UrlDefect::MissingScheme);
         }
     }
-    has_separated_url(path_and_query).then_some(UrlDefect::MultipleUrls)
+    has_separated_url(path_and_query, scheme.is_some()).then_some(UrlDefect::MultipleUrls)
 }
 
-/// Returns whether a field separator and a second URL follow in the path. A query may hold any number of URLs.
-fn has_separated_url(path_and_query: &[u8]) -> bool {
+/// Returns whether a field separator and a second URL follow in the path. A query may hold any number of URLs, and so
+/// may a path that a browser could have sent, such as an image proxy's `/w_100,https://b.example/x.png`.
+fn has_separated_url(path_and_query: &[u8], has_scheme: bool) -> bool {
     let is_separator = |byte: u8| matches!(byte, b',' | b';' | b'|');
+    if !contains_byte(path_and_query, is_separator) {
+        return false;
+    }
     let is_url = |field: &[u8]| {
         let (_, field) = split_before(field, |byte| !b"\"'<".contains(&byte));
         let (scheme, remainder) = split_before(field, |byte| !byte.is_ascii_alphabetic());
         !scheme.is_empty() && remainder.starts_with(b"://")
     };
-    contains_byte(path_and_query, is_separator)
-        && split_before(path_and_query, |byte| byte == b'?').0.split(|&byte| is_separator(byte)).skip(1).any(is_url)
+    let (path, _) = split_before(path_and_query, |byte| byte == b'?');
+    let mut fields = path.split(|&byte| is_separator(byte));
+    let is_one_url = fields.next() != Some(b"/") && has_scheme && !contains_byte(path, |byte| b"\"<".contains(&byte));
+    !is_one_url && fields.any(is_url)
 }

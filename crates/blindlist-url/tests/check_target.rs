@@ -22,6 +22,10 @@ fn single_urls_have_no_defect() {
         "http://3221225985/",
         "http://pay(1).pages.test/",
         "hxxps://a.test/",
+        "http://pay,pal.pages.test",
+        "http://bank.test,login.pages.test/",
+        "https://a.test/w_100,https://b.test/x.png",
+        "https://a.test/click;7;https://b.test/",
         "https://a.test/?urls=https://b.test/,https://c.test/",
         "https://archive.test/2020/https://b.test/",
         "view-source:https://a.test/",
@@ -45,6 +49,7 @@ fn other_text_has_a_defect() {
         "1,https://a.test/",
         "a.test b.test",
         "https://a.test,b.c.test",
+        "https://a.test,2026/01/01",
         "0.0.0.0 a.test",
         "https://a.test user@b.test",
         "http://192.0.2.256/",
@@ -64,7 +69,8 @@ fn other_text_has_a_defect() {
     let inputs = [
         "https://a.test/ https://b.test/",
         "https://a.test/#x www.b.test",
-        "https://a.test/x,https://b.test/",
+        "https://a.test/,https://b.test/",
+        "a.test/x,https://b.test/",
         "https://a.test/x\";\"https://b.test/",
         "mailto:a@a.test https://b.test/",
     ];

@@ -43,8 +43,9 @@ pub fn run_url(input: &[u8]) -> bool {
 }
 
 pub fn create_feed_seeds() -> Vec<Vec<u8>> {
-    let entries =
-        ["feeds", "misreads"].into_iter().flat_map(|name| fs::read_dir(format!("{CASE_DIRECTORY}/{name}")).unwrap());
+    let entries = ["feeds", "misreads", "tables"]
+        .into_iter()
+        .flat_map(|name| fs::read_dir(format!("{CASE_DIRECTORY}/{name}")).unwrap());
     let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()).collect();
     paths.sort();
     let mut seeds: Vec<_> = paths.iter().map(|path| fs::read(path).unwrap()).filter(|feed| run_feed(feed)).collect();

@@ -1,11 +1,9 @@
 //! Filter rules of Adblock Plus, uBlock Origin and AdGuard.
 
-use blindlist_url::CanonicalUrl;
-
 use super::plain_text;
-use crate::SkipReason;
 use crate::entry::EntryBuffer;
-use crate::location::{contains_any, has_prefix, is_ip_address, parse_url};
+use crate::location::{contains_any, has_prefix, is_ip_address, parse_location};
+use crate::{Location, SkipReason};
 
 /// Options that apply a rule to navigations.
 const DOCUMENT_OPTIONS: [&str; 3] = ["all", "doc", "document"];
@@ -94,12 +92,12 @@ pub(super) fn parse_rule(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
         Some((pattern, options)) => (pattern, parse_options(options)?),
         None => (rule, RuleOptions::default()),
     };
-    let url = parse_pattern(pattern)?;
+    let location = parse_pattern(pattern)?;
     match (is_exception, options.is_badfilter) {
         (true, true) => Err(SkipReason::UnsupportedRule),
-        (false, false) => buffer.add_rule(&url, options.is_important),
+        (false, false) => buffer.add_rule(&location, options.is_important),
         _ => {
-            buffer.add_exception(&url, options.is_important);
+            buffer.add_exception(&location.url, options.is_important);
             Err(SkipReason::Exception)
         }
     }
@@ -122,18 +120,19 @@ fn parse_options(text: &str) -> Result<RuleOptions, SkipReason> {
 }
 
 /// Returns the host or URL that an anchored `pattern` names.
-fn parse_pattern(pattern: &str) -> Result<CanonicalUrl, SkipReason> {
+fn parse_pattern(pattern: &str) -> Result<Location, SkipReason> {
     let anchored = ["||", "|http://", "|https://"].iter().find_map(|anchor| pattern.strip_prefix(anchor));
     let anchored = anchored.ok_or(SkipReason::UnsupportedRule)?;
     let location = anchored.trim_end_matches(['^', '|', '*']);
     let terminator = &anchored[location.len()..];
+    let has_host_wildcard = location.starts_with("*.");
     let location = location.strip_prefix("*.").unwrap_or(location);
     let (host, path) = location.split_at(location.find('/').unwrap_or(location.len()));
     // `||bank.example.` matches `bank.example.lure.test` and not the bank.
     if contains_any(location, b"*^#") || (host.ends_with('.') && path.is_empty() && !terminator.starts_with('^')) {
         return Err(SkipReason::UnsupportedRule);
     }
-    let url = parse_url(location).map_err(|reason| match reason {
+    let Location { url, .. } = parse_location(location).map_err(|reason| match reason {
         SkipReason::InvalidUrl | SkipReason::NameWithoutDot => SkipReason::UnsupportedRule,
         reason => reason,
     })?;
@@ -144,5 +143,8 @@ fn parse_pattern(pattern: &str) -> Result<CanonicalUrl, SkipReason> {
     } else {
         path.ends_with('/') && terminator.starts_with('|')
     };
-    if is_entry_wider { Err(SkipReason::UnsupportedRule) } else { Ok(url) }
+    let has_path_wildcard = path.ends_with('/') && terminator.starts_with('*');
+    (!is_entry_wider)
+        .then_some(Location { url, has_host_wildcard, has_path_wildcard })
+        .ok_or(SkipReason::UnsupportedRule)
 }

@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
 use super::adblock::Preprocessor;
+use super::table::Layout;
 use super::{adblock, is_comment, json, plain_text};
 use crate::collector::Collector;
 use crate::entry::{EntryBuffer, Position};
@@ -34,13 +35,18 @@ pub(super) fn parse_lines(
     syntax: LineSyntax,
     collector: &mut Collector<'_>,
 ) -> Result<(), RefusalReason> {
-    let parse_item = move |block: &Block, buffer: &mut EntryBuffer| parse_block(block, syntax, buffer);
     let format = match syntax {
         LineSyntax::Jsonl => FeedFormat::Jsonl,
         LineSyntax::Adblock { .. } => FeedFormat::Adblock,
         LineSyntax::PlainText { .. } => FeedFormat::Plain,
     };
-    let mut collector = collector.start_file(file, format, parse_item);
+    let settings = &collector.options.settings;
+    let mut collector = collector.start_file(file, format, move |blocks: &[Block]| {
+        let blocks = if format == FeedFormat::Jsonl { blocks } else { &[] };
+        let lines = blocks.iter().flat_map(|block| block.bytes.split(|&byte| byte == b'\n')).flat_map(str::from_utf8);
+        let layout = json::create_layout(format, settings, lines.map(|line| (trim_padding(line), "")))?;
+        Ok(move |block: &Block, buffer: &mut EntryBuffer| parse_block(block, syntax, &layout, buffer))
+    });
     collector.has_title = matches!(syntax, LineSyntax::PlainText { has_title: true });
     let mut text = BufReader::new(text);
     let mut first_line = 1;
@@ -66,7 +72,7 @@ pub(super) fn parse_lines(
     }
 }
 
-fn parse_block(block: &Block, syntax: LineSyntax, buffer: &mut EntryBuffer) {
+fn parse_block(block: &Block, syntax: LineSyntax, layout: &Layout, buffer: &mut EntryBuffer) {
     let mut preprocessor = block.preprocessor;
     for (line, bytes) in (block.first_line..).zip(block.bytes.split_inclusive(|&byte| byte == b'\n')) {
         buffer.position = Position::at_line(line);
@@ -75,7 +81,7 @@ fn parse_block(block: &Block, syntax: LineSyntax, buffer: &mut EntryBuffer) {
             buffer.record_result(Err(SkipReason::UnsupportedRule));
             continue;
         }
-        let result = parse_line(bytes, syntax, buffer);
+        let result = parse_line(bytes, syntax, layout, buffer);
         if result.is_err() && !bytes.ends_with(b"\n") && json::is_truncated_object(bytes) {
             buffer.refuse_import(RefusalReason::Truncated { line });
         }
@@ -83,7 +89,7 @@ fn parse_block(block: &Block, syntax: LineSyntax, buffer: &mut EntryBuffer) {
     }
 }
 
-fn parse_line(bytes: &[u8], syntax: LineSyntax, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
+fn parse_line(bytes: &[u8], syntax: LineSyntax, layout: &Layout, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
     let line = match str::from_utf8(bytes) {
         Ok(line) => trim_padding(line),
         // Invalid bytes are harmless in a comment.
@@ -100,8 +106,7 @@ fn parse_line(bytes: &[u8], syntax: LineSyntax, buffer: &mut EntryBuffer) -> Res
     }
     match syntax {
         _ if is_comment(line) => Ok(()),
-        LineSyntax::Jsonl => json::parse_object(line, buffer),
-        LineSyntax::PlainText { .. } if line.starts_with('{') => json::parse_object(line, buffer),
+        LineSyntax::Jsonl => json::parse_object(line, "", layout, buffer),
         LineSyntax::PlainText { .. } => plain_text::parse_line(line, buffer),
         LineSyntax::Adblock { .. } if adblock::is_header(line) => Ok(()),
         LineSyntax::Adblock { has_header } if adblock::is_plain_entry(line, has_header) => {

@@ -1,22 +1,36 @@
 //! Lines of URL, domain, wildcard and hosts lists.
 
-use blindlist_url::CanonicalUrl;
-
-use super::csv::DELIMITERS;
-use super::{adblock, is_comment, record};
-use crate::SkipReason;
+use super::table::Role;
+use super::{adblock, is_comment};
 use crate::entry::EntryBuffer;
 use crate::location::{
-    contains_any, has_scheme, is_ip_address, is_local_host, list_first_columns, parse_url, remove_quotes, trim_padding,
+    contains_any, is_ip_address, is_local_host, list_url_columns, parse_location, parse_url, remove_quotes,
+    trim_padding,
 };
+use crate::{Location, SkipReason};
 
 /// Returns whether `line` is a URL, a name or a hosts-file line.
 pub(super) fn is_entry(line: &str) -> bool {
-    is_hosts_line(line) || parse_entry(remove_comment(remove_quotes(line).as_deref().unwrap_or(line))).is_ok()
+    is_hosts_line(line) || parse_url(remove_comment(remove_quotes(line).as_deref().unwrap_or(line))).is_ok()
 }
 
 pub(super) fn is_hosts_line(line: &str) -> bool {
     get_hosts_names(remove_comment(line)).is_some_and(|names| parse_hosts_names(names).is_ok())
+}
+
+/// Returns whether `line` is the header of a single column.
+pub(super) fn is_column_name(line: &str) -> bool {
+    Role::from_name(line) <= Role::Value
+}
+
+/// Returns whether `line` may be a row of a table, as an unquoted URL with a comma in its path may.
+pub(super) fn may_have_columns(line: &str) -> bool {
+    let line = remove_comment(line);
+    if is_hosts_line(line) || adblock::is_rule(line) || remove_quotes(line).is_some() {
+        return false;
+    }
+    let Ok(url) = parse_url(line) else { return contains_any(line, b",;|\t ") };
+    list_url_columns(line).into_iter().flat_map(parse_url).any(|column| column.host() == url.host())
 }
 
 /// Parses `line`, which is trimmed and neither blank nor a comment.
@@ -26,37 +40,27 @@ pub(super) fn parse_line(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
     if is_comment(value) {
         return Ok(());
     }
-    // Most lines of a large list are one word without punctuation, which rules out the other syntaxes.
-    let is_word = value
-        .bytes()
-        .fold(true, |is_word, byte| is_word & matches!(byte, b'$'..=b'+' | b'-'..=b':' | b'=' | b'?' | b'A'..=b'z'));
-    if !is_word && adblock::is_rule(value) {
+    // A filter list may have any number of bare names above its first rule.
+    if adblock::is_rule(value) {
         return adblock::parse_rule(value, buffer);
     }
+    let is_word = value.bytes().fold(true, |is_word, byte| is_word & byte.is_ascii_graphic());
     let value = if is_word { value } else { remove_comment(value) };
     if !is_word && let Some(names) = get_hosts_names(value) {
-        let urls = parse_hosts_names(names)?;
-        if urls.is_empty() {
+        let locations = parse_hosts_names(names)?;
+        if locations.is_empty() {
             return Err(SkipReason::LocalName);
         }
-        for url in urls {
-            let result = buffer.add_url(&url);
+        for location in locations {
+            let result = buffer.add_location(&location);
             buffer.record_result(result);
         }
         return Ok(());
     }
-    match parse_entry(value) {
-        Ok(url) => {
-            buffer.counts.multi_column +=
-                u64::from(!is_word && quoted_value.is_none() && !list_first_columns(value).is_empty());
-            buffer.add_url(&url)
-        }
+    match parse_location(value) {
+        Ok(location) => buffer.add_location(&location),
         // A section header, or the header of a single column.
-        Err(_) if (value.starts_with('[') && value.ends_with(']')) || record::is_location_name(value) => Ok(()),
-        Err(_) if has_location_column(value) => {
-            buffer.counts.multi_column += 1;
-            Err(SkipReason::UnnamedColumns)
-        }
+        Err(_) if (value.starts_with('[') && value.ends_with(']')) || is_column_name(value) => Ok(()),
         Err(reason) => Err(reason),
     }
 }
@@ -73,16 +77,6 @@ fn remove_comment(line: &str) -> &str {
     comment.map_or(line, |(index, _)| trim_padding(&line[..index]))
 }
 
-/// Only a URL with a scheme may contain spaces.
-fn parse_entry(text: &str) -> Result<CanonicalUrl, SkipReason> {
-    if text.contains(' ') && !has_scheme(text) { Err(SkipReason::InvalidUrl) } else { parse_url(text) }
-}
-
-fn has_location_column(line: &str) -> bool {
-    let mut fields = line.split(DELIMITERS.map(char::from));
-    fields.clone().nth(1).is_some() && fields.any(|field| parse_entry(field.trim_matches([' ', '"'])).is_ok())
-}
-
 /// Returns the text after the address of a hosts-file line. `0` is short for `0.0.0.0`.
 fn get_hosts_names(line: &str) -> Option<&str> {
     let (address, names) = line.split_once(char::is_whitespace)?;
@@ -92,16 +86,16 @@ fn get_hosts_names(line: &str) -> Option<&str> {
 
 /// Returns the names, without addresses and the local machine. One word that is not a name fails the line, because the
 /// words after it may be a remark about other sites.
-fn parse_hosts_names(names: &str) -> Result<Vec<CanonicalUrl>, SkipReason> {
-    let mut urls = Vec::with_capacity(1);
+fn parse_hosts_names(names: &str) -> Result<Vec<Location>, SkipReason> {
+    let mut locations = Vec::with_capacity(1);
     let mut has_other_word = false;
     for name in names.split_whitespace().filter(|name| !is_local_host(name)) {
-        match parse_url(name) {
-            Ok(url) if !url.has_ip_host() => urls.push(url),
+        match parse_location(name) {
+            Ok(location) if !location.url.has_ip_host() => locations.push(location),
             Err(SkipReason::NameWithoutDot) => has_other_word = true,
             Ok(_) => {}
             Err(reason) => return Err(reason),
         }
     }
-    if has_other_word && !urls.is_empty() { Err(SkipReason::NameWithoutDot) } else { Ok(urls) }
+    if has_other_word && !locations.is_empty() { Err(SkipReason::NameWithoutDot) } else { Ok(locations) }
 }

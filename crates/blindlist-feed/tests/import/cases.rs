@@ -15,6 +15,7 @@ pub struct Expectation {
     after: String,
     refused: bool,
     may_refuse: bool,
+    refusal_must_contain: String,
     listed: Vec<String>,
     not_listed: Vec<String>,
 }
@@ -50,18 +51,23 @@ fn feeds_list_the_expected_urls() {
 #[test]
 fn irregular_feeds_list_the_expected_urls_or_are_refused_with_the_cause() {
     let causes = BTreeMap::from([
+        ("csv-data-row-as-header.csv", "--url-column 4"),
         ("csv-no-header.csv", "no CSV header"),
         ("csv-reference-link.csv", "name different sites"),
         ("dnsmasq.conf", "dnsmasq format"),
         ("rpz.txt", "RPZ format"),
     ]);
-    let expectations = read_expectations("misreads");
-    assert_eq!(expectations.len(), 23);
-    for (name, expectation) in expectations {
-        let result = import_case("misreads", &name);
+    let directories = [("misreads", 23), ("tables", 15)].map(|(directory, case_count)| {
+        let expectations = read_expectations(directory);
+        assert_eq!(expectations.len(), case_count);
+        expectations.into_iter().map(move |(name, expectation)| (directory, name, expectation))
+    });
+    for (directory, name, expectation) in directories.into_iter().flatten() {
+        let result = import_case(directory, &name);
         if let Some(cause) = causes.get(name.as_str()) {
             let message = result.unwrap_err().to_string();
             assert!(expectation.may_refuse && message.contains(cause), "{message}");
+            assert!(message.contains(&expectation.refusal_must_contain), "{message}");
         } else {
             assert_expectation(&name, &result.unwrap(), &expectation);
         }

@@ -40,3 +40,28 @@ fn exclusive_hash_needs_an_entry_that_no_terminated_line_has() {
         assert_eq!(line.exclusive_hash, expected.map(hash_expression), "files={files:?}");
     }
 }
+
+#[test]
+fn known_feed_truncated_at_any_offset_shows_it_and_lists_no_partial_line() {
+    let exports = ["threatfox-csv-first-row-domain.csv", "csv-dst-ip.csv"];
+    let exports = exports.map(|name| std::fs::read_to_string(get_case_path("tables").join(name)).unwrap());
+    let other_feeds = read_sample_feeds().into_iter().map(|(_, feed)| feed).filter(|feed| feed.len() < 2000);
+    let multiline_csv = "note,url\n,b.test\n\"x\ny\",https://a.test/forms/1\n".to_owned();
+    for feed in other_feeds.chain(exports.clone()).chain([multiline_csv]) {
+        let complete_hashes = get_hashes(&import_list(&feed));
+        let mut terminated_hashes = complete_hashes.clone();
+        for length in 0..feed.len() {
+            let Ok(import) = import_with_settings(&feed.as_bytes()[..length], "") else { continue };
+            let (file, mut hashes) = (&import.files[0], get_hashes(&import));
+            if file.completeness == Complete || (exports.contains(&feed) && file.completeness != MissingTrailer) {
+                assert_eq!(hashes, complete_hashes, "length={length} {feed}");
+            }
+            match file.unterminated_line {
+                // An exception further down may cancel some of these.
+                None if feed.as_bytes()[length - 1].is_ascii_whitespace() => terminated_hashes.extend(&hashes),
+                line => hashes.retain(|hash| line.is_none_or(|line| line.exclusive_hash != Some(*hash))),
+            }
+            assert!(hashes.is_subset(&terminated_hashes), "length={length} {feed}");
+        }
+    }
+}

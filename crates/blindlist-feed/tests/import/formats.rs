@@ -12,9 +12,9 @@ fn plain_text_reports_line_and_reason() {
         ("N/A", NameWithoutDot),
         ("abuse@mail.test", InvalidUrl),
         ("see status.test", InvalidUrl),
-        ("a.test,malware", UnnamedColumns),
-        ("http://a.test/x\tphishing", UnnamedColumns),
-        ("a.test/#/login\tIntel::URL", UnnamedColumns),
+        ("a.test,malware", InvalidUrl),
+        ("http://a.test/x\tphishing", InvalidUrl),
+        ("a.test/#/login\tIntel::URL", InvalidUrl),
         ("https://a.test: timeout", InvalidUrl),
         ("a.test:Forbidden", InvalidUrl),
         ("https://a.test or abuse@b.test", InvalidUrl),
@@ -24,6 +24,12 @@ fn plain_text_reports_line_and_reason() {
         ("::1 ip6-localhost ip6-loopback", LocalName),
         ("http://127.0.0.2:8080/", LocalName),
         ("http://[::1]/", LocalName),
+        ("172.16.0.1", LocalName),
+        ("http://[fd00::1]/x", LocalName),
+        ("192.000.002.010", InvalidUrl),
+        ("https://a.test,b.test", InvalidUrl),
+        ("https://a.test,abuse@b.test", InvalidUrl),
+        ("https://a.test/x https://b.test/y", InvalidUrl),
         ("1.2.3.256", InvalidUrl),
         ("192.0.2.0/24", AddressRange),
         ("ads.*.test", UnsupportedWildcard),
@@ -150,6 +156,13 @@ fn large_input_keeps_line_numbers_and_bounds_the_sample() {
 fn other_spellings_list_the_same_entry() {
     for (line, expression) in [
         ("hXXps[:]//a[.]test/x[.]exe", "a.test/x.exe"),
+        ("<https://a.test/x>", "a.test/x"),
+        ("'a.test'", "a.test/"),
+        ("http://pay,pal.a.test/x", "pay,pal.a.test/x"),
+        ("http://bank.test,login.a.test/x", "bank.test,login.a.test/x"),
+        ("\"http://a.test/?to=x http://b.test\"", "a.test/?to=x%20http://b.test"),
+        ("*.a.b.c.d.test/1/2/3/*", "a.b.c.d.test/1/2/3/"),
+        (r#"{"url":"10.0.0.1/","threat_type":"malware"}"#, "10.0.0.1/"),
         ("a(.)test", "a.test/"),
         ("http://a.test/x[.]y", "a.test/x[.]y"),
         ("*://*.a.test/*", "a.test/"),
@@ -175,5 +188,20 @@ fn import_of_several_batches_runs_on_a_pool_of_any_size() {
     for thread_count in [1, 2] {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
         assert_eq!(pool.install(|| import_list(&feed)).changes.len(), 25_000);
+    }
+}
+
+#[test]
+fn wildcard_that_no_lookup_reaches_is_reported() {
+    for (line, expression) in [
+        ("*.a.b.c.d.lure.test", "a.b.c.d.lure.test/"),
+        ("||*.a.b.c.d.lure.test^", "a.b.c.d.lure.test/"),
+        ("a.test/1/2/3/4/*", "a.test/1/2/3/4/"),
+        ("||a.test/1/2/3/4/*", "a.test/1/2/3/4/"),
+        (r#"["a.test/1/2/3/4/*"]"#, "a.test/1/2/3/4/"),
+    ] {
+        let import = import_list(line);
+        assert_expressions(&import, &[expression]);
+        assert_eq!(get_skipped_lines(&import), [(1, WildcardTooDeep)], "line={line}");
     }
 }

@@ -7,6 +7,7 @@ mod formats;
 mod records;
 mod refusals;
 mod saved_forms;
+mod settings;
 mod updates;
 
 use std::collections::BTreeSet;
@@ -23,6 +24,11 @@ fn create_options(mode: ImportMode) -> ImportOptions {
 
 fn import_with_options(content: impl AsRef<[u8]>, options: &ImportOptions) -> Result<Import, ImportError> {
     import_readers([("feed", content.as_ref())], options, &|_| {})
+}
+
+fn import_with_settings(content: impl AsRef<[u8]>, settings: &str) -> Result<Import, ImportError> {
+    let settings = toml::from_str(settings).unwrap();
+    import_with_options(content, &ImportOptions { settings, ..create_options(ImportMode::Replace) })
 }
 
 fn import_list(content: impl AsRef<[u8]>) -> Import {

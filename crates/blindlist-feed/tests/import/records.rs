@@ -6,17 +6,20 @@ use proptest::test_runner::RngSeed;
 
 use super::*;
 
+/// Returns the comma-separated `rows` below `names` as CSV and as a JSON array.
+fn format_table(names: &str, rows: &str) -> [String; 2] {
+    let create_object = |row| names.split(',').zip(str::split(row, ',')).collect::<std::collections::BTreeMap<_, _>>();
+    let objects: Vec<_> = rows.lines().map(create_object).collect();
+    [format!("{names}\n{rows}\n"), serde_json::to_string(&objects).unwrap()]
+}
+
 /// Imports one record as CSV and as a JSON array, which must agree.
 fn import_record(names: &str, values: &str) -> Result<Vec<Change>, SkipReason> {
-    let object: std::collections::BTreeMap<_, _> = names.split(',').zip(values.split(',')).collect();
-    let [csv, json] =
-        [format!("{names}\n{values}\n"), serde_json::to_string(&[object]).unwrap()].map(
-            |feed| match import_with_options(feed, &create_options(ImportMode::Replace)) {
-                Ok(import) => Ok(import.changes),
-                Err(ImportError { reason: RefusalReason::NoValidEntry { reason, .. }, .. }) => Err(reason),
-                Err(error) => panic!("names={names}: {error}"),
-            },
-        );
+    let [csv, json] = format_table(names, values).map(|feed| match import_with_settings(feed, "") {
+        Ok(import) => Ok(import.changes),
+        Err(ImportError { reason: RefusalReason::NoValidEntry { reason, .. }, .. }) => Err(reason),
+        Err(error) => panic!("names={names}: {error}"),
+    });
     assert_eq!(csv, json, "names={names}");
     csv
 }
@@ -35,10 +38,18 @@ fn record_lists_its_narrowest_location() {
         ("type,value", "domain|ip,a.test|192.0.2.1", Ok("a.test/")),
         ("type,value,comment", "domain,a.test,https://a.test/x", Ok("a.test/")),
         ("ioc_type,ioc_value", "ip:port,192.0.2.1:443", Ok("192.0.2.1/")),
-        ("domain,url", "a.test,https://report.test/1", Err(ConflictingFields)),
-        ("url,URL", "a.test/x,b.test/y", Err(ConflictingFields)),
-        ("host,resource", "a.test,/x", Err(UnnamedPath)),
-        ("domain,landing_page", "a.test,https://a.test/x", Err(UnnamedPath)),
+        ("url,ip", "https://a.test/x,192.0.2.1", Ok("a.test/x")),
+        ("domain,ip", ",192.0.2.1", Ok("192.0.2.1/")),
+        ("Indicator,Data,Notes", "url_path,hxxp://a[.]test/x,", Ok("a.test/x")),
+        ("geo.country,url", "ZZ,a.test/x", Ok("a.test/x")),
+        ("url,status,active,expires", "a.test/x,Online,YES,", Ok("a.test/x")),
+        ("Indicator,Data", "description,https://report.test/", Err(UnsupportedIndicator)),
+        ("type,value,to_ids", "domain,a.test,No", Err(NotAThreat)),
+        ("url,is_active", "a.test,false", Err(NotAThreat)),
+        ("url,threat_type", "a.test,benign", Err(NotAThreat)),
+        ("type,value,to_ids,object_name,object_relation", "domain,a.test,1,url,domain", Err(UrlPart)),
+        ("type,value,to_ids,object_name,object_relation", "domain,a.test,1,domain-ip,domain", Ok("a.test/")),
+        ("url,threat_type", "http://10.1.2.3/gate.php,malware", Err(LocalName)),
         ("type,value", "filename,invoice.zip", Err(UnsupportedIndicator)),
         ("type,value", "link,https://report.test/", Err(UnsupportedIndicator)),
         ("type,value,to_ids", "domain,a.test,0", Err(NotAThreat)),
@@ -47,6 +58,85 @@ fn record_lists_its_narrowest_location() {
     ] {
         let expected = expected.map(|expression| vec![create_upsert(expression, ThreatType::Other, "")]);
         assert_eq!(import_record(names, values), expected, "names={names} values={values}");
+    }
+}
+
+#[test]
+fn ambiguous_table_is_refused_with_a_setting_that_imports_it() {
+    for (names, rows, setting, expected) in [
+        ("domain,url", "a.test,https://report.test/1", r#"url_column = "domain""#, "a.test/"),
+        ("ip,link", "192.0.2.1,https://report.test/1", r#"url_column = "ip""#, "192.0.2.1/"),
+        ("ip,hostname", "192.0.2.1,reverse.test", r#"url_column = "ip""#, "192.0.2.1/"),
+        ("uri,url", "a.test/x,b.test/yz", r#"url_column = "uri""#, "a.test/x"),
+        ("host,resource", "a.test,/x", r#"path_column = "resource""#, "a.test/x"),
+        ("domain,landing page", "a.test,https://a.test/x", r#"url_column = "landing_page""#, "a.test/x"),
+        ("source_ip,source_url,type", "192.0.2.1,a.test/x,mass", r#"url_column = "source_url""#, "a.test/x"),
+        ("备注,网址", "x,a.test", r#"url_column = "网址""#, "a.test/"),
+        ("id,$(site)", "1,a.test", r#"url_column = "site""#, "a.test/"),
+        ("url,label", "a.test,1\nb.test,0", r#"row_filter = ["label=1"]"#, "a.test/"),
+        ("url,status", "a.test,New\nb.test,disputed", r#"row_filter = ["status=new"]"#, "a.test/"),
+        ("url,confirmed", "a.test,x\nb.test,", r#"row_filter = ["confirmed=x"]"#, "a.test/"),
+        ("url,valid_until", "a.test,\nb.test,2020-01-01", r#"row_filter = ["valid_until="]"#, "a.test/"),
+        ("url,review", "a.test,\nb.test,False-Positive", r#"row_filter = ["review="]"#, "a.test/"),
+    ] {
+        for feed in format_table(names, rows) {
+            let message = get_refusal(&feed).to_string();
+            let hint =
+                setting.rsplit_once('=').filter(|_| setting.starts_with("row_filter")).map_or(setting, |parts| parts.0);
+            assert!(message.contains(hint) && names.split(',').all(|name| message.contains(name)), "{message}");
+            assert_expressions(&import_with_settings(&feed, setting).unwrap(), &[expected]);
+        }
+    }
+}
+
+#[test]
+fn ambiguous_row_below_the_sample_is_skipped() {
+    let rows = "a.test,,confirmed\n".repeat(1000) + "b.test,/x,confirmed\nc.test,,disputed";
+    for feed in format_table("host,resource,status", &rows) {
+        let import = import_list(feed);
+        assert_expressions(&import, &["a.test/"]);
+        assert!(import.skipped.iter().map(|entry| entry.reason).eq([UnnamedPath, UnknownVerdict]));
+    }
+}
+
+#[test]
+fn withdrawn_row_cancels_other_rows_in_either_order() {
+    for (name, values, is_listed) in [
+        ("ActionType", "block unblock", false),
+        ("ActionType", "block unblock block", true),
+        ("status", "confirmed confirmed false_positive", false),
+        ("DeleteDate", "2026-05-01 ", true),
+        ("to_ids", "0 1", true),
+    ] {
+        let mut rows: Vec<_> = values.split(' ').map(|value| format!("a.test,{value}")).collect();
+        for _ in 0..2 {
+            rows.reverse();
+            for feed in format_table(&format!("domain,{name}"), &rows.join("\n")) {
+                // With this limit, duplicates are merged before they are cancelled.
+                let options = ImportOptions { allow_empty: true, ..ImportOptions::new(ImportMode::Replace, 1) };
+                let import = import_with_options(&feed, &options).unwrap();
+                assert_eq!(import.changes.len(), usize::from(is_listed), "{feed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn misp_object_is_recognised_in_each_layout() {
+    let attribute = r#""type":"domain","value":"a.test","to_ids":true,"object_relation":"domain""#;
+    for (name, expected_count) in [("url", 0), ("http-request", 0), ("domain-ip", 1)] {
+        for feed in [
+            format!(r#"{{"Event":{{"Object":[{{"Attribute":[{{{attribute}}}],"name":"{name}"}}]}}}}"#),
+            format!(r#"{{"response":{{"Attribute":[{{{attribute},"Object":{{"id":"1","name":"{name}"}}}}]}}}}"#),
+        ] {
+            let options = ImportOptions { allow_empty: true, ..create_options(ImportMode::Replace) };
+            let import = import_with_options(&feed, &options).unwrap();
+            assert_eq!(
+                (import.changes.len() as u64, import.skipped_count),
+                (expected_count, 1 - expected_count),
+                "{feed}"
+            );
+        }
     }
 }
 

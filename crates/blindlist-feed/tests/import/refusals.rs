@@ -15,7 +15,7 @@ fn failed_downloads_are_refused() {
     for content in ["", "\u{feff}\r\n", "# banner\n", "phish_id,url\n", "# id,url\n", "[]", "[Adblock Plus 2.0]\n"] {
         assert!(matches!(get_refusal(content), Empty), "content={content:?}");
     }
-    assert!(matches!(get_refusal("{\n\"a\": [\n\"a.test\"\n]}\n"), NoEntryArray));
+    assert!(matches!(get_refusal("{\n\"a\": [\n\"a.test\"\n]}\n"), NoEntryArray { .. }));
     for content in ["404", "404: Not Found", "HTTP/1.1 503", "Retry at https://a.test/"] {
         assert!(matches!(get_refusal(content), NoValidEntry { line: 1, .. }), "content={content:?}");
     }
@@ -128,7 +128,7 @@ fn table_without_a_url_column_is_not_read_as_urls() {
         "https://a.test/x|phishing\nhttps://b.test/y|malware\n",
         "https://a.test/x phishing\nhttps://b.test/y malware\n",
     ] {
-        assert!(matches!(get_refusal(content), NoUrlColumn), "{content}");
+        assert!(matches!(get_refusal(content), AmbiguousTable { .. }), "{content}");
     }
     assert!(matches!(get_refusal("ioc,type\nhttps://a.test/x,phishing\n"), NoValidEntry { line: 2, .. }));
     let titled_list = "Blocked sites, January\nhttps://a.test/x,y\nhttps://b.test/\nhttps://c.test/\n";
@@ -162,7 +162,7 @@ fn error_text_that_names_a_host_is_refused() {
         r#"{"query_status":"no_result","data":"See feed.test"}"#,
         "{\n\"errors\": [\n{\"url\":\"feed.test\"}\n]}\n",
     ] {
-        assert!(matches!(get_refusal(content), NoEntryArray), "content={content:?}");
+        assert!(matches!(get_refusal(content), NoEntryArray { .. }), "content={content:?}");
     }
     let reason = get_refusal(r#"[{"error":{"code":429},"url":"https://feed.test/plans"}]"#);
     assert!(matches!(reason, NoValidEntry { reason: SkipReason::ErrorResponse, .. }));

@@ -9,13 +9,13 @@ use std::sync::mpsc::{channel, sync_channel};
 use anyhow::{Context, Result};
 use blindlist_client::{CheckReport, CheckStatus, RefusalCode};
 use blindlist_cluster::agent_api::CheckStream;
-use blindlist_feed::{list_first_columns, read_url_lines};
+use blindlist_feed::{list_url_columns, read_url_lines};
 
 use super::selection::AgentSelection;
 use crate::output::{escape_text, print_json, print_line};
 
 const READ_AHEAD_COUNT: usize = 256;
-const LISTED_COLUMN_REASON: &str = "invalid_url: the line may have several columns, and the first is listed; pass one \
+const LISTED_COLUMN_REASON: &str = "invalid_url: the line may have several columns, and one is listed; pass one \
                                     URL per line, or this one as an argument";
 
 #[derive(clap::Args)]
@@ -38,14 +38,14 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let (sender, receiver) = sync_channel(READ_AHEAD_COUNT);
     let (count_sender, column_counts) = channel();
     let input_thread = std::thread::spawn(move || {
-        let send_urls = |url: Vec<u8>, first_columns: Vec<Vec<u8>>| {
-            count_sender.send(first_columns.len()).map_err(io::Error::other)?;
-            [url].into_iter().chain(first_columns).try_for_each(|url| sender.send(url).map_err(io::Error::other))
+        let send_urls = |url: Vec<u8>, columns: Vec<Vec<u8>>| {
+            count_sender.send(columns.len()).map_err(io::Error::other)?;
+            [url].into_iter().chain(columns).try_for_each(|url| sender.send(url).map_err(io::Error::other))
         };
         let send_line = |line: Vec<u8>| {
             let text = String::from_utf8_lossy(line.trim_ascii());
-            let first_columns = list_first_columns(&text).into_iter().map(Vec::from).collect();
-            send_urls(line, first_columns)
+            let columns = list_url_columns(&text).into_iter().map(Vec::from).collect();
+            send_urls(line, columns)
         };
         arguments.urls.into_iter().try_for_each(|url| match url == "-" {
             true => read_url_lines(io::stdin().lock())?.try_for_each(|line| send_line(line?)),
@@ -67,7 +67,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     Ok(exit_code.into())
 }
 
-/// Refuses a `line` that is not listed as one URL, unless its first `column` is not listed either.
+/// Refuses a `line` that is not listed as one URL, unless its `column` is not listed either.
 fn merge_column_report(line: CheckReport, column: CheckReport) -> CheckReport {
     match column.status {
         _ if line.status != CheckStatus::NotListed || column.code == Some(RefusalCode::InvalidUrl) => line,

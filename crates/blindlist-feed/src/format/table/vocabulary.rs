@@ -1,0 +1,181 @@
+//! The column names and values that import understands, in any case and with any punctuation.
+
+use blindlist_table::ThreatType;
+
+/// Parts of the names of [`Role::PossibleWithdrawal`] columns.
+const WITHDRAWAL_STEMS: &str =
+    "delet remov revo expir until whitelist allow ignor exclu benign legit unblock delist cleared retired inactive";
+
+/// The start of a name or value, in lowercase and without ASCII punctuation.
+pub(super) struct Keyword {
+    bytes: [u8; 32],
+    length: usize,
+}
+
+impl Keyword {
+    pub fn new(text: &str) -> Self {
+        let mut keyword = Self { bytes: [0; 32], length: 0 };
+        for byte in text.bytes().filter(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii()).take(32) {
+            keyword.bytes[keyword.length] = if byte.is_ascii() { byte.to_ascii_lowercase() } else { b'?' };
+            keyword.length += 1;
+        }
+        keyword
+    }
+
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.bytes[..self.length]).expect("the bytes are ASCII")
+    }
+}
+
+/// The meaning of a CSV column or JSON key. The location roles are first, from the narrowest to the widest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::format) enum Role {
+    Url,
+    /// A URL that may be a reference.
+    Link,
+    /// A URL, name or address, unless a `Type` says otherwise.
+    Indicator,
+    Host,
+    Address,
+    /// An `Indicator` if the table has a `Type`.
+    Value,
+    Path,
+    Query,
+    Type,
+    Operation,
+    ThreatType,
+    Detail,
+    /// A known feed's text that stands in for `Detail`.
+    Description,
+    /// The template of the MISP object that contains the row.
+    ObjectName,
+    /// The row's part in that object.
+    ObjectRelation,
+    /// Free text, unless it is a withdrawing [`Verdict`].
+    Category,
+    /// A [`Verdict`].
+    Verdict,
+    /// Withdraws the row if it is false.
+    PositiveFlag,
+    /// Withdraws the row if it is true or a date.
+    NegativeFlag,
+    /// Needs a row filter unless it is false or empty, as an expiry date does.
+    PossibleWithdrawal,
+    Unknown,
+    Ignored,
+}
+
+impl Role {
+    pub fn from_name(name: &str) -> Self {
+        let keyword = Keyword::new(name);
+        match keyword.as_str().strip_prefix("is").unwrap_or(keyword.as_str()) {
+            "url" | "uri" => Self::Url,
+            "link" => Self::Link,
+            "indicator" | "ioc" | "iocvalue" => Self::Indicator,
+            "domain" | "domainname" | "domainaddress" | "hostname" | "fqdn" | "host" => Self::Host,
+            "ip" | "ipaddress" | "dstip" | "address" => Self::Address,
+            "value" | "data" => Self::Value,
+            "path" | "urlpath" | "uripath" | "pathname" => Self::Path,
+            "query" | "querystring" => Self::Query,
+            "type" | "ioctype" | "indicatortype" | "entitytype" | "attributetype" | "datatype" | "kind" => Self::Type,
+            "op" => Self::Operation,
+            "threattype" => Self::ThreatType,
+            "detail" => Self::Detail,
+            "objectname" => Self::ObjectName,
+            "objectrelation" => Self::ObjectRelation,
+            "category" => Self::Category,
+            "action" | "actiontype" | "operation" | "state" | "class" | "classification" | "result" | "decision"
+            | "disposition" | "policy" => Self::Verdict,
+            "toids" | "active" | "enabled" | "verified" | "confirmed" | "approved" | "valid" | "malicious"
+            | "phishing" | "block" | "blocked" | "listed" | "blacklisted" => Self::PositiveFlag,
+            "deleted" | "deletedat" | "deletedate" | "removed" | "removedat" | "revoked" | "withdrawn" | "disabled"
+            | "whitelisted" | "allowlisted" | "falsepositive" => Self::NegativeFlag,
+            "fp" | "safe" | "validto" | "enddate" => Self::PossibleWithdrawal,
+            name if ["status", "verdict", "label"].iter().any(|suffix| name.ends_with(suffix)) => Self::Verdict,
+            name if WITHDRAWAL_STEMS.split(' ').any(|stem| name.contains(stem)) => Self::PossibleWithdrawal,
+            _ => Self::Unknown,
+        }
+    }
+
+    /// Returns whether the column holds what is to be listed.
+    pub fn is_location(self) -> bool {
+        self <= Self::Address
+    }
+
+    /// Returns what `value` says about its row, or `None` if it may withdraw the row and is not understood.
+    pub(super) fn parse_verdict(self, value: &str) -> Option<Verdict> {
+        let from_flag = |is_threat| if is_threat { Verdict::Threat } else { Verdict::Inactive };
+        let is_unset = || matches!(value, "" | "-") || parse_flag(value) == Some(false);
+        match self {
+            Self::Verdict if !matches!(value, "" | "-") => Verdict::from_value(value),
+            Self::Type | Self::ThreatType | Self::Category => Verdict::from_value(value).or(Some(Verdict::Threat)),
+            Self::PositiveFlag => parse_flag(value).map(from_flag),
+            Self::NegativeFlag if !is_unset() => {
+                let is_date = value.len() >= "1/1/26".len() && value.contains(|digit| matches!(digit, '1'..='9'));
+                (is_date || parse_flag(value).is_some()).then_some(Verdict::Inactive)
+            }
+            Self::PossibleWithdrawal if !is_unset() => None,
+            Self::Unknown if Verdict::from_value(value) > Some(Verdict::Threat) => None,
+            _ => Some(Verdict::Threat),
+        }
+    }
+}
+
+/// What a row says about its location. The highest verdict of its columns applies.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Verdict {
+    Threat,
+    /// The row lists nothing, but another row may.
+    Inactive,
+    /// The row of a change log that undoes one other row.
+    Removal,
+    /// No row of the file lists the location.
+    Benign,
+}
+
+impl Verdict {
+    pub fn from_value(value: &str) -> Option<Self> {
+        Some(match Keyword::new(value).as_str() {
+            "online" | "offline" | "active" | "confirmed" | "verified" | "malicious" | "bad" | "malware"
+            | "phishing" | "phish" | "unwanted" | "scam" | "fraud" | "spam" | "c2" | "block" | "blocked" | "deny"
+            | "listed" | "blacklist" | "blacklisted" | "blocklist" | "add" | "upsert" => Self::Threat,
+            "unblock" | "delete" | "remove" | "delist" | "unlist" => Self::Removal,
+            "benign" | "legitimate" | "legit" | "good" | "safe" | "clean" | "harmless" | "notmalicious" | "allow"
+            | "allowed" | "allowlist" | "allowlisted" | "whitelist" | "whitelisted" | "falsepositive" | "fp"
+            | "unblocked" | "delisted" | "deleted" | "removed" | "revoked" | "withdrawn" | "cleared" => Self::Benign,
+            _ => return None,
+        })
+    }
+}
+
+fn parse_flag(value: &str) -> Option<bool> {
+    if let Ok(number) = value.parse::<f32>() {
+        return (number == 0.0 || number == 1.0).then_some(number == 1.0);
+    }
+    match Keyword::new(value).as_str() {
+        "true" | "t" | "yes" | "y" => Some(true),
+        "false" | "f" | "no" | "n" | "none" | "null" | "na" => Some(false),
+        _ => None,
+    }
+}
+
+/// Accepts the list's own threat types and ThreatFox's.
+pub(super) fn parse_threat_type(value: &str) -> Option<ThreatType> {
+    match Keyword::new(value).as_str() {
+        "payloaddelivery" | "payload" | "botnetcc" | "ccskimming" | "c2" => Some(ThreatType::Malware),
+        name => ThreatType::ALL.into_iter().find(|threat_type| threat_type.as_str() == name),
+    }
+}
+
+pub(super) fn is_url_type(value: &str) -> bool {
+    matches!(Keyword::new(value).as_str(), "url" | "uri" | "urlpath")
+}
+
+/// Returns whether an indicator of the type `value` is a URL, or a name or address with or without a port.
+pub(super) fn is_location_type(value: &str) -> bool {
+    let keyword = Keyword::new(value);
+    let name = keyword.as_str().trim_end_matches("port").trim_end_matches("address").trim_end_matches("addr");
+    matches!(name, "domain" | "domainname" | "domainip" | "hostname" | "host" | "fqdn")
+        || matches!(name, "ip" | "ipv4" | "ipv6" | "ipdst" | "ipsrc")
+        || is_url_type(name)
+}

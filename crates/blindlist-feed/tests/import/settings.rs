@@ -1,0 +1,65 @@
+//! Settings override what import would decide.
+
+use blindlist_feed::{Completeness, FeedSettings};
+
+use super::*;
+
+#[test]
+fn settings_select_the_format_columns_and_rows() {
+    let statuses = "url,status\na.test,New\nb.test,pending\nc.test,benign\n";
+    let indicators = "type,value\ndomain,a.test\nC2 server,b.test\nfilename,invoice.zip\n";
+    for (feed, settings, expected) in [
+        ("https://a.test/w_1,https://b.test/x\n", "format = 'plain'", &["a.test/w_1,https:/b.test/x"][..]),
+        ("/banner/*\n-advert-\n&ad=\na.test\n", "format = 'adblock'", &["a.test/"]),
+        ("https://a.test/x,phishing\nb.test,malware\n", "url_column = 1", &["a.test/x", "b.test/"]),
+        ("192.0.2.1   9\n192.0.2.2  10\n", "url_column = 1", &["192.0.2.1/", "192.0.2.2/"]),
+        ("7,domain,a.test\n8,ip,192.0.2.1\n", "url_column = 3\nrow_filter = ['2=domain']", &["a.test/"]),
+        ("a.test;x\n", "url_column = 1\npath_column = 2", &["a.test/x"]),
+        ("Report\nseen,site\n1,a.test\n", "url_column = 2", &["a.test/"]),
+        ("# seen,site\n1,a.test\n", "url_column = 'Site'", &["a.test/"]),
+        (statuses, "row_filter = ['status=new, Pending']", &["a.test/", "b.test/"]),
+        (statuses, "row_filter = ['status!=pending']", &["a.test/"]),
+        (statuses, "row_filter = ['status=*']", &["a.test/", "b.test/", "c.test/"]),
+        ("url,action\na.test,block\nb.test,block\nb.test,unblock\n", "row_filter = ['action=block']", &["a.test/"]),
+        (indicators, "url_column = 'value'", &["a.test/"]),
+        (indicators, "row_filter = ['type!=md5']", &["a.test/"]),
+        (indicators, "row_filter = ['type=domain,c2 server']", &["a.test/", "b.test/"]),
+        (r#"[{"url":"a.test"},{"url":"b.test","end":1}]"#, "row_filter = ['end=']", &["a.test/"]),
+        (r#"{"domains":["b.test"],"page":{"items":["a.test"]}}"#, "array_key = 'page.items'", &["a.test/"]),
+        (r#"{"site":"a.test","id":1}"#, "format = 'jsonl'\nurl_column = 'site'", &["a.test/"]),
+    ] {
+        let import = import_with_settings(feed, settings).unwrap_or_else(|error| panic!("{feed}: {error}"));
+        assert_expressions(&import, expected);
+    }
+}
+
+#[test]
+fn settings_that_do_not_fit_the_file_refuse_it() {
+    for (feed, settings, expected) in [
+        (
+            "id,url\n1,a.test\n",
+            "url_column = 'site'",
+            r#"column "site" that is missing; the columns are ["id", "url"]"#,
+        ),
+        ("id,url\n1,a.test\n", "row_filter = ['stauts!=x']", r#"column "stauts" that is missing"#),
+        ("id,url\n1,a.test\n", "url_column = 3", r#"column "3" that is missing"#),
+        (r#"[{"url":"a.test"}]"#, "url_column = 'site'", r#"the columns are ["url"]"#),
+        (r#"{"count":1,"items":["a.test"]}"#, "", r#"its keys are ["count", "items"]"#),
+        ("192.0.2.1 9\n192.0.2.2 10\n", "", "--url-column 1"),
+        ("a.test\n", "format = 'json'", "is not JSON"),
+        ("<html>\na.test\n", "format = 'plain'", "HTML"),
+    ] {
+        let message = import_with_settings(feed, settings).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+    for settings in ["row_filter = ['status']", "row_filter = ['=x']", "row_filter = ['a==b']", "column = 'a'"] {
+        assert!(toml::from_str::<FeedSettings>(settings).is_err(), "{settings}");
+    }
+}
+
+#[test]
+fn stated_format_needs_no_trailer() {
+    for (settings, expected) in [("", Completeness::MissingTrailer), ("format = 'plain'", Completeness::Unknown)] {
+        assert_eq!(import_with_settings("# DstIP\n192.0.2.1\n", settings).unwrap().files[0].completeness, expected);
+    }
+}
