@@ -34,6 +34,10 @@ pub(crate) struct VersionTracker {
     /// A manifest that was fetched as `prefetch_number`. It moves to `manifests` once both operators serve it.
     prefetched: Option<IssuedVersion>,
     current: Option<Arc<SavedVersion>>,
+    /// The expiry of the version that was current on the previous links. Answers use it, and nothing that is sent does.
+    previous_validity: (Option<VersionId>, Time),
+    /// The lowest and the highest number in `common` on the current links. Naming another could identify the device.
+    common_range: Option<(u64, u64)>,
     /// When `current` last changed.
     switch_time: Time,
     /// The current version and the ones before it, which slots in flight may name.
@@ -70,6 +74,8 @@ impl VersionTracker {
             prefetch_number: None,
             prefetched: None,
             current: None,
+            previous_validity: (None, Time(0)),
+            common_range: None,
             switch_time: Time(0),
             chosen: BTreeMap::new(),
             has_history_change: false,
@@ -84,6 +90,22 @@ impl VersionTracker {
         self.current.as_ref()
     }
 
+    /// Returns the current version, unless only the previous links have listed it.
+    pub fn get_nameable(&self) -> Option<&Arc<SavedVersion>> {
+        self.get_current().filter(|current| self.is_nameable(current.id().number))
+    }
+
+    fn is_nameable(&self, number: u64) -> bool {
+        self.common_range.is_some_and(|(first, last)| (first..=last).contains(&number))
+    }
+
+    /// Forgets what the operators have said on the previous links.
+    pub fn restart(&mut self) {
+        self.previous_validity =
+            (self.current.as_ref().map(|current| current.id()), self.get_fresh_version().valid_until);
+        (self.listings, self.common, self.common_range, self.prefetch_number, self.prefetched) = Default::default();
+    }
+
     pub fn get_fresh_version(&self) -> FreshVersion {
         let number = self.get_current_number();
         FreshVersion { number, valid_until: self.get_expiry(number) }
@@ -91,7 +113,9 @@ impl VersionTracker {
 
     /// Returns the expiry of the version that slots have named with `number`.
     pub fn get_expiry(&self, number: u64) -> Time {
-        self.chosen.get(&number).map_or(Time(0), |&version| self.get_version_expiry(version))
+        let Some(&version) = self.chosen.get(&number) else { return Time(0) };
+        let (previous, previous_expiry) = self.previous_validity;
+        self.get_version_expiry(version).max(if previous == Some(version) { previous_expiry } else { Time(0) })
     }
 
     /// Returns the earlier of the two operators' expiries, so that one of them cannot extend a version's life.
@@ -198,7 +222,8 @@ impl VersionTracker {
         let is_on_filter = self.is_current_served() && self.is_filter_current();
         let prefetched_number = self.prefetched.as_ref().map(|version| version.id().number);
         let select_manifest = |number: Option<u64>| {
-            let missing = number.filter(|number| !self.manifests.contains_key(number))?;
+            let missing =
+                number.filter(|&number| !self.manifests.contains_key(&number) || !self.is_nameable(number))?;
             Some((ObjectName::Manifest(missing), CertifiedManifest::MAX_SIZE))
         };
         select_manifest(newest.filter(|_| !is_on_filter))
@@ -214,7 +239,8 @@ impl VersionTracker {
     /// A client with nothing else to fetch asks for it before it exists, and so gets the first part with the listing.
     pub fn select_filter_update(&self) -> Option<(ObjectName, usize)> {
         let number = self.get_filter_number()?.checked_add(1)?;
-        let is_next = self.find_filter_successor().is_none_or(|successor| successor == number);
+        let is_next = (self.is_nameable(number - 1) || self.is_nameable(number))
+            && self.find_filter_successor().is_none_or(|successor| successor == number);
         let is_in_lane = !self.manifests.contains_key(&number) || self.get_lane_delta_size().is_some();
         let is_fetched = self
             .early_files
@@ -269,7 +295,7 @@ impl VersionTracker {
         self.current.as_ref().is_some_and(|current| Some(current.id()) == self.get_filter_id())
     }
 
-    fn is_current_served(&self) -> bool {
+    pub fn is_current_served(&self) -> bool {
         let number = self.get_current_number();
         self.common.contains_key(&number) && self.manifests.get(&number) == self.current.as_ref()
     }
@@ -310,6 +336,8 @@ impl VersionTracker {
             served_numbers.max().filter(|number| candidates.is_empty() || has_outage && !candidates.contains(number));
         self.common.retain(|number, _| candidates.contains(number));
         for number in candidates {
+            let (first, last) = self.common_range.unwrap_or((number, number));
+            self.common_range = Some((first.min(number), last.max(number)));
             let ready_time = self.common.entry(number).or_insert(now + ROLLOUT_TIMEOUT);
             if links.iter().flat_map(OperatorLink::iter_statuses).all(|status| is_listed(&status.versions, number)) {
                 *ready_time = now.min(*ready_time);

@@ -9,7 +9,8 @@ use blindlist_runtime::{Now, Random, SocketIndex, Transmit};
 use crate::channel::{ClientChannel, write_unsealed};
 use crate::counters::DropCause;
 use crate::datagram::{
-    COOKIE_SIZE, ECHO_SIZE, Header, RESPONSE_PART_COUNT, RESPONSE_PART_SIZE, Trailer, TrailerKind, is_same_address,
+    COOKIE_SIZE, ECHO_SIZE, Header, RESPONSE_PART_COUNT, RESPONSE_PART_SIZE, STANDBY_COOKIE, Trailer, TrailerKind,
+    is_same_address,
 };
 use crate::handshake::{Ephemeral, ExpectedPeer, Handshake, Prologue, hash_prologue, is_reply_to};
 use crate::{Authorizer, FrameWriter, Frames, LinkCounters, PeerId, RekeyPolicy, Shape};
@@ -26,15 +27,16 @@ struct Hello {
     trailer: [u8; HELLO_SIZE],
     response_budget: u8,
     /// The parts of a split response that have arrived.
-    response_parts: [Option<[u8; RESPONSE_PART_SIZE]>; RESPONSE_PART_COUNT],
+    response_parts: Option<Box<[Option<[u8; RESPONSE_PART_SIZE]>; RESPONSE_PART_COUNT]>>,
 }
 
 impl Hello {
     /// Stores the trailer `part`, and returns the response once it is complete.
     fn add_response_part(&mut self, part: &[u8]) -> Option<Vec<u8>> {
         let (&index, bytes) = part.split_first()?;
-        *self.response_parts.get_mut(usize::from(index))? = bytes.try_into().ok();
-        let mut response = self.response_parts.iter().copied().collect::<Option<Vec<_>>>()?.concat();
+        let parts = self.response_parts.get_or_insert_default();
+        *parts.get_mut(usize::from(index))? = bytes.try_into().ok();
+        let mut response = parts.iter().copied().collect::<Option<Vec<_>>>()?.concat();
         response.truncate(TrailerKind::Response.get_size());
         Some(response)
     }
@@ -53,8 +55,17 @@ pub struct ClientLink {
     previous_channel: Option<Box<ClientChannel>>,
     hello: Option<Box<Hello>>,
     has_new_cookie: bool,
-    /// Whether the server may have lost the session, so that the hello may get an unsealed reply.
+    /// Whether the owner suspects that the server has lost the session.
     is_probing: bool,
+    has_standby_probe: bool,
+    /// Whether the server has sent a datagram of the session, and so has opened it.
+    is_session_confirmed: bool,
+    /// Whether a probe has been sent since the session was last heard, so that it may get an unsealed reply.
+    is_probe_unanswered: bool,
+    /// The session that a probe has started, and its server's incarnation. The next tick moves to it.
+    replacement: Option<Box<(ClientChannel, u64)>>,
+    /// Differs at every start of the server. It is 0 for one that takes every probe as a rekey.
+    incarnation: u64,
     counters: LinkCounters,
 }
 
@@ -84,6 +95,11 @@ impl ClientLink {
             hello: None,
             has_new_cookie: false,
             is_probing: false,
+            has_standby_probe: false,
+            is_session_confirmed: false,
+            is_probe_unanswered: false,
+            replacement: None,
+            incarnation: 0,
             counters: LinkCounters::default(),
         }
     }
@@ -101,6 +117,7 @@ impl ClientLink {
     /// Drops the session and starts a new handshake in the next tick.
     pub fn reconnect(&mut self) {
         (self.channel, self.previous_channel, self.hello, self.is_probing) = (None, None, None, false);
+        (self.replacement, self.is_probe_unanswered, self.is_session_confirmed) = (None, false, false);
     }
 
     /// Adds a hello to the following ticks, whose frames still use the session, until the server is heard again.
@@ -109,6 +126,19 @@ impl ClientLink {
     /// mere packet loss costs no further tick.
     pub fn start_probing(&mut self) {
         self.is_probing = self.channel.is_some();
+    }
+
+    /// Adds a probe to every tick, which a server that has the session ignores. So the first tick that reaches a
+    /// restarted server starts a new session.
+    pub fn enable_standby_probe(&mut self) {
+        self.has_standby_probe = true;
+    }
+
+    /// Returns whether the last probe has started a new session although the server has not restarted.
+    pub fn is_replaced_without_restart(&self) -> bool {
+        self.is_session_confirmed
+            && self.incarnation != 0
+            && self.replacement.as_ref().is_some_and(|replacement| replacement.1 == self.incarnation)
     }
 
     /// Returns whether the server has answered a hello with a cookie since the last call.
@@ -144,6 +174,10 @@ impl ClientLink {
         output: &mut dyn Transmit,
         write: impl FnOnce(&mut FrameWriter),
     ) {
+        if let Some((channel, incarnation)) = self.replacement.take().map(|replacement| *replacement) {
+            self.reconnect();
+            (self.channel, self.incarnation) = (Some(channel), incarnation);
+        }
         if let Some(channel) = &self.channel {
             if channel.is_expired(now.time, &self.rekey_policy) {
                 self.reconnect();
@@ -153,14 +187,21 @@ impl ClientLink {
         }
         let needs_handshake = self.is_probing
             || self.channel.as_ref().is_none_or(|channel| channel.needs_rekey(now.time, &self.rekey_policy));
-        if needs_handshake && self.hello.is_none() {
+        self.is_probe_unanswered =
+            self.is_probing || self.has_standby_probe && self.channel.is_some() && self.incarnation != 0;
+        if (needs_handshake || self.is_probe_unanswered) && self.hello.is_none() {
             self.hello = Some(self.create_hello(random));
         }
-        let trailer = self.hello.as_mut().map_or(Trailer::NONE, |hello| {
+        let hello = self.hello.as_mut().map(|hello| {
             hello.response_budget = RESPONSES_PER_TICK;
-            let kind = if self.is_probing { TrailerKind::ClientProbe } else { TrailerKind::ClientHello };
-            Trailer { kind, bytes: &hello.trailer }
+            let mut bytes = hello.trailer;
+            if !needs_handshake && bytes.starts_with(&[0; COOKIE_SIZE]) {
+                bytes[..COOKIE_SIZE].copy_from_slice(&STANDBY_COOKIE);
+            }
+            bytes
         });
+        let kind = if self.is_probe_unanswered { TrailerKind::ClientProbe } else { TrailerKind::ClientHello };
+        let trailer = hello.as_ref().map_or(Trailer::NONE, |bytes| Trailer { kind, bytes });
         let buffer =
             output.allocate_datagrams(socket, self.address, self.shape.datagram_size, self.shape.datagram_count);
         match &mut self.channel {
@@ -196,7 +237,9 @@ impl ClientLink {
             let mut channels = self.channel.iter_mut().chain(self.previous_channel.as_deref_mut());
             let channel = channels.find(|channel| channel.key_phase == header.key_phase);
             channel.ok_or(DropCause::UnknownSession)?.open_datagram(&header, datagram)?;
-            self.is_probing = false;
+            // Whoever copies a probe to another address gets a response, which must not end a working session.
+            (self.is_probing, self.is_probe_unanswered, self.replacement) = (false, false, None);
+            self.is_session_confirmed = true;
         }
         Ok(header)
     }
@@ -216,7 +259,7 @@ impl ClientLink {
     /// Handles a cookie or a whole response.
     fn handle_reply(&mut self, now: Now, header: &Header, trailer: &[u8]) -> Result<(), DropCause> {
         // A rekey is answered inside the session, so nobody else can replace a working session.
-        let is_new_session = self.channel.is_none() || self.is_probing;
+        let is_new_session = self.channel.is_none() || self.is_probe_unanswered;
         let is_expected = |hello: &&mut Box<Hello>| {
             header.is_sealed != is_new_session && is_reply_to(trailer, &hello.trailer[COOKIE_SIZE..])
         };
@@ -235,10 +278,7 @@ impl ClientLink {
         let established = Handshake { prologue: &self.prologue, identity: None, ephemeral: &hello.ephemeral, payload }
             .read_response::<{ HELLO_SIZE - COOKIE_SIZE }>(trailer, &expected)
             .inspect_err(|&cause| log_failed_handshake(cause, self.address))?;
-        if is_new_session {
-            (self.channel, self.is_probing) = (None, false);
-        }
-        let channel = match &self.channel {
+        let channel = match self.channel.as_ref().filter(|_| !is_new_session) {
             // An altered copy of the hello starts another session, whose response also travels inside this one.
             Some(channel) if channel.remote_id != established.remote_id => return Err(DropCause::UnknownSession),
             Some(channel) => channel.create_successor(established.keys, now.time),
@@ -246,7 +286,12 @@ impl ClientLink {
         };
         // A client with one slot per tick saves the memory; one with many saves a key expansion per datagram.
         let channel = if self.shape.datagram_count > 1 { channel.expand_keys() } else { channel };
-        self.previous_channel = self.channel.replace(channel).map(Box::new);
+        if self.is_probe_unanswered {
+            self.replacement = Some(Box::new((channel, established.incarnation)));
+        } else {
+            self.previous_channel = self.channel.replace(channel).map(Box::new);
+            self.incarnation = established.incarnation;
+        }
         self.hello = None;
         self.counters.handshakes_completed += 1;
         Ok(())

@@ -19,6 +19,8 @@ pub(crate) const KEY_SIZE: usize = 32;
 /// The prefix of the initiator's ephemeral key that a reply repeats, so that a blind forgery costs no Diffie-Hellman.
 pub(crate) const ECHO_SIZE: usize = 8;
 pub(crate) const COOKIE_SIZE: usize = 16;
+/// In place of a cookie, marks a probe that a listener with the session does not take as a rekey.
+pub(crate) const STANDBY_COOKIE: [u8; COOKIE_SIZE] = [0xff; COOKIE_SIZE];
 /// A response is split into this many parts, each of which fits beside a status and a fragment of profile `fleet`.
 pub(crate) const RESPONSE_PART_COUNT: usize = 5;
 pub(crate) const RESPONSE_PART_SIZE: usize = TrailerKind::Response.get_size().div_ceil(RESPONSE_PART_COUNT);

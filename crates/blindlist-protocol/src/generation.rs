@@ -66,10 +66,12 @@ impl Generation {
     ///
     /// One burst of loss would otherwise take all four requests, or all responses.
     pub fn get_member_stagger(&self) -> Duration {
-        match self.get_slot_kind() {
-            SlotKind::Paired => Duration::ZERO,
-            SlotKind::Located => (self.deadline() / 20).min(self.request_interval() / 8),
-        }
+        (self.deadline() / 20).min(self.request_interval() / 8) * u32::from(self.frontends_per_client > 1)
+    }
+
+    /// Returns whether each response is due before the next request.
+    pub fn has_long_tick(&self) -> bool {
+        self.request_interval_ms > self.deadline_ms
     }
 
     /// Returns `request_interval_ms` as a duration.

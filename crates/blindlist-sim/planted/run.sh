@@ -99,8 +99,9 @@ check_planted_bug priority-follows-lookup blindlist-client/src/slots.rs \
     'map(|randomness| randomness.priority)' 'map(|randomness| randomness.priority | u8::from(!lookups.is_empty()))' \
     send_the_same_located_requests 'promise: Privacy'
 check_planted_bug stagger-follows-lookup blindlist-client/src/node/mod.rs \
-    'send_time: send_time + stagger, keys' \
-    'send_time: send_time + stagger + Duration::from_nanos(lock(&self.shared.state).queue.count_queued_lookups().min(99) as u64), keys' \
+    'self.step = Step::Sending { send_times, keys };' \
+    'send_times[2] += Duration::from_nanos(lock(&self.shared.state).queue.count_queued_lookups().min(99) as u64);
+     self.step = Step::Sending { send_times, keys };' \
     send_the_same_located_requests 'promise: Privacy'
 check_planted_bug unverified-subtable blindlist-table/src/proof.rs \
     '&root.ct_eq(&roots[1]), Choice::from(subtable))' '&Choice::from(1), Choice::from(subtable))' \
@@ -147,7 +148,7 @@ check_planted_bug second-key-for-one-slot blindlist-server/src/worker/evaluator.
     'seen_tags.get(&address.owner_tag)' 'seen_tags.get(&address.owner_tag).filter(|tag| **tag == address.key_tag)' \
     different_keys_at_the_two_members 'answered_count'
 check_planted_bug no-stagger blindlist-client/src/node/mod.rs \
-    'if intent == Intent::Join { Duration::ZERO }' 'if true { Duration::ZERO }' \
+    'if self.get_intent() == Intent::Join { window }' 'if true { window }' \
     burst_of_loss 'assertion'
 check_planted_bug independent-shedding blindlist-server/src/worker/rotation.rs \
     'query.priority)' 'query.answer.destination.address.key_tag[0] | query.priority & 0)' \

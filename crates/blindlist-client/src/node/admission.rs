@@ -12,8 +12,10 @@ use crate::operator_link::OperatorLink;
 const JOIN_INTERVAL: Duration = Duration::from_millis(250);
 /// After this long without admission a client slows to its normal pace, so that an outage draws no flood.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(15);
-/// A client that no frontend answers lengthens its interval by the time since [`JOIN_TIMEOUT`], divided by this.
-const JOIN_BACKOFF_DIVISOR: u32 = 4;
+/// After this long without any handshake, a client lengthens its interval.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// It does so by the time since [`HANDSHAKE_TIMEOUT`], divided by this.
+const JOIN_BACKOFF_DIVISOR: u32 = 8;
 /// A refused client asks again after between one and two times this, or its tick if that is longer.
 const BACKOFF_TIME: Duration = Duration::from_secs(2);
 /// A client joins for at least this long while any member has not admitted it, which would take two ticks afterwards.
@@ -24,7 +26,7 @@ const MEMBER_JOIN_TIME: Duration = Duration::from_secs(2);
 pub(super) enum Mode {
     /// Asks for leases at [`JOIN_INTERVAL`] until `timeout`.
     Joining { timeout: Time, reason: JoinReason },
-    /// Has had no answer by the given time, and asks ever more slowly until it reaches its tick.
+    /// Has had no answer by the given time, and asks ever more slowly, down to once per tick.
     Retrying(Time),
     /// Sends slots in every tick.
     Querying,
@@ -41,7 +43,7 @@ pub(super) enum JoinReason {
     Start,
     /// The time of the change is as good a phase as a random one, so the first slot follows the admission.
     NetworkChange,
-    /// A frontend has answered a retry. No further retries follow.
+    /// A frontend has answered a retry. The first slot follows the admission, and no further retries do.
     Recovery,
 }
 
@@ -68,45 +70,48 @@ impl ClientNode {
             return false;
         }
         let has_session = self.links.iter().any(OperatorLink::has_session);
-        let has_all_members = self.links.iter().all(OperatorLink::has_common_ticket);
-        let is_joined = |timeout: Time| {
-            (has_all_members || is_admitted && timeout - now <= JOIN_TIMEOUT - MEMBER_JOIN_TIME)
-                && now < self.versions.get_fresh_version().valid_until
-        };
-        match self.mode {
-            Mode::Joining { timeout, reason: JoinReason::NetworkChange } if is_joined(timeout) => {
-                let phase = Duration::from_nanos(self.random.next_below(JOIN_INTERVAL.as_nanos() as u64));
-                (self.mode, self.schedule) = (Mode::Querying, Schedule::new(now + phase, request_interval));
-            }
-            Mode::Joining { timeout, reason } if now >= timeout && !has_session && reason != JoinReason::Recovery => {
-                // The backoff counts from the last request, so that no gap after the timeout has the join pace.
-                self.schedule_retry(now, Time(now.0.saturating_sub(JOIN_INTERVAL.as_nanos() as u64)), has_session);
-                return false;
-            }
-            Mode::Joining { timeout, .. } if now >= timeout || is_joined(timeout) => {
-                self.set_mode(Mode::Querying, now, request_interval);
-            }
+        let (timeout, reason) = match self.mode {
+            Mode::Joining { timeout, reason } => (timeout, reason),
             Mode::Retrying(start) => {
-                self.schedule_retry(now, start, has_session);
+                self.schedule_retry(now, start);
                 return false;
             }
             _ => return false,
+        };
+        let join_time = JOIN_TIMEOUT - (timeout - now);
+        // A first slot that follows at once also presents the ticket to both members.
+        let is_complete =
+            if reason == JoinReason::Start { OperatorLink::has_common_ticket } else { OperatorLink::is_connected };
+        let is_joined = (self.links.iter().all(is_complete) || is_admitted && join_time >= MEMBER_JOIN_TIME)
+            && self.versions.is_current_served();
+        if !has_session && join_time >= HANDSHAKE_TIMEOUT && reason != JoinReason::Recovery {
+            // The backoff counts from the last request, so that no gap after the timeout has the join pace.
+            self.schedule_retry(now, Time(now.0.saturating_sub(JOIN_INTERVAL.as_nanos() as u64)));
+        } else if is_joined && reason != JoinReason::Start {
+            (self.mode, self.schedule) = (Mode::Querying, Schedule::new(now + request_interval, request_interval));
+        } else if is_joined || now >= timeout {
+            self.set_mode(Mode::Querying, now, request_interval);
+            self.exchange_time = now;
+            return true;
         }
-        self.exchange_time = now;
-        true
+        false
     }
 
     /// Chooses the time of the tick after the current one, for a client that has been retrying since `start`.
-    pub(super) fn schedule_retry(&mut self, now: Time, start: Time, has_session: bool) {
+    fn schedule_retry(&mut self, now: Time, start: Time) {
         let request_interval = self.shared.trust.generation().request_interval();
-        let (mode, interval) = match JOIN_INTERVAL + (now - start) / JOIN_BACKOFF_DIVISOR {
-            _ if has_session => {
-                (Mode::Joining { timeout: now + JOIN_TIMEOUT, reason: JoinReason::Recovery }, JOIN_INTERVAL)
-            }
-            interval if interval < request_interval => (Mode::Retrying(start), interval),
-            _ => (Mode::Querying, request_interval),
-        };
-        (self.mode, self.schedule) = (mode, Schedule::new(now + interval, interval));
+        let interval = (JOIN_INTERVAL + (now - start) / JOIN_BACKOFF_DIVISOR).min(request_interval);
+        (self.mode, self.schedule) = (Mode::Retrying(start), Schedule::new(now + interval, interval));
+    }
+
+    /// Joins at once if a handshake has ended the retries, or has shown that a NAT has changed the client's address.
+    pub(super) fn check_new_sessions(&mut self, now: Time) {
+        if matches!(self.mode, Mode::Retrying(_)) && self.links.iter().any(OperatorLink::has_session) {
+            self.mode = Mode::Joining { timeout: now + JOIN_TIMEOUT, reason: JoinReason::Recovery };
+            self.schedule = Schedule::new(now.max(self.last_tick_time + JOIN_INTERVAL), JOIN_INTERVAL);
+        } else if self.mode == Mode::Querying && self.links.iter().all(OperatorLink::has_new_address) {
+            self.handle_network_change(now);
+        }
     }
 
     /// Sends nothing for a random time, after an operator has had no room.

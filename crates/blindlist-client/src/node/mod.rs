@@ -44,11 +44,16 @@ enum Step {
     /// Waits for the next tick.
     Idle,
     /// Takes lookups from the queue as soon as its lock is free, and dummies instead from `cutoff`.
-    Collecting { retry_time: Time, cutoff: Time, send_time: Time },
-    /// Waits for the send time.
-    Ready { send_time: Time, keys: Option<PreparedKeys> },
-    /// Has sent to the first member of each group, and waits for the send time of the second.
-    Staggering { send_time: Time, keys: Option<PreparedKeys> },
+    Collecting { retry_time: Time, cutoff: Time, send_times: SendTimes },
+    /// Waits for the next send time.
+    Sending { send_times: SendTimes, keys: Option<PreparedKeys> },
+}
+
+/// When the request leaves for each frontend, by [`get_source_index`]. It is `Time::MAX` once it has.
+type SendTimes = [Time; 4];
+
+fn get_first_time(send_times: SendTimes) -> Time {
+    send_times.into_iter().fold(Time::MAX, Time::min)
 }
 
 /// A client without I/O. It uses socket index 0.
@@ -190,6 +195,9 @@ impl ClientNode {
             link.restart(self.fixed_route.unwrap_or_else(|| self.random.next_u64() as u32), &mut *self.random);
         }
         self.slots.reset_sequences();
+        self.versions.restart();
+        // The ranges of a lane request follow from earlier chunks, with which an operator could mark the device.
+        self.fetcher.set_target(None);
         self.send_times.clear();
         (self.sequence, self.step, self.last_tick_time) = (0, Step::Idle, now);
         (self.version_deadline, self.exchange_time, self.is_service_full) = (None, now, false);
@@ -231,38 +239,43 @@ impl ClientNode {
         let window = (interval / 8).min(MAX_SEND_WINDOW);
         // The wake-up latency depends on CPU load, so it moves the send time only if the keys would be late otherwise.
         let start = if now - tick_time <= lead / 2 { tick_time } else { now };
-        let send_time = start + lead + Duration::from_nanos(self.random.next_below(window.as_nanos() as u64));
-        self.step = Step::Collecting { retry_time: now, cutoff: start + lead / 2, send_time };
+        let generation = self.shared.trust.generation();
+        let stagger = if self.get_intent() == Intent::Join { window } else { generation.get_member_stagger() };
+        let mut send_times = [Time::MAX; 4];
+        // A common delay would cancel in the difference of two arrival times, and leave the wake-up latencies.
+        for (index, time) in (0..2 * u32::from(generation.frontends_per_client)).zip(&mut send_times) {
+            let window = if stagger.is_zero() { window } else { window.min(stagger) };
+            let delay = Duration::from_nanos(self.random.next_below(window.as_nanos() as u64));
+            *time = start + lead + stagger * (index / 2) + delay;
+        }
+        self.step = Step::Collecting { retry_time: now, cutoff: start + lead / 2, send_times };
     }
 
-    fn collect_lookups(&mut self, now: Time, cutoff: Time, send_time: Time) {
-        let version = self.versions.get_current().filter(|_| self.mode == Mode::Querying).cloned();
+    fn collect_lookups(&mut self, now: Time, cutoff: Time, send_times: SendTimes) {
+        let version = self.versions.get_nameable().filter(|_| self.mode == Mode::Querying).cloned();
         let lookup_count = if version.is_some() { self.slots.get_slot_count() } else { 0 };
         let lookups = self.exchange_with_queue(now, lookup_count);
         self.step = if lookups.is_none() && now < cutoff {
-            Step::Collecting { retry_time: cutoff.min(now + LOCK_RETRY_INTERVAL), cutoff, send_time }
+            Step::Collecting { retry_time: cutoff.min(now + LOCK_RETRY_INTERVAL), cutoff, send_times }
         } else {
-            let lookups = lookups.unwrap_or_default();
+            let (lookups, send_time) = (lookups.unwrap_or_default(), get_first_time(send_times));
             let keys = version
                 .map(|version| self.slots.prepare_keys(self.sequence, send_time, version, &lookups, &mut *self.random));
-            Step::Ready { send_time, keys }
+            Step::Sending { send_times, keys }
         };
     }
 
-    /// Starts the request of this tick, and returns how long after the first members the second ones get it.
-    fn begin_request(&mut self, now: Time) -> Duration {
-        // A handshake that has completed since the start of the tick ends the backoff too.
-        if let Mode::Retrying(start) = self.mode
-            && self.links.iter().any(OperatorLink::has_session)
-        {
-            self.schedule_retry(now, start, true);
-        }
-        let generation = self.shared.trust.generation();
-        let intent = match self.mode {
+    fn get_intent(&self) -> Intent {
+        match self.mode {
             Mode::Joining { .. } | Mode::Retrying(_) => Intent::Join,
             Mode::Querying => Intent::Query,
             Mode::Releasing | Mode::Refused => Intent::Release,
-        };
+        }
+    }
+
+    /// Starts the request of this tick.
+    fn begin_request(&mut self, now: Time) {
+        let (generation, intent) = (self.shared.trust.generation(), self.get_intent());
         self.links.iter_mut().for_each(|link| link.begin_request(now, self.sequence, intent));
         self.sequence = self.sequence.wrapping_add(1);
         self.send_times.push_back(now);
@@ -272,32 +285,44 @@ impl ClientNode {
         if self.send_times.len() > MIN_SEND_TIME_COUNT && now - self.send_times[0] > history_time {
             self.send_times.pop_front();
         }
-        if intent == Intent::Join { Duration::ZERO } else { generation.get_member_stagger() }
     }
 
-    /// Sends the current request to the member `member_index` of both groups.
-    fn send_request(&mut self, now: Now, member_index: usize, keys: Option<&PreparedKeys>, output: &mut dyn Transmit) {
+    /// Sends the current request to the frontend with `source_index`.
+    fn send_request(&mut self, now: Now, source_index: usize, keys: Option<&PreparedKeys>, output: &mut dyn Transmit) {
         let lane_bytes = match self.mode {
             Mode::Joining { .. } | Mode::Retrying(_) => ClientLayout::JOIN_LANE_BYTES,
             Mode::Querying => self.shared.trust.generation().client_lane_bytes as usize,
             Mode::Releasing | Mode::Refused => 0,
         };
-        for link in &mut self.links {
-            let operator = link.operator;
-            let is_source = lane_bytes > 0 && self.directory_source.is_none_or(|source| source == operator);
-            link.send_request(now, member_index, &mut *self.random, output, |writer| {
-                keys.inspect(|keys| keys.write_slots(writer, operator));
-                if is_source {
-                    self.fetcher.write_request(writer, get_source_index(operator, member_index), lane_bytes);
-                }
-            });
-        }
+        let (link, member_index) = (&mut self.links[source_index % 2], source_index / 2);
+        let (operator, keys) = (link.operator, keys.filter(|_| link.has_slots(now, member_index)));
+        let is_source = lane_bytes > 0 && self.directory_source.is_none_or(|source| source == operator);
+        link.send_request(now, member_index, &mut *self.random, output, |writer| {
+            keys.inspect(|keys| keys.write_slots(writer, operator));
+            if is_source {
+                self.fetcher.write_request(writer, source_index, lane_bytes);
+            }
+        });
     }
 
-    /// Sends the current request to the second members, if groups have them, and ends the tick.
-    fn finish_request(&mut self, now: Now, keys: Option<&PreparedKeys>, output: &mut dyn Transmit) {
-        for member_index in 1..self.shared.trust.generation().frontends_per_client.into() {
-            self.send_request(now, member_index, keys, output);
+    /// Sends the current request to the frontends whose time has come, and ends the tick after the last.
+    fn send_due_requests(
+        &mut self,
+        now: Now,
+        mut send_times: SendTimes,
+        keys: Option<PreparedKeys>,
+        output: &mut dyn Transmit,
+    ) {
+        if !send_times[..2].contains(&Time::MAX) {
+            self.begin_request(now.time);
+        }
+        for (source_index, time) in send_times.iter_mut().enumerate().filter(|(_, time)| now.time >= **time) {
+            *time = Time::MAX;
+            self.send_request(now, source_index, keys.as_ref(), output);
+        }
+        if get_first_time(send_times) < Time::MAX {
+            self.step = Step::Sending { send_times, keys };
+            return;
         }
         // After a pause, this request takes the place of the tick that has become due, so that there is no burst.
         self.schedule.poll_tick(now.time);
@@ -324,10 +349,13 @@ impl Node for ClientNode {
         else {
             return;
         };
-        self.silence.record_response(operator);
         self.exchange_time = self.exchange_time.min(now.time);
         let link = &mut self.links[operator.index()];
-        let Some(frames) = link.open_datagram(now, member_index, source, datagram) else { return };
+        let frames = link.open_datagram(now, member_index, source, datagram);
+        if frames.is_some() || link.has_answered(member_index) {
+            self.silence.record_response(operator);
+        }
+        let Some(frames) = frames else { return self.check_new_sessions(now.time) };
         let frame_source = FrameSource { operator, member_index, serving_mask: link.get_serving_mask() };
         for (kind, body) in frames {
             match kind {
@@ -351,21 +379,12 @@ impl Node for ClientNode {
             self.begin_tick(now.time, tick);
         }
         match std::mem::replace(&mut self.step, Step::Idle) {
-            Step::Collecting { cutoff, send_time, .. } => self.collect_lookups(now.time, cutoff, send_time),
-            Step::Ready { send_time, keys } if now.time >= send_time => {
-                let stagger = self.begin_request(now.time);
-                self.send_request(now, 0, keys.as_ref(), output);
-                if stagger.is_zero() {
-                    self.finish_request(now, keys.as_ref(), output);
-                } else {
-                    self.step = Step::Staggering { send_time: send_time + stagger, keys };
-                }
+            Step::Collecting { cutoff, send_times, .. } => self.collect_lookups(now.time, cutoff, send_times),
+            Step::Sending { send_times, keys } if now.time >= get_first_time(send_times) => {
+                self.send_due_requests(now, send_times, keys, output);
             }
-            Step::Staggering { send_time, keys } if now.time >= send_time => {
-                self.finish_request(now, keys.as_ref(), output);
-            }
-            // The queue's work depends on demand, so none is done between key generation and the send.
-            step @ (Step::Ready { .. } | Step::Staggering { .. }) => self.step = step,
+            // The queue's work depends on demand, so none is done between key generation and the last send.
+            step @ Step::Sending { .. } => self.step = step,
             Step::Idle if now.time >= self.exchange_time => {
                 self.update_version(now.time);
                 // The listing that a complete update waits for counts only after `update_version`.
@@ -388,7 +407,7 @@ impl Node for ClientNode {
         match self.step {
             Step::Idle => self.schedule.get_next_deadline().min(self.exchange_time),
             Step::Collecting { retry_time, .. } => retry_time,
-            Step::Ready { send_time, .. } | Step::Staggering { send_time, .. } => send_time,
+            Step::Sending { send_times, .. } => get_first_time(send_times),
         }
     }
 }

@@ -124,6 +124,11 @@ impl Admission {
         if is_admitted { HelloDecision::Admitted } else { HelloDecision::CookieRequired(current) }
     }
 
+    /// Returns a number that differs at every start and is not 0.
+    pub(super) fn derive_incarnation(&self) -> u64 {
+        u64::from_le_bytes(read_array(&self.hash_hello(u64::MAX - 2, [0; 4].into(), &[]))) | 1
+    }
+
     pub(super) fn get_group(&self, address: IpAddr) -> AddressGroup {
         // A subscriber usually controls a whole /56.
         let prefix = match address.to_canonical() {

@@ -24,7 +24,7 @@ use self::responder::Responder;
 use self::session::Session;
 use crate::channel::REKEY_GRACE_PERIOD;
 use crate::counters::DropCause;
-use crate::datagram::{COOKIE_SIZE, Header, RESPONSE_PART_COUNT, TrailerKind};
+use crate::datagram::{COOKIE_SIZE, Header, RESPONSE_PART_COUNT, STANDBY_COOKIE, TrailerKind};
 use crate::handshake::hash_prologue;
 use crate::{FrameWriter, Frames, Identity, LinkCounters, Shape};
 
@@ -78,9 +78,10 @@ impl Listener {
         // Growing a table of a million entries would delay a tick. The map's slack keeps tombstones rare.
         let slot_capacity = limits.max_sessions.min(MAX_PREALLOCATED_SESSIONS);
         let map_capacity = slot_capacity * 3 / 2;
+        let admission = Admission::new(limits, &mut *random);
         Self {
-            responder: Responder::new(identity, hash_prologue(&[prologue.as_ref()])),
-            admission: Admission::new(limits, &mut *random),
+            responder: Responder::new(identity, hash_prologue(&[prologue.as_ref()]), admission.derive_incarnation()),
+            admission,
             random,
             socket,
             limits,
@@ -138,7 +139,7 @@ impl Listener {
             self.counters.record_drop(handled);
         }
         let id = self.counters.record_drop(opened)?;
-        if has_hello {
+        if has_hello && !header.get_trailer(datagram).starts_with(&STANDBY_COOKIE) {
             let handled = self.handle_rekey(now.time, id, &header, &header.get_trailer(datagram)[COOKIE_SIZE..]);
             self.counters.record_drop(handled);
         }

@@ -45,13 +45,14 @@ pub(super) struct FinishedHandshake {
 struct ResponderKeys {
     identity: Identity,
     prologue: Prologue,
+    incarnation: u64,
 }
 
 impl ResponderKeys {
     fn compute_handshake(&self, job: HandshakeJob) -> FinishedHandshake {
-        let Self { identity, prologue } = self;
+        let &Self { ref identity, ref prologue, incarnation } = self;
         let payload =
-            &Payload { connection_id: job.connection_id, incarnation: 0, credential: &identity.credential }.encode();
+            &Payload { connection_id: job.connection_id, incarnation, credential: &identity.credential }.encode();
         let handshake = Handshake { prologue, identity: Some(identity), ephemeral: &job.ephemeral, payload };
         let result = handshake.answer_hello(TrailerKind::ClientHello, &job.message, job.route);
         FinishedHandshake { job, result }
@@ -88,9 +89,9 @@ pub(super) struct Responder {
 }
 
 impl Responder {
-    pub(super) fn new(identity: Identity, prologue: Prologue) -> Self {
+    pub(super) fn new(identity: Identity, prologue: Prologue, incarnation: u64) -> Self {
         Self {
-            keys: Arc::new(ResponderKeys { identity, prologue }),
+            keys: Arc::new(ResponderKeys { identity, prologue, incarnation }),
             executor: None,
             inline_handshakes: TokenBucket::new(INLINE_HANDSHAKES_PER_SECOND),
             queued_jobs: Vec::new(),

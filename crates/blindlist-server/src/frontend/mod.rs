@@ -24,7 +24,7 @@ use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::batch::AnswerHeader;
 use blindlist_protocol::messages::client::{ClientLayout, RequestHeader, SlotHeader};
 use blindlist_protocol::messages::control::{ControlShapes, FreshnessGrant, FreshnessRequest, WorkerStatus};
-use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT, SlotKind, Trust, encode};
+use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT, Trust, encode};
 use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
 use zerocopy::FromBytes;
 
@@ -83,9 +83,7 @@ impl Frontend {
             ListenerLimits::new(settings.leases_per_group as usize, SPARE_SESSION_COUNT, generation.request_interval());
         let mut listener =
             Listener::new(secret.create_identity(), trust.get_prologue(), random.fork(), PUBLIC_SOCKET, limits);
-        if layout.slot.kind == SlotKind::Located {
-            listener.split_rekey_responses(generation.request_interval());
-        }
+        listener.split_rekey_responses(generation.request_interval());
         listener.set_executor(resources.compute_executor);
         let control_shape = ControlShapes::new(settings)?.frontend_to_store;
         let workers = Workers::new(&trust, settings, ticket_key, position.0, random.fork())?;

@@ -4,7 +4,7 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use blindlist_protocol::messages::client::Intent;
-use blindlist_protocol::{Operator, Profile, Role, Signed, SlotKind};
+use blindlist_protocol::{Operator, Profile, Role, Signed};
 use blindlist_runtime::Time;
 use blindlist_runtime::simulation::{Crash, HostId};
 use blindlist_server::Frontend;
@@ -116,9 +116,8 @@ fn client_that_returns_from_a_full_group_gets_one_response_in_each_tick() {
         let members = &frontends[if is_in_first_group { 0 } else { member_count }..][..member_count];
         let responses = observe_responses(&mut cluster, members[0]);
         cluster.world.partition_one_way(members, &[cluster.clients[0].0]);
-        // A client with located slots leaves its group only after the second timeout.
-        let timeout_count = if spec.generation.get_slot_kind() == SlotKind::Located { 2 } else { 1 };
-        cluster.world.run_for(TICK + timeout_count * (TICK + 2 * spec.generation.deadline()));
+        // A client leaves its group only after the second timeout.
+        cluster.world.run_for(TICK + 2 * (TICK + 2 * spec.generation.deadline()));
         cluster.world.heal_partitions();
         cluster.world.run_for(16 * TICK);
         let handshake_counts = [0, member_count]

@@ -71,10 +71,44 @@ fn network_change_costs_a_new_lease_and_seconds_rather_than_a_tick() {
         cluster.wait_until_ready(1, 2 * SECOND);
         let admission_time = cluster.world.get_time() - start;
         while cluster.collect_results(SECOND / 10).answer_count == 0 {
-            assert!(cluster.world.get_time() - start < 6 * SECOND, "seed={seed}: no record after 6 s");
+            assert!(cluster.world.get_time() - start < 4 * SECOND, "seed={seed}: no record after 4 s");
         }
         println!("seed={seed}: admitted after {admission_time:?}, record after {:?}", cluster.world.get_time() - start);
         assert_eq!(count_leases(&mut cluster), 2 * lease_count, "seed={seed}: the client presented its old ticket");
+    }
+}
+
+#[test]
+fn first_request_from_a_new_address_at_a_nat_starts_new_links() {
+    let mut cluster = start_fleet(4, 2);
+    cluster.world.run_for(40 * SECOND);
+    for round in 0..4 {
+        cluster.world.rebind_socket(cluster.clients[0].0, 0, ([10, 9, 0, round], 2).into());
+        let on_time_count = cluster.get_client_status(0).slots.on_time;
+        cluster.world.run_for(34 * SECOND);
+        assert!(cluster.get_client_status(0).slots.on_time > on_time_count, "round={round}");
+        cluster.world.run_for(131 * SECOND);
+    }
+}
+
+/// A constant difference would leave only the wake-up latencies, which show whether the CPU is busy.
+#[test]
+fn difference_between_any_two_requests_of_a_tick_is_random() {
+    let mut cluster = start_fleet(1, 3);
+    cluster.world.run_for(40 * SECOND);
+    let (host, (sender, receiver)) = (cluster.clients[0].0, std::sync::mpsc::channel());
+    cluster.world.set_send_observer(move |sent| {
+        if sent.host == host {
+            sender.send((sent.destination, sent.time.0 as i64)).unwrap();
+        }
+    });
+    cluster.world.run_for(600 * SECOND);
+    let mut sends = Vec::from_iter(receiver.try_iter());
+    sends.chunks_mut(4).for_each(<[_]>::sort);
+    for (first, second) in [(0, 1), (0, 2), (0, 3), (1, 2), (1, 3), (2, 3)] {
+        let differences = BTreeSet::from_iter(sends.chunks(4).map(|tick| tick[second].1 - tick[first].1));
+        let range_ms = (differences.last().unwrap() - differences.first().unwrap()) / 1_000_000;
+        assert!(differences.len() == 20 && range_ms >= 15, "frontends {first} and {second}: {differences:?}");
     }
 }
 
@@ -86,7 +120,7 @@ fn count_leases(cluster: &mut Cluster) -> usize {
 
 #[test]
 fn client_without_a_network_backs_off_to_its_tick_and_joins_soon_after_a_short_outage() {
-    for (outage_seconds, max_wait_seconds) in [(20, 5), (60, 27), (600, 125)] {
+    for (outage_seconds, max_wait_seconds) in [(20, 4), (60, 9), (600, 32)] {
         let mut cluster = start_fleet(1, 15);
         cluster.world.crash_host(cluster.clients[0].0, blindlist_runtime::simulation::Crash::Kill);
         cluster.world.run_for(100 * SECOND);
@@ -109,6 +143,8 @@ fn client_without_a_network_backs_off_to_its_tick_and_joins_soon_after_a_short_o
         cluster.world.set_host_conditions(host, NetworkConditions::default());
         cluster.wait_until_ready(1, max_wait_seconds * SECOND);
         println!("outage of {outage_seconds} s: ready after {:?}", cluster.world.get_time() - end);
+        cluster.world.run_for(3 * SECOND);
+        assert_eq!(cluster.get_client_status(1).slots.on_time, 1, "outage_seconds={outage_seconds}");
     }
 }
 

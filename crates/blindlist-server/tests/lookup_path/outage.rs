@@ -73,7 +73,7 @@ fn restart_groups(cluster: &mut Cluster, group_indices: &[usize]) {
 }
 
 /// Runs `duration` and returns the number of clients that got no slot on time in it.
-fn count_unserved_clients(cluster: &mut Cluster, duration: Duration) -> usize {
+pub fn count_unserved_clients(cluster: &mut Cluster, duration: Duration) -> usize {
     let get_on_time_counts = |cluster: &Cluster| {
         Vec::from_iter((0..cluster.clients.len()).map(|index| cluster.get_client_status(index).slots.on_time))
     };

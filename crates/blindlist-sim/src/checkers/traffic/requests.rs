@@ -16,14 +16,16 @@ use crate::cluster::SendRecord;
 /// A client with a longer tick asks for admission at this pace, for at most `JOIN_TIMEOUT`.
 const JOIN_INTERVAL: Duration = Duration::from_millis(250);
 const JOIN_TIMEOUT: Duration = Duration::from_millis(15_500);
-/// After that, a client without a session makes each gap a quarter longer than the last, until it reaches its tick.
-const RETRY_GROWTH_DIVISOR: u32 = 4;
+/// A client without a session makes each gap an eighth longer than the last, until it reaches its tick.
+const RETRY_GROWTH_DIVISOR: u32 = 8;
 /// The send windows of the three requests around two such gaps.
 const MAX_RETRY_ERROR: Duration = Duration::from_millis(46);
 /// A refused client sends nothing for between one and two times this, or its tick if that is longer.
 const BACKOFF_TIME: Duration = Duration::from_secs(2);
 /// From a refusal to the backoff: a client waits for a newer directory, for a silent member and for a lease conflict.
 const MAX_BACKOFF_DELAY: Duration = Duration::from_secs(8);
+/// The largest random delay of a request, if an eighth of the tick is more.
+const MAX_SEND_WINDOW: Duration = Duration::from_millis(20);
 /// The rounding of a drifting clock.
 const MAX_STAGGER_ERROR: Duration = Duration::from_micros(1);
 
@@ -53,7 +55,7 @@ impl RequestLink {
         let shortest = *get_gap_range(JOIN_INTERVAL).end();
         let (start, end) =
             self.previous_gap.map(|gap| gap + gap / RETRY_GROWTH_DIVISOR).map_or((shortest, interval), |gap| {
-                (shortest.max(gap.saturating_sub(MAX_RETRY_ERROR)), gap.min(interval) + MAX_RETRY_ERROR)
+                (shortest.max(gap.min(interval).saturating_sub(MAX_RETRY_ERROR)), gap.min(interval) + MAX_RETRY_ERROR)
             });
         (!self.was_sealed && !self.has_retried && self.join_start.is_some()).then_some(start..=end)
     }
@@ -65,11 +67,12 @@ impl RequestLink {
         let (delay, stagger) = (tick.local_time - first.local_time, generation.get_member_stagger());
         let is_joining = self.join_start.is_some() && generation.request_interval() > JOIN_INTERVAL;
         // Both send times are drawn together, so a wake makes a copy that is overdue leave at once.
-        let is_overdue_copy = tick.time == tick.running_since && delay > stagger;
+        let is_overdue_copy = tick.time == tick.running_since;
         let follows_overdue_copy = first.time == first.running_since && delay < stagger;
-        if delay.abs_diff(stagger) <= MAX_STAGGER_ERROR
-            || is_joining && delay.is_zero()
-            || (is_overdue_copy || follows_overdue_copy) && !stagger.is_zero()
+        if delay.abs_diff(stagger) <= MAX_SEND_WINDOW.min(stagger) + MAX_STAGGER_ERROR
+            || is_joining && delay <= 2 * MAX_SEND_WINDOW
+            || is_overdue_copy
+            || follows_overdue_copy
         {
             return Ok(());
         }
@@ -119,8 +122,7 @@ impl RequestChecker {
         }
         let copy_count = std::mem::replace(&mut link.copy_count, 1);
         // A process that is killed between two staggered copies sends only the first.
-        let was_interrupted =
-            |previous: Tick| previous.running_since != tick.running_since && !generation.get_member_stagger().is_zero();
+        let was_interrupted = |previous: Tick| previous.running_since != tick.running_since;
         if link.previous.is_some_and(|previous| !was_interrupted(previous))
             && copy_count != generation.frontends_per_client
         {
@@ -151,7 +153,12 @@ impl RequestChecker {
             (link.join_start, link.is_retrying) = (Some(tick.time), true);
             return self.counts.check_gap(gap, retry_range);
         }
-        link.has_retried |= std::mem::take(&mut link.is_retrying);
+        if std::mem::take(&mut link.is_retrying) {
+            // A completed handshake ends the retries, once, and shortens the gap in which it falls.
+            (link.join_start, link.has_retried) = (Some(tick.time), true);
+            let longest = retry_range.map_or(interval, |range| *range.end());
+            return self.counts.check_gap(gap, Some(*get_gap_range(JOIN_INTERVAL).start()..=longest));
+        }
         if get_gap_range(JOIN_INTERVAL).contains(&gap) && previous.time - join_start <= JOIN_TIMEOUT {
             return self.counts.check_gap(gap, Some(get_gap_range(JOIN_INTERVAL)));
         }

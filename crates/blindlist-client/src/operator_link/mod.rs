@@ -2,6 +2,8 @@
 //!
 //! Every decision here is a function of time and of received messages. None can see the queue.
 
+mod member;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,8 +11,10 @@ use std::time::Duration;
 use blindlist_link::{ClientLink, FrameWriter, Frames, Shape};
 use blindlist_protocol::messages::client::{Admission, Intent, RequestHeader, ResponseStatus, Ticket};
 use blindlist_protocol::messages::{Message, is_sequence_after};
-use blindlist_protocol::{Directory, DirectoryGroup, NodeId, Operator, Role, SlotKind, Trust};
+use blindlist_protocol::{Directory, DirectoryGroup, NodeId, Operator, Role, Trust};
 use blindlist_runtime::{Now, Random, Time, Transmit};
+
+use self::member::Member;
 
 /// The most groups that a client asks before it takes the service to be full.
 const MAX_GROUP_ATTEMPTS: usize = 64;
@@ -19,42 +23,13 @@ const CONFLICT_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a refused client stays with a group to fetch its newer directory, which may list a group with room.
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The session with one frontend.
-struct Member {
-    link: ClientLink,
-    /// The newest status, unless the frontend has fallen silent since.
-    status: Option<ResponseStatus>,
-    /// When the oldest request after the last status, cookie or completed handshake was sent.
-    unanswered_since: Option<Time>,
-    /// When the first cookie since the last completed handshake arrived.
-    first_cookie_time: Option<Time>,
-    /// Whether the link probes a session after one timeout, and has not been heard since.
-    is_probing: bool,
-    /// Whether the session was given up after a timeout, and the frontend has not sent a status since.
-    is_silent: bool,
-}
-
-impl Member {
-    /// With located slots one timeout may be two lost datagrams, so the session stays for another one.
-    fn handle_timeout(&mut self, slot_kind: SlotKind) {
-        self.status = None;
-        self.is_probing = slot_kind == SlotKind::Located && self.link.is_connected() && !self.is_probing;
-        self.is_silent |= !self.is_probing;
-        if self.is_probing {
-            self.link.start_probing();
-        } else if self.link.is_connected() {
-            // An unfinished handshake continues, since a new hello would discard its cookie.
-            self.link.reconnect();
-        }
-    }
-
-    fn is_serving(&self) -> bool {
-        self.status.as_ref().is_some_and(|status| matches!(status.admission, Admission::Admitted(_)))
-    }
-
-    fn is_full(&self) -> bool {
-        self.status.is_some() && !self.is_serving()
-    }
+/// A member of a silent group whose requests go to the corresponding member of another group instead.
+///
+/// The other member stays, so that a client keeps its group and its lease when the whole operator was down.
+#[derive(Clone, Copy)]
+struct Trial {
+    group_position: usize,
+    member_index: usize,
 }
 
 pub(crate) struct OperatorLink {
@@ -66,6 +41,7 @@ pub(crate) struct OperatorLink {
     /// The current group's position in the directory, or `None` if a new directory no longer lists it.
     group_position: Option<usize>,
     members: Vec<Member>,
+    trial: Option<Trial>,
     /// The ticket, and the sequence number of the first request that presents it.
     ticket: Option<(Ticket, u32)>,
     /// When to give up on a group that has a full member.
@@ -95,6 +71,7 @@ impl OperatorLink {
             directory,
             group_position: None,
             members: Vec::new(),
+            trial: None,
             ticket: None,
             leave_time: None,
             has_left: false,
@@ -141,6 +118,7 @@ impl OperatorLink {
 
     /// Stays in the group if it is still listed. A member that has moved gets a new session; the other is not affected.
     pub fn set_directory(&mut self, directory: Arc<Directory>) {
+        self.end_trial();
         let group_index = self.group_position.map(|position| self.directory.groups[position].index);
         self.group_position = directory.groups.iter().position(|group| Some(group.index) == group_index);
         self.directory = directory;
@@ -161,8 +139,8 @@ impl OperatorLink {
         self.leave_time = None;
         for member in &mut self.members {
             member.link.reconnect();
-            (member.status, member.is_probing, member.is_silent) = (None, false, false);
-            (member.unanswered_since, member.first_cookie_time) = (None, None);
+            member.status = None;
+            member.reset_timeouts();
         }
     }
 
@@ -170,6 +148,24 @@ impl OperatorLink {
     pub fn restart(&mut self, route: u32, random: &mut dyn Random) {
         (self.route, self.group_position, self.full_group_count) = (route, None, 0);
         self.join_next_group(random);
+    }
+
+    /// Returns whether a member that has not restarted sees the client at another IP address.
+    pub fn has_new_address(&self) -> bool {
+        self.trust.generation().has_long_tick()
+            && self.ticket.is_some()
+            && self.members.iter().any(|member| member.link.is_replaced_without_restart())
+    }
+
+    /// Returns whether the request to `member_index` has the slots.
+    ///
+    /// Without a ticket each member grants its own lease, so the workers would scan each slot twice. After a long
+    /// outage that would hold for all clients for a whole tick.
+    pub fn has_slots(&self, now: Now, member_index: usize) -> bool {
+        !self.trust.generation().has_long_tick()
+            || self.get_serving_mask() != 0
+            || self.ticket.is_some_and(|(ticket, _)| now.unix_seconds <= ticket.not_after)
+            || self.members[..member_index].iter().all(|member| !member.has_sent_frames)
     }
 
     /// Returns whether a handshake with any member has been completed.
@@ -182,10 +178,12 @@ impl OperatorLink {
         let member = &mut self.members[member_index];
         let sequence = status.acknowledged_sequence;
         // A status for a request that was never sent would stay the newest for ever.
-        if !is_sequence_after(next_sequence, sequence) {
+        if !is_sequence_after(next_sequence, sequence)
+            || self.trial.is_some_and(|trial| trial.member_index == member_index)
+        {
             return;
         }
-        (member.unanswered_since, member.is_probing, member.is_silent) = (None, false, false);
+        member.reset_timeouts();
         if member.status.as_ref().is_some_and(|newest| is_sequence_after(newest.acknowledged_sequence, sequence)) {
             return;
         }
@@ -209,17 +207,17 @@ impl OperatorLink {
 
     /// Reconnects to silent members and changes group if needed. `silence_timeout` is how long an answer may take.
     pub fn check_members(&mut self, now: Time, silence_timeout: Duration, random: &mut dyn Random) {
-        for member in &mut self.members {
-            if member.unanswered_since.take_if(|since| now - *since > silence_timeout).is_some() {
-                member.handle_timeout(self.trust.generation().get_slot_kind());
-            }
-        }
-        let is_group_dead = self.members.iter().all(|member| member.is_silent) && self.directory.groups.len() > 1;
-        if self.has_left || is_group_dead {
+        self.members.iter_mut().for_each(|member| member.check_timeout(now, silence_timeout));
+        let is_group_silent = self.members.iter().all(|member| member.is_silent) && self.directory.groups.len() > 1;
+        if self.has_left || is_group_silent && self.members.len() == 1 {
             // A group that is down may have room, so it does not count towards a full service.
             self.full_group_count =
-                if self.leave_time.is_some() && !is_group_dead { self.full_group_count + 1 } else { 0 };
+                if self.leave_time.is_some() && !is_group_silent { self.full_group_count + 1 } else { 0 };
             self.join_next_group(random);
+        } else if is_group_silent {
+            self.start_trial(random);
+        } else if let Some(trial) = self.trial {
+            self.check_trial(trial);
         } else if !self.members.iter().any(Member::is_full) {
             self.leave_time = None;
             if self.is_connected() {
@@ -254,10 +252,16 @@ impl OperatorLink {
     ) {
         let member = &mut self.members[member_index];
         member.unanswered_since.get_or_insert(now.time);
+        member.has_sent_frames = member.link.is_connected();
         member.link.send_tick(now, random, 0, output, |writer| {
             self.header.write_frame(writer);
             write_body(writer);
         });
+    }
+
+    /// Returns whether a member has answered since the last request.
+    pub fn has_answered(&self, member_index: usize) -> bool {
+        self.members[member_index].unanswered_since.is_none()
     }
 
     /// Returns the index of the member at `address`.
@@ -273,34 +277,54 @@ impl OperatorLink {
         source: SocketAddr,
         datagram: &'a mut [u8],
     ) -> Option<Frames<'a>> {
-        let member = &mut self.members[member_index];
-        let handshake_count = member.link.get_counters().handshakes_completed;
-        let frames = member.link.handle_datagram(now, source, datagram);
-        if member.link.get_counters().handshakes_completed > handshake_count {
-            // With a long tick the first status comes a tick later.
-            (member.unanswered_since, member.first_cookie_time, member.is_probing) = (None, None, false);
-        } else if frames.is_some() && member.status.is_some() {
-            // The datagram with the status may have been lost.
-            member.unanswered_since = None;
-        } else if member.link.take_cookie_event() {
-            // A frontend that sends only cookies for a whole lease timeout is overloaded, and counts as silent.
-            let first_cookie_time = *member.first_cookie_time.get_or_insert(now.time);
-            if now.time - first_cookie_time <= self.trust.generation().get_lease_timeout() {
-                member.unanswered_since = None;
-            }
+        self.members[member_index].open_datagram(now, self.trust.generation().get_lease_timeout(), source, datagram)
+    }
+
+    /// Starts a trial of a random other group. The members take turns, since either may be the one that returns.
+    fn start_trial(&mut self, random: &mut dyn Random) {
+        let member_index = self.trial.map_or_else(|| random.next_below(2) as usize, |trial| 1 - trial.member_index);
+        self.end_trial();
+        (self.full_group_count, self.leave_time) = (0, None);
+        let group_position = self.choose_next_group(random);
+        self.members[member_index] = self.create_member(&self.directory.groups[group_position], member_index);
+        self.trial = Some(Trial { group_position, member_index });
+    }
+
+    /// Stays in the group if it has answered, and otherwise moves once the other group has.
+    fn check_trial(&mut self, Trial { group_position, member_index }: Trial) {
+        if !self.members[1 - member_index].is_silent {
+            self.end_trial();
+        } else if self.members[member_index].link.is_connected() {
+            let member = self.members.swap_remove(member_index);
+            self.join_group(group_position);
+            self.members[member_index] = member;
         }
-        frames
+    }
+
+    fn end_trial(&mut self) {
+        if let Some((Trial { member_index, .. }, position)) = self.trial.take().zip(self.group_position) {
+            self.members[member_index] = self.create_member(&self.directory.groups[position], member_index);
+            self.members[member_index].is_silent = true;
+        }
     }
 
     fn join_next_group(&mut self, random: &mut dyn Random) {
+        self.join_group(self.choose_next_group(random));
+    }
+
+    fn choose_next_group(&self, random: &mut dyn Random) -> usize {
         let group_count = self.directory.groups.len();
         // After a refusal the groups are tried in turn. Otherwise the choice is random, so that the clients of a dead
         // frontend spread over all others.
         let step = if self.full_group_count > 0 { 1 } else { 1 + random.next_below(group_count as u64 - 1) as usize };
-        let position = match self.group_position {
+        match self.group_position {
             Some(position) => (position + step) % group_count,
             None => random.next_below(group_count as u64) as usize,
-        };
+        }
+    }
+
+    fn join_group(&mut self, position: usize) {
+        self.trial = None;
         let group = &self.directory.groups[position];
         self.members = (0..group.frontends.len()).map(|member_index| self.create_member(group, member_index)).collect();
         (self.group_position, self.ticket, self.leave_time, self.has_left) = (Some(position), None, None, false);
@@ -310,14 +334,10 @@ impl OperatorLink {
         let node =
             NodeId::new(self.operator, Role::Frontend, group.index as usize * group.frontends.len() + member_index);
         let (address, prologue) = (group.frontends[member_index], self.trust.get_prologue());
-        let link = ClientLink::new(address, node.into(), self.shape, self.route, prologue, self.trust.clone());
-        Member {
-            link,
-            status: None,
-            unanswered_since: None,
-            first_cookie_time: None,
-            is_probing: false,
-            is_silent: false,
+        let mut link = ClientLink::new(address, node.into(), self.shape, self.route, prologue, self.trust.clone());
+        if self.trust.generation().has_long_tick() {
+            link.enable_standby_probe();
         }
+        Member::new(link)
     }
 }

@@ -1,0 +1,91 @@
+//! The session with one frontend, and when that frontend counts as silent.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use blindlist_link::{ClientLink, Frames};
+use blindlist_protocol::messages::client::{Admission, ResponseStatus};
+use blindlist_runtime::{Now, Time};
+
+pub(super) struct Member {
+    pub link: ClientLink,
+    /// The newest status, unless the frontend has fallen silent since.
+    pub status: Option<ResponseStatus>,
+    /// When the oldest request after the last status, cookie or completed handshake was sent.
+    pub unanswered_since: Option<Time>,
+    /// When the first cookie or handshake response since the last status arrived.
+    first_reply_time: Option<Time>,
+    /// Whether the link probes a session after one timeout, and has not been heard since.
+    is_probing: bool,
+    /// Whether the session was given up after a timeout, and the frontend has not answered since.
+    pub is_silent: bool,
+    /// Whether the last request belonged to a session.
+    pub has_sent_frames: bool,
+}
+
+impl Member {
+    pub fn new(link: ClientLink) -> Self {
+        Self {
+            link,
+            status: None,
+            unanswered_since: None,
+            first_reply_time: None,
+            is_probing: false,
+            is_silent: false,
+            has_sent_frames: false,
+        }
+    }
+
+    /// One timeout may be two lost datagrams, so the session stays for another one.
+    pub fn check_timeout(&mut self, now: Time, timeout: Duration) {
+        if self.unanswered_since.take_if(|since| now - *since > timeout).is_none() {
+            return;
+        }
+        self.status = None;
+        self.is_probing = self.link.is_connected() && !self.is_probing;
+        self.is_silent |= !self.is_probing;
+        if self.is_probing {
+            self.link.start_probing();
+        } else if self.link.is_connected() {
+            // An unfinished handshake continues, since a new hello would discard its cookie.
+            self.link.reconnect();
+        }
+    }
+
+    pub fn reset_timeouts(&mut self) {
+        (self.unanswered_since, self.first_reply_time, self.is_probing, self.is_silent) = (None, None, false, false);
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| matches!(status.admission, Admission::Admitted(_)))
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.status.is_some() && !self.is_serving()
+    }
+
+    /// Passes `datagram` to the link and returns its frames.
+    pub fn open_datagram<'a>(
+        &mut self,
+        now: Now,
+        lease_timeout: Duration,
+        source: SocketAddr,
+        datagram: &'a mut [u8],
+    ) -> Option<Frames<'a>> {
+        let handshake_count = self.link.get_counters().handshakes_completed;
+        let frames = self.link.handle_datagram(now, source, datagram);
+        let has_new_keys = self.link.get_counters().handshakes_completed > handshake_count;
+        self.is_probing &= !has_new_keys;
+        let is_answer = if self.link.take_cookie_event() || has_new_keys {
+            // A frontend that sends only these for a whole `lease_timeout` is overloaded, and counts as silent.
+            now.time - *self.first_reply_time.get_or_insert(now.time) <= lease_timeout
+        } else {
+            // The datagram with the status may have been lost.
+            frames.is_some() && self.status.is_some()
+        };
+        if is_answer {
+            (self.unanswered_since, self.is_silent) = (None, false);
+        }
+        frames
+    }
+}
