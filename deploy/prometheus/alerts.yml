@@ -121,11 +121,14 @@ groups:
         annotations:
           summary: A canary URL has the wrong result. Check the published list.
       - alert: BlindlistCanaryNoAnswer
-        expr: rate(blindlist_canary_listed_checks_total{result="correct"}[5m]) == 0
+        expr: >-
+          (rate(blindlist_canary_listed_checks_total{result="correct"}[5m]) == 0
+          or rate(blindlist_canary_unlisted_checks_total{result="correct"}[5m]) == 0)
+          unless on (instance) blindlist_uptime_seconds < 300
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The canary has verified no listed URL for five minutes.
+          summary: The canary has answered no listed URL, or no unlisted one, for five minutes.
       - alert: BlindlistVerificationFailed
         expr: increase(blindlist_agent_slots_total{outcome="invalid"}[10m]) > 0
         labels: {severity: critical}

@@ -162,10 +162,16 @@ tests:
     input_series:
       - {series: 'blindlist_canary_listed_checks_total{result="correct", instance="healthy"}', values: 0+1x30}
       - {series: 'blindlist_canary_listed_checks_total{result="correct", instance="failing"}', values: 0+1x20 20x9}
+      - {series: 'blindlist_canary_listed_checks_total{result="correct", instance="no-prefilter"}', values: 0+1x30}
+      - {series: 'blindlist_canary_unlisted_checks_total{result="correct", instance="no-prefilter"}', values: 0+1x20 20x9}
+      - {series: 'blindlist_canary_listed_checks_total{result="correct", instance="starting"}', values: _x27 0x3}
+      - {series: 'blindlist_uptime_seconds{instance="starting"}', values: _x27 0+60x3}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
-        exp_samples: [{labels: '{alertname="BlindlistCanaryNoAnswer", instance="failing"}', value: 1}]
+        exp_samples:
+          - {labels: '{alertname="BlindlistCanaryNoAnswer", instance="failing"}', value: 1}
+          - {labels: '{alertname="BlindlistCanaryNoAnswer", instance="no-prefilter"}', value: 1}
   - interval: 1m
     input_series:
       - {series: 'blindlist_agent_slots_total{outcome="invalid", instance="healthy"}', values: 0x30}

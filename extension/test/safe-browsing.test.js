@@ -1,10 +1,12 @@
 // The agent's `threatMatches:find` and `urls:search`, through Google's own client library and through plain HTTP.
 
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { once } from "node:events";
 import { request } from "node:http";
 import { text } from "node:stream/consumers";
 import { after, before, describe, it } from "node:test";
+import { promisify } from "node:util";
 import { safebrowsing } from "@googleapis/safebrowsing";
 import protobuf from "protobufjs";
 import { Cluster, waitUntil } from "./support.js";
@@ -36,18 +38,26 @@ const SEARCH_RESPONSE_TYPE = protobuf
   )
   .root.lookupType("SearchUrlsResponse");
 
-/** @param {Cluster} cluster @param {string[]} urls @param {object} [overrides] */
-async function findClusterMatches(cluster, urls, overrides) {
+/** @typedef {{ key?: string, timeoutSeconds?: number }} Caller */
+
+/** Returns the options of a client and of its request. @param {Cluster} cluster @param {Caller} caller */
+function createOptions(cluster, { key = "default-key", timeoutSeconds }) {
   const rootUrl = new URL(cluster.safeBrowsingUrl).origin;
-  const client = safebrowsing({ version: "v4", rootUrl, auth: "unused-key", noProxy: [rootUrl] });
-  return (await client.threatMatches.find({ requestBody: createBody(urls, overrides) }, { rootUrl })).data;
+  const headers = timeoutSeconds === undefined ? undefined : { "X-Server-Timeout": String(timeoutSeconds) };
+  return { clientOptions: { rootUrl, auth: key, noProxy: [rootUrl] }, requestOptions: { rootUrl, headers } };
 }
 
-/** @param {Cluster} cluster @param {string[]} urls */
-async function searchUrls(cluster, urls) {
-  const rootUrl = new URL(cluster.safeBrowsingUrl).origin;
-  const client = safebrowsing({ version: "v5", rootUrl, auth: "unused-key", noProxy: [rootUrl] });
-  return (await client.urls.search({ urls }, { rootUrl })).data;
+/** @param {Cluster} cluster @param {string[]} urls @param {object} [overrides] @param {Caller} [caller] */
+async function findClusterMatches(cluster, urls, overrides, caller = {}) {
+  const { clientOptions, requestOptions } = createOptions(cluster, caller);
+  const client = safebrowsing({ version: "v4", ...clientOptions });
+  return (await client.threatMatches.find({ requestBody: createBody(urls, overrides) }, requestOptions)).data;
+}
+
+/** @param {Cluster} cluster @param {string[]} urls @param {Caller} [caller] */
+async function searchUrls(cluster, urls, caller = {}) {
+  const { clientOptions, requestOptions } = createOptions(cluster, caller);
+  return (await safebrowsing({ version: "v5", ...clientOptions }).urls.search({ urls }, requestOptions)).data;
 }
 
 for (const options of [[], ["--prefilter"]]) {
@@ -94,14 +104,47 @@ for (const options of [[], ["--prefilter"]]) {
       assert.deepEqual(await findMatches([]), {});
     });
 
-    it("filters by threat type and repeats a match for each platform", async () => {
-      const urls = ["phishing.test", "shared-host.test/downloads/a.exe", "toolbar.test", "uncategorized.test"];
-      const { matches } = await findMatches(urls, { threatTypes: ["MALWARE"], platformTypes: ["WINDOWS", "LINUX"] });
+    it("reports a listed URL under a requested threat type, whatever its own", async () => {
+      const ownTypes = {
+        "phishing.test": "SOCIAL_ENGINEERING",
+        "shared-host.test/downloads/a.exe": "MALWARE",
+        "toolbar.test": "UNWANTED_SOFTWARE",
+        "uncategorized.test": "MALWARE",
+        "phishing-and-malware.test": "MALWARE",
+      };
+      const urls = Object.keys(ownTypes);
+      const findTypes = async (/** @type {string[]} */ threatTypes) =>
+        (await findMatches([...urls, "unlisted.test"], { threatTypes })).matches?.map((match) => match.threatType);
+      for (const threatType of [...THREAT_TYPES, "POTENTIALLY_HARMFUL_APPLICATION"]) {
+        assert.deepEqual(await findTypes([threatType]), Array(urls.length).fill(threatType));
+      }
+      for (const threatTypes of [THREAT_TYPES, [], ["THREAT_TYPE_UNSPECIFIED"]]) {
+        assert.deepEqual(await findTypes(threatTypes), Object.values(ownTypes));
+      }
+      const expected = Object.entries(ownTypes).map(([url, threatType]) => ({ url, threatTypes: [threatType] }));
+      assert.deepEqual((await searchUrls(cluster, urls)).threats, expected);
+    });
+
+    it("names the list's type of a match with another one, and repeats a match for each platform", async () => {
+      const platformTypes = ["WINDOWS", "LINUX"];
+      const { matches } = await findMatches(["uncategorized.test"], { platformTypes });
       assert.deepEqual(
-        matches?.map((match) => `${match.threatType} ${match.platformType}`),
-        ["MALWARE WINDOWS", "MALWARE LINUX", "THREAT_TYPE_UNSPECIFIED WINDOWS", "THREAT_TYPE_UNSPECIFIED LINUX"],
+        matches?.map((match) => [match.platformType, match.threatEntryMetadata?.entries?.[2]]),
+        platformTypes.map((platformType) => [platformType, { key: btoa("threat_type"), value: btoa("other") }]),
       );
-      assert.equal((await findMatches(urls, { threatTypes: [], platformTypes: [] })).matches?.length, 4);
+    });
+
+    it("answers the other URLs of a request with an invalid one, and names that", async () => {
+      const urls = ["http://", "phishing.test", "N/A", "unlisted.test"];
+      const [found, searched] = [await findMatches(urls), await searchUrls(cluster, urls)];
+      assert.deepEqual([found.matches?.length, searched.threats?.length], [1, 1]);
+      for (const response of [found, searched]) {
+        const { invalidUrls } = /** @type {{ invalidUrls: { url: string, reason: string }[] }} */ (response);
+        assert.deepEqual(
+          invalidUrls.map(({ url, reason }) => `${url} ${reason.split(":")[0]}`),
+          ["http:// invalid_url", "N/A invalid_url"],
+        );
+      }
     });
 
     it("paces concurrent requests that exceed the queue", async () => {
@@ -175,15 +218,75 @@ for (const options of [[], ["--prefilter"]]) {
       assert.equal((await fetch(url, { headers: { "sec-fetch-site": "cross-site" } })).status, 403);
     });
 
-    it("reports a refusal as an HTTP error, even for a URL that an earlier request checked", async () => {
-      assert.equal((await findMatches(["phishing.test"])).matches?.length, 1);
+    it("answers from the cache of the same API key only, and reports a refusal as an HTTP error", async () => {
+      const [urls, other] = [["phishing.test"], { key: "other-key" }];
+      assert.equal((await findMatches(urls)).matches?.length, 1);
+      assert.equal((await searchUrls(cluster, urls)).threats?.length, 1);
       await cluster.pauseNodesDuring("b-frontend", async () => {
-        await assert.rejects(findMatches(["phishing.test"]), { status: 503, message: /^threatEntries\[0\] .*refused/ });
-        await assert.rejects(searchUrls(cluster, ["phishing.test"]), { status: 503, message: /^urls\[0\] .*refused/ });
+        assert.equal((await findMatches(urls)).matches?.length, 1);
+        const message = /^threatEntries\[0\] .*refused/;
+        await assert.rejects(findClusterMatches(cluster, urls, {}, other), { status: 503, message });
+        await assert.rejects(searchUrls(cluster, urls, other), { status: 503, message: /^urls\[0\] .*refused/ });
+      });
+    });
+
+    it("shares no cache between users with the same API key", { skip: process.getuid?.() !== 0 }, async () => {
+      const url = new URL("/v5/urls:search?urls=toolbar.test&key=same-key", cluster.safeBrowsingUrl);
+      const script = `fetch("${url}").then((response) => process.stdout.write(String(response.status)))`;
+      const fetchStatus = async (/** @type {number} */ uid) =>
+        (await promisify(execFile)(process.execPath, ["-e", script], { uid, cwd: "/" })).stdout;
+      assert.equal(await fetchStatus(1001), "200");
+      await cluster.pauseNodesDuring("b-frontend", async () => {
+        assert.deepEqual([await fetchStatus(1001), await fetchStatus(1002)], ["200", "503"]);
       });
     });
   });
 }
+
+describe("Safe Browsing API with one slot in each tick", () => {
+  const cluster = new Cluster();
+  before(() => cluster.start(["--profile", "fleet", "--tick-ms", process.env.TICK_MS ?? "5000", "--clients", "16"]));
+  after(() => cluster.stop());
+  const countSlots = async () => (await cluster.getAgentDetails()).slots.sent;
+
+  it("takes one slot for 56 requests for one listed URL, and answers an unlisted one meanwhile", async () => {
+    // Just after a slot, so that no record can arrive before the next.
+    const previousCount = await countSlots();
+    await waitUntil("the agent sends a slot", async () => (await countSlots()) > previousCount, 60_000);
+    const findListedUrl = () => findClusterMatches(cluster, ["https://phishing.test/login"]);
+    const requests = Promise.allSettled(Array.from({ length: 56 }, findListedUrl));
+    assert.deepEqual(await findClusterMatches(cluster, ["https://www.unlisted.test/a/b?c"]), {});
+    assert.equal(await countSlots(), previousCount + 1);
+    const outcomes = (await requests).map((result) =>
+      result.status === "fulfilled" ? result.value.matches?.[0].threatType : result.reason.status,
+    );
+    // At most 48 requests wait.
+    assert.deepEqual(outcomes.sort(), [...Array(8).fill(503), ...Array(48).fill("SOCIAL_ENGINEERING")]);
+    assert.equal((await findListedUrl()).matches?.length, 1);
+    assert.equal(await countSlots(), previousCount + 2);
+  });
+
+  it("names a suspected URL at the caller's timeout, and continues the lookups for a repeated request", async () => {
+    const urls = ["unlisted.test", "toolbar.test", "uncategorized.test"];
+    const findMatches = () => findClusterMatches(cluster, urls, {}, { timeoutSeconds: 0.1 });
+    await assert.rejects(findMatches(), { status: 503, message: /^threatEntries\[1\] is suspected.* timeout: / });
+    const expectedCount = (await countSlots()) + 2;
+    const isVerified = async () => {
+      const { slots } = await cluster.getAgentDetails();
+      return slots.on_time + slots.late >= expectedCount;
+    };
+    await waitUntil("two more slots are verified", isVerified, 90_000);
+    assert.equal((await findMatches()).matches?.length, 2);
+    await assert.rejects(findClusterMatches(cluster, urls, {}, { timeoutSeconds: -1 }), { status: 400 });
+  });
+
+  it("reports a missing prefilter as unavailable", async () => {
+    await cluster.runAgentWithoutPrefilter(async () => {
+      const request = findClusterMatches(cluster, ["https://www.unlisted.test/a/b?c"]);
+      await assert.rejects(request, { status: 503, message: /prefilter of the current version is not loaded/ });
+    });
+  });
+});
 
 describe("Safe Browsing API with a short validity", () => {
   const freshnessMs = 15_000;

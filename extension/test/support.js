@@ -1,9 +1,9 @@
 // A local cluster, local pages and a browser for the tests.
 
-import { execFile } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
-import { mkdtemp, rm } from "node:fs/promises";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
@@ -19,6 +19,8 @@ export const BINARY_PATH = process.env.BLINDLIST ?? join(EXTENSION_DIRECTORY, ".
 export class Cluster {
   directory = "";
   safeBrowsingUrl = "";
+  /** @type {string | undefined} */
+  #agentAddress;
 
   /** @param {string[]} options Options of `cluster up`. */
   async start(options) {
@@ -40,6 +42,30 @@ export class Cluster {
   /** @returns {Promise<{ name: string, pid: number, management_address: string }[]>} */
   async listNodes() {
     return JSON.parse((await this.runCommand(["cluster", "status", "--json"])).stdout).nodes;
+  }
+
+  async getAgentDetails() {
+    this.#agentAddress ??= (await this.listNodes()).find(({ name }) => name === "agent")?.management_address;
+    return (await (await fetch(`http://${this.#agentAddress}/status`)).json()).details;
+  }
+
+  /** Stops the agent, and runs `body` with one that has no state and an empty mirror. @param {() => Promise<void>} body */
+  async runAgentWithoutPrefilter(body) {
+    await this.getAgentDetails();
+    await this.runCommand(["cluster", "down", "agent"]);
+    const [sourcePath, configPath] = ["config", "other"].map((name) =>
+      join(this.directory, `nodes/agent/${name}.toml`),
+    );
+    const config = (await readFile(sourcePath, "utf8")).replace(/^(filter_source|state_directory) = .*/gm, '$1 = "$1"');
+    await writeFile(configPath, config);
+    const agent = spawn(BINARY_PATH, ["agent", "--config", configPath], { stdio: "ignore" });
+    try {
+      const lacksPrefilter = async () => /^(prefilter|download)_/.test((await this.getAgentDetails()).protection.cause);
+      await waitUntil("only the prefilter is missing", () => lacksPrefilter().catch(() => false));
+      await body();
+    } finally {
+      agent.kill();
+    }
   }
 
   /** Runs `body` while the nodes whose names start with `prefix` are paused. @param {string} prefix @param {() => Promise<void>} body */

@@ -7,12 +7,15 @@ use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::atomic::AtomicUsize;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak, mpsc};
 
 use anyhow::Result;
-use blindlist_api::agent_api::{Event, Request};
+use blindlist_api::agent_api::{Command, Event, Request};
 use blindlist_api::local_socket::{MAX_LINE_SIZE, write_message};
-use blindlist_client::{CallerId, CheckEvent, CheckReport, CheckResult, CheckUpdate, Checker, Refusal};
+use blindlist_client::{
+    CallerId, CheckEvent, CheckReport, CheckResult, CheckUpdate, Checker, ClientStatus, EventSink, Protection,
+    ProtectionSink, Refusal,
+};
 use blindlist_runtime::{lower_thread_priority, read_clock};
 use serde::Deserialize;
 
@@ -41,8 +44,48 @@ impl<'a> PendingChecks<'a> {
 
 enum RequestLine {
     Accepted(Request),
+    Command(Command),
     /// The agent had no memory to spare for the rest of the request.
     Discarded(RequestId),
+}
+
+impl RequestLine {
+    /// The error is that of a check, the usual request.
+    fn parse(line: &[u8]) -> serde_json::Result<Self> {
+        let parse_command = |error| serde_json::from_slice(line).map(Self::Command).map_err(|_| error);
+        serde_json::from_slice(line).map(Self::Accepted).or_else(parse_command)
+    }
+}
+
+/// What a connection's writer must send.
+enum Output {
+    Check(CheckEvent),
+    ProtectionChange(Protection),
+    /// The response to the command that is pending under this check ID.
+    StatusRequest(u64),
+}
+
+#[derive(Clone)]
+struct OutputSender(Arc<mpsc::Sender<Output>>);
+
+impl EventSink for OutputSender {
+    fn send_event(&self, event: CheckEvent) {
+        // Ignore `SendError`: the connection has failed.
+        let _ = self.0.send(Output::Check(event));
+    }
+}
+
+/// Does not keep the connection's writer running.
+struct Subscription(Weak<mpsc::Sender<Output>>);
+
+impl ProtectionSink for Subscription {
+    fn send_protection(&self, protection: Protection) -> bool {
+        self.0.upgrade().is_some_and(|sender| sender.send(Output::ProtectionChange(protection)).is_ok())
+    }
+
+    fn is_closed(&self) -> bool {
+        self.0.strong_count() == 0
+    }
 }
 
 #[derive(Deserialize)]
@@ -63,19 +106,21 @@ fn serve_connection(connection: &Arc<LocalConnection>, checker: &Checker, backlo
     lower_thread_priority();
     let queue_capacity = checker.get_status(read_clock()).queue_capacity;
     let check_timeout_ms = checker.get_check_timeout().as_millis() as u64;
-    write_message(&mut stream, &Event::Hello { queue_capacity, check_timeout_ms })?;
+    let generation = checker.get_generation();
+    let lookup_time_ms = (generation.request_interval() + generation.deadline()).as_millis() as u64;
+    write_message(&mut stream, &Event::Hello { queue_capacity, check_timeout_ms, lookup_time_ms })?;
 
     let pending = &PendingChecks::default();
     let (event_sender, events) = mpsc::channel();
     let result = std::thread::scope(|scope| {
         let write = move || {
-            write_events(stream, &events, pending).or_else(|_| {
+            write_events(stream, checker, &events, pending).or_else(|_| {
                 backlog.close();
                 stream.shutdown(Shutdown::Both)
             })
         };
         std::thread::Builder::new().name("api-writer".into()).spawn_scoped(scope, write)?;
-        read_requests(connection, checker, event_sender, backlog, pending)
+        read_requests(connection, checker, OutputSender(Arc::new(event_sender)), backlog, pending)
     });
     result.or_else(|error| write_message(&mut stream, &Event::Error { message: format!("invalid request: {error}") }))
 }
@@ -83,13 +128,14 @@ fn serve_connection(connection: &Arc<LocalConnection>, checker: &Checker, backlo
 fn read_requests<'a>(
     connection: &Arc<LocalConnection>,
     checker: &Checker,
-    events: mpsc::Sender<CheckEvent>,
+    events: OutputSender,
     backlog: &'a Backlog,
     pending: &PendingChecks<'a>,
 ) -> io::Result<()> {
     // Its keys are unique to the connection, so no connection can name the caller of another.
     let caller_hasher = RandomState::new();
     let mut reader = BufReader::new(&connection.socket);
+    let mut is_subscribed = false;
     for check_id in 0.. {
         let mut reservation = backlog.reserve_request()?;
         let Some(line) = read_request(&mut reader, &mut reservation)? else { break };
@@ -100,10 +146,18 @@ fn read_requests<'a>(
                 let caller = CallerId(caller_hasher.hash_one(&caller));
                 checker.submit_check(read_clock(), caller, check_id, url.as_bytes(), &events);
             }
+            RequestLine::Command(Command::WatchStatus) if !is_subscribed => {
+                checker.subscribe_to_protection(Subscription(Arc::downgrade(&events.0)));
+                is_subscribed = true;
+            }
+            RequestLine::Command(Command::WatchStatus) => {
+                pending.lock().insert(check_id, PendingCheck { id: 0, url: String::new(), reservation, guard });
+                events.0.send(Output::StatusRequest(check_id)).map_err(io::Error::other)?;
+            }
             RequestLine::Discarded(RequestId { id }) => {
                 pending.lock().insert(check_id, PendingCheck { id, url: String::new(), reservation, guard });
                 let update = CheckUpdate::Final(CheckResult::Refused { reason: Refusal::QueueFull, suspected: false });
-                events.send(CheckEvent { check_id, time: read_clock().time, update }).map_err(io::Error::other)?;
+                events.send_event(CheckEvent { check_id, time: read_clock().time, update });
             }
         }
     }
@@ -117,7 +171,7 @@ fn read_request(reader: &mut impl BufRead, reservation: &mut Reservation) -> io:
     loop {
         let size = input.read(&mut buffer)?;
         if size == 0 {
-            return (!line.is_empty()).then(|| Ok(RequestLine::Accepted(serde_json::from_slice(&line)?))).transpose();
+            return (!line.is_empty()).then(|| Ok(RequestLine::parse(&line)?)).transpose();
         }
         line.extend_from_slice(&buffer[..size]);
         if !reservation.try_grow(size) {
@@ -154,15 +208,37 @@ impl<R: BufRead> Read for LineReader<R> {
     }
 }
 
+fn create_status_event(status: ClientStatus) -> Event {
+    let ClientStatus { protection, version, list_age_seconds, download_fault, storage_fault, .. } = status;
+    Event::Status { protection, version, list_age_seconds, download_fault, storage_fault }
+}
+
 /// Returns after the reader has ended and every check has its result.
-fn write_events(stream: &UnixStream, events: &mpsc::Receiver<CheckEvent>, pending: &PendingChecks) -> io::Result<()> {
+fn write_events(
+    stream: &UnixStream,
+    checker: &Checker,
+    events: &mpsc::Receiver<Output>,
+    pending: &PendingChecks,
+) -> io::Result<()> {
     let mut writer = BufWriter::new(stream);
     // Unlike `write_message`, this makes no copy of a long URL.
     let mut write_event = |event: Event| {
         serde_json::to_writer(&mut writer, &event)?;
         writer.write_all(b"\n").and_then(|()| writer.flush())
     };
-    for CheckEvent { check_id, update, .. } in events {
+    for output in events {
+        let CheckEvent { check_id, update, .. } = match output {
+            Output::Check(event) => event,
+            Output::ProtectionChange(protection) => {
+                write_event(create_status_event(ClientStatus { protection, ..checker.get_status(read_clock()) }))?;
+                continue;
+            }
+            Output::StatusRequest(check_id) => {
+                write_event(create_status_event(checker.get_status(read_clock())))?;
+                pending.lock().remove(&check_id);
+                continue;
+            }
+        };
         let Some(id) = pending.lock().get(&check_id).map(|check| check.id) else { continue };
         match update {
             CheckUpdate::Suspected => write_event(Event::Suspected { id, version: None, matches: Vec::new() })?,

@@ -1,6 +1,6 @@
 //! Checks of URLs with known results, at a constant rate. They have nothing to do with any user's activity.
 
-use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -43,7 +43,7 @@ impl Canary {
         }
         let interval = Duration::from_millis(section.interval_ms.get().into());
         let (canary, (sender, events)) = (Self::default(), mpsc::channel::<CheckEvent>());
-        let recorder = canary.clone();
+        let (recorder, refusal_recorder) = (canary.clone(), canary.clone());
         spawn_thread("canary-results", move || {
             for CheckEvent { check_id, update, .. } in events {
                 if let CheckUpdate::Final(result) = update {
@@ -57,6 +57,14 @@ impl Canary {
             for (check_id, url) in (0..).zip(&urls).cycle() {
                 next_time = (next_time + interval).max(Instant::now());
                 std::thread::sleep(next_time.saturating_duration_since(Instant::now()));
+                // Lookups could answer a short URL without the prefilter, but not the URLs that a browser opens.
+                let status = checker.get_status(read_clock());
+                let needs_filter =
+                    checker.get_generation().prefilter_bits.is_some() && check_id as usize >= listed_count;
+                if needs_filter && status.filter_version != status.version {
+                    refusal_recorder.lock_report().unlisted.refused += 1;
+                    continue;
+                }
                 // A new caller has an empty cache, so the check goes to the operators.
                 let caller = CallerId(OsRandom.next_u64());
                 checker.submit_check(read_clock(), caller, check_id, url.as_bytes(), &sender);
@@ -66,11 +74,15 @@ impl Canary {
     }
 
     pub fn get_report(&self) -> CanaryReport {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        *self.lock_report()
+    }
+
+    fn lock_report(&self) -> MutexGuard<'_, CanaryReport> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn record_result(&self, is_listed: bool, result: &CheckResult) {
-        let mut report = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut report = self.lock_report();
         let counts = if is_listed { &mut report.listed } else { &mut report.unlisted };
         *match result {
             CheckResult::Refused { .. } => &mut counts.refused,

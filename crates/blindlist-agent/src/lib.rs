@@ -57,7 +57,8 @@ pub fn run_agent(arguments: Arguments) -> Result<()> {
     let checker = client.checker();
     api::serve_checks(&file.api_socket, checker.clone())?;
     if let Some(address) = file.safe_browsing_address {
-        safe_browsing::serve_safe_browsing(address, &file.api_socket, checker.clone())?;
+        let timeout = file.safe_browsing_timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into()));
+        safe_browsing::serve_safe_browsing(address, timeout, checker.clone())?;
     }
     let canary = file.canary.map(|section| Canary::start(section, checker.clone())).transpose()?;
     let status_checker = checker.clone();
@@ -106,6 +107,10 @@ fn describe_status(checker: &Checker, canary: Option<&Canary>) -> (Health, serde
         if generation.prefilter_bits.is_some() { filter_version == version } else { slots.on_time + slots.late > 0 };
     let health = Health { is_ready: *is_connected && version.is_some() && can_answer, version: *version };
     let details = json!({
+        "protection": status.protection,
+        "list_age_seconds": status.list_age_seconds,
+        "download_fault": status.download_fault,
+        "storage_fault": status.storage_fault,
         "is_connected": is_connected,
         "queue_capacity": queue_capacity,
         "filter_version": filter_version,

@@ -7,14 +7,22 @@ use std::net::{IpAddr, Shutdown};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 
-use blindlist_api::agent_api::{Event, Request};
+use blindlist_api::agent_api::{Command, Event, Request};
 use blindlist_api::local_socket::{connect_socket, read_message, write_message};
 use blindlist_client::Match;
+use serde::{Deserialize, Serialize};
 
 /// Fits the browser's longest URL, 2 MiB, with JSON escapes.
 const MAX_FRAME_SIZE: u32 = 8 << 20;
 /// The browser closes the port on a message above 1 MiB. The extension displays only the start of an expression.
 const MAX_EXPRESSION_SIZE: usize = 1024;
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum ExtensionMessage {
+    Check(Request),
+    Command(Command),
+}
 
 /// Relays between the standard streams and `api_socket` until either side closes.
 pub fn relay_messages(api_socket: &Path) -> io::Result<()> {
@@ -35,8 +43,11 @@ pub fn relay_messages(api_socket: &Path) -> io::Result<()> {
 
 fn relay_requests(mut input: impl BufRead, mut stream: &UnixStream) -> io::Result<()> {
     while !input.fill_buf()?.is_empty() {
-        let request = read_frame(&mut input)?;
-        write_message(&mut stream, &Request { caller: get_site(&request.caller).to_owned(), ..request })?;
+        let mut message = read_frame(&mut input)?;
+        if let ExtensionMessage::Check(Request { caller, .. }) = &mut message {
+            *caller = get_site(caller).to_owned();
+        }
+        write_message(&mut stream, &message)?;
     }
     Ok(())
 }
@@ -51,7 +62,7 @@ fn relay_events(stream: &UnixStream, output: &mut impl Write) -> io::Result<()> 
                 truncate_expressions(&mut report.matches);
             }
             Event::Suspected { matches, .. } => truncate_expressions(matches),
-            Event::Hello { .. } | Event::Error { .. } => {}
+            Event::Hello { .. } | Event::Status { .. } | Event::Error { .. } => {}
         }
         write_frame(output, &event)?;
     }
@@ -69,7 +80,7 @@ fn get_site(caller: &str) -> &str {
     psl::domain_str(caller).filter(|_| caller.parse::<IpAddr>().is_err()).unwrap_or(caller)
 }
 
-fn read_frame(input: &mut impl Read) -> io::Result<Request> {
+fn read_frame(input: &mut impl Read) -> io::Result<ExtensionMessage> {
     let mut header = [0; 4];
     input.read_exact(&mut header)?;
     let size = u32::from_ne_bytes(header);

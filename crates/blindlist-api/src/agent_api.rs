@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use blindlist_client::{CheckReport, Match, RefusalCode};
+use blindlist_client::{CheckReport, DownloadFault, Match, Protection, RefusalCode, StorageFault};
 use blindlist_url::CanonicalUrl;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,14 @@ pub const MAX_PENDING_BYTES: usize = 16 << 20;
 const MAX_STREAM_BYTES: usize = MAX_PENDING_BYTES / 8;
 /// How much longer than its own check timeout the agent may be silent.
 const RESPONSE_MARGIN: Duration = Duration::from_secs(10);
+
+/// A line to the agent other than a [`Request`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(tag = "command", rename_all = "snake_case")]
+pub enum Command {
+    /// Asks for an [`Event::Status`] now, and at each change of the protection.
+    WatchStatus,
+}
 
 /// One check.
 #[derive(Clone, Serialize, Deserialize)]
@@ -73,8 +81,22 @@ impl From<Vec<u8>> for UrlBytes {
 #[serde(tag = "event", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the variants describe the fields")]
 pub enum Event {
-    /// The first line: the lookups that one caller may queue, and the longest time until a check's result.
-    Hello { queue_capacity: usize, check_timeout_ms: u64 },
+    /// The first line: the lookups that one caller may queue, the longest time until a check's result, and the longest
+    /// time of one lookup that is neither queued behind another nor repeated.
+    Hello {
+        queue_capacity: usize,
+        check_timeout_ms: u64,
+        #[serde(default)]
+        lookup_time_ms: u64,
+    },
+    /// See [`Command::WatchStatus`] and [`ClientStatus`](blindlist_client::ClientStatus).
+    Status {
+        protection: Protection,
+        version: Option<u64>,
+        list_age_seconds: Option<u64>,
+        download_fault: Option<DownloadFault>,
+        storage_fault: Option<StorageFault>,
+    },
     /// The prefilter matched or, with `version` and `matches`, the first record was verified. The result follows.
     Suspected {
         id: u64,
@@ -154,7 +176,7 @@ impl CheckStream {
             stream.set_read_timeout(Some(RESPONSE_MARGIN))?;
             stream.set_write_timeout(Some(RESPONSE_MARGIN))?;
             let mut reader = BufReader::new(stream);
-            let Some(Event::Hello { queue_capacity, check_timeout_ms }) = read_message(&mut reader)? else {
+            let Some(Event::Hello { queue_capacity, check_timeout_ms, .. }) = read_message(&mut reader)? else {
                 return Err(io::Error::other("it sent no hello event"));
             };
             let check_timeout = Duration::from_millis(check_timeout_ms);
@@ -224,7 +246,9 @@ impl CheckStream {
             Some(Event::Suspected { id, .. }) => (id, None),
             Some(Event::Result { id, report }) => (id, Some(report)),
             Some(Event::Error { message }) => return Err(io::Error::other(message)),
-            Some(Event::Hello { .. }) | None => return Err(io::Error::other("it closed the connection")),
+            Some(Event::Hello { .. } | Event::Status { .. }) | None => {
+                return Err(io::Error::other("it closed the connection"));
+            }
         };
         let check = self
             .pending

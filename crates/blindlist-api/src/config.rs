@@ -26,6 +26,8 @@ pub struct AgentFile {
     pub api_socket: PathBuf,
     /// The loopback address of the Safe Browsing v4 API, which every local user can reach. The default is none.
     pub safe_browsing_address: Option<SocketAddr>,
+    /// How long a Safe Browsing request waits for its records, unless it names a timeout. The default is 50 s.
+    pub safe_browsing_timeout_ms: Option<u32>,
     /// The UDP socket of the client links. The default is a free port on all interfaces.
     pub bind_address: Option<SocketAddr>,
     /// The management HTTP endpoint. The default is a free loopback port.

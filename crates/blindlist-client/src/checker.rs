@@ -67,7 +67,7 @@ pub struct ClientStatus {
     pub protection: Protection,
     /// The version that checks are answered from, if there is a fresh one.
     pub version: Option<u64>,
-    /// The Unix time at which the publisher issued the version that slots name, fresh or not.
+    /// The Unix time at which the publisher issued the version that slots name, or else the prefilter's.
     pub issue_time: Option<u64>,
     /// The time since `issue_time`, by the wall clocks. It grows while an operator holds back new versions.
     pub list_age_seconds: Option<u64>,
@@ -186,10 +186,13 @@ impl Checker {
         let shared = self.get_shared();
         let (state, view) = (lock(&shared.state), lock(&shared.view));
         let is_updating = view.is_filter_updating();
+        let filter_issue_time = view.get_filter().map(|filter| filter.version.manifest().issue_time);
+        let issue_time = state.link_status.issue_time.or(filter_issue_time);
         ClientStatus {
+            issue_time,
             protection: state.protection.get_protection(now.time, &view),
             version: view.get_fresh_version(now.time),
-            list_age_seconds: state.link_status.issue_time.map(|time| now.unix_seconds.saturating_sub(time)),
+            list_age_seconds: issue_time.map(|time| now.unix_seconds.saturating_sub(time)),
             queued_lookups: state.queue.count_queued_lookups(),
             queue_capacity: state.queue.get_capacity(),
             filter_version: if is_updating { view.get_filter_number() } else { state.link_status.filter_version },

@@ -64,4 +64,4 @@ pub use result::{
 };
 pub use slots::SlotCounters;
 #[cfg(feature = "system")]
-pub use system::{Client, Mirror, StartError};
+pub use system::{CheckBatch, Client, Mirror, StartError};

@@ -9,8 +9,8 @@ use blindlist_table::SUBTABLE_COUNT;
 use blindlist_url::MAX_EXPRESSION_COUNT;
 use serde::{Deserialize, Serialize};
 
-use crate::SlotCounters;
 use crate::view::ListView;
+use crate::{DownloadFault, SlotCounters};
 
 /// Lookups count as failing once all slots of this time, and of at least two requests, have failed.
 const SLOT_FAILURE_TIME: Duration = Duration::from_secs(3);
@@ -60,6 +60,10 @@ pub enum ProtectionCause {
     LookupsFailing,
     /// The prefilter of the current version has not been loaded yet.
     PrefilterLoading,
+    /// No source has delivered it. [`ClientStatus::download_fault`](crate::ClientStatus::download_fault) has the cause.
+    DownloadFailed,
+    /// The program, a mirror or the daily byte budget has postponed its download.
+    DownloadDeferred,
     /// The client has stopped.
     Stopped,
 }
@@ -68,6 +72,11 @@ pub enum ProtectionCause {
 pub trait ProtectionSink: Send + 'static {
     /// Queues `protection` and returns at once, with `false` to unsubscribe. The client holds its locks meanwhile.
     fn send_protection(&self, protection: Protection) -> bool;
+
+    /// Returns whether the sink can be dropped before the next change.
+    fn is_closed(&self) -> bool {
+        false
+    }
 }
 
 impl ProtectionSink for Sender<Protection> {
@@ -85,6 +94,10 @@ pub(crate) struct ProtectionMonitor {
     /// The counters at the time when a slot was last verified.
     verified_counters: SlotCounters,
     link_cause: Option<ProtectionCause>,
+    /// Applies while the prefilter is not current.
+    filter_cause: ProtectionCause,
+    /// The time of the latest report.
+    pub report_time: Time,
     /// What `sinks` received last.
     reported: Protection,
     sinks: Vec<Box<dyn ProtectionSink>>,
@@ -100,6 +113,8 @@ impl ProtectionMonitor {
             max_failed_slot_count: request_count * u64::from(generation.slots_per_request),
             verified_counters: SlotCounters::default(),
             link_cause: Some(ProtectionCause::Connecting),
+            filter_cause: ProtectionCause::PrefilterLoading,
+            report_time: Time::default(),
             reported: Protection::default(),
             sinks: Vec::new(),
         }
@@ -116,12 +131,21 @@ impl ProtectionMonitor {
         self.link_cause = cause.or(is_failing.then_some(ProtectionCause::LookupsFailing));
     }
 
+    /// Call [`report_change`](Self::report_change) afterwards.
+    pub fn set_download_fault(&mut self, fault: Option<DownloadFault>) {
+        self.filter_cause = match fault {
+            None => ProtectionCause::PrefilterLoading,
+            Some(DownloadFault::Deferred | DownloadFault::BudgetExhausted) => ProtectionCause::DownloadDeferred,
+            Some(_) => ProtectionCause::DownloadFailed,
+        };
+    }
+
     pub fn get_protection(&self, now: Time, view: &ListView) -> Protection {
         let is_filter_missing = self.needs_filter && view.get_fresh_filter_number(now).is_none();
         // The version can expire, as during a sleep, before the link thread reports that.
         let version_cause = view.get_fresh_version(now).is_none().then_some(ProtectionCause::Connecting);
         let link_cause = self.link_cause.or(version_cause);
-        match link_cause.or(is_filter_missing.then_some(ProtectionCause::PrefilterLoading)) {
+        match link_cause.or(is_filter_missing.then_some(self.filter_cause)) {
             None => Protection::Protected,
             Some(cause @ ProtectionCause::Stopped) => Protection::Off(cause),
             Some(cause) if view.get_filter().is_some() || link_cause.is_none() && self.has_slots_for_any_url => {
@@ -133,7 +157,8 @@ impl ProtectionMonitor {
 
     /// Sends the protection to every sink if it has changed.
     pub fn report_change(&mut self, now: Time, view: &ListView) {
-        let protection = self.get_protection(now, view);
+        self.report_time = self.report_time.max(now);
+        let protection = self.get_protection(self.report_time, view);
         if std::mem::replace(&mut self.reported, protection) != protection {
             self.sinks.retain(|sink| sink.send_protection(protection));
         }
@@ -141,6 +166,7 @@ impl ProtectionMonitor {
 
     /// Sends the current protection to `sink`, and later each change.
     pub fn add_sink(&mut self, sink: Box<dyn ProtectionSink>) {
+        self.sinks.retain(|sink| !sink.is_closed());
         if sink.send_protection(self.reported) {
             self.sinks.push(sink);
         }

@@ -212,6 +212,6 @@ fn create_agent_file(entry: &ProcessEntry, spec: &DeploymentSpec, plan: &mut Add
         filter_mirrors: Vec::new(),
         state_directory: Some(paths.get_data_directory(entry.name)),
         partition_file: Some(paths.get_run_file(entry.name, "partitioned")),
-        canary: None,
+        ..AgentFile::default()
     }
 }

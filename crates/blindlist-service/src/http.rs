@@ -1,6 +1,7 @@
 //! An HTTP server with a bounded number of connections.
 
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use axum::extract::{ConnectInfo, Request};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::serve::{IncomingStream, Listener};
+use rustix::net::{getpeername, getsockname};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::connections::{Connection, ConnectionTable, RETRY_INTERVAL};
@@ -22,25 +24,33 @@ const MAX_CONNECTIONS: usize = 64;
 pub async fn serve_http(listener: TcpListener, router: Router) -> io::Result<()> {
     let listener = BoundedListener { listener, table: ConnectionTable::new(MAX_CONNECTIONS, Duration::ZERO) };
     let router = router.layer(middleware::from_fn(track_request));
-    axum::serve(listener, router.into_make_service_with_connect_info::<ConnectionHandle>()).await
+    axum::serve(listener, router.into_make_service_with_connect_info::<HttpConnection>()).await
 }
 
-async fn track_request(ConnectInfo(handle): ConnectInfo<ConnectionHandle>, request: Request, next: Next) -> Response {
+async fn track_request(ConnectInfo(handle): ConnectInfo<HttpConnection>, request: Request, next: Next) -> Response {
     let _guard = handle.0.begin_request();
     next.run(request).await
 }
 
 /// Takes the role of the peer's address, which axum passes to each request and drops with the connection.
 #[derive(Clone)]
-struct ConnectionHandle(Arc<Connection<OwnedFd>>);
+pub struct HttpConnection(Arc<Connection<OwnedFd>>);
 
-impl std::fmt::Debug for ConnectionHandle {
+impl HttpConnection {
+    /// Returns the local address and the peer's, unless the connection has been reset.
+    pub fn get_addresses(&self) -> Option<(SocketAddr, SocketAddr)> {
+        let (local, peer) = (getsockname(&self.0.socket).ok()?, getpeername(&self.0.socket).ok()??);
+        Some((local.try_into().ok()?, peer.try_into().ok()?))
+    }
+}
+
+impl std::fmt::Debug for HttpConnection {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         self.0.socket.fmt(formatter)
     }
 }
 
-impl Connected<IncomingStream<'_, BoundedListener>> for ConnectionHandle {
+impl Connected<IncomingStream<'_, BoundedListener>> for HttpConnection {
     fn connect_info(stream: IncomingStream<'_, BoundedListener>) -> Self {
         stream.remote_addr().clone()
     }
@@ -53,9 +63,9 @@ struct BoundedListener {
 
 impl Listener for BoundedListener {
     type Io = TcpStream;
-    type Addr = ConnectionHandle;
+    type Addr = HttpConnection;
 
-    async fn accept(&mut self) -> (TcpStream, ConnectionHandle) {
+    async fn accept(&mut self) -> (TcpStream, HttpConnection) {
         loop {
             // Lets the previous connection read its request, and an evicted one close.
             tokio::task::yield_now().await;
@@ -65,11 +75,11 @@ impl Listener for BoundedListener {
             while !self.table.try_insert(&connection) {
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
-            return (stream, ConnectionHandle(connection));
+            return (stream, HttpConnection(connection));
         }
     }
 
-    fn local_addr(&self) -> io::Result<ConnectionHandle> {
+    fn local_addr(&self) -> io::Result<HttpConnection> {
         Err(io::ErrorKind::Unsupported.into())
     }
 }

@@ -24,7 +24,7 @@ use tokio::runtime::Handle;
 use tokio::signal::unix::SignalKind;
 
 pub use self::connections::RequestGuard;
-pub use self::http::serve_http;
+pub use self::http::{HttpConnection, serve_http};
 pub use self::local_api::{LocalConnection, serve_local_api};
 pub use self::management::StatusSource;
 pub use self::page_guard::check_request_source;

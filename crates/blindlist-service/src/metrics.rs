@@ -84,6 +84,7 @@ const DEFINITIONS: &[Definition] = &[
     ("link_events", Counter, "/details/links", Label("event"), "Handshakes and dropped datagrams on server links"),
     ("client_link_events", Counter, "/details/client_links", Label("event"), "Handshakes and dropped datagrams on the public socket"),
     ("agent_slots", Counter, "/details/slots", Label("outcome"), "The agent's real and dummy slots"),
+    ("agent_protection", Gauge, "/details/protection/state", Text("state"), "The agent's protection state"),
     ("canary_listed_checks", Counter, "/details/canary/listed", Label("result"), "Canary checks of listed URLs"),
     ("canary_unlisted_checks", Counter, "/details/canary/unlisted", Label("result"), "Canary checks of unlisted URLs"),
     ("uptime_seconds", Gauge, "/traffic/uptime_ms", Divide(1e3), "The time since the process started"),

@@ -8,11 +8,28 @@ use serde::{Deserialize, Serialize, Serializer};
 /// The standard interval between list versions.
 const MAX_CACHE_DURATION: Duration = Duration::from_secs(300);
 
-/// The results of a request's URLs, none of which is a refusal.
+/// The results of a request's URLs. Only text that is not a URL has a refusal.
 pub(super) struct Answers {
     pub reports: Vec<CheckReport>,
     /// Applies to all of `reports`.
     pub cache_duration: CacheDuration,
+}
+
+impl Answers {
+    pub fn list_invalid_urls(&self) -> Vec<InvalidUrl> {
+        let describe =
+            |report: &CheckReport| Some(InvalidUrl { reason: report.reason.clone()?, url: report.url.clone() });
+        self.reports.iter().filter_map(describe).collect()
+    }
+}
+
+/// An element of `invalidUrls`, a field that Google's responses do not have.
+#[derive(prost::Message, Serialize)]
+pub(super) struct InvalidUrl {
+    #[prost(string, tag = "1")]
+    url: String,
+    #[prost(string, tag = "2")]
+    reason: String,
 }
 
 /// A `google.protobuf.Duration` of whole seconds.
@@ -50,10 +67,10 @@ pub(super) enum ThreatType {
 impl From<blindlist_client::ThreatType> for ThreatType {
     fn from(threat_type: blindlist_client::ThreatType) -> Self {
         match threat_type {
-            blindlist_client::ThreatType::Malware => Self::Malware,
+            // A client must disregard `THREAT_TYPE_UNSPECIFIED`.
+            blindlist_client::ThreatType::Malware | blindlist_client::ThreatType::Other => Self::Malware,
             blindlist_client::ThreatType::Phishing => Self::SocialEngineering,
             blindlist_client::ThreatType::Unwanted => Self::UnwantedSoftware,
-            blindlist_client::ThreatType::Other => Self::Unspecified,
         }
     }
 }

@@ -2,9 +2,9 @@
 
 use axum::Json;
 use axum::extract::rejection::JsonRejection;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use blindlist_client::{CheckReport, RefusalCode};
+use blindlist_client::Refusal;
 use serde_json::json;
 
 pub(super) struct ApiError {
@@ -21,16 +21,23 @@ impl ApiError {
         Self::new(StatusCode::BAD_REQUEST, message)
     }
 
-    /// Returns the error of a request whose URL at `index` of the field `field_name` was refused.
-    pub fn from_refusal(field_name: &str, index: usize, report: &CheckReport) -> Self {
-        let reason = report.reason.as_deref().unwrap_or_default();
-        let code = match report.code {
-            Some(RefusalCode::QueueFull) => StatusCode::TOO_MANY_REQUESTS,
-            Some(RefusalCode::UrlTooLong | RefusalCode::InvalidUrl) => StatusCode::BAD_REQUEST,
-            _ => StatusCode::SERVICE_UNAVAILABLE,
+    /// Returns the error of a request whose URL in the field `field_name` was refused.
+    ///
+    /// `has_prefilter` is whether the generation has one, so that an ordinary URL needs no lookup once it is loaded.
+    pub fn from_refusal(field_name: &str, reason: Refusal, suspected: bool, has_prefilter: bool) -> Self {
+        let (code, note) = match reason {
+            Refusal::QueueFull => (StatusCode::TOO_MANY_REQUESTS, ""),
+            Refusal::Timeout => (StatusCode::SERVICE_UNAVAILABLE, "; repeat the request"),
+            Refusal::TooManyLookups { .. } if has_prefilter => {
+                (StatusCode::SERVICE_UNAVAILABLE, "; the prefilter of the current version is not loaded")
+            }
+            Refusal::UrlTooLong | Refusal::InvalidUrl(_) | Refusal::TooManyLookups { .. } => {
+                (StatusCode::BAD_REQUEST, "")
+            }
+            _ => (StatusCode::SERVICE_UNAVAILABLE, ""),
         };
-        let state = if report.suspected { "is suspected, but was refused" } else { "was refused" };
-        Self::new(code, format!("{field_name}[{index}] {state}: {reason}"))
+        let state = if suspected { "is suspected, but was refused" } else { "was refused" };
+        Self::new(code, format!("{field_name} {state}: {reason}{note}"))
     }
 }
 
@@ -53,6 +60,8 @@ impl IntoResponse for ApiError {
             _ => "INTERNAL",
         };
         let body = json!({"error": {"code": self.code.as_u16(), "message": self.message, "status": status}});
-        (self.code, Json(body)).into_response()
+        // A repeated request waits for the lookups of the first, so an early one costs nothing.
+        let is_transient = matches!(self.code, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE);
+        (self.code, is_transient.then_some([(header::RETRY_AFTER, "1")]), Json(body)).into_response()
     }
 }

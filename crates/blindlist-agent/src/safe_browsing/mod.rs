@@ -1,33 +1,32 @@
 //! Google Safe Browsing v4 `threatMatches:find` and v5 `urls:search` on loopback.
 
+mod caller;
+mod checks;
 mod common;
 mod error;
 mod v4;
 mod v5;
 
-use std::collections::BTreeSet;
 use std::net::{SocketAddr, TcpListener};
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use axum::extract::{DefaultBodyLimit, FromRequest, Query, Request, State};
+use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Query, Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
-use blindlist_api::agent_api::CheckStream;
-use blindlist_client::{CheckStatus, Checker};
-use blindlist_runtime::{lower_thread_priority, read_clock};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use blindlist_client::Checker;
+use blindlist_runtime::lower_thread_priority;
+use blindlist_service::{HttpConnection, check_request_source, serve_http, spawn_thread};
 use tokio::time::timeout;
 
-use self::common::{Answers, CacheDuration};
+use self::caller::identify_caller;
+use self::checks::RequestChecker;
 use self::error::ApiError;
 use self::v4::{FindRequest, FindResponse};
 use self::v5::SearchRequest;
-use blindlist_service::{check_request_source, serve_http, spawn_thread};
 
 /// The path of the v4 method.
 pub const FIND_PATH: &str = "/v4/threatMatches:find";
@@ -35,32 +34,30 @@ const SEARCH_PATH: &str = "/v5/urls:search";
 
 const MAX_BODY_SIZE: usize = 2 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
-/// Each active request is one of the client's 64 callers; the rest are left to the Unix socket.
-const MAX_ACTIVE_REQUESTS: usize = 32;
-/// The active requests with several URLs. Each may queue an eighth of the queue at once, so more would time out.
-const MAX_ACTIVE_BATCHES: usize = 4;
-const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
+/// Above the 33 s of one lookup in `fleet`, and below the 60 s timeout of Google's Python client.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(50);
+/// In Google's APIs, the seconds within which the server must respond.
+const TIMEOUT_HEADER: &str = "x-server-timeout";
+const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
 
 struct Endpoint {
-    api_socket: PathBuf,
-    checker: Checker,
-    permits: Arc<Semaphore>,
-    batch_permits: Arc<Semaphore>,
+    checker: RequestChecker,
+    default_timeout: Duration,
 }
 
-/// Serves both methods at `address`, by way of the agent's own API at `api_socket`.
-pub(super) fn serve_safe_browsing(address: SocketAddr, api_socket: &Path, checker: Checker) -> Result<()> {
+/// Serves both methods at `address`. `default_timeout` applies to a request that names none.
+pub(super) fn serve_safe_browsing(
+    address: SocketAddr,
+    default_timeout: Option<Duration>,
+    checker: Checker,
+) -> Result<()> {
     ensure!(address.ip().is_loopback(), "safe_browsing_address is {address}; expected a loopback address");
     let listener =
         TcpListener::bind(address).with_context(|| format!("cannot bind safe_browsing_address {address}"))?;
     listener.set_nonblocking(true)?;
     tracing::info!("Safe Browsing API: http://{}{FIND_PATH}", listener.local_addr()?);
-    let endpoint = Endpoint {
-        api_socket: api_socket.to_owned(),
-        checker,
-        permits: Semaphore::new(MAX_ACTIVE_REQUESTS).into(),
-        batch_permits: Semaphore::new(MAX_ACTIVE_BATCHES).into(),
-    };
+    let endpoint =
+        Endpoint { checker: RequestChecker::new(checker), default_timeout: default_timeout.unwrap_or(DEFAULT_TIMEOUT) };
     let reject_method = async || {
         ApiError::new(StatusCode::NOT_FOUND, format!("the methods are POST {FIND_PATH} and GET {SEARCH_PATH}"))
     };
@@ -89,77 +86,47 @@ async fn reject_web_pages(request: Request) -> Result<Request, ApiError> {
 
 async fn find_threat_matches(
     State(endpoint): State<Arc<Endpoint>>,
+    ConnectInfo(connection): ConnectInfo<HttpConnection>,
+    Query(parameters): Query<Vec<(String, String)>>,
+    headers: HeaderMap,
     request: Request,
 ) -> Result<Json<FindResponse>, ApiError> {
-    // Before the body is read, so that the permits also bound memory.
-    let permit = endpoint.admit_request().await?;
     let Ok(body) = timeout(BODY_TIMEOUT, Json::<FindRequest>::from_request(request, &())).await else {
         return Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, format!("the body took over {BODY_TIMEOUT:?}")));
     };
-    let threat_info = body?.0.threat_info;
+    let FindRequest { client, threat_info } = body?.0;
     threat_info.validate().map_err(ApiError::from_invalid_argument)?;
-    let answers = endpoint.check_urls("threatEntries", threat_info.get_urls(), permit).await?;
+    let client_id = client.and_then(|client| client.client_id);
+    let caller = identify_caller(&connection, (find_api_key(&parameters, &headers), client_id));
+    let timeout = endpoint.parse_timeout(&headers)?;
+    let answers = endpoint.checker.check_urls(caller, "threatEntries", threat_info.get_urls(), timeout).await?;
     Ok(Json(FindResponse::new(&threat_info, &answers)))
 }
 
 async fn search_urls(
     State(endpoint): State<Arc<Endpoint>>,
+    ConnectInfo(connection): ConnectInfo<HttpConnection>,
     Query(parameters): Query<Vec<(String, String)>>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
+    let caller = identify_caller(&connection, find_api_key(&parameters, &headers));
     let SearchRequest { urls, encoding } =
         SearchRequest::new(parameters, &headers).map_err(ApiError::from_invalid_argument)?;
-    let permit = endpoint.admit_request().await?;
-    Ok(v5::create_response(endpoint.check_urls("urls", urls, permit).await?, encoding))
+    let answers = endpoint.checker.check_urls(caller, "urls", urls, endpoint.parse_timeout(&headers)?).await?;
+    Ok(v5::create_response(answers, encoding))
+}
+
+fn find_api_key<'a>(parameters: &'a [(String, String)], headers: &'a HeaderMap) -> Option<&'a [u8]> {
+    let parameter = parameters.iter().find(|(name, _)| name == "key").map(|(_, key)| key.as_bytes());
+    parameter.or_else(|| headers.get("x-goog-api-key").map(|key| key.as_bytes()))
 }
 
 impl Endpoint {
-    async fn admit_request(&self) -> Result<OwnedSemaphorePermit, ApiError> {
-        let Ok(Ok(permit)) = timeout(ADMISSION_TIMEOUT, Arc::clone(&self.permits).acquire_owned()).await else {
-            let message = format!("{MAX_ACTIVE_REQUESTS} requests are active, and none ended in {ADMISSION_TIMEOUT:?}");
-            return Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, message));
-        };
-        Ok(permit)
-    }
-
-    /// Checks `urls`, which errors call `field_name`, on a thread that holds `permit` until it ends.
-    async fn check_urls(
-        self: Arc<Self>,
-        field_name: &'static str,
-        urls: Vec<String>,
-        permit: OwnedSemaphorePermit,
-    ) -> Result<Answers, ApiError> {
-        let batch_permit =
-            if urls.len() > 1 { Arc::clone(&self.batch_permits).acquire_owned().await.ok() } else { None };
-        let (sender, receiver) = oneshot::channel();
-        tokio::task::spawn_blocking(move || {
-            let result = self.collect_answers(field_name, urls, || sender.is_closed());
-            drop((sender.send(result), permit, batch_permit));
-        });
-        receiver.await.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?
-    }
-
-    /// Each request has its own connection, and so its own caller: it can observe no cache of another request.
-    fn collect_answers(
-        &self,
-        field_name: &str,
-        urls: Vec<String>,
-        is_cancelled: impl Fn() -> bool,
-    ) -> Result<Answers, ApiError> {
-        let first_generation = self.checker.get_generation();
-        let mut reports = Vec::new();
-        for (index, report) in CheckStream::from_urls(&self.api_socket, urls).enumerate() {
-            if report.status == CheckStatus::Refused || is_cancelled() {
-                return Err(ApiError::from_refusal(field_name, index, &report));
-            }
-            reports.push(report);
-        }
-        let versions: BTreeSet<_> = reports.iter().filter_map(|report| report.version).collect();
-        let validity =
-            versions.into_iter().map(|version| self.checker.get_remaining_validity(read_clock(), version)).min();
-        // Version numbers are comparable only within one generation.
-        let is_same_generation = self.checker.get_generation() == first_generation;
-        let cache_duration = CacheDuration::new(validity.filter(|_| is_same_generation).unwrap_or_default());
-        Ok(Answers { reports, cache_duration })
+    fn parse_timeout(&self, headers: &HeaderMap) -> Result<Duration, ApiError> {
+        let Some(value) = headers.get(TIMEOUT_HEADER) else { return Ok(self.default_timeout) };
+        let timeout = value.to_str().ok().and_then(|text| Duration::try_from_secs_f64(text.parse().ok()?).ok());
+        timeout.map(|timeout| timeout.min(MAX_TIMEOUT)).ok_or_else(|| {
+            ApiError::from_invalid_argument(format!("{TIMEOUT_HEADER} is {value:?}; expected a number of seconds"))
+        })
     }
 }

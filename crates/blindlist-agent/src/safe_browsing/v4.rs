@@ -6,7 +6,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use blindlist_client::Match;
 use serde::{Deserialize, Serialize};
 
-use super::common::{Answers, CacheDuration, ThreatType};
+use super::common::{Answers, CacheDuration, InvalidUrl, ThreatType};
 
 const MAX_ENTRY_COUNT: usize = 500;
 
@@ -32,7 +32,15 @@ struct ThreatEntry {
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
+pub(super) struct ClientInfo {
+    #[serde(alias = "client_id")]
+    pub client_id: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub(super) struct FindRequest {
+    pub client: Option<ClientInfo>,
     #[serde(alias = "threat_info")]
     pub threat_info: ThreatInfo,
 }
@@ -68,11 +76,13 @@ impl ThreatInfo {
         self.threat_entries.iter().map(|entry| entry.url.clone()).collect()
     }
 
-    /// Entries of type `other` pass every filter, since existing clients have no name by which to ask for them.
-    fn includes_type(&self, threat_type: ThreatType) -> bool {
-        threat_type == ThreatType::Unspecified
-            || self.threat_types.contains(&threat_type)
-            || self.threat_types.iter().all(|&requested| requested == ThreatType::Unspecified)
+    /// Returns the type under which to report `found`: its own if that is requested, otherwise the first requested one.
+    ///
+    /// A record keeps one type although its feeds may give several, so its type never proves that another does not apply.
+    fn select_threat_type(&self, found: &Match) -> ThreatType {
+        let own_type = found.threat_type.into();
+        let first_type = self.threat_types.iter().find(|&&requested| requested != ThreatType::Unspecified);
+        *first_type.filter(|_| !self.threat_types.contains(&own_type)).unwrap_or(&own_type)
     }
 
     /// Every entry applies to every platform.
@@ -90,7 +100,7 @@ struct MetadataEntry {
 
 #[derive(Serialize)]
 struct Metadata {
-    entries: [MetadataEntry; 2],
+    entries: Vec<MetadataEntry>,
 }
 
 #[derive(Serialize)]
@@ -105,12 +115,22 @@ struct ThreatMatch {
 }
 
 impl ThreatMatch {
-    fn new(url: &str, found: &Match, platform_type: PlatformType, cache_duration: CacheDuration) -> Self {
-        let entries = [("expression", &found.expression), ("detail", &found.detail)].map(|(key, value)| {
-            MetadataEntry { key: BASE64_STANDARD.encode(key), value: BASE64_STANDARD.encode(value) }
-        });
+    fn new(
+        url: &str,
+        found: &Match,
+        threat_type: ThreatType,
+        platform_type: PlatformType,
+        cache_duration: CacheDuration,
+    ) -> Self {
+        let mut fields = vec![("expression", found.expression.as_str()), ("detail", &found.detail)];
+        if !is_own_type(found, threat_type) {
+            fields.push(("threat_type", found.threat_type.as_str()));
+        }
+        let encode_field =
+            |(key, value)| MetadataEntry { key: BASE64_STANDARD.encode(key), value: BASE64_STANDARD.encode(value) };
+        let entries = fields.into_iter().map(encode_field).collect();
         Self {
-            threat_type: found.threat_type.into(),
+            threat_type,
             platform_type,
             threat_entry_type: "URL",
             threat: ThreatEntry { url: url.to_owned() },
@@ -120,26 +140,36 @@ impl ThreatMatch {
     }
 }
 
+fn is_own_type(found: &Match, threat_type: ThreatType) -> bool {
+    found.threat_type != blindlist_client::ThreatType::Other && threat_type == found.threat_type.into()
+}
+
 #[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
 pub(super) struct FindResponse {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     matches: Vec<ThreatMatch>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    invalid_urls: Vec<InvalidUrl>,
 }
 
 impl FindResponse {
-    /// Reports each URL's most specific match of each requested threat type, once for each requested platform.
+    /// Reports each URL's most specific match of each threat type, once for each requested platform.
     pub fn new(request: &ThreatInfo, answers: &Answers) -> Self {
         let mut matches = Vec::new();
         for report in &answers.reports {
+            let mut typed_matches: Vec<_> =
+                report.matches.iter().map(|found| (found, request.select_threat_type(found))).collect();
+            typed_matches.sort_by_key(|&(found, threat_type)| !is_own_type(found, threat_type));
             let mut reported_types = BTreeSet::new();
-            for found in &report.matches {
-                if request.includes_type(found.threat_type.into()) && reported_types.insert(found.threat_type) {
+            for (found, threat_type) in typed_matches {
+                if reported_types.insert(threat_type) {
                     let create_match =
-                        |platform| ThreatMatch::new(&report.url, found, platform, answers.cache_duration);
+                        |platform| ThreatMatch::new(&report.url, found, threat_type, platform, answers.cache_duration);
                     matches.extend(request.get_platform_types().map(create_match));
                 }
             }
         }
-        Self { matches }
+        Self { matches, invalid_urls: answers.list_invalid_urls() }
     }
 }

@@ -9,7 +9,7 @@ use blindlist_client::CheckReport;
 use prost::Message;
 use serde::Serialize;
 
-use super::common::{Answers, CacheDuration, ThreatType};
+use super::common::{Answers, CacheDuration, InvalidUrl, ThreatType};
 
 const MAX_URL_COUNT: usize = 50;
 const PROTOBUF_TYPE: &str = "application/x-protobuf";
@@ -60,6 +60,8 @@ struct SearchResponse {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     threats: Vec<ThreatUrl>,
     cache_duration: CacheDuration,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    invalid_urls: Vec<InvalidUrl>,
 }
 
 #[derive(Message)]
@@ -76,23 +78,29 @@ struct BinarySearchResponse {
     threats: Vec<BinaryThreatUrl>,
     #[prost(message, required, tag = "2")]
     cache_duration: CacheDuration,
+    #[prost(message, repeated, tag = "1000")]
+    invalid_urls: Vec<InvalidUrl>,
 }
 
 /// Reports each listed URL as it was requested, with the threat types of all its matches.
-pub(super) fn create_response(Answers { reports, cache_duration }: Answers, encoding: Encoding) -> Response {
+pub(super) fn create_response(answers: Answers, encoding: Encoding) -> Response {
+    let (invalid_urls, Answers { reports, cache_duration }) = (answers.list_invalid_urls(), answers);
     let describe_threat = |CheckReport { url, matches, .. }| ThreatUrl {
         url,
         threat_types: matches.iter().map(|found| found.threat_type.into()).collect(),
     };
     let threats = reports.into_iter().filter(|report| !report.matches.is_empty()).map(describe_threat);
     match encoding {
-        Encoding::Json => Json(SearchResponse { threats: threats.collect(), cache_duration }).into_response(),
+        Encoding::Json => {
+            Json(SearchResponse { threats: threats.collect(), cache_duration, invalid_urls }).into_response()
+        }
         Encoding::Protobuf => {
             let convert_threat = |ThreatUrl { url, threat_types }| BinaryThreatUrl {
                 url,
                 threat_types: threat_types.into_iter().map(|threat_type| threat_type as i32).collect(),
             };
-            let response = BinarySearchResponse { threats: threats.map(convert_threat).collect(), cache_duration };
+            let response =
+                BinarySearchResponse { threats: threats.map(convert_threat).collect(), cache_duration, invalid_urls };
             ([(header::CONTENT_TYPE, PROTOBUF_TYPE)], response.encode_to_vec()).into_response()
         }
     }

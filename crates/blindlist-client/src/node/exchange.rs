@@ -90,13 +90,13 @@ impl ClientNode {
     /// Returns why every check that needs a slot is refused on arrival, for the check and for the user.
     fn find_outage(&self, now: Time) -> Option<(Refusal, ProtectionCause)> {
         let is_expired = self.version_deadline.is_some_and(|deadline| now >= deadline);
-        let version_refusal = is_expired.then_some(Refusal::NoFreshVersion { filter_age: None });
+        let version_refusal = self.version_deadline.map(|_| Refusal::NoFreshVersion { filter_age: None });
         if self.is_service_full {
             Some((Refusal::ServiceFull, ProtectionCause::ServiceFull))
         } else if self.silence.is_silent(now) {
             Some((version_refusal.unwrap_or(Refusal::NoResponse), ProtectionCause::OperatorUnreachable))
         } else {
-            version_refusal.zip(Some(ProtectionCause::NoFreshVersion))
+            version_refusal.zip(is_expired.then_some(ProtectionCause::NoFreshVersion))
         }
     }
 

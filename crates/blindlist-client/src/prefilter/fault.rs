@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::shared::{Shared, lock};
+use crate::shared::{QueueState, Shared, lock};
 
 /// Why the last attempt to download a needed prefilter file has failed. The client tries again by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +51,9 @@ pub(crate) struct Faults {
 impl Shared {
     #[expect(dead_code, reason = "the loader reports no fault yet")]
     pub fn set_faults(&self, update: impl FnOnce(&mut Faults)) {
-        update(&mut lock(&self.state).faults);
+        let QueueState { faults, protection, .. } = &mut *lock(&self.state);
+        update(faults);
+        protection.set_download_fault(faults.download);
+        protection.report_change(protection.report_time, &lock(&self.view));
     }
 }

@@ -10,6 +10,7 @@ mod idle_connections;
 mod lifecycle;
 mod offline;
 mod prefilter;
+mod protection;
 mod state_directory;
 mod truncated_feeds;
 mod urls;

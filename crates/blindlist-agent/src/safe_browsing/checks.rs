@@ -1,0 +1,122 @@
+//! The checks of one request. They outlive it, so that a repeated request is answered from its caller's cache.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::time::Duration;
+
+use blindlist_client::{CallerId, CheckBatch, CheckEvent, CheckReport, CheckResult, Checker, EventSink, Refusal};
+use blindlist_runtime::read_clock;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, timeout_at};
+
+use super::common::{Answers, CacheDuration};
+use super::error::ApiError;
+
+/// Of the client's 64 callers with unfinished checks. The rest are left to the Unix socket.
+const MAX_ACTIVE_CALLERS: usize = 32;
+/// Of the endpoint's 64 connections. The rest are left to requests that need no slot.
+const MAX_WAITING_REQUESTS: usize = 48;
+/// With a tick of at most this, a request waits too briefly for [`MAX_WAITING_REQUESTS`] to apply.
+const MAX_SHORT_TICK: Duration = Duration::from_secs(1);
+
+/// Each unfinished check holds a clone, which keeps its caller active.
+#[derive(Clone)]
+struct RequestSink {
+    sender: mpsc::UnboundedSender<CheckEvent>,
+    caller_guard: Option<Arc<()>>,
+}
+
+impl EventSink for RequestSink {
+    fn send_event(&self, event: CheckEvent) {
+        // Ignore `SendError`: the request has ended.
+        let _ = self.sender.send(event);
+    }
+}
+
+pub(super) struct RequestChecker {
+    checker: Checker,
+    active_callers: Mutex<HashMap<CallerId, Weak<()>>>,
+    wait_permits: Semaphore,
+}
+
+impl RequestChecker {
+    pub fn new(checker: Checker) -> Self {
+        Self { checker, active_callers: Mutex::default(), wait_permits: Semaphore::new(MAX_WAITING_REQUESTS) }
+    }
+
+    /// Checks `urls`, which errors call `field_name`. Fails if a URL has no answer within `timeout`, or none is valid.
+    pub async fn check_urls(
+        &self,
+        caller: CallerId,
+        field_name: &str,
+        urls: Vec<String>,
+        timeout: Duration,
+    ) -> Result<Answers, ApiError> {
+        let generation = self.checker.get_generation();
+        let permit = self.wait_permits.try_acquire();
+        let can_wait = permit.is_ok() || generation.request_interval() <= MAX_SHORT_TICK;
+        let results = self.collect_results(caller, &urls, if can_wait { timeout } else { Duration::ZERO }).await;
+        let has_valid_url = !results.iter().all(is_invalid_url);
+        let errors = results.iter().enumerate().filter_map(|(index, result)| match *result {
+            CheckResult::Refused { reason, suspected } if !(has_valid_url && is_invalid_url(result)) => {
+                Some((index, reason, suspected))
+            }
+            _ => None,
+        });
+        // A timeout may only be the consequence of another refusal, which has ended the request.
+        let error = errors.min_by_key(|&(_, reason, suspected)| (reason == Refusal::Timeout, !suspected));
+        if let Some((index, reason, suspected)) = error {
+            let has_prefilter = generation.prefilter_bits.is_some();
+            return Err(ApiError::from_refusal(&format!("{field_name}[{index}]"), reason, suspected, has_prefilter));
+        }
+        let reports: Vec<_> =
+            urls.into_iter().zip(&results).map(|(url, result)| CheckReport::new(url, result)).collect();
+        let versions = reports.iter().filter_map(|report| report.version);
+        let validity = versions.map(|version| self.checker.get_remaining_validity(read_clock(), version)).min();
+        // Version numbers are comparable only within one generation.
+        let is_same_generation = self.checker.get_generation() == generation;
+        let cache_duration = CacheDuration::new(validity.filter(|_| is_same_generation).unwrap_or_default());
+        Ok(Answers { reports, cache_duration })
+    }
+
+    /// Returns at `timeout`, at the first refusal of a valid URL, or with every result.
+    async fn collect_results(&self, caller: CallerId, urls: &[String], timeout: Duration) -> Vec<CheckResult> {
+        let (sender, mut events) = mpsc::unbounded_channel();
+        let sink = RequestSink { sender, caller_guard: self.activate_caller(caller) };
+        let deadline = Instant::now() + if sink.caller_guard.is_some() { timeout } else { Duration::ZERO };
+        let mut batch = CheckBatch::new(&self.checker, caller, urls);
+        while !batch.is_complete() && Instant::now() < deadline {
+            if events.is_empty() && batch.can_submit_check() {
+                batch.submit_check(&sink);
+            } else if let Ok(Some(event)) = timeout_at(deadline, events.recv()).await
+                && let Some(result @ CheckResult::Refused { .. }) = batch.handle_event(event)
+                && !is_invalid_url(result)
+            {
+                return batch.into_results();
+            }
+        }
+        // The prefilter or the cache may answer the remaining URLs. The others are queued for a repeated request.
+        while batch.submit_check(&sink) {}
+        while let Ok(event) = events.try_recv() {
+            batch.handle_event(event);
+        }
+        if sink.caller_guard.is_none() && !batch.is_complete() {
+            (0..urls.len() as u64).for_each(|check_id| self.checker.cancel_check(read_clock(), caller, check_id));
+        }
+        batch.into_results()
+    }
+
+    /// Returns the guard that keeps `caller` active, or `None` if [`MAX_ACTIVE_CALLERS`] others are.
+    fn activate_caller(&self, caller: CallerId) -> Option<Arc<()>> {
+        let mut callers = self.active_callers.lock().unwrap_or_else(PoisonError::into_inner);
+        callers.retain(|_, guard| guard.strong_count() > 0);
+        let guard = callers.get(&caller).and_then(Weak::upgrade);
+        let guard = guard.or_else(|| (callers.len() < MAX_ACTIVE_CALLERS).then(Arc::default))?;
+        callers.insert(caller, Arc::downgrade(&guard));
+        Some(guard)
+    }
+}
+
+fn is_invalid_url(result: &CheckResult) -> bool {
+    matches!(result, CheckResult::Refused { reason: Refusal::InvalidUrl(_), .. })
+}
