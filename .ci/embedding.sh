@@ -31,11 +31,10 @@ start_fleet() {
 
 # The arguments of both functions are the command that starts the program.
 run_test_with_prefilter() {
-  "$@" "$client_file" "$cluster_directory/filters/filter.snapshot" "$cluster_directory/filters" \
-    "$(mktemp -d -p "$work_directory")"
+  "$@" "$client_file" "$cluster_directory/filters" "$(mktemp -d -p "$work_directory")"
 }
 
-# The second run has no source of prefilter files, so it depends on the state directory of the first.
+# The second run has no working source of prefilter files, so it depends on the state directory of the first.
 run_example() {
   local state_directory filter_source
   state_directory=$(mktemp -d -p "$work_directory")

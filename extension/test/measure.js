@@ -36,7 +36,7 @@ function measureLibraries() {
   const program = join(cluster.directory, "measure_checks");
   const inputs = [join(crate, "examples/measure_checks.c"), join(buildDirectory, "libblindlist_ffi.a")];
   execFileSync("cc", ["-O2", "-I", join(crate, "include"), ...inputs, "-lm", "-o", program]);
-  const filter = process.argv.includes("--prefilter") ? [join(cluster.directory, "filters/filter.snapshot")] : [];
+  const filter = process.argv.includes("--prefilter") ? [join(cluster.directory, "filters")] : [];
   for (const path of [join(buildDirectory, "examples/measure_checks"), program]) {
     execFileSync(path, [join(cluster.directory, "public/client.toml"), urlPath, ...filter], { stdio: "inherit" });
   }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
-use blindlist_client::Mirror;
+use blindlist_client::is_url;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -65,9 +65,7 @@ impl AgentFile {
         for relative in [&mut file.client_file, &mut file.api_socket].into_iter().chain(optional_paths) {
             *relative = resolve_path(path, relative);
         }
-        for source in
-            file.filter_source.iter_mut().chain(&mut file.filter_mirrors).filter(|source| !Mirror::is_url(source))
-        {
+        for source in file.filter_source.iter_mut().chain(&mut file.filter_mirrors).filter(|source| !is_url(source)) {
             *source = resolve_path(path, Path::new(source)).display().to_string();
         }
         Ok(file)

@@ -1,9 +1,9 @@
 //! Times the library's ways to check URLs. `extension/test/measure.js` runs it.
 //!
-//! `measure_checks CLIENT_TOML URL_FILE [FILTER_SNAPSHOT]`
+//! `measure_checks CLIENT_TOML URL_FILE [FILTER_SOURCE]`
 
 use std::error::Error;
-use std::fs::{self, File};
+use std::fs;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -18,14 +18,14 @@ fn print_row(name: &str, start: Instant, results: &[CheckResult]) {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [config_path, url_path, filter_path @ ..] = arguments.as_slice() else {
-        return Err("usage: measure_checks CLIENT_TOML URL_FILE [FILTER_SNAPSHOT]".into());
+    let [config_path, url_path, filter_sources @ ..] = arguments.as_slice() else {
+        return Err("usage: measure_checks CLIENT_TOML URL_FILE [FILTER_SOURCE]".into());
     };
-    let client = Client::start(&toml::from_str(&fs::read_to_string(config_path)?)?, ClientOptions::default())?;
+    let client = Client::start(
+        &toml::from_str(&fs::read_to_string(config_path)?)?,
+        ClientOptions { filter_sources: filter_sources.into(), ..ClientOptions::default() },
+    )?;
     let checker = client.checker();
-    for path in filter_path {
-        checker.install_filter_file(read_clock(), File::open(path)?)?;
-    }
     std::thread::sleep(Duration::from_secs(3));
     let text = fs::read_to_string(url_path)?;
     let urls: Vec<_> = text.lines().collect();

@@ -1,7 +1,6 @@
 //! The callers' handle to a client.
 
 use std::borrow::Cow;
-use std::io::Read;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
@@ -13,11 +12,10 @@ use blindlist_runtime::Now;
 use blindlist_url::{CheckTarget, MAX_URL_BYTES};
 use serde::{Deserialize, Serialize};
 
-use crate::prefilter::FileHeader;
 use crate::queue::Check;
 use crate::shared::{Shared, lock};
 use crate::{
-    CallerId, DownloadFault, EventSink, FilterError, Protection, ProtectionSink, Refusal, SharedFilters, SlotCounters,
+    CallerId, DownloadFault, EventSink, Fetcher, Protection, ProtectionSink, Refusal, SharedFilters, SlotCounters,
     StorageFault, VerifiedFilterFile,
 };
 
@@ -40,8 +38,10 @@ pub struct ClientOptions {
     /// public data, and may be deleted while no client uses it. Without one, every start needs a snapshot.
     pub state_directory: Option<PathBuf>,
     /// The `http(s)` URLs or directories from which a [`Client`](crate::Client) loads static prefilter files, in order of
-    /// preference. `{generation}` stands for the generation's number. Without any, the program installs the files.
+    /// preference. `{generation}` stands for the generation's number. A generation with a prefilter needs one.
     pub filter_sources: Vec<String>,
+    /// Fetches the URLs of `filter_sources` in place of the built-in HTTP client.
+    pub fetcher: Option<Arc<dyn Fetcher>>,
     /// The UDP address of a [`Client`](crate::Client). The default is a free port, and a new one on each network.
     pub bind_address: Option<SocketAddr>,
 }
@@ -55,6 +55,7 @@ impl Default for ClientOptions {
             shared_filters: SharedFilters::default(),
             state_directory: None,
             filter_sources: Vec::new(),
+            fetcher: None,
             bind_address: None,
         }
     }
@@ -77,9 +78,11 @@ pub struct ClientStatus {
     pub queued_lookups: usize,
     /// The most lookups that may wait.
     pub queue_capacity: usize,
+    /// The newest version that both operators serve.
+    pub served_version: Option<u64>,
     /// The version of the prefilter.
     pub filter_version: Option<u64>,
-    /// Whether the lane cannot bring the prefilter up to date, so that a static file must be installed.
+    /// Whether the lane cannot bring the prefilter up to date, so that the client downloads static files.
     pub needs_filter_file: bool,
     /// Why the last attempt at a needed download has failed.
     pub download_fault: Option<DownloadFault>,
@@ -223,51 +226,9 @@ impl Checker {
         self.get_shared().timeout
     }
 
-    /// Verifies a static prefilter file and installs it. Returns the number of the version that it leads to.
-    ///
-    /// Only a program without [`ClientOptions::filter_sources`] needs it. Install a snapshot first, then each following
-    /// delta. Do so when [`ClientStatus::needs_filter_file`] is set, and never because of a check: the time of the
-    /// download is visible on the network.
-    pub fn install_filter_file(&self, now: Now, contents: impl Read) -> Result<u64, FilterError> {
-        self.verify_and_install_file(now, contents, None)
-    }
-
-    /// Like [`install_filter_file`](Self::install_filter_file), for a file that was served as the delta from the version
-    /// `parent_number`. Any other file is rejected after its header.
-    pub fn install_filter_delta(&self, now: Now, parent_number: u64, contents: impl Read) -> Result<u64, FilterError> {
-        self.verify_and_install_file(now, contents, Some(parent_number))
-    }
-
-    /// Verifies and decodes a static prefilter file, which any client with the same configuration can then install.
-    pub fn verify_filter_file(&self, now: Now, contents: impl Read) -> Result<VerifiedFilterFile, FilterError> {
-        self.verify_file(now, contents, None)
-    }
-
-    /// Installs a file from [`verify_filter_file`](Self::verify_filter_file). Clients that install clones share memory.
+    /// Installs the result of [`FilterLoader::fetch_filter`](crate::FilterLoader::fetch_filter). Clients that install
+    /// clones share memory.
     pub fn install_verified_file(&self, file: VerifiedFilterFile) {
         self.get_shared().install_file(file);
-    }
-
-    pub(crate) fn verify_file(
-        &self,
-        now: Now,
-        contents: impl Read,
-        delta_parent: Option<u64>,
-    ) -> Result<VerifiedFilterFile, FilterError> {
-        let shared = self.get_shared();
-        let (header, payload) = FileHeader::read(&shared.trust, now, contents, delta_parent)?;
-        header.read_payload(&shared, payload, |_| Ok(None))
-    }
-
-    fn verify_and_install_file(
-        &self,
-        now: Now,
-        contents: impl Read,
-        delta_parent: Option<u64>,
-    ) -> Result<u64, FilterError> {
-        let file = self.verify_file(now, contents, delta_parent)?;
-        let number = file.get_version_number();
-        self.install_verified_file(file);
-        Ok(number)
     }
 }

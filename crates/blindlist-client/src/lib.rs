@@ -56,7 +56,8 @@ pub use checker::{Checker, ClientOptions, ClientStatus};
 pub use config::VerifiedConfig;
 pub use node::ClientNode;
 pub use prefilter::{
-    DownloadFault, FilterError, FilterLoader, FilterSource, LoadError, SharedFilters, StorageFault, VerifiedFilterFile,
+    DiskFetcher, DownloadError, DownloadFault, FetchRequest, FetchResponse, Fetcher, FilterLoader, SharedFilters,
+    StorageFault, VerifiedFilterFile, is_url,
 };
 pub use protection::{Protection, ProtectionCause, ProtectionSink};
 pub use result::{
@@ -64,4 +65,4 @@ pub use result::{
 };
 pub use slots::SlotCounters;
 #[cfg(feature = "system")]
-pub use system::{CheckBatch, Client, Mirror, StartError};
+pub use system::{CheckBatch, Client, StartError, SystemFetcher};

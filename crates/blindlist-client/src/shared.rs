@@ -156,7 +156,7 @@ impl Shared {
     }
 
     /// Makes `filter` the prefilter of a client that has none, without waiting for the link thread to accept its file.
-    fn set_first_filter(&self, filter: VersionedFilter) {
+    pub fn set_first_filter(&self, filter: VersionedFilter) {
         let (_state, mut view) = (lock(&self.state), lock(&self.view));
         if view.get_filter().is_none() {
             let is_updating = view.is_filter_updating();

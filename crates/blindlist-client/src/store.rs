@@ -1,37 +1,52 @@
 //! What a client keeps outside its memory. It is all public data: never a result, and never freshness.
 
-use std::io::{self, Cursor, Seek, Write};
+use std::io::{Cursor, Read, Seek, Write};
 use std::sync::Arc;
 
-use blindlist_protocol::{Digest, Directory, Operator, Signed};
-use blindlist_table::SharedBytes;
+use blindlist_protocol::{Directory, FileId, Operator, Signed};
+use blindlist_table::SnapshotStorage;
 
-use crate::prefilter::VersionedFilter;
+use crate::prefilter::{DownloadBudget, StorageFault, VersionedFilter};
 
 /// The encoding of a whole prefilter, not yet verified.
 pub(crate) struct Snapshot {
-    /// Names the snapshot in its store. It is 0 if the snapshot ends with the process.
+    /// Names the snapshot in its store. It is 0 if the store cannot keep the snapshot for the next start.
     pub id: u64,
-    pub bytes: SharedBytes,
+    pub storage: Arc<dyn SnapshotStorage>,
 }
 
-pub(crate) trait SnapshotOutput: Write + Seek {}
+/// A snapshot that is being written.
+pub(crate) trait SnapshotOutput: Read + Write + Seek + Send {
+    /// Returns the first `size` bytes as a snapshot.
+    fn finish_snapshot(self: Box<Self>, size: u64) -> Snapshot;
+}
 
-impl<T: Write + Seek> SnapshotOutput for T {}
-
-/// Writes a snapshot.
-pub(crate) type WriteSnapshot<'a> = &'a mut dyn FnMut(&mut dyn SnapshotOutput) -> io::Result<()>;
+impl SnapshotOutput for Cursor<Vec<u8>> {
+    fn finish_snapshot(mut self: Box<Self>, size: u64) -> Snapshot {
+        self.get_mut().truncate(size as usize);
+        Snapshot { id: 0, storage: Arc::new(self.into_inner().into_boxed_slice()) }
+    }
+}
 
 /// Calls block, so the link thread makes none. Whatever is loaded must be verified.
 pub(crate) trait ClientStore: Send + Sync {
-    /// Returns what `write` writes.
-    ///
-    /// A download has the digest of its prefilter as `resume_key`. If `write` fails, the next call with that key may
-    /// find the output positioned after what was written.
-    fn create_snapshot(&self, resume_key: Option<Digest>, write: WriteSnapshot<'_>) -> io::Result<Snapshot>;
+    /// Returns an output at position 0. That for a `download` may hold the bytes of an earlier attempt.
+    fn create_snapshot(&self, download: Option<FileId>) -> Box<dyn SnapshotOutput>;
+
+    fn has_partial_snapshot(&self, _download: FileId) -> bool {
+        false
+    }
+
+    fn save_budget(&self, _budget: &DownloadBudget) {}
+
+    fn load_budget(&self) -> Option<DownloadBudget> {
+        None
+    }
 
     /// Makes `filter` the prefilter of the next start.
-    fn save_filter(&self, _filter: &VersionedFilter) {}
+    fn save_filter(&self, _filter: &VersionedFilter) -> Result<(), StorageFault> {
+        Ok(())
+    }
 
     fn save_directory(&self, _operator: Operator, _directory: &Signed<Directory>) {}
 
@@ -44,9 +59,7 @@ pub(crate) trait ClientStore: Send + Sync {
 pub(crate) struct MemoryStore;
 
 impl ClientStore for MemoryStore {
-    fn create_snapshot(&self, _: Option<Digest>, write: WriteSnapshot<'_>) -> io::Result<Snapshot> {
-        let mut output = Cursor::new(Vec::new());
-        write(&mut output)?;
-        Ok(Snapshot { id: 0, bytes: Arc::new(output.into_inner().into_boxed_slice()) })
+    fn create_snapshot(&self, _: Option<FileId>) -> Box<dyn SnapshotOutput> {
+        Box::new(Cursor::new(Vec::new()))
     }
 }

@@ -48,6 +48,10 @@ pub(crate) struct VersionTracker {
     filter_version: Option<Arc<SavedVersion>>,
     /// The latest expiry of `filter_version`. The listings forget it when one operator lists many newer versions.
     filter_expiry: Time,
+    /// The version that has answered checks without a prefilter. An older prefilter would take those answers back.
+    min_filter_number: u64,
+    /// Since when the prefilter has been ahead of every version that both operators serve.
+    filter_ahead_since: Option<(VersionId, Time)>,
     /// Prefilter files that are ahead of the versions that the operators serve.
     early_files: Vec<VerifiedFilterFile>,
     /// The files that the queue must apply, in order.
@@ -81,6 +85,8 @@ impl VersionTracker {
             has_history_change: false,
             filter_version: None,
             filter_expiry: Time(0),
+            min_filter_number: 0,
+            filter_ahead_since: None,
             early_files: Vec::new(),
             filter_updates: Vec::new(),
         }
@@ -128,6 +134,10 @@ impl VersionTracker {
         self.common.contains_key(&number)
     }
 
+    pub fn get_newest_common_number(&self) -> Option<u64> {
+        self.common.keys().next_back().copied()
+    }
+
     pub fn get_filter_number(&self) -> Option<u64> {
         self.get_filter_id().map(|version| version.number)
     }
@@ -159,14 +169,29 @@ impl VersionTracker {
         self.filter_version = None;
     }
 
+    /// Forgets a prefilter that a restore from a backup has lost. No ancestor of a saved version stays served this long.
+    fn discard_lost_filter(&mut self, now: Time) {
+        let ahead =
+            self.get_filter_id().filter(|id| self.get_newest_common_number().is_some_and(|number| number < id.number));
+        let since = self.filter_ahead_since.filter(|&(id, _)| Some(id) == ahead).map_or(now, |(_, time)| time);
+        self.filter_ahead_since = ahead.zip(Some(since));
+        if now - since > self.trust.generation().freshness() {
+            self.discard_filter();
+        }
+    }
+
     /// Moves to the newest version that both operators serve, or to the prefilter's while they serve that.
     pub fn choose_version(&mut self, now: Time, links: &[OperatorLink; 2]) {
         self.update_common(now, links);
         if self.prefetched.clone().is_some_and(|version| self.insert_if_served(&version, now).is_some()) {
             self.prefetched = None;
         }
+        self.discard_lost_filter(now);
+        if self.get_filter_validity().is_none_or(|(_, expiry)| now >= expiry) {
+            self.min_filter_number = self.get_current_number();
+        }
         self.advance_filter(now);
-        if let Some(version) = self.get_filter_id() {
+        if let Some(version) = self.get_filter_id().filter(|version| version.number >= self.min_filter_number) {
             self.filter_expiry = self.filter_expiry.max(self.get_version_expiry(version));
         }
         let kept_numbers = [self.get_filter_number(), Some(self.get_current_number())];
@@ -265,7 +290,7 @@ impl VersionTracker {
         let saved = self.insert_if_served(&issued, now.time)?;
         let max_size = self.trust.generation().get_max_lane_delta_size();
         if name == ObjectName::FilterUpdate(number) && saved.manifest().filter?.delta_size <= max_size {
-            self.add_filter_files(std::iter::once(VerifiedFilterFile::from_delta(saved, signed, delta).ok()?));
+            self.add_filter_files(std::iter::once(VerifiedFilterFile::from_delta(saved, signed, delta)?));
         }
         Some(())
     }

@@ -1,6 +1,6 @@
 // Times the C ABI's ways to check URLs. extension/test/measure.js runs it.
 //
-// Usage: measure_checks CLIENT_TOML URL_FILE [FILTER_SNAPSHOT]
+// Usage: measure_checks CLIENT_TOML URL_FILE [FILTER_SOURCE]
 
 #include <blindlist.h>
 #include <stdio.h>
@@ -47,14 +47,14 @@ static void print_row(const char *name, double start, BlindlistEvent **events, s
 
 int main(int argc, char **argv) {
   if (argc < 3) {
-    fprintf(stderr, "usage: measure_checks CLIENT_TOML URL_FILE [FILTER_SNAPSHOT]\n");
+    fprintf(stderr, "usage: measure_checks CLIENT_TOML URL_FILE [FILTER_SOURCE]\n");
     return 2;
   }
   BlindlistClient *client;
   char *config = read_file(argv[1]);
-  exit_on_error(blindlist_start_client(config, strlen(config), &client));
-  uint64_t version;
-  if (argc > 3) exit_on_error(blindlist_install_filter_file(client, argv[3], &version));
+  BlindlistOptions options = {
+      .struct_size = sizeof options, .filter_sources = (const char *const *)&argv[3], .filter_source_count = argc > 3};
+  exit_on_error(blindlist_start_client_with_options(config, strlen(config), &options, &client));
   sleep(3);
 
   static BlindlistText urls[MAX_URL_COUNT];

@@ -15,18 +15,28 @@
 // The most submitted checks whose final event has not been received.
 #define BLINDLIST_MAX_PENDING_CHECKS 65536
 
+// The body has ended, or the library no longer needs it.
+#define BLINDLIST_FETCH_ENDED 0
+
+// The name, the proxy or the connection has failed.
+#define BLINDLIST_FETCH_UNREACHABLE 1
+
+// The certificate is not trusted, or the TLS handshake has failed.
+#define BLINDLIST_FETCH_TLS_FAILED 2
+
+// The program postpones the request, for example a large one on a metered network. The library asks again later.
+#define BLINDLIST_FETCH_DEFERRED 3
+
 // The outcome of a call. A refused check is not an error: it is an event with `BLINDLIST_VERDICT_REFUSED`.
 typedef enum {
   // The call succeeded.
   BLINDLIST_CODE_OK = 0,
-  // A pointer is NULL, or a size is out of range.
+  // A pointer is NULL, a size is out of range, or a service with a prefilter has no filter source.
   BLINDLIST_CODE_INVALID_ARGUMENT = 1,
   // The configuration is malformed or wrongly signed.
   BLINDLIST_CODE_INVALID_CONFIG = 2,
-  // A file, the socket or a thread cannot be opened or created, or another client has the state directory.
+  // The socket or a thread cannot be created.
   BLINDLIST_CODE_IO = 3,
-  // The prefilter file is malformed or not that of a saved version.
-  BLINDLIST_CODE_INVALID_FILTER_FILE = 4,
   // No event arrived within the timeout.
   BLINDLIST_CODE_TIMEOUT = 5,
   // `BLINDLIST_MAX_PENDING_CHECKS` checks have a final event that has not been received.
@@ -78,6 +88,35 @@ typedef enum {
 // A running client: up to three threads and one UDP socket.
 typedef struct BlindlistClient BlindlistClient;
 
+// A request in progress. Use it from any thread, also after its client has stopped, until `blindlist_finish_fetch`.
+typedef struct BlindlistFetch BlindlistFetch;
+
+// A GET request for a static prefilter file. Its strings are NUL-terminated, and valid until `start_fetch` returns.
+typedef struct {
+  // One of the URLs of `filter_sources`, a slash and the file's name.
+  const char *url;
+  // The value of the `Range` header, or NULL.
+  const char *range;
+  // An upper bound of the size of the whole file, for metering rules.
+  uint64_t max_size;
+} BlindlistFetchRequest;
+
+// The program's network stack. The library decides what to request and when, verifies every byte, and handles
+// timeouts and retries.
+//
+// Send no cookies or credentials and use no HTTP cache: a mirror could recognise the device by them. Delay no request
+// according to the user's activity. The functions are called on the library's download threads until
+// `blindlist_stop_client` returns, which waits for them. They must not wait for the thread that stops the client.
+typedef struct {
+  // The first argument of both functions.
+  void *context;
+  // Starts `request` and returns. The program must pass `fetch` to `blindlist_finish_fetch` exactly once.
+  void (*start_fetch)(void *context, const BlindlistFetchRequest *request, BlindlistFetch *fetch);
+  // Called after a change of network, unless it is NULL. Close the connections to the mirrors and forget their TLS
+  // sessions.
+  void (*reset_connections)(void *context);
+} BlindlistFetcher;
+
 // A client's settings. A field that is zero has its default. Strings are NUL-terminated, and are copied.
 typedef struct {
   // `sizeof(BlindlistOptions)`, so that later releases can add fields.
@@ -91,6 +130,8 @@ typedef struct {
   size_t filter_source_count;
   // A check is refused this long after its submission. The queue holds what the slots carry in half of it.
   uint32_t check_timeout_ms;
+  // Fetches the URLs of `filter_sources` in place of the built-in HTTP client. It is copied.
+  const BlindlistFetcher *fetcher;
 } BlindlistOptions;
 
 // Text that is not NUL-terminated. In an event it is UTF-8.
@@ -143,7 +184,7 @@ typedef struct {
   size_t queue_capacity;
   // Whether both operators have admitted the client and are responding.
   bool is_connected;
-  // Whether a program without `filter_sources` should call `blindlist_install_filter_file`.
+  // Whether the client is downloading static files to bring its prefilter up to date.
   bool needs_filter_file;
 } BlindlistStatus;
 
@@ -264,16 +305,6 @@ BlindlistCode blindlist_receive_event(const BlindlistClient *client, uint32_t ti
 // `client` is a running client, and `status` is writable.
 BlindlistCode blindlist_get_status(const BlindlistClient *client, BlindlistStatus *status);
 
-// Verifies and installs the static prefilter file at `path`, and stores the version that it leads to in `version`.
-//
-// Only a program without `filter_sources` needs it. Install the snapshot, then each following delta. Download them
-// when `needs_filter_file` is set, and never because of a check: the time of a download is visible on the network.
-//
-// # Safety
-//
-// `client` is a running client, `path` is NUL-terminated, and `version` is writable.
-BlindlistCode blindlist_install_filter_file(const BlindlistClient *client, const char *path, uint64_t *version);
-
 // Returns the NUL-terminated message of this thread's latest error. It is valid until the thread's next error.
 const char *blindlist_get_last_error(void);
 
@@ -283,6 +314,28 @@ const char *blindlist_get_last_error(void);
 //
 // `event` is NULL, or came from this library and has not been freed.
 void blindlist_free_event(BlindlistEvent *event);
+
+// Reports the HTTP status after all redirects, before the body. `retry_after_seconds` is 0 without that header.
+//
+// # Safety
+//
+// `fetch` is NULL or unfinished.
+void blindlist_set_fetch_status(const BlindlistFetch *fetch, uint16_t status, uint32_t retry_after_seconds);
+
+// Appends a copy of `data` to the decompressed body, without blocking. If it returns false, cancel the request and
+// finish `fetch`.
+//
+// # Safety
+//
+// `fetch` is NULL or unfinished, and `data` is readable for `size` bytes.
+bool blindlist_write_fetch_body(const BlindlistFetch *fetch, const void *data, size_t size);
+
+// Ends and frees `fetch`. `outcome` is one of the constants `BLINDLIST_FETCH_*`.
+//
+// # Safety
+//
+// `fetch` is NULL or unfinished, and no other thread uses it.
+void blindlist_finish_fetch(BlindlistFetch *fetch, uint32_t outcome);
 
 #ifdef __cplusplus
 }  // extern "C"

@@ -1,15 +1,14 @@
 //! The client handle and its functions.
 
 use std::ffi::c_char;
-use std::fs::File;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use blindlist_client::{CallerId, CheckEvent, CheckUpdate, Client, ClientConfig, FilterError, read_clock};
+use blindlist_client::{CallerId, CheckEvent, CheckUpdate, Client, ClientConfig, read_clock};
 
 use crate::BlindlistOptions;
-use crate::arguments::{borrow_output, borrow_slice, copy_path};
+use crate::arguments::{borrow_output, borrow_slice};
 use crate::error::{BlindlistCode, Error, run_guarded};
 use crate::event::{BlindlistEvent, BlindlistText, create_event};
 use crate::event_queue::EventQueue;
@@ -38,7 +37,7 @@ pub struct BlindlistStatus {
     pub queue_capacity: usize,
     /// Whether both operators have admitted the client and are responding.
     pub is_connected: bool,
-    /// Whether a program without `filter_sources` should call `blindlist_install_filter_file`.
+    /// Whether the client is downloading static files to bring its prefilter up to date.
     pub needs_filter_file: bool,
 }
 
@@ -315,35 +314,6 @@ pub unsafe extern "C" fn blindlist_get_status(
             is_connected: status.is_connected,
             needs_filter_file: status.needs_filter_file,
         });
-        Ok(())
-    })
-}
-
-/// Verifies and installs the static prefilter file at `path`, and stores the version that it leads to in `version`.
-///
-/// Only a program without `filter_sources` needs it. Install the snapshot, then each following delta. Download them
-/// when `needs_filter_file` is set, and never because of a check: the time of a download is visible on the network.
-///
-/// # Safety
-///
-/// `client` is a running client, `path` is NUL-terminated, and `version` is writable.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn blindlist_install_filter_file(
-    client: *const BlindlistClient,
-    path: *const c_char,
-    version: *mut u64,
-) -> BlindlistCode {
-    run_guarded(|| {
-        // SAFETY: the caller's obligations.
-        let (handle, path, output) =
-            unsafe { (borrow_client(client)?, copy_path("path", path)?, borrow_output("version", version)?) };
-        let result = File::open(path)
-            .map_err(FilterError::Io)
-            .and_then(|file| handle.client.checker().install_filter_file(read_clock(), file));
-        output.write(result.map_err(|error| match error {
-            FilterError::Io(_) => Error::new(BlindlistCode::Io, error),
-            _ => Error::new(BlindlistCode::InvalidFilterFile, error),
-        })?);
         Ok(())
     })
 }

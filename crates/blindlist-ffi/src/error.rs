@@ -13,14 +13,12 @@ use blindlist_client::StartError;
 pub enum BlindlistCode {
     /// The call succeeded.
     Ok = 0,
-    /// A pointer is NULL, or a size is out of range.
+    /// A pointer is NULL, a size is out of range, or a service with a prefilter has no filter source.
     InvalidArgument = 1,
     /// The configuration is malformed or wrongly signed.
     InvalidConfig = 2,
-    /// A file, the socket or a thread cannot be opened or created, or another client has the state directory.
+    /// The socket or a thread cannot be created.
     Io = 3,
-    /// The prefilter file is malformed or not that of a saved version.
-    InvalidFilterFile = 4,
     /// No event arrived within the timeout.
     Timeout = 5,
     /// `BLINDLIST_MAX_PENDING_CHECKS` checks have a final event that has not been received.
@@ -48,6 +46,7 @@ impl From<StartError> for Error {
     fn from(error: StartError) -> Self {
         match error {
             StartError::Config(_) => Self::new(BlindlistCode::InvalidConfig, error),
+            StartError::NoFilterSource => Self::new(BlindlistCode::InvalidArgument, error),
             StartError::Io(_) => Self::new(BlindlistCode::Io, error),
         }
     }

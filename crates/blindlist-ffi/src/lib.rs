@@ -9,9 +9,11 @@ mod client;
 mod error;
 mod event;
 mod event_queue;
+mod fetch;
 mod options;
 
 pub use client::*;
 pub use error::{BlindlistCode, blindlist_get_last_error};
 pub use event::*;
+pub use fetch::*;
 pub use options::BlindlistOptions;

@@ -1,10 +1,12 @@
 //! The C form of a client's options.
 
 use std::ffi::c_char;
+use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_client::ClientOptions;
 
+use crate::BlindlistFetcher;
 use crate::arguments::{borrow_slice, copy_path, copy_text};
 use crate::error::{BlindlistCode, Error};
 
@@ -22,6 +24,8 @@ pub struct BlindlistOptions {
     pub filter_source_count: usize,
     /// A check is refused this long after its submission. The queue holds what the slots carry in half of it.
     pub check_timeout_ms: u32,
+    /// Fetches the URLs of `filter_sources` in place of the built-in HTTP client. It is copied.
+    pub fetcher: *const BlindlistFetcher,
 }
 
 /// # Safety
@@ -49,6 +53,9 @@ pub(crate) unsafe fn convert_options(options: *const BlindlistOptions) -> Result
             {
                 converted.filter_sources.push(copy_text("an element of options.filter_sources", source)?);
             }
+        }
+        if let Some(fetcher) = options.fetcher.as_ref() {
+            converted.fetcher = Some(Arc::new(fetcher.validate()?));
         }
         converted.check_timeout =
             Some(Duration::from_millis(options.check_timeout_ms.into())).filter(|time| !time.is_zero());

@@ -1,6 +1,6 @@
 // Exercises the whole C ABI against a running cluster whose list is extension/test/list.jsonl.
 //
-// Usage: client_test CLIENT_TOML [FILTER_SNAPSHOT FILTER_SOURCE STATE_DIRECTORY]
+// Usage: client_test CLIENT_TOML [FILTER_SOURCE STATE_DIRECTORY]
 
 #include <blindlist.h>
 #include <stdio.h>
@@ -79,10 +79,9 @@ static void expect_phishing_match(const BlindlistEvent *event) {
   EXPECT(is_equal(event->matches[0].detail, "Imitates the sign-in page of Example Bank"));
 }
 
-static void test_invalid_arguments(const BlindlistClient *client, const char *config_path) {
+static void test_invalid_arguments(const BlindlistClient *client) {
   BlindlistClient *other = NULL;
   BlindlistEvent *event = NULL;
-  uint64_t version = 0;
   EXPECT(blindlist_start_client("trust = 1", 9, &other) == BLINDLIST_CODE_INVALID_CONFIG && other == NULL);
   EXPECT(blindlist_start_client("\xff\0", 2, &other) == BLINDLIST_CODE_INVALID_CONFIG);
   EXPECT(blindlist_check_url(NULL, 0, "a", 1, &event) == BLINDLIST_CODE_INVALID_ARGUMENT);
@@ -90,8 +89,6 @@ static void test_invalid_arguments(const BlindlistClient *client, const char *co
   EXPECT(blindlist_check_url(client, 0, "a", 1, NULL) == BLINDLIST_CODE_INVALID_ARGUMENT);
   EXPECT(blindlist_submit_check(client, 0, 0, NULL, 0) == BLINDLIST_CODE_INVALID_ARGUMENT);
   EXPECT(blindlist_submit_check(client, 0, 0, "a", SIZE_MAX) == BLINDLIST_CODE_INVALID_ARGUMENT);
-  EXPECT(blindlist_install_filter_file(client, "", &version) == BLINDLIST_CODE_IO);
-  EXPECT(blindlist_install_filter_file(client, config_path, &version) == BLINDLIST_CODE_INVALID_FILTER_FILE);
   BlindlistOptions options = {0};
   EXPECT(blindlist_start_client_with_options(config, config_size, &options, &other) == BLINDLIST_CODE_INVALID_ARGUMENT);
   options = (BlindlistOptions){.struct_size = sizeof options, .filter_source_count = 1};
@@ -175,15 +172,18 @@ static void test_network_change(const BlindlistClient *client) {
   blindlist_free_event(event);
 }
 
-// The first client loads the prefilter from its second source. The next has no source and finds it on disk.
+// The first client loads the prefilter from its second source. The next has no working source and finds it on disk.
+// So does a client that finds the directory locked.
 static void test_state_directory(const char *filter_source, const char *state_directory) {
   const char *sources[] = {"missing-directory", filter_source};
   BlindlistOptions options = {.struct_size = sizeof options, .state_directory = state_directory, .filter_sources = sources};
   for (int run = 0; run < 2; run++) {
     BlindlistClient *client = NULL, *other = NULL;
-    options.filter_source_count = run == 0 ? 2 : 0;
+    options.filter_source_count = run == 0 ? 2 : 1;
     EXPECT(blindlist_start_client_with_options(config, config_size, &options, &client) == BLINDLIST_CODE_OK);
-    EXPECT(blindlist_start_client_with_options(config, config_size, &options, &other) == BLINDLIST_CODE_IO);
+    EXPECT(blindlist_start_client_with_options(config, config_size, &options, &other) == BLINDLIST_CODE_OK);
+    wait_until_ready(other, true);
+    blindlist_stop_client(other);
     wait_until_ready(client, true);
     test_asynchronous_check(client, true);
     blindlist_stop_client(client);
@@ -225,17 +225,18 @@ static void test_pending_limit(const BlindlistClient *client) {
 }
 
 int main(int argc, char **argv) {
-  EXPECT(argc == 2 || argc == 5);
-  bool has_filter = argc == 5;
+  EXPECT(argc == 2 || argc == 4);
+  bool has_filter = argc == 4;
   read_config(argv[1]);
   BlindlistClient *client = NULL;
-  EXPECT(blindlist_start_client(config, config_size, &client) == BLINDLIST_CODE_OK);
+  BlindlistOptions options = {.struct_size = sizeof options, .filter_sources = (const char *const *)&argv[2]};
   if (has_filter) {
-    uint64_t version = 0;
-    EXPECT(blindlist_install_filter_file(client, argv[2], &version) == BLINDLIST_CODE_OK && version > 0);
+    EXPECT(blindlist_start_client_with_options(config, config_size, &options, &client) == BLINDLIST_CODE_INVALID_ARGUMENT);
+    options.filter_source_count = 1;
   }
+  EXPECT(blindlist_start_client_with_options(config, config_size, &options, &client) == BLINDLIST_CODE_OK);
   wait_until_ready(client, has_filter);
-  test_invalid_arguments(client, argv[1]);
+  test_invalid_arguments(client);
   test_blocking_checks(client);
   test_asynchronous_check(client, has_filter);
   test_handle_and_cancellation(client);
@@ -243,7 +244,7 @@ int main(int argc, char **argv) {
   test_batch_larger_than_queue(client);
   test_pending_limit(client);
   blindlist_stop_client(client);
-  if (has_filter) test_state_directory(argv[3], argv[4]);
+  if (has_filter) test_state_directory(argv[2], argv[3]);
   printf("client_test passed %s a prefilter\n", has_filter ? "with" : "without");
   return 0;
 }

@@ -6,6 +6,7 @@ mod assignment;
 mod config;
 mod deployment;
 mod encoding;
+mod filter_files;
 mod generation;
 mod keys;
 pub mod messages;
@@ -21,6 +22,10 @@ pub use assignment::WorkerAssignment;
 pub use config::{ClientConfig, ConfigError, NodeConfig, Replication};
 pub use deployment::{Deployment, SocketPurpose, create_topology};
 pub use encoding::{ByteArray, DecodeError, Digest, decode, decode_prefix, encode};
+pub use filter_files::{
+    DeltaEntry, FileDigest, FileId, FilterFile, FilterFileKind, FilterPointer, MERGED_DELTA_SPANS, RangeEntry,
+    SNAPSHOT_CHUNK_COUNT, ShortVersionId, SnapshotChunks, SnapshotEntry,
+};
 pub use generation::{CLIENT_DATAGRAM_SIZE, Generation};
 pub use keys::{Delegation, NodeSecret, PublicKey, SecretKey};
 pub use node_id::{NodeId, Operator, Party, Role};
@@ -30,7 +35,6 @@ pub use slot_format::{SlotFormat, SlotKind};
 pub use topology::{Cell, Directory, DirectoryGroup, FrontendAddresses, OperatorSettings, Topology};
 pub use trust::{Roots, Trust, TrustAnchors, TrustError};
 pub use version::{
-    Certificate, CertifiedManifest, Delegated, FilterDigests, FilterFile, FilterFileKind, IssuedVersion,
-    MAX_LISTED_VERSIONS, MAX_LIVE_VERSIONS, MIN_LIVE_VERSIONS, Manifest, Receipt, STORE_COUNT, STORE_QUORUM,
-    SavedVersion, VersionId, VersionKey,
+    Certificate, CertifiedManifest, Delegated, FilterDigests, IssuedVersion, MAX_LISTED_VERSIONS, MAX_LIVE_VERSIONS,
+    MIN_LIVE_VERSIONS, Manifest, Receipt, STORE_COUNT, STORE_QUORUM, SavedVersion, VersionId, VersionKey,
 };

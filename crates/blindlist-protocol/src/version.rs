@@ -4,10 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    ByteArray, DecodeError, Delegation, Digest, NodeId, NodeSecret, Operator, Role, Signable, Signed, Trust,
-    TrustError, decode_prefix, encode,
-};
+use crate::{ByteArray, Delegation, Digest, NodeId, NodeSecret, Operator, Role, Signable, Signed, Trust, TrustError};
 
 /// The stores of each operator.
 pub const STORE_COUNT: usize = 3;
@@ -202,6 +199,13 @@ impl IssuedVersion {
         Ok(Self(SavedVersion { id: manifest.compute_id(), manifest: manifest.clone() }))
     }
 
+    /// Checks the publisher's signature on a stored manifest of any generation, with a delegation that was valid at its
+    /// issue time.
+    pub fn verify_stored(signed: &Delegated<Manifest>, trust: &Trust) -> Result<Self, TrustError> {
+        let manifest = signed.verify(trust, Role::Publisher, signed.get_unverified().issue_time)?;
+        Ok(Self(SavedVersion { id: manifest.compute_id(), manifest: manifest.clone() }))
+    }
+
     /// Returns the name of the version.
     pub fn id(&self) -> VersionId {
         self.0.id
@@ -232,48 +236,5 @@ impl SavedVersion {
     /// Returns the verified manifest.
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
-    }
-}
-
-/// What the payload of a [`FilterFile`] is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum FilterFileKind {
-    /// The whole prefilter of the version.
-    Snapshot,
-    /// The difference from the prefilter of the version's parent.
-    Delta,
-}
-
-/// A static prefilter file. It authenticates itself, so any web server may host it.
-#[derive(Clone, Debug)]
-pub struct FilterFile<'a> {
-    /// What `payload` is.
-    pub kind: FilterFileKind,
-    /// The version that the file leads to.
-    pub version: CertifiedManifest,
-    /// The encoded prefilter or prefilter delta.
-    pub payload: &'a [u8],
-}
-
-impl<'a> FilterFile<'a> {
-    /// The name of the file with the most recent snapshot.
-    pub const SNAPSHOT_NAME: &'static str = "filter.snapshot";
-    const HEADER: &'static str = "blindlist filter file 1\n";
-
-    /// Returns the name of the file with the delta from the version `parent_number` to its successor.
-    pub fn get_delta_name(parent_number: u64) -> String {
-        format!("filter-{parent_number}.delta")
-    }
-
-    /// Returns the contents of the file.
-    pub fn encode(&self) -> Vec<u8> {
-        [Self::HEADER.as_bytes(), &encode(&(self.kind, &self.version)), self.payload].concat()
-    }
-
-    /// Splits the contents of a file into its parts, without verifying them.
-    pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
-        let body = bytes.strip_prefix(Self::HEADER.as_bytes()).ok_or(DecodeError::WrongHeader(Self::HEADER))?;
-        let ((kind, version), payload) = decode_prefix(body)?;
-        Ok(Self { kind, version, payload })
     }
 }

@@ -17,8 +17,8 @@ mod worker;
 
 pub use frontend::{DirectorySummary, Frontend, FrontendCounters, FrontendReport, MarginHistogram, ServedVersion};
 pub use publisher::{
-    Edit, Outcome, Planner, Publication, PublicationId, PublishError, Publisher, PublisherStatus, Query, Request,
-    RequestMode, create_seed_file,
+    Edit, FilterVersion, FilterWriter, Outcome, Planner, Publication, PublicationId, PublishError, Publisher,
+    PublisherStatus, Query, Request, RequestMode, create_seed_file,
 };
 pub use replica::{
     HistoryError, PeerStatus, ReplicaStatus, SEED_FILE_NAME, SavedContents, export_seed_file, list_saved_versions,

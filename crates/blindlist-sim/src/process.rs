@@ -7,11 +7,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_client::{Checker, ClientNode, ClientOptions, FilterLoader};
+use blindlist_client::{Checker, ClientNode, ClientOptions, DiskFetcher, FilterLoader};
 use blindlist_protocol::messages::client::{Admission, ResponseStatus};
 use blindlist_protocol::{Deployment, NodeId, Role, Trust};
 use blindlist_runtime::simulation::{HostContext, SimulatedDisk};
-use blindlist_runtime::{Disk, InlineExecutor, Node, Now, SocketIndex, Time, Transmit};
+use blindlist_runtime::{InlineExecutor, Node, Now, SeededRandom, SocketIndex, Time, Transmit};
 use blindlist_scan::{Backend, Scanner};
 use blindlist_server::{Frontend, Publisher, Resources, StartError, Store, Worker, WorkerOptions};
 
@@ -86,7 +86,11 @@ impl Environment {
         let config = self.deployment.get_client_config();
         let (node, checker) =
             ClientNode::new(&config, ClientOptions::default(), Arc::new(InlineExecutor), random, context.now)?;
-        let filter_loader = RefCell::new(FilterLoader::new(vec![self.filter_disk.clone() as Arc<dyn Disk>]));
+        let filter_loader = RefCell::new(FilterLoader::new(
+            vec!["filters".into()],
+            Arc::new(DiskFetcher(self.filter_disk.clone())),
+            Box::new(SeededRandom::new(0)),
+        ));
         let client = ClientProcess {
             node,
             checker,
@@ -147,7 +151,7 @@ impl Node for Process {
 pub(crate) struct ClientProcess {
     node: ClientNode,
     pub checker: Checker,
-    pub filter_loader: RefCell<FilterLoader<Arc<dyn Disk>>>,
+    pub filter_loader: RefCell<FilterLoader>,
     bug: Option<PlantedBug>,
     /// The suspended time that a faulty clock has not counted.
     clock_lag: Duration,

@@ -113,6 +113,6 @@ pub(crate) fn install_filter_files(cluster: &Cluster) {
         let Some(client) = cluster.get_client(host) else { continue };
         let now = client.read_clock(cluster.world.read_clock(host));
         // The publisher may not have written the files yet. The liveness checker sees a lasting failure.
-        let _ = client.filter_loader.borrow_mut().update_filter(&client.checker, || now);
+        client.filter_loader.borrow_mut().update_filter(&client.checker, || now);
     }
 }

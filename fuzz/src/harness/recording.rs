@@ -36,8 +36,8 @@ pub struct Recording {
     pub final_disks: BTreeMap<Subject, DiskImage>,
     /// The published versions.
     pub versions: Vec<SavedVersion>,
-    /// The static prefilter files that the publisher wrote.
-    pub filter_files: Vec<Vec<u8>>,
+    /// The static prefilter files that the publisher wrote in the last run.
+    pub filter_files: DiskImage,
 }
 
 impl Recording {
@@ -63,7 +63,7 @@ impl Recording {
             self.final_disks.insert(subject, harness.disk.get_image());
             self.scripts.entry(subject).or_default().push(script);
             if let Process::Publisher(_, filter_disk) = &harness.process {
-                self.filter_files.extend(filter_disk.get_image().values().map(|file| file.to_vec()));
+                self.filter_files = filter_disk.get_image();
                 self.versions = list_saved_versions(&*harness.disk, &TRUST).unwrap();
             }
         }

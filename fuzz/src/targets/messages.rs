@@ -40,7 +40,10 @@ pub fn create_message_seeds() -> Vec<Vec<u8>> {
         (ANCHORS, encode(&DEPLOYMENT.trust)),
         (DELEGATION, encode(&DEPLOYMENT.secrets.values().next().unwrap().delegation)),
         (DIRECTORY, encode(&DEPLOYMENT.directories[0])),
-        (CERTIFIED_MANIFEST, encode(&FilterFile::decode(&RECORDING.filter_files[0]).unwrap().version)),
+        (
+            CERTIFIED_MANIFEST,
+            encode(&FilterFile::decode(&RECORDING.filter_files[FilterFile::SNAPSHOT_NAME]).unwrap().version),
+        ),
     ];
     let frames = RECORDING.scripts.values().flatten().flat_map(|script| iter_steps(script));
     let last_frames: std::collections::BTreeMap<_, _> = frames

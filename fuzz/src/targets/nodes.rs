@@ -2,10 +2,12 @@
 
 use std::sync::{Arc, LazyLock};
 
-use blindlist_client::{Checker, ClientNode, ClientOptions};
+use blindlist_client::{Checker, ClientNode, ClientOptions, DiskFetcher, FilterLoader};
+use blindlist_protocol::FilterFile;
 use blindlist_protocol::{Digest, NodeId, Party, Role};
 use blindlist_runtime::simulation::DiskImage;
-use blindlist_runtime::{InlineExecutor, Now, SeededRandom};
+use blindlist_runtime::simulation::SimulatedDisk;
+use blindlist_runtime::{Disk, InlineExecutor, Now, SeededRandom};
 use blindlist_server::{SEED_FILE_NAME, export_seed_file, read_saved_version};
 
 use crate::harness::{DEPLOYMENT, Harness, RECORDING, Step, Subject, TRUST, iter_steps};
@@ -133,12 +135,19 @@ pub fn run_file(input: &[u8]) -> bool {
 }
 
 pub fn create_filter_file_seeds() -> Vec<Vec<u8>> {
-    RECORDING.filter_files.clone()
+    (0..).zip(RECORDING.filter_files.values()).map(|(index, contents)| [&[index], &contents[..]].concat()).collect()
 }
 
+/// Downloads the prefilter from a source that has the rest of `input` in place of the file that its first byte selects.
 pub fn run_filter_file(input: &[u8]) -> bool {
-    let Ok(file) = CHECKER.verify_filter_file(Now::default(), input) else { return false };
-    let get_payload = |bytes| blindlist_protocol::FilterFile::decode(bytes).unwrap().payload;
-    assert!(RECORDING.filter_files.iter().any(|genuine| get_payload(genuine) == get_payload(input)));
-    file.get_version_number() > 0
+    let (files, disk) = (&RECORDING.filter_files, Arc::new(SimulatedDisk::default()));
+    let Some((&index, contents)) = input.split_first() else { return false };
+    disk.restore_image(files);
+    disk.save_file(files.keys().nth(usize::from(index) % files.len()).unwrap(), &[contents]).unwrap();
+    let mut loader =
+        FilterLoader::new(vec!["filters".into()], Arc::new(DiskFetcher(disk)), Box::new(SeededRandom::new(0)));
+    let Ok(file) = loader.fetch_filter(&CHECKER, Now::default()) else { return false };
+    let newest = FilterFile::decode(&files[FilterFile::SNAPSHOT_NAME]).unwrap().version.manifest;
+    assert_eq!(file.get_version_number(), newest.get_unverified().number);
+    true
 }

@@ -9,7 +9,7 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use blindlist_client::{CallerId, CheckResult, CheckUpdate, Client, ClientOptions, read_clock};
-use blindlist_protocol::{DeploymentSpec, FilterFile, FilterFileKind, Profile};
+use blindlist_protocol::{DeploymentSpec, FilterPointer, Profile};
 use blindlist_table::*;
 use blindlist_url::hash_expression;
 
@@ -124,12 +124,7 @@ pub fn measure_agent(max_records: u64, tick_ms: u32, binary: &str) -> Result {
     let mut service = MockService::start(&spec)?;
     let (root, tick) = (tempfile::tempdir()?, Duration::from_millis(tick_ms.into()));
     let (directory, files) = (root.path(), root.path().join("files"));
-    let write_file = |name: &str, kind, version, payload: &[u8]| {
-        let contents = FilterFile { kind, version, payload }.encode();
-        println!("  {name}: {} bytes", contents.len());
-        fs::write(files.join("temporary"), contents)
-            .and_then(|()| fs::rename(files.join("temporary"), files.join(name)))
-    };
+    let mut writer = service.create_writer(&files)?;
     let wait_for_version = |number| wait_until(20 * tick, || is_filter_current(directory, number));
     let mut indices = 0..max_records;
     let base_count = max_records.saturating_sub(CHANGE_COUNTS.iter().sum()) as usize;
@@ -138,8 +133,7 @@ pub fn measure_agent(max_records: u64, tick_ms: u32, binary: &str) -> Result {
     let format = spec.generation.get_prefilter_format().ok_or("the profile has no prefilter")?;
     let mut state = PrefilterState::from_table(format, &table, &PopularSites::default())?;
     let version = service.sign_version(Some(state.filter().digest()), &[]);
-    fs::create_dir(&files)?;
-    write_file(FilterFile::SNAPSHOT_NAME, FilterFileKind::Snapshot, version.clone(), &state.filter().encode())?;
+    writer.write_versions(&[(version.clone().into(), None)], state.filter())?;
     service.list_version(version, Vec::new(), 0);
 
     let config = service.deployment.get_client_config();
@@ -156,7 +150,7 @@ pub fn measure_agent(max_records: u64, tick_ms: u32, binary: &str) -> Result {
         let (delta, _) = table.compute_delta(changes.collect::<Vec<_>>(), false)?;
         let delta = state.apply_delta(&table.apply_delta(&delta, &[0; 32])?, &table, None)?.delta().encode();
         let version = service.sign_version(Some(state.filter().digest()), &delta);
-        write_file(&FilterFile::get_delta_name(parent_number), FilterFileKind::Delta, version.clone(), &delta)?;
+        writer.write_versions(&[(version.clone().into(), Some(delta.clone()))], state.filter())?;
         service.list_version(version, delta, 1);
         agent.measure_phase(&format!("{change_count} changes"), &client, 5 * tick)?;
         wait_for_version(parent_number + 1)?;
@@ -165,10 +159,11 @@ pub fn measure_agent(max_records: u64, tick_ms: u32, binary: &str) -> Result {
     service.list_no_version();
     measure_restarts(binary, directory)?;
 
-    // The stored version has retired and a delta is missing, as after a long time offline.
+    // The stored version has retired and no delta follows it, as after a long time offline.
+    fs::remove_file(files.join(FilterPointer::NAME))?;
     service.sign_version(Some(state.filter().digest()), &[]);
     let version = service.sign_version(Some(state.filter().digest()), &[]);
-    write_file(FilterFile::SNAPSHOT_NAME, FilterFileKind::Snapshot, version.clone(), &state.filter().encode())?;
+    writer.write_versions(&[(version.clone().into(), None)], state.filter())?;
     service.list_version(version, Vec::new(), 0);
     Agent::start(binary, directory)?.measure_phase("snapshot reload", &client, 2 * tick)
 }

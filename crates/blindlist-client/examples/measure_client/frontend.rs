@@ -4,6 +4,7 @@
 //! does not depend on the contents of an answer, so it is the same as with a full table.
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
@@ -13,7 +14,8 @@ use blindlist_protocol::messages::client::*;
 use blindlist_protocol::messages::fragments::FragmentHeader;
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::*;
-use blindlist_runtime::{Driver, Node, Now, OsRandom, Random, SocketIndex, Time, Transmit, read_clock};
+use blindlist_runtime::{Driver, FileDisk, Node, Now, OsRandom, Random, SocketIndex, Time, Transmit, read_clock};
+use blindlist_server::FilterWriter;
 use zerocopy::FromBytes;
 
 use crate::Result;
@@ -88,6 +90,12 @@ impl MockService {
             manifest: Delegated::sign(manifest, &secrets[&NodeId::new_publisher(0)]),
             certificate: stores.map(|nodes| nodes.map(|node| Delegated::sign(receipt.clone(), &secrets[&node]))),
         }
+    }
+
+    /// Returns the publisher's writer of static files.
+    pub fn create_writer(&self, directory: &Path) -> Result<FilterWriter> {
+        let secret = self.deployment.secrets[&NodeId::new_publisher(0)].clone();
+        Ok(FilterWriter::new(Arc::new(FileDisk::open(directory)?), Trust::new(&self.deployment.trust)?.into(), secret))
     }
 
     pub fn list_no_version(&self) {

@@ -69,6 +69,7 @@ impl ClientNode {
         queue.expire_checks(now);
         *status = ClientStatus {
             is_connected: self.links.iter().all(OperatorLink::is_connected),
+            served_version: self.versions.get_newest_common_number(),
             filter_version: self.versions.get_filter_number(),
             needs_filter_file: self.versions.needs_filter_file(),
             issue_time: self.versions.get_current().map(|current| current.manifest().issue_time),
@@ -94,7 +95,9 @@ impl ClientNode {
         if self.is_service_full {
             Some((Refusal::ServiceFull, ProtectionCause::ServiceFull))
         } else if self.silence.is_silent(now) {
-            Some((version_refusal.unwrap_or(Refusal::NoResponse), ProtectionCause::OperatorUnreachable))
+            let refusal =
+                self.version_deadline.map_or(Refusal::NoResponse, |_| Refusal::NoFreshVersion { filter_age: None });
+            Some((refusal, ProtectionCause::OperatorUnreachable))
         } else {
             version_refusal.zip(is_expired.then_some(ProtectionCause::NoFreshVersion))
         }

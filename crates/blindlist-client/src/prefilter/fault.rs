@@ -1,5 +1,8 @@
 //! The typed causes of a prefilter that is not current or not stored.
 
+use std::time::Duration;
+use std::{fmt, io};
+
 use serde::{Deserialize, Serialize};
 
 use crate::shared::{QueueState, Shared, lock};
@@ -8,13 +11,13 @@ use crate::shared::{QueueState, Shared, lock};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DownloadFault {
-    /// The name, the proxy or the connection has failed.
+    /// The name, the proxy or the connection has failed, or the server is failing or overloaded.
     Unreachable,
     /// The server's certificate is not trusted, or the TLS handshake has failed.
     Tls,
     /// No byte has arrived within the timeout.
     Stalled,
-    /// The server has answered with an error status other than 404 or 410.
+    /// The server has refused the request, for example with status 403.
     Rejected,
     /// The source does not have the file.
     Missing,
@@ -26,6 +29,37 @@ pub enum DownloadFault {
     Deferred,
     /// Snapshots and failed downloads have used the daily byte budget.
     BudgetExhausted,
+}
+
+impl From<&io::Error> for DownloadFault {
+    fn from(error: &io::Error) -> Self {
+        if error.kind() == io::ErrorKind::NotFound { Self::Missing } else { Self::Unreachable }
+    }
+}
+
+/// A failed download.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{cause}")]
+pub struct DownloadError {
+    /// The kind of the failure.
+    pub fault: DownloadFault,
+    pub(super) cause: String,
+    pub(super) retry_after: Option<Duration>,
+}
+
+impl DownloadError {
+    pub(super) fn new(fault: DownloadFault, cause: impl fmt::Display) -> Self {
+        Self { fault, cause: cause.to_string(), retry_after: None }
+    }
+
+    pub(super) fn new_invalid(cause: impl fmt::Display) -> Self {
+        Self::new(DownloadFault::Invalid, cause)
+    }
+
+    /// Returns whether the source has answered, but not with the file.
+    pub(super) fn is_answer(&self) -> bool {
+        matches!(self.fault, DownloadFault::Missing | DownloadFault::Invalid | DownloadFault::Rejected)
+    }
 }
 
 /// Why the client does not write to its state directory. It answers as usual, but its next start needs a download.
@@ -49,7 +83,6 @@ pub(crate) struct Faults {
 }
 
 impl Shared {
-    #[expect(dead_code, reason = "the loader reports no fault yet")]
     pub fn set_faults(&self, update: impl FnOnce(&mut Faults)) {
         let QueueState { faults, protection, .. } = &mut *lock(&self.state);
         update(faults);

@@ -1,118 +1,17 @@
-//! The prefilter: verification of its files, and their application.
+//! Prefilters and deltas that have matched a manifest, and the application of deltas.
 
 use std::collections::BTreeMap;
-use std::io::{self, Cursor, Read};
+use std::io::{BufWriter, Seek, SeekFrom};
 use std::sync::{Arc, Mutex, Weak};
 
-use blindlist_protocol::{
-    CertifiedManifest, DecodeError, Delegated, Digest, FilterFile, FilterFileKind, Manifest, SavedVersion, Trust,
-    TrustError, VersionId,
-};
-use blindlist_runtime::Now;
-use blindlist_table::{LayeredPrefilter, PrefilterDelta, get_max_prefilter_size};
+use blindlist_protocol::{CertifiedManifest, Delegated, Digest, Manifest, SavedVersion, Trust, VersionId};
+use blindlist_table::{LayeredPrefilter, PrefilterDelta};
 
-use crate::shared::{Shared, lock};
+use super::DownloadError;
+use crate::shared::lock;
 use crate::store::{ClientStore, Snapshot};
 
-/// Why a prefilter file is not accepted.
-#[derive(Debug, thiserror::Error)]
-pub enum FilterError {
-    /// The file cannot be read.
-    #[error("cannot read the prefilter file: {0}")]
-    Io(#[from] io::Error),
-    /// The header is malformed.
-    #[error("not a prefilter file: {0}")]
-    Header(#[from] DecodeError),
-    /// The manifest or its certificate is not accepted.
-    #[error("the prefilter file is not of a saved version: {0}")]
-    Trust(#[from] TrustError),
-    /// The payload is not the one that the manifest names.
-    #[error("the prefilter file is incomplete or does not match the manifest of version {0}")]
-    Mismatch(u64),
-    /// A snapshot or another delta was served in place of the delta from this version.
-    #[error("the prefilter file is not the delta from version {0}")]
-    UnexpectedFile(u64),
-}
-
-/// The verified start of a static prefilter file.
-pub(crate) struct FileHeader {
-    kind: FilterFileKind,
-    pub version: Arc<SavedVersion>,
-    signed_manifest: Delegated<Manifest>,
-    /// The offset of the payload.
-    pub size: u64,
-}
-
-impl FileHeader {
-    /// Returns the header of `reader` and a reader of the payload.
-    ///
-    /// With `delta_parent`, only the delta from the version of that number is accepted.
-    pub fn read(
-        trust: &Trust,
-        now: Now,
-        mut reader: impl Read,
-        delta_parent: Option<u64>,
-    ) -> Result<(Self, impl Read), FilterError> {
-        let mut start = Vec::new();
-        reader.by_ref().take(2 * CertifiedManifest::MAX_SIZE as u64).read_to_end(&mut start)?;
-        let FilterFile { kind, version: certified, payload } = FilterFile::decode(&start)?;
-        let version = Arc::new(certified.verify(trust, now.unix_seconds)?);
-        if let Some(parent_number) = delta_parent
-            && (kind != FilterFileKind::Delta || version.manifest().parent.number != parent_number)
-        {
-            return Err(FilterError::UnexpectedFile(parent_number));
-        }
-        let header =
-            Self { kind, version, signed_manifest: certified.manifest, size: (start.len() - payload.len()) as u64 };
-        Ok((header, Cursor::new(payload.to_vec()).chain(reader)))
-    }
-
-    /// Verifies `payload`. A snapshot goes straight to the client's store.
-    ///
-    /// If the store has the start of this snapshot, `resume` may return a reader of the payload from that offset.
-    pub fn read_payload(
-        self,
-        shared: &Shared,
-        mut payload: impl Read,
-        resume: impl Fn(u64) -> io::Result<Option<Box<dyn Read>>>,
-    ) -> Result<VerifiedFilterFile, FilterError> {
-        let Self { kind, version, signed_manifest, .. } = self;
-        let mismatch = || FilterError::Mismatch(version.id().number);
-        let digests = version.manifest().filter.ok_or_else(mismatch)?;
-        if kind == FilterFileKind::Delta {
-            let mut bytes = Vec::new();
-            payload.take(digests.delta_size.saturating_add(1)).read_to_end(&mut bytes)?;
-            return VerifiedFilterFile::from_delta(version, signed_manifest, &bytes);
-        }
-        let format = shared.trust.generation().get_prefilter_format().ok_or_else(mismatch)?;
-        // A longer file is cut here and then fails verification.
-        let max_size = get_max_prefilter_size(shared.trust.geometry(), format) as u64 + 1;
-        let snapshot = shared.store.create_snapshot(Some(digests.filter), &mut |output| {
-            let offset = output.stream_position()?;
-            let mut remainder = if offset > 0 { resume(offset)? } else { None };
-            if remainder.is_none() {
-                output.rewind()?;
-            }
-            let reader = remainder.as_mut().map_or(&mut payload as &mut dyn Read, |reader| reader);
-            io::copy(&mut StoppableReader { reader, shared }.take(max_size), output).map(drop)
-        })?;
-        let contents = FilterContents::open(&version, snapshot, &[]).ok_or_else(mismatch)?;
-        Ok(VerifiedFilterFile::from_contents(version, signed_manifest, contents))
-    }
-}
-
-/// Ends a download when its client stops.
-struct StoppableReader<'a> {
-    reader: &'a mut dyn Read,
-    shared: &'a Shared,
-}
-
-impl Read for StoppableReader<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let size = self.reader.read(buffer)?;
-        if self.shared.is_stopped() { Err(io::Error::other("the client has stopped")) } else { Ok(size) }
-    }
-}
+const WRITE_BUFFER_SIZE: usize = 64 << 10;
 
 #[derive(Clone)]
 enum Payload {
@@ -134,28 +33,15 @@ impl VerifiedFilterFile {
         self.version.id().number
     }
 
-    /// Returns the number of the version that a delta applies to, or `None` for a snapshot.
-    pub fn get_parent_number(&self) -> Option<u64> {
-        matches!(self.payload, Payload::Delta(_)).then_some(self.version.manifest().parent.number)
-    }
-
-    pub(crate) fn from_contents(
-        version: Arc<SavedVersion>,
-        signed_manifest: Delegated<Manifest>,
-        contents: FilterContents,
-    ) -> Self {
-        Self { version, signed_manifest: Arc::new(signed_manifest), payload: Payload::Snapshot(Arc::new(contents)) }
-    }
-
+    /// Returns `None` unless `bytes` are the delta that the manifest of `version` names.
     pub(crate) fn from_delta(
         version: Arc<SavedVersion>,
         signed_manifest: Delegated<Manifest>,
         bytes: &[u8],
-    ) -> Result<Self, FilterError> {
-        let digests = version.manifest().filter.filter(|digests| digests.delta == Digest::compute(bytes));
-        let delta = digests.and_then(|_| PrefilterDelta::decode(bytes).ok());
-        let delta = delta.ok_or(FilterError::Mismatch(version.id().number))?;
-        Ok(Self { version, signed_manifest: Arc::new(signed_manifest), payload: Payload::Delta(Arc::new(delta)) })
+    ) -> Option<Self> {
+        version.manifest().filter.filter(|digests| digests.delta == Digest::compute(bytes))?;
+        let payload = Payload::Delta(Arc::new(PrefilterDelta::decode(bytes).ok()?));
+        Some(Self { version, signed_manifest: Arc::new(signed_manifest), payload })
     }
 
     pub(crate) fn get_snapshot(&self) -> Option<VersionedFilter> {
@@ -185,6 +71,12 @@ impl VerifiedFilterFile {
     }
 }
 
+impl From<VersionedFilter> for VerifiedFilterFile {
+    fn from(VersionedFilter { version, signed_manifest, contents }: VersionedFilter) -> Self {
+        Self { version, signed_manifest, payload: Payload::Snapshot(contents) }
+    }
+}
+
 /// Lets the clients of one process hold one prefilter per version, and apply each delta once.
 #[derive(Clone, Debug, Default)]
 pub struct SharedFilters(Arc<Mutex<BTreeMap<VersionId, Weak<FilterContents>>>>);
@@ -203,7 +95,7 @@ impl SharedFilters {
         let known = filters.get(&id).and_then(Weak::upgrade);
         let contents = known.or_else(|| match &file.payload {
             Payload::Snapshot(contents) => Some(Arc::clone(contents)),
-            Payload::Delta(delta) => previous?.contents.apply_delta(store, &file.version, delta).map(Arc::new),
+            Payload::Delta(delta) => previous?.contents.apply_deltas(store, &file.version, &[delta]).map(Arc::new),
         })?;
         filters.insert(id, Arc::downgrade(&contents));
         Some(file.create_filter(contents))
@@ -221,18 +113,27 @@ pub(crate) struct FilterContents {
 impl FilterContents {
     /// Returns `snapshot` with `changes` if that is the prefilter of `version`.
     pub fn open(version: &SavedVersion, snapshot: Snapshot, changes: &[PrefilterDelta]) -> Option<Self> {
-        let filter = LayeredPrefilter::open(snapshot.bytes, changes).ok()?;
+        let filter = LayeredPrefilter::open(snapshot.storage, changes).ok()?;
         let contents = Self { filter, snapshot_id: snapshot.id };
         (contents.filter.digest() == version.manifest().filter?.filter.0).then_some(contents)
     }
 
-    fn apply_delta(&self, store: &dyn ClientStore, version: &SavedVersion, delta: &PrefilterDelta) -> Option<Self> {
-        if let Some(filter) = self.filter.apply_delta(delta, &version.manifest().filter?.filter.0).ok()? {
+    /// Returns the prefilter of `version`, or `None` if `deltas` do not lead to it or the snapshot is damaged.
+    pub fn apply_deltas(
+        &self,
+        store: &dyn ClientStore,
+        version: &SavedVersion,
+        deltas: &[&PrefilterDelta],
+    ) -> Option<Self> {
+        // No check may start a repair, so each version looks for damage in a part of the snapshot.
+        self.filter.scrub_snapshot(version.id().number).ok()?;
+        if let Some(filter) = self.filter.apply_deltas(deltas, &version.manifest().filter?.filter.0).ok()? {
             return Some(Self { filter, snapshot_id: self.snapshot_id });
         }
-        let create_snapshot = || store.create_snapshot(None, &mut |output| self.filter.write_successor(delta, output));
-        // A store whose disk has just failed keeps the next snapshot in memory.
-        Self::open(version, create_snapshot().or_else(|_| create_snapshot()).ok()?, &[])
+        let mut output = BufWriter::with_capacity(WRITE_BUFFER_SIZE, store.create_snapshot(None));
+        self.filter.write_successor(deltas, &mut output).ok()?.ok()?;
+        let size = output.seek(SeekFrom::End(0)).ok()?;
+        Self::open(version, output.into_inner().ok()?.finish_snapshot(size), &[])
     }
 }
 
@@ -242,4 +143,33 @@ pub(crate) struct VersionedFilter {
     pub version: Arc<SavedVersion>,
     pub signed_manifest: Arc<Delegated<Manifest>>,
     pub contents: Arc<FilterContents>,
+}
+
+impl VersionedFilter {
+    /// Returns the prefilter that `create_contents` makes for `certified`, which a verified pointer has led to.
+    pub(super) fn verify(
+        trust: &Trust,
+        certified: CertifiedManifest,
+        create_contents: impl FnOnce(&SavedVersion) -> Option<FilterContents>,
+    ) -> Result<Self, DownloadError> {
+        // An immutable file outlives the delegations in it. That of the pointer is current.
+        let version = certified
+            .verify(trust, certified.manifest.get_unverified().issue_time)
+            .map_err(DownloadError::new_invalid)?;
+        let contents = create_contents(&version).ok_or_else(|| {
+            DownloadError::new_invalid(format_args!(
+                "the local prefilter does not match version {}",
+                version.id().number
+            ))
+        })?;
+        Ok(Self {
+            version: Arc::new(version),
+            signed_manifest: Arc::new(certified.manifest),
+            contents: Arc::new(contents),
+        })
+    }
+
+    pub fn get_number(&self) -> u64 {
+        self.version.id().number
+    }
 }

@@ -1,194 +1,270 @@
-//! Decides which static prefilter files to fetch, from where, and when.
+//! Decides when to fetch static prefilter files, and from which source.
 //!
 //! Every decision is a function of time, of the list's history and of the sources' answers, never of a check.
 
-use std::io::{self, Cursor, ErrorKind, Read};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use blindlist_protocol::FilterFile;
-use blindlist_runtime::{Disk, Now, Time};
+use blindlist_runtime::{Now, Random, Time};
 
-use crate::prefilter::FileHeader;
-use crate::{Checker, FilterError, VerifiedFilterFile};
+use super::catch_up::{CatchUp, Need, StepOutcome};
+use super::download::{Download, PartialSnapshot, Progress};
+use super::{DownloadBudget, DownloadError, DownloadFault, Fetcher, VerifiedFilterFile, VersionedFilter};
+use crate::Checker;
+use crate::shared::{Shared, lock};
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
-/// A client takes installed files within this time. Until then its status still asks for them.
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(60);
+/// The limit of the backoff if no source is a URL. A local read costs little.
+const MAX_LOCAL_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// A longer `Retry-After` is shortened to this, so that one response cannot end the protection.
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(3600);
+/// A client takes an installed prefilter within this time. Until then its status still asks for one.
 const INSTALL_TIME: Duration = Duration::from_millis(1250);
-/// How long a delta may be missing before a snapshot replaces a prefilter that is in use. A web server may lag behind
-/// the operators, and the snapshot is thousands of times larger.
-const MISSING_DELTA_TIMEOUT: Duration = Duration::from_secs(30);
-/// One pass fetches no further delta after this many bytes, which bounds the deltas that wait in memory.
-const MAX_PASS_BYTES: u64 = 2 << 20;
+/// How long new links may take to learn the served version before the loader follows the pointer.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// One place that has the static prefilter files.
-pub trait FilterSource {
-    /// Opens the file `name` at the byte `offset`. Fails with [`ErrorKind::NotFound`] if there is no such file.
-    fn open_file(&self, name: &str, offset: u64) -> io::Result<Box<dyn Read>>;
-
-    /// Returns the limit of the backoff after failures.
-    fn get_max_retry_interval(&self) -> Duration;
+/// Returns whether the filter source `location` is a URL rather than the path of a directory.
+pub fn is_url(location: &str) -> bool {
+    location.starts_with("http://") || location.starts_with("https://")
 }
 
-impl FilterSource for Arc<dyn Disk> {
-    fn open_file(&self, name: &str, offset: u64) -> io::Result<Box<dyn Read>> {
-        let mut reader = Cursor::new(self.read_file(name)?);
-        reader.set_position(offset);
-        Ok(Box::new(reader))
-    }
-
-    fn get_max_retry_interval(&self) -> Duration {
-        MIN_RETRY_INTERVAL
-    }
+struct Source {
+    location: String,
+    /// The end of its `Retry-After`.
+    available_time: Time,
 }
 
-/// Why a pass has fetched nothing.
-#[derive(Debug, thiserror::Error)]
-pub enum LoadError {
-    /// No source has a valid file. This is the error of one of them.
-    #[error("cannot load {name}: {cause}")]
-    File {
-        /// The name of the file.
-        name: String,
-        /// The failure.
-        cause: FilterError,
-    },
-    /// The sources lag behind the operators.
-    #[error("the newest prefilter file is of version {0}, which the client has")]
-    NotNewer(u64),
-}
-
-impl LoadError {
-    /// Returns whether the source has not answered, so that it may well have the file.
-    fn is_transient(&self) -> bool {
-        matches!(self, Self::File { cause: FilterError::Io(error), .. } if error.kind() != ErrorKind::NotFound)
-    }
-}
-
-/// Brings a client's prefilter up to date when its lane cannot: by deltas, and by a snapshot only if one is missing.
-pub struct FilterLoader<Source> {
-    /// The one that last delivered a file is first.
+/// Brings a client's prefilter up to date when its lane cannot: by deltas, and by a snapshot as the last resort.
+pub struct FilterLoader {
+    /// The one that last succeeded is first.
     sources: Vec<Source>,
-    /// The client's prefilter version when it began to need a file, and that time.
-    need: Option<(Option<u64>, Time)>,
+    fetcher: Arc<dyn Fetcher>,
+    random: Box<dyn Random>,
+    /// Setting it cancels the running download and starts again without a backoff.
+    pub(crate) has_new_network: Arc<AtomicBool>,
+    /// Without links the loader follows the pointer once for each `has_new_network`, and replaces the prefilter itself.
+    pub(crate) has_links: bool,
+    /// `None` until it has been read from the store.
+    budget: Option<DownloadBudget>,
+    catch_up: CatchUp,
+    progress: Progress,
+    partial: Option<PartialSnapshot>,
+    /// The client's prefilter version when the backoff began.
+    filter_number: Option<u64>,
     retry_time: Time,
     retry_interval: Duration,
+    listing_deadline: Option<Time>,
+    /// From this time a client without a served version reads the pointer again.
+    poll_time: Time,
 }
 
-impl<Source: FilterSource> FilterLoader<Source> {
-    /// Returns a loader that tries `sources` in order.
-    pub fn new(sources: Vec<Source>) -> Self {
-        Self { sources, need: None, retry_time: Time(0), retry_interval: MIN_RETRY_INTERVAL }
+impl FilterLoader {
+    /// Returns a loader that tries `sources` in order. `random` spreads the retries.
+    pub fn new(sources: Vec<String>, fetcher: Arc<dyn Fetcher>, random: Box<dyn Random>) -> Self {
+        Self {
+            sources: sources.into_iter().map(|location| Source { location, available_time: Time(0) }).collect(),
+            fetcher,
+            random,
+            has_new_network: Arc::default(),
+            has_links: true,
+            budget: None,
+            catch_up: CatchUp::default(),
+            progress: Progress::default(),
+            partial: None,
+            filter_number: None,
+            retry_time: Time(0),
+            retry_interval: MIN_RETRY_INTERVAL,
+            listing_deadline: None,
+            poll_time: Time(0),
+        }
     }
 
-    /// Returns when to call [`update_filter`](Self::update_filter) again, unless the status changes earlier.
-    pub fn get_retry_time(&self) -> Option<Time> {
-        self.need.map(|_| self.retry_time)
+    /// Fetches and installs a prefilter if the client of `checker` needs one and no backoff applies. Blocks meanwhile.
+    ///
+    /// Returns when to call it again, unless the client's status changes earlier. That status has any failure.
+    pub fn update_filter(&mut self, checker: &Checker, read_clock: impl Fn() -> Now) -> Time {
+        self.update_filter_after(checker, read_clock, || ())
     }
 
-    /// Ends the backoff, after a change of network.
-    pub fn reset_backoff(&mut self) {
+    /// Like [`update_filter`](Self::update_filter), and calls `delay_download` before each step.
+    pub(crate) fn update_filter_after(
+        &mut self,
+        checker: &Checker,
+        read_clock: impl Fn() -> Now,
+        delay_download: impl Fn(),
+    ) -> Time {
+        let shared = checker.get_shared();
+        loop {
+            if self.has_new_network.swap(false, Ordering::Relaxed) {
+                self.forget_network();
+            }
+            let now = read_clock();
+            let listing_deadline = *self.listing_deadline.get_or_insert(now.time + LISTING_TIMEOUT);
+            let (mut need, is_needed) = self.read_need(checker, now);
+            need.is_listing_expected = self.has_links && need.served_number.is_none() && now.time < listing_deadline;
+            let poll_interval = shared.trust.generation().freshness();
+            let filter_number = need.filter.as_ref().map(VersionedFilter::get_number);
+            if std::mem::replace(&mut self.filter_number, filter_number) != filter_number {
+                (self.retry_time, self.retry_interval) = (Time(0), MIN_RETRY_INTERVAL);
+            }
+            if !is_needed {
+                // The client needs nothing while it adopts the result of a step, but may need the next one afterwards.
+                if !lock(&shared.view).is_filter_updating()
+                    && self.catch_up.newest.as_ref().map(VersionedFilter::get_number) <= filter_number
+                {
+                    (self.catch_up, self.progress, self.partial) = Default::default();
+                }
+                shared.set_faults(|faults| faults.download = None);
+                return now.time + poll_interval;
+            }
+            if need.is_listing_expected && self.catch_up.pointer.is_some() {
+                return listing_deadline;
+            }
+            if now.time < self.retry_time {
+                return self.retry_time;
+            }
+            delay_download();
+            let result = self.try_sources(&shared, &need, &read_clock);
+            if shared.is_stopped() {
+                return now.time;
+            }
+            let now = read_clock();
+            match result {
+                Ok(StepOutcome::AwaitingListing) => {}
+                // It could replace a prefilter that still answers.
+                Ok(StepOutcome::Advanced(_)) if need.filter.is_some() => {}
+                Ok(StepOutcome::Advanced(filter)) => self.install_filter(&shared, filter.into(), &read_clock),
+                Ok(StepOutcome::Complete(filter)) => {
+                    if need.filter.is_none_or(|current| current.version.id() != filter.version.id()) {
+                        self.install_filter(&shared, filter.into(), &read_clock);
+                    }
+                    shared.set_faults(|faults| faults.download = None);
+                    self.poll_time = if self.has_links { now.time + self.add_jitter(poll_interval) } else { Time::MAX };
+                    self.schedule_retry(now.time + INSTALL_TIME);
+                }
+                Err(_) if self.has_new_network.load(Ordering::Relaxed) => {}
+                Err(error) => {
+                    if checker.get_status(now).download_fault != Some(error.fault) {
+                        tracing::warn!("the prefilter is not current: {error}");
+                    }
+                    shared.set_faults(|faults| faults.download = Some(error.fault));
+                    self.schedule_retry(now.time);
+                }
+            }
+        }
+    }
+
+    /// Returns the newest served prefilter that the sources have, without a backoff and without installing it.
+    ///
+    /// A program with many clients passes it to [`Checker::install_verified_file`] of each. The next call continues from it.
+    pub fn fetch_filter(&mut self, checker: &Checker, now: Now) -> Result<VerifiedFilterFile, DownloadError> {
+        let (need, _) = self.read_need(checker, now);
+        loop {
+            if let StepOutcome::Complete(filter) = self.try_sources(&checker.get_shared(), &need, &|| now)? {
+                return Ok(filter.into());
+            }
+        }
+    }
+
+    pub(crate) fn install_filter(&self, shared: &Shared, file: VerifiedFilterFile, read_clock: &dyn Fn() -> Now) {
+        if self.has_links {
+            return shared.install_file(file);
+        }
+        lock(&shared.state).filter_updates.push(file);
+        shared.run_filter_work(read_clock);
+    }
+
+    /// Also returns whether the client needs a download.
+    fn read_need(&self, checker: &Checker, now: Now) -> (Need, bool) {
+        let (shared, status) = (checker.get_shared(), checker.get_status(now));
+        let view = lock(&shared.view).clone();
+        let filter = view.get_filter().filter(|filter| {
+            filter.version.manifest().generation == shared.trust.generation_digest()
+                && (!self.has_links || status.filter_version.is_some())
+        });
+        let (served_number, served_id) =
+            (status.version.and(status.served_version), status.version.and(view.get_version_id()));
+        let freshness_seconds = shared.trust.generation().freshness().as_secs();
+        let is_stale = filter.is_some_and(|filter| {
+            now.unix_seconds.saturating_sub(filter.version.manifest().issue_time) > freshness_seconds
+        });
+        let follows_pointer = served_number.is_none() && now.time >= self.poll_time && (is_stale || !self.has_links);
+        let need = Need { filter: filter.cloned(), served_number, served_id, is_listing_expected: false };
+        (need, status.needs_filter_file || follows_pointer)
+    }
+
+    /// Runs one step at the first source that can serve it. The error is that of the first source that was asked.
+    fn try_sources(
+        &mut self,
+        shared: &Shared,
+        need: &Need,
+        read_clock: &dyn Fn() -> Now,
+    ) -> Result<StepOutcome, DownloadError> {
+        let is_served = |filter: &&VersionedFilter| {
+            need.served_number == Some(filter.get_number())
+                && need.served_id.is_none_or(|id| id.number < filter.get_number() || id == filter.version.id())
+        };
+        if let Some(filter) = self.catch_up.newest.as_ref().filter(is_served) {
+            return Ok(StepOutcome::Complete(filter.clone()));
+        }
+        let (has_new_network, mut first_error) = (Arc::clone(&self.has_new_network), None);
+        let is_cancelled = || shared.is_stopped() || has_new_network.load(Ordering::Relaxed);
+        for index in 0..self.sources.len() {
+            if read_clock().time < self.sources[index].available_time || is_cancelled() {
+                continue;
+            }
+            let budget = self.budget.get_or_insert_with(|| shared.store.load_budget().unwrap_or_default());
+            let (used_bytes, chunk_count) =
+                (budget.get_used_bytes(), self.partial.as_ref().map_or(0, |partial| partial.chunk_count));
+            let mut download = Download {
+                shared,
+                fetcher: &*self.fetcher,
+                location: &self.sources[index].location,
+                budget,
+                progress: &mut self.progress,
+                partial: &mut self.partial,
+                is_cancelled: &is_cancelled,
+            };
+            let result = self.catch_up.run_step(&mut download, need, read_clock());
+            if budget.get_used_bytes() != used_bytes {
+                shared.store.save_budget(budget);
+            }
+            if self.partial.as_ref().is_some_and(|partial| partial.chunk_count > chunk_count) {
+                self.retry_interval = MIN_RETRY_INTERVAL;
+            }
+            let Err(error) = result else {
+                self.sources[..=index].rotate_right(1);
+                return result;
+            };
+            if let Some(delay) = error.retry_after.map(|delay| delay.min(MAX_RETRY_AFTER)) {
+                self.sources[index].available_time = read_clock().time + delay / 2 + self.add_jitter(delay);
+            }
+            first_error.get_or_insert(error);
+        }
+        Err(first_error
+            .unwrap_or_else(|| DownloadError::new(DownloadFault::Deferred, "every source has sent Retry-After")))
+    }
+
+    /// Discards the times and the sets of files that a mirror has chosen, by which it could recognise the device.
+    fn forget_network(&mut self) {
+        self.fetcher.reset_connections();
+        self.sources.iter_mut().for_each(|source| source.available_time = Time(0));
+        self.catch_up.restart();
+        (self.progress, self.listing_deadline, self.poll_time) = (Progress::default(), None, Time(0));
         (self.retry_time, self.retry_interval) = (Time(0), MIN_RETRY_INTERVAL);
     }
 
-    /// Fetches and installs files if the client of `checker` needs one and no backoff applies. Blocks meanwhile.
-    pub fn update_filter(&mut self, checker: &Checker, read_clock: impl Fn() -> Now) -> Result<(), LoadError> {
-        let now = read_clock();
-        let status = checker.get_status(now);
-        if !status.needs_filter_file {
-            self.need = None;
-            return Ok(());
-        }
-        if self.need.is_none_or(|(version, _)| version != status.filter_version) {
-            self.need = Some((status.filter_version, now.time));
-            self.reset_backoff();
-        }
-        if now.time < self.retry_time {
-            return Ok(());
-        }
-        let is_in_use = status.version.is_some() && status.version == status.filter_version;
-        let allows_snapshot =
-            !is_in_use || self.need.is_some_and(|(_, start)| now.time - start >= MISSING_DELTA_TIMEOUT);
-        let mut files = Vec::new();
-        let result = self.fetch_files(checker, now, status.filter_version, allows_snapshot, &mut files);
-        files.into_iter().for_each(|file| checker.install_verified_file(file));
-        let max_interval = self.sources.iter().map(Source::get_max_retry_interval).max().unwrap_or_default();
-        let interval = if result.is_ok() { self.retry_interval.max(INSTALL_TIME) } else { self.retry_interval };
-        (self.retry_time, self.retry_interval) = (read_clock().time + interval, (2 * interval).min(max_interval));
-        result
+    fn schedule_retry(&mut self, earliest: Time) {
+        let has_url = self.sources.iter().any(|source| is_url(&source.location));
+        self.retry_time = earliest + self.add_jitter(self.retry_interval);
+        self.retry_interval =
+            (2 * self.retry_interval).min(if has_url { MAX_RETRY_INTERVAL } else { MAX_LOCAL_RETRY_INTERVAL });
     }
 
-    /// Appends to `files` what leads from the prefilter `version` towards the newest one. Fails if that is nothing.
-    pub fn fetch_files(
-        &mut self,
-        checker: &Checker,
-        now: Now,
-        version: Option<u64>,
-        allows_snapshot: bool,
-        files: &mut Vec<VerifiedFilterFile>,
-    ) -> Result<(), LoadError> {
-        let mut file = match version.map(|parent| self.fetch_delta(checker, now, parent)) {
-            Some(Ok(delta)) => delta,
-            Some(Err(error)) if error.is_transient() || !allows_snapshot => return Err(error),
-            _ => self.try_sources(|source| fetch_snapshot(source, checker, now, version))?,
-        };
-        let mut byte_count = 0;
-        loop {
-            let number = file.get_version_number();
-            byte_count += file.version.manifest().filter.map_or(0, |digests| digests.delta_size);
-            files.push(file);
-            match (byte_count < MAX_PASS_BYTES).then(|| self.fetch_delta(checker, now, number)) {
-                Some(Ok(delta)) => file = delta,
-                _ => return Ok(()),
-            }
-        }
+    /// Returns between half and one and a half times `interval`.
+    fn add_jitter(&mut self, interval: Duration) -> Duration {
+        interval / 2 + Duration::from_nanos(self.random.next_below(interval.as_nanos() as u64 + 1))
     }
-
-    fn fetch_delta(&mut self, checker: &Checker, now: Now, parent: u64) -> Result<VerifiedFilterFile, LoadError> {
-        let name = FilterFile::get_delta_name(parent);
-        self.try_sources(|source| {
-            let result = source.open_file(&name, 0).map_err(FilterError::Io);
-            let result = result.and_then(|reader| checker.verify_file(now, reader, Some(parent)));
-            result.map_err(|cause| LoadError::File { name: name.clone(), cause })
-        })
-    }
-
-    /// Returns the first file that `fetch` gets. An answer that there is none outranks a source that did not answer.
-    fn try_sources(
-        &mut self,
-        fetch: impl Fn(&Source) -> Result<VerifiedFilterFile, LoadError>,
-    ) -> Result<VerifiedFilterFile, LoadError> {
-        let mut errors = Vec::new();
-        for index in 0..self.sources.len() {
-            match fetch(&self.sources[index]) {
-                Ok(file) => {
-                    self.sources[..=index].rotate_right(1);
-                    return Ok(file);
-                }
-                Err(error) => errors.push(error),
-            }
-        }
-        let no_source =
-            || LoadError::File { name: "a file".into(), cause: io::Error::other("there is no source").into() };
-        Err(errors.into_iter().min_by_key(LoadError::is_transient).unwrap_or_else(no_source))
-    }
-}
-
-/// Reads no more than the header of a snapshot that is not newer than `version`.
-fn fetch_snapshot(
-    source: &impl FilterSource,
-    checker: &Checker,
-    now: Now,
-    version: Option<u64>,
-) -> Result<VerifiedFilterFile, LoadError> {
-    let (shared, name) = (checker.get_shared(), FilterFile::SNAPSHOT_NAME);
-    let add_name = |cause| LoadError::File { name: name.into(), cause };
-    let reader = source.open_file(name, 0).map_err(FilterError::Io).map_err(add_name)?;
-    let (header, payload) = FileHeader::read(&shared.trust, now, reader, None).map_err(add_name)?;
-    let (number, header_size) = (header.version.id().number, header.size);
-    if Some(number) <= version {
-        return Err(LoadError::NotNewer(number));
-    }
-    let resume = |offset| source.open_file(name, header_size + offset).map(Some);
-    header.read_payload(&shared, payload, resume).map_err(add_name)
 }

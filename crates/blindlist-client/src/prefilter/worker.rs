@@ -36,7 +36,10 @@ impl Shared {
             self.filter_loader.notify_thread();
         }
         self.restart_checks(read_clock);
-        filter.filter(|_| has_change).inspect(|filter| self.store.save_filter(filter));
+        if let Some(filter) = filter.filter(|_| has_change) {
+            let fault = self.store.save_filter(&filter).err();
+            self.set_faults(|faults| faults.storage = fault);
+        }
         directories.iter().for_each(|(operator, directory)| self.store.save_directory(*operator, directory));
     }
 }

@@ -26,7 +26,10 @@ pub enum StartError {
     /// The configuration is not usable.
     #[error(transparent)]
     Config(#[from] ConfigError),
-    /// The state directory, the socket or a thread cannot be created.
+    /// The generation has a prefilter, and the client has nowhere to get it.
+    #[error("the service has a prefilter, so filter_sources must name its URL or directory")]
+    NoFilterSource,
+    /// The socket or a thread cannot be created.
     #[error("cannot start the client: {0}")]
     Io(#[from] io::Error),
 }
@@ -63,9 +66,8 @@ impl Client {
         daemon: DaemonState,
     ) -> Result<Self, StartError> {
         let trust = Trust::new(&config.trust)?;
-        let directory = options.state_directory.as_deref().map(StateDirectory::open).transpose()?;
-        let store = directory.as_ref().map(|directory| Arc::new(directory.open_store(&trust)));
-        store.as_ref().inspect(|store| store.remove_unused_files());
+        let directory = options.state_directory.as_deref().map(StateDirectory::open);
+        let store = directory.as_ref().map(|directory| Arc::new(directory.open_first_store(&trust)));
         let active = Connection::start(config, options.clone(), store, daemon.clone())?;
         let checker_target = Arc::new(RwLock::new(Arc::clone(&active.shared)));
         let checker = Checker::follow_active(Arc::clone(&checker_target));
@@ -80,11 +82,10 @@ impl Client {
             daemon,
             directory,
         };
-        connections.remove_other_generations();
         Ok(Self { checker, connections: Arc::new(Mutex::new(Some(connections))) })
     }
 
-    /// Returns the handle for checks that do not block, for the status and for prefilter files.
+    /// Returns the handle for checks that do not block and for the status.
     pub fn checker(&self) -> &Checker {
         &self.checker
     }

@@ -11,13 +11,13 @@ use blindlist_runtime::{
     DriverCounters, OsRandom, PartitionSwitch, SocketDriver, Wakeup, raise_thread_priority, read_clock,
 };
 
+use super::StartError;
 use super::filter_threads::{LoaderTask, WorkerExecutor, spawn_worker};
+use super::generation_store::GenerationStore;
 use super::snapshot_file::TemporaryStore;
-use super::state_directory::GenerationStore;
-use super::{Mirror, StartError};
 use crate::shared::{Notifier, Shared};
 use crate::store::ClientStore;
-use crate::{Checker, ClientNode, ClientOptions, ClientStatus};
+use crate::{Checker, ClientNode, ClientOptions, ClientStatus, Fetcher};
 
 /// In a filter source, stands for the number of the generation.
 const GENERATION_PLACEHOLDER: &str = "{generation}";
@@ -36,7 +36,7 @@ pub(super) struct Connection {
     pub filter_sources: Vec<String>,
     pub shared: Arc<Shared>,
     pub store: Option<Arc<GenerationStore>>,
-    /// The filter worker and the link thread.
+    /// The filter worker, the loader and the link thread.
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -48,9 +48,10 @@ impl Connection {
         daemon: DaemonState,
     ) -> Result<Self, StartError> {
         let (bind_address, filter_sources) = (options.bind_address, options.filter_sources.clone());
+        let fetcher = options.fetcher.clone();
         let client_store: Arc<dyn ClientStore> = match store.clone() {
             Some(store) => store,
-            None => Arc::new(TemporaryStore::default()),
+            None => Arc::new(TemporaryStore),
         };
         let (job_sender, jobs) = mpsc::channel();
         let executor = Arc::new(WorkerExecutor { jobs: job_sender, worker: Notifier::default() });
@@ -70,7 +71,7 @@ impl Connection {
         executor.worker.register_thread(move || worker.unpark());
         let mut connection = Self { config: config.clone(), filter_sources, shared, store, threads };
         let has_new_network = Arc::default();
-        let has_loader = connection.start_loader(Arc::clone(&has_new_network))?;
+        let has_loader = connection.start_loader(fetcher, Arc::clone(&has_new_network))?;
         let link = LinkTask { node, driver, has_loader, has_new_network };
         connection.threads.push(thread::Builder::new().name("blindlist-link".into()).spawn(move || {
             if daemon.has_realtime_priority {
@@ -92,17 +93,24 @@ impl Connection {
         status.version.is_some() && status.slots.on_time + status.slots.late > 0 && has_filter
     }
 
-    /// Returns whether there is anything to load.
-    fn start_loader(&self, has_new_network: Arc<AtomicBool>) -> io::Result<bool> {
+    /// Returns whether the generation has a prefilter to load.
+    fn start_loader(
+        &mut self,
+        fetcher: Option<Arc<dyn Fetcher>>,
+        has_new_network: Arc<AtomicBool>,
+    ) -> Result<bool, StartError> {
         let generation = self.shared.trust.generation();
-        if generation.prefilter_bits.is_none() || self.filter_sources.is_empty() && self.store.is_none() {
+        if generation.prefilter_bits.is_none() {
             return Ok(false);
         }
-        let create_mirror =
-            |source: &String| Mirror::new(&source.replace(GENERATION_PLACEHOLDER, &generation.number.to_string()));
-        let mirrors = self.filter_sources.iter().map(create_mirror).collect();
-        LoaderTask { shared: Arc::clone(&self.shared), store: self.store.clone(), mirrors, has_new_network }
-            .spawn_thread()?;
+        if self.filter_sources.is_empty() {
+            return Err(StartError::NoFilterSource);
+        }
+        let expand_source = |source: &String| source.replace(GENERATION_PLACEHOLDER, &generation.number.to_string());
+        let (shared, store) = (Arc::clone(&self.shared), self.store.clone());
+        let sources = self.filter_sources.iter().map(expand_source).collect();
+        self.threads
+            .push(LoaderTask { shared, store, sources, fetcher, has_new_network, has_links: true }.spawn_thread()?);
         Ok(true)
     }
 }

@@ -1,17 +1,18 @@
 //! The threads that keep the prefilter's work, the disk and downloads away from the link thread.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use blindlist_runtime::{Executor, Job, OsRandom, Random, Time, lower_thread_priority, read_clock};
 
-use super::Mirror;
-use super::state_directory::GenerationStore;
+use super::SystemFetcher;
+use super::generation_store::GenerationStore;
+use crate::prefilter::VersionedFilter;
 use crate::shared::{Notifier, Shared, lock};
-use crate::{Checker, FilterLoader};
+use crate::{Checker, Fetcher, FilterLoader};
 
 /// The largest random delay of a download. It hides the latency of the threads, which depends on the checks.
 const MAX_DOWNLOAD_DELAY: Duration = Duration::from_millis(100);
@@ -49,57 +50,57 @@ pub(super) fn spawn_worker(shared: &Arc<Shared>, jobs: mpsc::Receiver<Job>) -> i
 pub(super) struct LoaderTask {
     pub shared: Arc<Shared>,
     pub store: Option<Arc<GenerationStore>>,
-    pub mirrors: Vec<Mirror>,
+    pub sources: Vec<String>,
+    /// See [`ClientOptions::fetcher`](crate::ClientOptions::fetcher).
+    pub fetcher: Option<Arc<dyn Fetcher>>,
     /// Set by the link thread when it starts new links.
     pub has_new_network: Arc<AtomicBool>,
+    /// See [`FilterLoader::has_links`].
+    pub has_links: bool,
 }
 
 impl LoaderTask {
     /// Starts the thread that loads the stored prefilter, and then downloads what the client needs.
-    ///
-    /// Nothing waits for it to end, since it may be blocked in a download.
-    pub fn spawn_thread(self) -> io::Result<()> {
+    pub fn spawn_thread(self) -> io::Result<JoinHandle<()>> {
         let shared = Arc::clone(&self.shared);
-        spawn_notified_thread("blindlist-loader", &shared.filter_loader, move || self.run()).map(drop)
+        spawn_notified_thread("blindlist-loader", &shared.filter_loader, move || self.run())
     }
 
     fn run(self) {
-        let Self { shared, store, mirrors, has_new_network } = self;
-        if let Some(file) = store.and_then(|store| store.load_filter(&shared.trust)) {
-            let number = file.get_version_number();
-            shared.install_file(file);
-            // Until the link thread has taken the file, the status asks for a snapshot.
-            let has_filter = || lock(&shared.state).link_status.filter_version >= Some(number);
-            let deadline = read_clock().time + Duration::from_secs(1);
-            while !has_filter() && !shared.is_stopped() && read_clock().time < deadline {
-                park_until(Some(deadline));
-            }
-        }
-        if mirrors.is_empty() {
-            return;
+        let Self { shared, store, sources, fetcher, has_new_network, has_links } = self;
+        let mut loader = FilterLoader::new(sources, Arc::new(SystemFetcher::new(fetcher)), Box::new(OsRandom));
+        (loader.has_new_network, loader.has_links) = (has_new_network, has_links);
+        if let Some(store) = store {
+            shared.set_faults(|faults| faults.storage = store.fault);
+            store
+                .load_filter(&shared.trust)
+                .into_iter()
+                .for_each(|filter| install_stored_filter(&shared, &loader, filter));
         }
         lower_thread_priority();
-        let (checker, mut loader) = (Checker::new(Arc::clone(&shared)), FilterLoader::new(mirrors));
-        let mut previous_error = None;
-        loop {
-            if has_new_network.swap(false, Ordering::Relaxed) {
-                loader.reset_backoff();
-            }
-            let now = read_clock();
-            if checker.get_status(now).needs_filter_file && loader.get_retry_time().is_none_or(|time| now.time >= time)
-            {
-                thread::sleep(Duration::from_nanos(OsRandom.next_below(MAX_DOWNLOAD_DELAY.as_nanos() as u64)));
-            }
-            if shared.is_stopped() {
-                return;
-            }
-            if let Err(error) = loader.update_filter(&checker, read_clock)
-                && previous_error.replace(error.to_string()) != previous_error
-            {
-                tracing::warn!("the prefilter is not current: {error}");
-            }
-            park_until(loader.get_retry_time());
+        let checker = Checker::new(Arc::clone(&shared));
+        while !shared.is_stopped() {
+            let delay_download =
+                || thread::sleep(Duration::from_nanos(OsRandom.next_below(MAX_DOWNLOAD_DELAY.as_nanos() as u64)));
+            park_until(Some(loader.update_filter_after(&checker, read_clock, delay_download)));
         }
+    }
+}
+
+fn install_stored_filter(shared: &Shared, loader: &FilterLoader, filter: VersionedFilter) {
+    // That of another generation only makes URLs suspected, so the links do not learn of it.
+    if filter.version.manifest().generation != shared.trust.generation_digest() {
+        shared.set_first_filter(filter);
+        shared.update_protection(read_clock().time);
+        return shared.restart_checks(read_clock);
+    }
+    let number = filter.get_number();
+    loader.install_filter(shared, filter.into(), &read_clock);
+    // Until the link thread has taken the file, the status asks for a snapshot.
+    let has_filter = || !loader.has_links || lock(&shared.state).link_status.filter_version >= Some(number);
+    let deadline = read_clock().time + Duration::from_secs(1);
+    while !has_filter() && !shared.is_stopped() && read_clock().time < deadline {
+        park_until(Some(deadline));
     }
 }
 

@@ -1,55 +1,105 @@
-//! Prefilter snapshots in memory-mapped files.
+//! Prefilter snapshots in files. They are read and not mapped, because a failed read of a mapping ends the process.
 
-use std::fs::File;
-use std::io::{self, Seek, SeekFrom, Write};
+use std::fs::{self, File};
+use std::io::{self, Cursor, Read, Seek, SeekFrom, Write};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use blindlist_protocol::Digest;
-use memmap2::Mmap;
+use blindlist_protocol::FileId;
+use blindlist_table::SnapshotStorage;
 
-use crate::store::{ClientStore, MemoryStore, Snapshot, WriteSnapshot};
+use crate::store::{ClientStore, MemoryStore, Snapshot, SnapshotOutput};
 
-const WRITE_BUFFER_SIZE: usize = 64 << 10;
-
-/// Maps `file`, which nothing may write any more.
-#[allow(unsafe_code, reason = "a mapping of a file has no safe constructor")]
-pub(super) fn map_file(file: &File) -> io::Result<Mmap> {
-    // SAFETY: the file has no name, or is in a directory that only this user can write and that this process has
-    // locked. The library never changes a snapshot after it has mapped it.
-    unsafe { Mmap::map(file) }
+/// The name of a snapshot in a state directory. Dropping it removes the file, unless the log names it.
+pub(super) struct SnapshotPath {
+    pub id: u64,
+    pub path: PathBuf,
+    pub logged_id: Arc<AtomicU64>,
 }
 
-/// Tells a failure of the disk from a failure of the download that is written to it.
-#[derive(Default)]
-pub(super) struct DiskHealth(AtomicBool);
-
-impl DiskHealth {
-    /// Returns, once, whether the last snapshot could not be written, so that the next belongs in memory.
-    pub fn take_failure(&self) -> bool {
-        self.0.swap(false, Ordering::Relaxed)
-    }
-
-    pub fn record_result<T>(&self, result: io::Result<T>) -> io::Result<T> {
-        result.inspect_err(|_| self.0.store(true, Ordering::Relaxed))
-    }
-
-    /// Calls `write` at the end of `file`. What it has written stays if it fails.
-    pub fn write_snapshot(&self, mut file: &File, write: WriteSnapshot<'_>) -> io::Result<()> {
-        self.record_result(file.seek(SeekFrom::End(0)))?;
-        let mut output = io::BufWriter::with_capacity(WRITE_BUFFER_SIZE, ObservedFile { file, health: self });
-        write(&mut output).and(output.flush())
+impl Drop for SnapshotPath {
+    fn drop(&mut self) {
+        if self.logged_id.load(Ordering::Relaxed) != self.id {
+            let _ = fs::remove_file(&self.path);
+        }
     }
 }
 
-struct ObservedFile<'a> {
-    file: &'a File,
-    health: &'a DiskHealth,
+/// Returns the snapshot in `file`. Without `path` the client neither logs nor removes it.
+pub(super) fn open_snapshot(file: File, path: Option<SnapshotPath>) -> Snapshot {
+    Snapshot { id: path.as_ref().map_or(0, |path| path.id), storage: Arc::new(SnapshotFile { file, _path: path }) }
 }
 
-impl Write for ObservedFile<'_> {
+/// The file is closed before it is removed, as Windows requires.
+struct SnapshotFile {
+    file: File,
+    _path: Option<SnapshotPath>,
+}
+
+impl SnapshotStorage for SnapshotFile {
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    #[cfg(unix)]
+    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        std::os::unix::fs::FileExt::read_exact_at(&self.file, buffer, offset)
+    }
+
+    #[cfg(windows)]
+    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let size = std::os::windows::fs::FileExt::seek_read(&self.file, buffer, offset)?;
+        if size == buffer.len() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+    }
+}
+
+/// Writes a snapshot to a file, and continues in memory if a write fails, as on a full disk.
+pub(super) enum FileOutput {
+    File {
+        file: File,
+        /// The name of an unfinished download, which outlives this value.
+        partial_path: Option<PathBuf>,
+        final_path: Option<SnapshotPath>,
+    },
+    Memory(Cursor<Vec<u8>>),
+}
+
+impl Read for FileOutput {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self {
+            Self::File { file, .. } => file.read(buffer),
+            Self::Memory(cursor) => cursor.read(buffer),
+        }
+    }
+}
+
+impl Seek for FileOutput {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        match self {
+            Self::File { file, .. } => file.seek(position),
+            Self::Memory(cursor) => cursor.seek(position),
+        }
+    }
+}
+
+impl Write for FileOutput {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.health.record_result(self.file.write(bytes))
+        let (file, partial_path) = match self {
+            Self::File { file, partial_path, .. } => (file, partial_path),
+            Self::Memory(cursor) => return cursor.write(bytes),
+        };
+        match file.write(bytes) {
+            Ok(size) => return Ok(size),
+            Err(error) => tracing::warn!("the prefilter stays in memory, since its file cannot be written: {error}"),
+        }
+        let mut cursor = Cursor::new(Vec::new());
+        cursor.set_position(file.stream_position()?);
+        file.rewind()?;
+        file.read_to_end(cursor.get_mut())?;
+        partial_path.as_ref().map(fs::remove_file);
+        *self = Self::Memory(cursor);
+        self.write(bytes)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -57,22 +107,28 @@ impl Write for ObservedFile<'_> {
     }
 }
 
-impl Seek for ObservedFile<'_> {
-    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
-        self.health.record_result(self.file.seek(position))
+impl SnapshotOutput for FileOutput {
+    fn finish_snapshot(self: Box<Self>, size: u64) -> Snapshot {
+        match *self {
+            Self::Memory(cursor) => Box::new(cursor).finish_snapshot(size),
+            Self::File { file, partial_path, final_path } => {
+                // A failure leaves a snapshot that does not verify, or one that lasts only while it is open.
+                let _ = (file.set_len(size), file.unlock());
+                let is_renamed = |to: &SnapshotPath| partial_path.is_none_or(|from| fs::rename(from, &to.path).is_ok());
+                open_snapshot(file, final_path.filter(is_renamed))
+            }
+        }
     }
 }
 
-/// Keeps the snapshots of a client without a state directory in unnamed temporary files, or else in memory.
-#[derive(Default)]
-pub(super) struct TemporaryStore(DiskHealth);
+/// Keeps the snapshots of a client without a writable state directory in unnamed temporary files, or else in memory.
+pub(super) struct TemporaryStore;
 
 impl ClientStore for TemporaryStore {
-    fn create_snapshot(&self, _: Option<Digest>, write: WriteSnapshot<'_>) -> io::Result<Snapshot> {
-        let Some(file) = tempfile::tempfile().ok().filter(|_| !self.0.take_failure()) else {
-            return MemoryStore.create_snapshot(None, write);
-        };
-        self.0.write_snapshot(&file, write)?;
-        Ok(Snapshot { id: 0, bytes: Arc::new(self.0.record_result(map_file(&file))?) })
+    fn create_snapshot(&self, _: Option<FileId>) -> Box<dyn SnapshotOutput> {
+        match tempfile::tempfile() {
+            Ok(file) => Box::new(FileOutput::File { file, partial_path: None, final_path: None }),
+            Err(_) => MemoryStore.create_snapshot(None),
+        }
     }
 }

@@ -50,6 +50,10 @@ impl ListView {
         self.revision
     }
 
+    pub fn get_version_id(&self) -> Option<VersionId> {
+        self.version_id
+    }
+
     pub fn get_filter(&self) -> Option<&VersionedFilter> {
         self.filter.as_ref()
     }
@@ -100,12 +104,12 @@ impl ListView {
 
     /// Consults the prefilter for `check` in the view's version, and records its matches whatever its age.
     ///
-    /// The link thread must not call this: a cache miss or a page fault would delay it according to the URL.
+    /// The link thread must not call this: a read from the disk would delay it according to the URL.
     pub fn plan_check(&self, now: Now, check: &mut Check) -> CheckPlan {
         let locate =
             |hash| self.filter.as_ref().map_or(Some(Location::Absent), |filter| filter.contents.filter.locate(hash));
         let Some(locations) = check.get_hashes().iter().map(locate).collect::<Option<Vec<_>>>() else {
-            // The block is damaged. A repair now would show this check, so it waits for a delta that changes the block.
+            // The block is damaged. A repair now would show this check, so it waits for a later version.
             return Self { filter: None, ..self.clone() }.plan_check(now, check);
         };
         let (matches, unmatched): (Vec<_>, Vec<_>) =

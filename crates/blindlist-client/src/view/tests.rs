@@ -42,7 +42,7 @@ fn create_filter(number: u64, history: &[u8]) -> Option<VersionedFilter> {
     };
     let signed = Delegated::sign(manifest, &DEPLOYMENT.secrets[&NodeId::new_publisher(0)]);
     let version = IssuedVersion::verify(&signed, &trust, 0).unwrap().confirm(|_, _| true).unwrap();
-    let contents = FilterContents::open(&version, Snapshot { id: 0, bytes: Arc::new(filter.encode()) }, &[]).unwrap();
+    let contents = FilterContents::open(&version, Snapshot { id: 0, storage: Arc::new(filter.encode()) }, &[]).unwrap();
     Some(VersionedFilter { version: version.into(), signed_manifest: signed.into(), contents: contents.into() })
 }
 

@@ -1,60 +1,75 @@
-//! The static prefilter files, which any web server can host.
+//! Writes the static prefilter files after each saved version.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
-use blindlist_protocol::{CertifiedManifest, FilterFile, FilterFileKind};
+use blindlist_protocol::{CertifiedManifest, FilterFile, FilterFileKind, NodeSecret, Trust};
 use blindlist_runtime::{Disk, Task, Time};
+use blindlist_table::Prefilter;
 
+use super::filter_writer::{FilterVersion, FilterWriter};
 use crate::replica::Replica;
-use crate::replica::jobs::{DurableWrite, Files};
 use crate::replica::list::{List, RECENT_VERSION_COUNT};
 
-/// The deltas kept: a day of five-minute versions. A client that is further behind fetches the snapshot.
-const KEPT_DELTA_COUNT: u64 = 288;
+/// The deltas kept for clients of release 0.2.0. One that is further behind fetches the snapshot.
+const LEGACY_DELTA_COUNT: u64 = 288;
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// Consecutive saved versions, and the prefilter of the last one.
+type Update = (Vec<FilterVersion>, Prefilter);
 
 enum PipelineState {
-    Idle,
-    Encoding(u64, Task<Files>),
-    Writing(u64, DurableWrite),
+    /// Starts no earlier than the given time.
+    Idle(Time),
+    Copying(u64, Task<Option<Update>>),
+    Writing(u64, Task<io::Result<()>>),
 }
 
 pub(super) struct FilterFiles {
     disk: Arc<dyn Disk>,
+    writer: Arc<Mutex<FilterWriter>>,
     /// The version whose files this process has written.
     pub written_version: u64,
     activity: PipelineState,
-    removal: Option<Task<io::Result<()>>>,
 }
 
 impl FilterFiles {
-    pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, written_version: 0, activity: PipelineState::Idle, removal: None }
+    pub fn new(disk: Arc<dyn Disk>, trust: Arc<Trust>, secret: NodeSecret) -> Self {
+        let writer = Arc::new(Mutex::new(FilterWriter::new(Arc::clone(&disk), trust, secret)));
+        Self { disk, writer, written_version: 0, activity: PipelineState::Idle(Time(0)) }
     }
 
     /// Writes the files of the newest saved version. It must run before the next version starts to be staged.
     pub fn update_files(&mut self, replica: &mut Replica, now: Time) {
-        if let Some(Err(error)) = Task::take_finished(&mut self.removal) {
-            replica.jobs.report_disk_error(&error);
+        if let PipelineState::Copying(number, task) = &mut self.activity
+            && let Some(update) = task.take_result()
+        {
+            let (disk, writer) = (Arc::clone(&self.disk), Arc::clone(&self.writer));
+            self.activity = update.map_or(PipelineState::Idle(now), |(versions, filter)| {
+                let task = replica.jobs.spawn_disk(move |_| {
+                    writer.lock().unwrap_or_else(PoisonError::into_inner).write_versions(&versions, &filter)?;
+                    write_legacy_files(&*disk, &versions, &filter)
+                });
+                PipelineState::Writing(*number, task)
+            });
         }
-        match &mut self.activity {
-            PipelineState::Idle => self.start_encoding(replica),
-            PipelineState::Encoding(number, task) => {
-                let Some(files) = task.take_result() else { return };
-                let write = DurableWrite::start_on_disk(&replica.jobs, Arc::clone(&self.disk), now, files);
-                self.activity = PipelineState::Writing(*number, write);
-            }
-            PipelineState::Writing(number, write) => {
-                if write.poll_completion(&mut replica.jobs, now) {
-                    let (disk, number) = (Arc::clone(&self.disk), *number);
-                    self.removal = Some(replica.jobs.spawn_disk(move |_| remove_old_deltas(&*disk, number)));
-                    (self.written_version, self.activity) = (number, PipelineState::Idle);
+        if let PipelineState::Writing(number, task) = &mut self.activity {
+            match task.take_result() {
+                Some(Ok(())) => (self.written_version, self.activity) = (*number, PipelineState::Idle(now)),
+                Some(Err(error)) => {
+                    replica.jobs.report_disk_error(&error);
+                    self.activity = PipelineState::Idle(now + RETRY_DELAY);
                 }
+                None => {}
             }
+        }
+        if matches!(self.activity, PipelineState::Idle(start_time) if now >= start_time) {
+            self.start_copying(replica);
         }
     }
 
-    fn start_encoding(&mut self, replica: &Replica) {
+    fn start_copying(&mut self, replica: &Replica) {
         let pipeline = &replica.pipeline;
         if pipeline.saved <= self.written_version || pipeline.staged.is_some() || !pipeline.is_idle() {
             return;
@@ -63,33 +78,36 @@ impl FilterFiles {
         let entries = replica.history().iter_entries(first..=pipeline.saved);
         let versions: Vec<_> = entries.map(|entry| Arc::clone(&entry.certified)).collect();
         let list = pipeline.list.clone();
-        let job = move || list.lock_list().as_ref().map(|list| encode_files(list, &versions)).unwrap_or_default();
-        self.activity = PipelineState::Encoding(pipeline.saved, replica.jobs.spawn_compute(job));
+        let job = move || copy_update(list.lock_list().as_ref()?, versions);
+        self.activity = PipelineState::Copying(pipeline.saved, replica.jobs.spawn_compute(job));
     }
 }
 
-/// Returns the deltas that lead to `versions`, and then the snapshot of the last one.
-fn encode_files(list: &List, versions: &[Arc<CertifiedManifest>]) -> Files {
-    let encode_file = |kind, version: &CertifiedManifest, payload: &[u8]| {
-        FilterFile { kind, version: version.clone(), payload }.encode()
+/// Returns `None` unless `list` is at the last of `versions`. The copy of the prefilter shares its blocks.
+fn copy_update(list: &List, versions: Vec<Arc<CertifiedManifest>>) -> Option<Update> {
+    versions.last().filter(|version| version.manifest.get_unverified().compute_id() == list.get_base_id())?;
+    let add_delta = |version: Arc<CertifiedManifest>| {
+        let delta = list.get_filter_delta(version.manifest.get_unverified().number).map(<[u8]>::to_vec);
+        (version, delta)
     };
-    let deltas = versions.iter().filter_map(|version| {
-        let manifest = version.manifest.get_unverified();
-        let bytes = encode_file(FilterFileKind::Delta, version, list.get_filter_delta(manifest.number)?);
-        Some((FilterFile::get_delta_name(manifest.parent.number), bytes))
-    });
-    let snapshot = versions.last().zip(list.get_base_prefilter()).map(|(version, state)| {
-        (FilterFile::SNAPSHOT_NAME.to_owned(), encode_file(FilterFileKind::Snapshot, version, &state.filter().encode()))
-    });
-    deltas.chain(snapshot).collect()
+    Some((versions.into_iter().map(add_delta).collect(), list.get_base_prefilter()?.filter().clone()))
 }
 
-fn remove_old_deltas(disk: &dyn Disk, newest: u64) -> io::Result<()> {
+/// Writes the mutable names that installed clients of release 0.2.0 fetch. They have no prefilter without them.
+fn write_legacy_files(disk: &dyn Disk, versions: &[FilterVersion], filter: &Prefilter) -> io::Result<()> {
+    let save_file = |name: &str, kind, version: &CertifiedManifest, payload: &[u8]| {
+        disk.save_file(name, &[&FilterFile { kind, version: version.clone(), payload }.encode()])
+    };
+    for (version, delta) in versions {
+        let name = FilterFile::get_delta_name(version.manifest.get_unverified().parent.number);
+        delta.as_ref().map_or(Ok(()), |delta| save_file(&name, FilterFileKind::Delta, version, delta))?;
+    }
+    let Some((newest, _)) = versions.last() else { return Ok(()) };
+    save_file(FilterFile::SNAPSHOT_NAME, FilterFileKind::Snapshot, newest, &filter.encode())?;
+    let first_kept = newest.manifest.get_unverified().number.saturating_sub(LEGACY_DELTA_COUNT);
     let is_old = |name: &&String| {
         let number = name.trim_matches(|character: char| !character.is_ascii_digit()).parse::<u64>();
-        number.is_ok_and(|number| {
-            **name == FilterFile::get_delta_name(number) && number < newest.saturating_sub(KEPT_DELTA_COUNT)
-        })
+        number.is_ok_and(|number| **name == FilterFile::get_delta_name(number) && number < first_kept)
     };
     disk.list_files()?.iter().filter(is_old).try_for_each(|name| disk.remove_file(name))
 }

@@ -17,6 +17,7 @@ use blindlist_server::*;
 use blindlist_table::{Change, Record};
 use blindlist_url::hash_expression;
 
+use crate::mirror::TestMirror;
 use crate::store::{History, ScriptedStore};
 
 pub const SLOT_KINDS: [SlotKind; 2] = [SlotKind::Paired, SlotKind::Located];
@@ -200,13 +201,15 @@ impl Cluster {
         history.publish(&self.deployment, records.map(Change::Upsert).collect());
     }
 
+    /// Gives a client the prefilter of the newest version, whatever the operators serve.
     pub fn install_snapshot(&self, client_index: usize) {
-        let history = self.history.borrow();
-        let version = history.versions.last().unwrap();
-        let payload = version.filter.filter().encode();
-        let file = FilterFile { kind: FilterFileKind::Snapshot, version: version.certified.clone(), payload: &payload };
-        let (host, checker) = &self.clients[client_index];
-        checker.install_filter_file(self.world.read_clock(*host), file.encode().as_slice()).unwrap();
+        let (mirror, config) = (Arc::<TestMirror>::default(), self.deployment.get_client_config());
+        mirror.copy_files(self, self.history.borrow().versions.len());
+        let (executor, random) = (Arc::new(InlineExecutor), Box::new(SeededRandom::new(0)));
+        let (_node, unconnected) =
+            ClientNode::new(&config, ClientOptions::default(), executor, random, Now::default()).unwrap();
+        let file = mirror.create_loader(&["a"], 0).fetch_filter(&unconnected, Now::default()).unwrap();
+        self.clients[client_index].1.install_verified_file(file);
     }
 
     pub fn submit_check(&mut self, client_index: usize, host_number: u64) {

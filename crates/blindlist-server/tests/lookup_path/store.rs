@@ -30,6 +30,8 @@ pub struct History {
     pub versions: Vec<Version>,
     /// The epoch of the next version.
     pub epoch: u64,
+    /// The issue time of the next version.
+    pub issue_time: u64,
     /// The hash seed of the next version.
     pub seed: Seed,
     /// The workers, by index, whose slices are served with wrong contents.
@@ -57,7 +59,7 @@ impl History {
             number: self.versions.len() as u64 + 1,
             epoch: self.epoch,
             parent: parent.map(|parent| parent.id).unwrap_or_default(),
-            issue_time: 0,
+            issue_time: self.issue_time,
             seed: ByteArray(table.seed()),
             roots: table.roots().map(ByteArray),
             record_count: table.record_count(),

@@ -2,15 +2,17 @@
 //!
 //! The updates are additions. Their prefilter deltas are the largest kind, and have the same size for any list length.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_client::{FilterError, FilterLoader};
-use blindlist_protocol::{FilterFile, FilterFileKind};
+use blindlist_client::DownloadFault;
+use blindlist_protocol::CertifiedManifest;
+use blindlist_runtime::{Disk, Now};
 use blindlist_table::{Change, Geometry, Record, Table, ThreatType};
 use blindlist_url::hash_expression;
 
 use crate::cluster::{Cluster, HOSTS_PER_VERSION, SECOND, create_record};
-use crate::downloads::{TestMirror, run_loader};
+use crate::mirror::{TestMirror, run_loader};
 use crate::start_fleet;
 
 const CLIENT_COUNT: usize = 8;
@@ -22,8 +24,7 @@ const DOWNLOAD_START_SECONDS: usize = 3;
 /// A cluster whose clients download static delta files when they ask for them.
 struct Fleet {
     cluster: Cluster,
-    /// The delta file from each version to its successor.
-    files: Vec<Vec<u8>>,
+    mirror: Arc<TestMirror>,
     /// For each client, the seconds for which it has been downloading.
     download_seconds: [usize; CLIENT_COUNT],
     /// The size of the last file that any client has downloaded.
@@ -37,20 +38,24 @@ impl Fleet {
         let table = Table::build(Geometry::new(max_records).unwrap(), [0; 32], records).unwrap();
         cluster.history.borrow_mut().filter_table = Some(table);
         cluster.world.run_for(31 * SECOND);
-        Self { cluster, files: Vec::new(), download_seconds: [0; CLIENT_COUNT], download_size: 0 }
+        let mirror = Arc::<TestMirror>::default();
+        mirror.copy_files(&cluster, 1);
+        Self { cluster, mirror, download_seconds: [0; CLIENT_COUNT], download_size: 0 }
+    }
+
+    fn count_versions(&self) -> usize {
+        self.cluster.history.borrow().versions.len()
     }
 
     fn publish_additions(&mut self, change_count: usize) {
+        let version_count = self.count_versions();
         let create_change = |index| {
-            let hash = hash_expression(&format!("update{}-{index}.test/", self.files.len()));
+            let hash = hash_expression(&format!("update{}-{index}.test/", version_count));
             Change::Upsert(Record::new(hash, ThreatType::Malware, "").unwrap())
         };
         self.cluster.history.borrow_mut().filter_changes = (0..change_count).map(create_change).collect();
         self.cluster.publish_version();
-        let history = self.cluster.history.borrow();
-        let newest = history.versions.last().unwrap();
-        let (version, payload) = (newest.certified.clone(), &newest.filter_delta);
-        self.files.push(FilterFile { kind: FilterFileKind::Delta, version, payload }.encode());
+        self.mirror.copy_files(&self.cluster, self.count_versions());
         self.download_size = 0;
     }
 
@@ -61,19 +66,18 @@ impl Fleet {
         for (client_index, seconds) in self.download_seconds.iter_mut().enumerate() {
             let status = self.cluster.get_client_status(client_index);
             assert_eq!(status.version, status.filter_version, "client_index={client_index} has no usable prefilter");
-            let file = self.files.get(status.version.unwrap() as usize - 1);
-            is_current &= file.is_none();
+            let history = self.cluster.history.borrow();
+            let missing_versions = &history.versions[status.version.unwrap() as usize..];
+            is_current &= missing_versions.is_empty();
             *seconds = if status.needs_filter_file { *seconds + 1 } else { 0 };
-            if let Some(file) = file
-                && *seconds > DOWNLOAD_START_SECONDS + file.len().div_ceil(DOWNLOAD_BYTES_PER_SECOND)
-            {
+            let size: usize =
+                missing_versions.iter().map(|version| CertifiedManifest::MAX_SIZE + version.filter_delta.len()).sum();
+            if size > 0 && *seconds > DOWNLOAD_START_SECONDS + size.div_ceil(DOWNLOAD_BYTES_PER_SECOND) {
                 let (host, checker) = &self.cluster.clients[client_index];
-                let mirror = TestMirror::default();
-                mirror.0.borrow_mut().files.insert(FilterFile::get_delta_name(status.version.unwrap()), file.clone());
-                FilterLoader::new(vec![mirror])
-                    .update_filter(checker, || self.cluster.world.read_clock(*host))
-                    .unwrap();
-                (*seconds, self.download_size) = (0, file.len());
+                self.mirror.log.lock().unwrap().clear();
+                self.mirror.create_loader(&["a"], 0).update_filter(checker, || self.cluster.world.read_clock(*host));
+                assert!(self.mirror.count_errors() == 0 && self.mirror.count_bytes("") < 2 * size);
+                (*seconds, self.download_size) = (0, self.mirror.count_bytes(""));
             }
         }
         is_current
@@ -109,21 +113,23 @@ fn prefilter_stays_usable_when_versions_outpace_the_lane() {
 }
 
 #[test]
-fn snapshot_replaces_a_prefilter_in_use_only_after_its_delta_has_been_missing_for_30_s() {
+fn snapshot_replaces_a_prefilter_in_use_only_after_its_delta_has_been_missing_for_ten_minutes() {
     let mut fleet = Fleet::start(10_000, 23);
     // Too large for the lanes.
     fleet.publish_additions(2000);
-    let (mut cluster, mirror) = (fleet.cluster, TestMirror::default());
-    mirror.copy_files(&cluster);
-    mirror.0.borrow_mut().files.remove(&FilterFile::get_delta_name(1)).unwrap();
+    let names = fleet.mirror.disk.list_files().unwrap();
+    fleet.mirror.disk.remove_file(names.iter().find(|name| name.ends_with("delta")).unwrap()).unwrap();
+    // The publisher notices the loss, and adds a snapshot.
+    fleet.publish_additions(0);
+    let Fleet { mut cluster, mirror, .. } = fleet;
     assert!((0..120).any(|_| {
         cluster.world.run_for(SECOND);
         cluster.get_client_status(0).needs_filter_file
     }));
-    let mut loader = FilterLoader::new(vec![mirror.clone()]);
-    assert_eq!(run_loader(&mut cluster, &mut loader, 29), Some(1));
+    let mut loader = mirror.create_loader(&["a"], 0);
+    assert_eq!(run_loader(&mut cluster, &mut loader, 599), Some(1));
     assert!(mirror.count_requests("delta") > 1 && mirror.count_requests("snapshot") == 0);
-    assert_eq!(run_loader(&mut cluster, &mut loader, 10), Some(2));
+    assert_eq!(run_loader(&mut cluster, &mut loader, 100), Some(3));
     assert_eq!(mirror.count_requests("snapshot"), 1);
 }
 
@@ -132,21 +138,22 @@ fn failed_snapshot_reload_keeps_a_prefilter_of_any_age() {
     let mut fleet = Fleet::start(10_000, 22);
     // Too large for the lanes, which would replace the prefilter.
     fleet.publish_additions(2000);
-    let mut cluster = fleet.cluster;
-    let version = cluster.history.borrow().versions[1].certified.clone();
-    let truncated_snapshot = FilterFile { kind: FilterFileKind::Snapshot, version, payload: &[] }.encode();
+    let (mut cluster, mirror) = (fleet.cluster, Arc::<TestMirror>::default());
+    mirror.copy_files(&cluster, 2);
+    cluster.world.run_for(35 * SECOND);
+    mirror.set_fault(|request, response| response.contents.retain(|_| !request.url.ends_with("snapshot")));
     for suspend_time in [SECOND, 601 * SECOND] {
         let (host, checker) = cluster.clients[0].clone();
         cluster.world.suspend_host(host);
         cluster.world.run_for(suspend_time);
         cluster.world.resume_host(host);
-        assert!(checker.install_filter_file(cluster.world.read_clock(host), truncated_snapshot.as_slice()).is_err());
+        assert!(mirror.create_loader(&["a"], 0).fetch_filter(&checker, cluster.world.read_clock(host)).is_err());
         cluster.world.run_for(11 * SECOND);
         assert_eq!(cluster.get_client_status(0).filter_version, Some(1), "suspend_time={suspend_time:?}");
         cluster.submit_check(0, 5);
         assert_eq!(cluster.collect_results(Duration::ZERO).suspected_count, 1, "suspend_time={suspend_time:?}");
     }
-    assert!(cluster.get_client_status(0).needs_filter_file);
+    assert!(cluster.get_client_status(0).needs_filter_file && mirror.count_requests("snapshot") > 0);
     cluster.install_snapshot(0);
     cluster.world.run_for(2 * SECOND);
     assert_eq!(cluster.get_client_status(0).filter_version, Some(2));
@@ -155,14 +162,19 @@ fn failed_snapshot_reload_keeps_a_prefilter_of_any_age() {
 #[test]
 fn file_served_as_a_delta_must_be_that_delta() {
     let mut fleet = Fleet::start(10_000, 23);
-    fleet.publish_additions(1);
-    let version = fleet.cluster.history.borrow().versions[1].certified.clone();
-    let payload = fleet.cluster.history.borrow().versions[1].filter.filter().encode();
-    let snapshot = FilterFile { kind: FilterFileKind::Snapshot, version, payload: &payload }.encode();
-    let (host, checker) = &fleet.cluster.clients[0];
-    let now = fleet.cluster.world.read_clock(*host);
-    let install_delta = |parent_number, file: &[u8]| checker.install_filter_delta(now, parent_number, file);
-    assert!(matches!(install_delta(1, &snapshot), Err(FilterError::UnexpectedFile(1))));
-    assert!(matches!(install_delta(2, &fleet.files[0]), Err(FilterError::UnexpectedFile(2))));
-    assert_eq!(install_delta(1, &fleet.files[0]).unwrap(), 2);
+    (0..2).for_each(|_| fleet.publish_additions(2000));
+    fleet.cluster.world.run_for(61 * SECOND);
+    let files = fleet.mirror.disk.get_image();
+    for (name, contents) in &files {
+        let contents = contents.to_vec();
+        fleet.mirror.set_fault(move |request, response| {
+            if request.get_file_name().starts_with("2-") && request.url.ends_with("delta") {
+                response.contents.clone_from(&contents);
+            }
+        });
+        let result = fleet.mirror.create_loader(&["a"], 0).fetch_filter(&fleet.cluster.clients[0].1, Now::default());
+        let expected =
+            if name.starts_with("2-") && name.ends_with("delta") { Ok(3) } else { Err(DownloadFault::Invalid) };
+        assert_eq!(result.map(|file| file.get_version_number()).map_err(|error| error.fault), expected, "{name}");
+    }
 }

@@ -93,7 +93,8 @@ fn old_delta_files_are_removed() {
         assert!(cluster.world.get_time().0 < 200_000_000_000, "the timer issues too few versions");
         cluster.world.run_for(SECOND);
     }
-    let names = cluster.filter_disk.list_files().unwrap();
+    let mut names = cluster.filter_disk.list_files().unwrap();
+    names.retain(|name| FileId::parse_name(name).is_none() && name != FilterPointer::NAME);
     assert!((288..=292).contains(&names.len()) && names.contains(&"notes-1.txt".to_owned()), "{}", names.len());
     // Every store also takes a snapshot at version 512, however small the deltas are.
     for host in STORES {

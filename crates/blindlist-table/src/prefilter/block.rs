@@ -1,5 +1,6 @@
 //! One block of the member set: an Elias-Fano encoding of the suffixes that share a block index.
 
+use std::io;
 use std::ops::{Deref, RangeInclusive};
 use std::sync::Arc;
 
@@ -63,10 +64,21 @@ impl Block {
     }
 }
 
-impl<'a> Block<&'a [Word]> {
-    /// Returns the block of `count` entries whose words start `bytes`, or `None` if `bytes` is too short.
-    pub(super) fn borrow(bytes: &'a [u8], count: u32, suffix_bits: u32) -> Option<Self> {
-        Some(Self { count, words: bytes.as_chunks().0.get(..Layout::new(count, suffix_bits).word_count)? })
+/// Returns the number of words in a block of `count` entries.
+pub(super) fn count_words(count: u32, suffix_bits: u32) -> usize {
+    Layout::new(count, suffix_bits).word_count
+}
+
+impl Block<Vec<Word>> {
+    /// Returns the unchecked block of `count` entries whose bytes `fill_bytes` supplies.
+    pub(super) fn read(
+        count: u32,
+        suffix_bits: u32,
+        fill_bytes: impl FnOnce(&mut [u8]) -> io::Result<()>,
+    ) -> io::Result<Self> {
+        let mut words = vec![Word::default(); count_words(count, suffix_bits)];
+        fill_bytes(words.as_flattened_mut())?;
+        Ok(Self { count, words })
     }
 
     /// Copies the block if it is the canonical encoding of a set. `values` is overwritten.

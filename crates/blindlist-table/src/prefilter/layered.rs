@@ -1,4 +1,4 @@
-//! The client's form of a prefilter: an immutable snapshot that is read in place, and the members toggled since.
+//! The client's form of a prefilter: an immutable snapshot that is read one block at a time, and the members toggled since.
 //!
 //! A delta of 300 additions changes 700 of the 16,384 blocks of a full filter, so copies of changed blocks would
 //! reach the size of the snapshot within hours. The toggled members of that delta take 9 KB.
@@ -12,12 +12,9 @@ use super::bits::Word;
 use super::block::{Block, NOT_CANONICAL};
 use super::rice::Sequence;
 use super::set::{encode_blocks, flip_lowest_bit, get_base, get_block_bits};
-use super::snapshot::{SnapshotIndex, write_snapshot};
+use super::snapshot::{SnapshotIndex, SnapshotStorage, write_snapshot};
 use super::{Location, PrefilterDelta, PrefilterError, compute_digest, get_location, toggle_sorted};
 use crate::encoding::DecodeError;
-
-/// Immutable bytes, such as a memory-mapped file.
-pub type SharedBytes = Arc<dyn AsRef<[u8]> + Send + Sync>;
 
 /// The most toggled members, 8 bytes each, that a filter holds beside its snapshot.
 const MAX_TOGGLED_MEMBERS: usize = 1 << 18;
@@ -26,7 +23,7 @@ const BLOCKS_PER_THREAD: usize = 2048;
 const MAX_OPEN_THREADS: usize = 4;
 
 struct Snapshot {
-    bytes: SharedBytes,
+    storage: Arc<dyn SnapshotStorage>,
     index: SnapshotIndex,
 }
 
@@ -35,8 +32,8 @@ struct Snapshot {
 struct BlockSummary {
     count: u32,
     digest: [u8; 32],
-    /// The checksum that the snapshot's block had when `digest` was computed from it.
-    snapshot_checksum: u64,
+    /// The start of the digest that the snapshot's block had when `digest` was computed from it.
+    snapshot_digest: [u8; 16],
 }
 
 /// A prefilter whose private memory does not grow with its snapshot.
@@ -55,17 +52,15 @@ impl LayeredPrefilter {
     /// Returns the filter that consecutive results of [`get_changes`](Self::get_changes) make of the encoded `snapshot`.
     ///
     /// It hashes every block. The caller compares the digest with the manifest.
-    pub fn open(snapshot: SharedBytes, changes: &[PrefilterDelta]) -> Result<Self, DecodeError> {
-        let index = SnapshotIndex::parse((*snapshot).as_ref())?;
+    pub fn open(snapshot: Arc<dyn SnapshotStorage>, changes: &[PrefilterDelta]) -> Result<Self, DecodeError> {
+        let index = SnapshotIndex::parse(&*snapshot)?;
         let mut filter = Self {
             toggled_members: cancel_pairs(changes.iter().flat_map(|delta| delta.added_members.iter())),
-            exemptions: cancel_pairs(
-                changes.iter().flat_map(|delta| &delta.toggled_exemptions).chain(&index.exemptions).copied(),
-            ),
+            exemptions: toggle_exemptions(&index.exemptions, changes.iter()),
             toggled_offsets: Vec::new(),
             blocks: Vec::new(),
             digest: [0; 32],
-            snapshot: Arc::new(Snapshot { bytes: snapshot, index }),
+            snapshot: Arc::new(Snapshot { storage: snapshot, index }),
         };
         filter.index_toggled_members();
         let block_count = filter.snapshot.index.blocks.len();
@@ -90,15 +85,12 @@ impl LayeredPrefilter {
     }
 
     /// Returns the sub-tables that can hold the record with `hash`, or `None` if the block of the snapshot that decides
-    /// it has changed since [`open`](Self::open). A mapped page may be read from a failing disk at any time.
+    /// it cannot be read or has changed since [`open`](Self::open).
     pub fn locate(&self, hash: &[u8; 32]) -> Option<Location> {
         let SnapshotIndex { format, suffix_bits, .. } = self.snapshot.index;
         let candidates = format.get_candidate_members(hash);
         let block_index = candidates.start().unbounded_shr(suffix_bits) as usize;
-        let block = self.get_snapshot_block(block_index);
-        if compute_checksum(block.words()) != self.blocks[block_index].snapshot_checksum {
-            return None;
-        }
+        let block = self.read_verified_block(block_index).ok()?;
         let toggled =
             self.get_toggled_members(block_index).iter().copied().filter(|member| candidates.contains(member));
         let members =
@@ -106,69 +98,81 @@ impl LayeredPrefilter {
         Some(get_location(format, &self.exemptions, hash, members))
     }
 
-    /// Returns the filter after `delta`, which must have `expected_digest`. It shares the snapshot.
+    /// Verifies 256 evenly spaced blocks of the snapshot. Consecutive values of `round` cover all blocks.
+    pub fn scrub_snapshot(&self, round: u64) -> Result<(), PrefilterError> {
+        let stride = self.blocks.len().div_ceil(256);
+        let mut block_indices = (round as usize % stride..self.blocks.len()).step_by(stride);
+        block_indices.try_for_each(|block_index| self.read_verified_block(block_index).map(drop))
+    }
+
+    /// Returns the filter after the consecutive `deltas`, which must have `expected_digest`. It shares the snapshot.
     ///
     /// Returns `None` if the result needs a new snapshot from [`write_successor`](Self::write_successor).
-    pub fn apply_delta(
+    pub fn apply_deltas(
         &self,
-        delta: &PrefilterDelta,
+        deltas: &[&PrefilterDelta],
         expected_digest: &[u8; 32],
     ) -> Result<Option<Self>, PrefilterError> {
-        let SnapshotIndex { format, suffix_bits, .. } = self.snapshot.index;
-        delta.check_base(format, self.count_members())?;
-        let change_count = delta.added_count() + delta.removed_count() + 2 * delta.moved_count();
-        if self.toggled_members.len() + change_count > MAX_TOGGLED_MEMBERS
-            || 1 << get_block_bits(self.count_members_after(delta)) != self.blocks.len()
-        {
+        let member_count = self.count_members_after(deltas)?;
+        let count_changes =
+            |delta: &&PrefilterDelta| delta.added_count() + delta.removed_count() + 2 * delta.moved_count();
+        let max_toggled_count = self.toggled_members.len() + deltas.iter().map(count_changes).sum::<usize>();
+        if max_toggled_count > MAX_TOGGLED_MEMBERS || 1 << get_block_bits(member_count) != self.blocks.len() {
             return Ok(None);
         }
         let mut successor = Self {
             snapshot: Arc::clone(&self.snapshot),
-            toggled_members: Vec::with_capacity(self.toggled_members.len() + change_count),
-            exemptions: self.get_exemptions_after(delta),
+            toggled_members: Vec::with_capacity(max_toggled_count),
+            exemptions: toggle_exemptions(&self.exemptions, deltas.iter().copied()),
             toggled_offsets: Vec::new(),
             blocks: self.blocks.clone(),
             digest: [0; 32],
         };
-        let (mut ranks, mut added) = (create_rank_cursor(delta), delta.added_members.iter().peekable());
-        let (mut toggled, mut values) = (Vec::new(), Vec::new());
+        let (mut cursors, suffix_bits) = (self.create_cursors(deltas), self.snapshot.index.suffix_bits);
         for (block_index, summary) in successor.blocks.iter_mut().enumerate() {
-            let is_in_block = |member: &u64| member.unbounded_shr(suffix_bits) as usize == block_index;
-            let additions: Vec<_> = std::iter::from_fn(|| added.next_if(is_in_block)).collect();
-            if additions.is_empty() && ranks.skip_unchanged_block(summary.count) {
+            if cursors.iter_mut().all(|cursor| cursor.is_block_unchanged(block_index, summary.count)) {
+                cursors.iter_mut().for_each(|cursor| cursor.first_rank += u64::from(summary.count));
                 successor.toggled_members.extend(self.get_toggled_members(block_index));
                 continue;
             }
-            let snapshot_values = self.decode_snapshot_block(block_index);
-            if compute_checksum(self.get_snapshot_block(block_index).words()) != summary.snapshot_checksum {
-                return Err(PrefilterError::DigestMismatch);
-            }
-            toggle_sorted(&snapshot_values, self.get_toggled_members(block_index), &mut toggled);
-            toggle_sorted(&ranks.apply_to_block(std::mem::take(&mut toggled)), &additions, &mut values);
+            let snapshot_values = self.decode_block(&self.read_verified_block(block_index)?, block_index);
+            let values = self.update_block(block_index, &snapshot_values, &mut cursors);
             (summary.count, summary.digest) = (values.len() as u32, Block::new(&values, suffix_bits).compute_digest());
-            successor.toggled_members.extend(toggle_streams(snapshot_values.into_iter(), values.iter().copied()));
+            successor.toggled_members.extend(toggle_streams(snapshot_values.into_iter(), values.into_iter()));
         }
         successor.index_toggled_members();
         successor.update_digest();
         if successor.digest == *expected_digest { Ok(Some(successor)) } else { Err(PrefilterError::DigestMismatch) }
     }
 
-    /// Writes the snapshot of the filter after `delta` to the empty `output`, one block at a time.
+    /// Writes the snapshot of the filter after the consecutive `deltas` to the empty `output`, one block at a time.
+    /// The outer error is that of `output`.
     ///
     /// The caller [opens](Self::open) it and compares the digest with the manifest.
-    pub fn write_successor(&self, delta: &PrefilterDelta, output: &mut (impl Write + Seek + ?Sized)) -> io::Result<()> {
-        let (format, member_count) = (self.snapshot.index.format, self.count_members_after(delta));
-        delta.check_base(format, self.count_members()).map_err(io::Error::other)?;
-        let mut ranks = create_rank_cursor(delta);
-        let kept_members = (0..self.blocks.len()).flat_map(|block_index| {
-            let mut values = Vec::new();
-            toggle_sorted(&self.decode_snapshot_block(block_index), self.get_toggled_members(block_index), &mut values);
-            ranks.apply_to_block(values)
+    pub fn write_successor(
+        &self,
+        deltas: &[&PrefilterDelta],
+        output: &mut (impl Write + Seek + ?Sized),
+    ) -> io::Result<Result<(), PrefilterError>> {
+        let member_count = match self.count_members_after(deltas) {
+            Ok(member_count) => member_count,
+            Err(error) => return Ok(Err(error)),
+        };
+        let (format, mut cursors, mut result) = (self.snapshot.index.format, self.create_cursors(deltas), Ok(()));
+        let updated_blocks = (0..self.blocks.len()).map_while(|block_index| {
+            let block = self.read_verified_block(block_index).inspect_err(|error| result = Err(*error)).ok()?;
+            Some(self.update_block(block_index, &self.decode_block(&block, block_index), &mut cursors))
         });
-        let members = toggle_streams(kept_members, delta.added_members.iter());
         let block_bits = get_block_bits(member_count).min(format.member_bits());
-        let blocks = encode_blocks(format.member_bits(), block_bits, members);
-        write_snapshot(format, &self.get_exemptions_after(delta), member_count, blocks, output)
+        let blocks = encode_blocks(format.member_bits(), block_bits, updated_blocks.flatten());
+        write_snapshot(
+            format,
+            &toggle_exemptions(&self.exemptions, deltas.iter().copied()),
+            member_count,
+            blocks,
+            output,
+        )?;
+        Ok(result)
     }
 
     /// Returns the members and exemptions that differ from those of `earlier`, which must share the snapshot, or else
@@ -192,13 +196,14 @@ impl LayeredPrefilter {
     fn summarize_blocks(&self, first_index: usize, summaries: &mut [BlockSummary]) -> Result<(), DecodeError> {
         let (suffix_bits, mut values) = (self.snapshot.index.suffix_bits, Vec::new());
         for (block_index, summary) in (first_index..).zip(summaries) {
-            let (block, toggled) = (self.get_snapshot_block(block_index), self.get_toggled_members(block_index));
-            summary.snapshot_checksum = compute_checksum(block.words());
+            let block = self.snapshot.index.read_block(&*self.snapshot.storage, block_index)?;
+            let (digest, toggled) = (block.compute_digest(), self.get_toggled_members(block_index));
+            summary.snapshot_digest = digest.as_chunks().0[0];
             (summary.count, summary.digest) = if toggled.is_empty() {
-                (block.len() as u32, block.compute_digest())
+                (block.len() as u32, digest)
             } else {
                 // The digest covers a new encoding, so it would not show a defect that only lookups are sensitive to.
-                let snapshot_values = self.decode_snapshot_block(block_index);
+                let snapshot_values = self.decode_block(&block, block_index);
                 if !block.is_set(suffix_bits, &snapshot_values) {
                     return Err(NOT_CANONICAL);
                 }
@@ -209,17 +214,42 @@ impl LayeredPrefilter {
         Ok(())
     }
 
-    fn get_snapshot_block(&self, block_index: usize) -> Block<&[Word]> {
-        self.snapshot.index.get_block((*self.snapshot.bytes).as_ref(), block_index)
+    /// Verifies a private copy, so that no later change of the storage can reach the caller.
+    fn read_verified_block(&self, block_index: usize) -> Result<Block<Vec<Word>>, PrefilterError> {
+        let block = self.snapshot.index.read_block(&*self.snapshot.storage, block_index).ok();
+        let expected = &self.blocks[block_index].snapshot_digest;
+        block.filter(|block| block.compute_digest().starts_with(expected)).ok_or(PrefilterError::DamagedSnapshot)
     }
 
-    fn decode_snapshot_block(&self, block_index: usize) -> Vec<u64> {
+    fn decode_block(&self, block: &Block<Vec<Word>>, block_index: usize) -> Vec<u64> {
         let (suffix_bits, mut values) = (self.snapshot.index.suffix_bits, Vec::new());
-        self.get_snapshot_block(block_index).append_values(
-            suffix_bits,
-            get_base(block_index, suffix_bits),
-            &mut values,
-        );
+        block.append_values(suffix_bits, get_base(block_index, suffix_bits), &mut values);
+        values
+    }
+
+    fn create_cursors<'a>(
+        &self,
+        deltas: &[&'a PrefilterDelta],
+    ) -> Vec<DeltaCursor<impl Iterator<Item = u64> + use<'a>>> {
+        let create_cursor = |delta: &&'a PrefilterDelta| {
+            let [added_members, removed_ranks, moved_ranks] =
+                [&delta.added_members, &delta.removed_ranks, &delta.moved_ranks].map(|values| values.iter().peekable());
+            let suffix_bits = self.snapshot.index.suffix_bits;
+            DeltaCursor { added_members, removed_ranks, moved_ranks, first_rank: 0, suffix_bits }
+        };
+        deltas.iter().map(create_cursor).collect()
+    }
+
+    /// Returns the members of the next block of `cursors` after their deltas.
+    fn update_block(
+        &self,
+        block_index: usize,
+        snapshot_values: &[u64],
+        cursors: &mut [DeltaCursor<impl Iterator<Item = u64>>],
+    ) -> Vec<u64> {
+        let mut values = Vec::new();
+        toggle_sorted(snapshot_values, self.get_toggled_members(block_index), &mut values);
+        cursors.iter_mut().for_each(|cursor| cursor.apply_to_block(block_index, &mut values));
         values
     }
 
@@ -239,16 +269,15 @@ impl LayeredPrefilter {
         self.toggled_offsets = (0..=blocks.len() as u64).map(find_offset).collect();
     }
 
-    fn get_exemptions_after(&self, delta: &PrefilterDelta) -> Vec<[u8; 32]> {
-        toggle_streams(self.exemptions.iter(), delta.toggled_exemptions.iter()).copied().collect()
-    }
-
     fn count_members(&self) -> usize {
         self.blocks.iter().map(|block| block.count as usize).sum()
     }
 
-    fn count_members_after(&self, delta: &PrefilterDelta) -> usize {
-        (self.count_members() + delta.added_count()).saturating_sub(delta.removed_count())
+    fn count_members_after(&self, deltas: &[&PrefilterDelta]) -> Result<usize, PrefilterError> {
+        deltas.iter().try_fold(self.count_members(), |count, delta| {
+            delta.check_base(self.snapshot.index.format, count)?;
+            Ok(count + delta.added_count() - delta.removed_count())
+        })
     }
 
     fn update_digest(&mut self) {
@@ -265,52 +294,53 @@ impl fmt::Debug for LayeredPrefilter {
     }
 }
 
-/// Applies the removals and moves of a delta to the blocks of a filter, in order.
-struct RankCursor<Ranks: Iterator<Item = u64>> {
-    removed_ranks: Peekable<Ranks>,
-    moved_ranks: Peekable<Ranks>,
+/// Applies a delta to the blocks of a filter, in order. Ranks do not depend on the partition into blocks, so the
+/// cursors of consecutive deltas can all follow that of the first filter.
+struct DeltaCursor<Values: Iterator<Item = u64>> {
+    added_members: Peekable<Values>,
+    removed_ranks: Peekable<Values>,
+    moved_ranks: Peekable<Values>,
     /// The rank of the first member of the next block.
     first_rank: u64,
+    suffix_bits: u32,
 }
 
-fn create_rank_cursor(delta: &PrefilterDelta) -> RankCursor<impl Iterator<Item = u64>> {
-    let [removed_ranks, moved_ranks] = [&delta.removed_ranks, &delta.moved_ranks].map(|ranks| ranks.iter().peekable());
-    RankCursor { removed_ranks, moved_ranks, first_rank: 0 }
-}
-
-impl<Ranks: Iterator<Item = u64>> RankCursor<Ranks> {
-    /// Advances past the next block, which has `count` members, if the delta names none of them.
-    fn skip_unchanged_block(&mut self, count: u32) -> bool {
+impl<Values: Iterator<Item = u64>> DeltaCursor<Values> {
+    /// Returns whether the delta leaves the next block, which has `count` members, as it is.
+    fn is_block_unchanged(&mut self, block_index: usize, count: u32) -> bool {
         let end_rank = self.first_rank + u64::from(count);
-        let mut next_ranks = self.removed_ranks.peek().into_iter().chain(self.moved_ranks.peek());
-        let is_unchanged = next_ranks.all(|&rank| rank >= end_rank);
-        if is_unchanged {
-            self.first_rank = end_rank;
-        }
-        is_unchanged
+        self.removed_ranks.peek().into_iter().chain(self.moved_ranks.peek()).all(|&rank| rank >= end_rank)
+            && self
+                .added_members
+                .peek()
+                .is_none_or(|member| member.unbounded_shr(self.suffix_bits) != block_index as u64)
     }
 
-    /// Returns the members `values` of the next block after the removals and moves.
-    fn apply_to_block(&mut self, mut values: Vec<u64>) -> Vec<u64> {
+    /// Applies the delta to `values`, the members of the next block.
+    fn apply_to_block(&mut self, block_index: usize, values: &mut Vec<u64>) {
         let first_rank = self.first_rank;
         self.first_rank += values.len() as u64;
-        let take_index = |ranks: &mut Peekable<Ranks>| {
+        let take_index = |ranks: &mut Peekable<Values>| {
             ranks.next_if(|&rank| rank < self.first_rank).map(|rank| (rank - first_rank) as usize)
         };
-        let removed: Vec<_> = std::iter::from_fn(|| Some(values[take_index(&mut self.removed_ranks)?])).collect();
+        let is_in_block = |member: &u64| member.unbounded_shr(self.suffix_bits) == block_index as u64;
+        let removed = std::iter::from_fn(|| Some(values[take_index(&mut self.removed_ranks)?]));
+        let toggled: Vec<_> =
+            toggle_streams(removed, std::iter::from_fn(|| self.added_members.next_if(is_in_block))).collect();
         while let Some(index) = take_index(&mut self.moved_ranks) {
-            flip_lowest_bit(&mut values, index);
+            flip_lowest_bit(values, index);
         }
-        if !removed.is_empty() {
-            toggle_sorted(&std::mem::take(&mut values), &removed, &mut values);
+        if !toggled.is_empty() {
+            toggle_sorted(&std::mem::take(values), &toggled, values);
         }
-        values
     }
 }
 
-/// Detects accidental changes of a block at a tenth of the cost of its digest.
-fn compute_checksum(words: &[Word]) -> u64 {
-    words.iter().fold(0, |sum, word| sum.wrapping_add(u64::from_le_bytes(*word)))
+fn toggle_exemptions<'a>(
+    exemptions: &'a [[u8; 32]],
+    deltas: impl Iterator<Item = &'a PrefilterDelta>,
+) -> Vec<[u8; 32]> {
+    cancel_pairs(deltas.flat_map(|delta| &delta.toggled_exemptions).chain(exemptions).copied())
 }
 
 /// Returns the sorted values that occur an odd number of times.

@@ -4,6 +4,8 @@
 mod bits;
 mod block;
 mod delta;
+#[cfg(feature = "builder")]
+mod difference;
 mod format;
 mod hash_list;
 mod layered;
@@ -18,10 +20,10 @@ use std::fmt;
 
 pub use delta::{PrefilterDelta, get_max_prefilter_delta_size};
 pub use format::{PREFIX_BITS_RANGE, PrefilterFormat};
-pub use layered::{LayeredPrefilter, SharedBytes};
+pub use layered::LayeredPrefilter;
 pub use popular_sites::{MAX_POPULAR_SITES, PopularSites};
 use set::MemberSet;
-pub use snapshot::get_max_prefilter_size;
+pub use snapshot::{SnapshotStorage, get_max_prefilter_size};
 #[cfg(feature = "builder")]
 pub use state::{PrefilterApplied, PrefilterState};
 
@@ -48,6 +50,9 @@ pub enum PrefilterError {
     /// The result of the delta is not the filter that the manifest names.
     #[error("prefilter digest after the delta differs from expected_digest")]
     DigestMismatch,
+    /// A block of a [`SnapshotStorage`] cannot be read or has changed.
+    #[error("a block of the prefilter's snapshot cannot be read or has changed since its verification")]
+    DamagedSnapshot,
 }
 
 /// The sub-tables that can hold the record with a given hash, in the version of a [`Prefilter`].
@@ -197,6 +202,7 @@ fn check_hash_count(count: usize, max_count: usize) -> Result<(), PrefilterError
 /// Sets `result` to the symmetric difference of two strictly increasing sequences. Fastest when `toggles` is short.
 fn toggle_sorted<T: Ord + Copy>(mut members: &[T], toggles: &[T], result: &mut Vec<T>) {
     result.clear();
+    result.reserve(members.len() + toggles.len());
     for toggle in toggles {
         let (smaller, rest) = members.split_at(members.partition_point(|member| member < toggle));
         result.extend_from_slice(smaller);

@@ -130,7 +130,7 @@ impl MemberSet {
     }
 
     /// Sets `values` to the members of a block.
-    fn decode_block(&self, block_index: usize, values: &mut Vec<u64>) {
+    pub(super) fn decode_block(&self, block_index: usize, values: &mut Vec<u64>) {
         values.clear();
         self.blocks[block_index].append_values(self.suffix_bits(), get_base(block_index, self.suffix_bits()), values);
     }
@@ -143,7 +143,7 @@ impl MemberSet {
     }
 
     /// Returns, for each block, the number of members in the blocks before it.
-    fn list_first_ranks(&self) -> Vec<u64> {
+    pub(super) fn list_first_ranks(&self) -> Vec<u64> {
         self.blocks.iter().scan(0, |rank, block| Some(std::mem::replace(rank, *rank + block.len() as u64))).collect()
     }
 

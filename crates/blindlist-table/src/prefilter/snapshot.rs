@@ -3,10 +3,10 @@
 //! An unlocated snapshot puts each block's count before its words. A located one puts the count and the word offset of
 //! every block in a directory and aligns the words to 8 bytes, so that a lookup can read one block in place.
 
-use std::io::{self, Cursor, Seek, Write};
+use std::io::{self, Cursor, Read, Seek, Write};
 
 use super::bits::Word;
-use super::block::Block;
+use super::block::{Block, count_words};
 use super::format::{HEADER_SIZE, Magics, PrefilterFormat};
 use super::hash_list::{read_hashes, write_hashes};
 use super::set::{MemberSet, get_block_bits};
@@ -20,6 +20,27 @@ const MAGICS: Magics =
 const DIRECTORY_ENTRY_SIZE: usize = 8;
 /// Follows the header of a located snapshot.
 const PADDING: [u8; size_of::<Word>() - HEADER_SIZE] = [0; _];
+
+/// Holds an encoded prefilter, such as a file does. A read may fail, or return other bytes than the previous one.
+pub trait SnapshotStorage: Send + Sync {
+    /// Returns the size of the encoding.
+    fn get_size(&self) -> io::Result<u64>;
+
+    /// Fills `buffer` with the bytes from `offset`.
+    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+}
+
+impl<Bytes: AsRef<[u8]> + Send + Sync> SnapshotStorage for Bytes {
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.as_ref().len() as u64)
+    }
+
+    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let mut reader = Cursor::new(self);
+        reader.set_position(offset);
+        reader.read_exact(buffer)
+    }
+}
 
 /// Returns an upper bound of the size of [`Prefilter::encode`] for a list that fits `geometry`.
 pub fn get_max_prefilter_size(geometry: Geometry, format: PrefilterFormat) -> usize {
@@ -42,9 +63,9 @@ impl Prefilter {
 
     /// Decodes the output of [`Prefilter::encode`]. The caller compares the digest with the manifest.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let (index, mut scratch) = (SnapshotIndex::parse(bytes)?, Vec::new());
+        let (index, mut values) = (SnapshotIndex::parse(&bytes)?, Vec::new());
         let copy_block =
-            |block_index| index.get_block(bytes, block_index).copy_canonical(index.suffix_bits, &mut scratch);
+            |block_index| index.read_block(&bytes, block_index)?.copy_canonical(index.suffix_bits, &mut values);
         let blocks = (0..index.blocks.len()).map(copy_block).collect::<Result<_, _>>()?;
         Ok(Self::from_parts(index.format, MemberSet::from_blocks(index.format.member_bits(), blocks), index.exemptions))
     }
@@ -83,7 +104,7 @@ pub(super) fn write_snapshot(
 /// Where an encoding has one block.
 pub(super) struct BlockExtent {
     pub(super) count: u32,
-    byte_offset: usize,
+    byte_offset: u64,
 }
 
 /// The header of an encoding, and the extents of its blocks.
@@ -94,46 +115,82 @@ pub(super) struct SnapshotIndex {
     pub(super) blocks: Vec<BlockExtent>,
 }
 
+/// Reads a [`SnapshotStorage`] in order. It allocates only for bytes that the storage has.
+struct StorageReader<'a> {
+    storage: &'a dyn SnapshotStorage,
+    offset: u64,
+    size: u64,
+}
+
+impl StorageReader<'_> {
+    /// Returns the offset of the skipped bytes.
+    fn skip_bytes(&mut self, size: usize) -> Result<u64, DecodeError> {
+        let end = Some(self.offset + size as u64).filter(|&end| end <= self.size).ok_or(DecodeError::Truncated)?;
+        Ok(std::mem::replace(&mut self.offset, end))
+    }
+
+    fn read_bytes(&mut self, size: usize) -> Result<Vec<u8>, DecodeError> {
+        let (offset, mut bytes) = (self.skip_bytes(size)?, vec![0; size]);
+        self.storage.read_bytes(offset, &mut bytes).map_err(|_| DecodeError::Truncated)?;
+        Ok(bytes)
+    }
+
+    fn read_u32(&mut self) -> Result<u32, DecodeError> {
+        Reader(&self.read_bytes(4)?).read_u32()
+    }
+
+    fn read_exemptions(&mut self) -> Result<Vec<[u8; 32]>, DecodeError> {
+        let count = self.read_u32()?;
+        let hashes = self.read_bytes(if count as usize > MAX_POPULAR_SITES { 0 } else { 32 * count as usize })?;
+        read_hashes(&mut Reader(&[&count.to_le_bytes()[..], &hashes].concat()), MAX_POPULAR_SITES)
+    }
+}
+
 impl SnapshotIndex {
-    /// Checks everything in `bytes` other than the words of the blocks.
-    pub(super) fn parse(bytes: &[u8]) -> Result<Self, DecodeError> {
+    /// Checks everything in `storage` other than the words of the blocks. A failed read counts as a truncation.
+    pub(super) fn parse(storage: &dyn SnapshotStorage) -> Result<Self, DecodeError> {
         const WRONG_SUM: DecodeError = DecodeError::Invalid("block counts do not sum to the member count");
-        let mut reader = Reader(bytes);
-        let format = PrefilterFormat::decode_header(reader.read_array()?, &MAGICS)?;
-        if format.is_located && *reader.read_array()? != PADDING {
+        let mut reader = StorageReader { storage, offset: 0, size: storage.get_size().unwrap_or(0) };
+        let format = PrefilterFormat::decode_header(Reader(&reader.read_bytes(HEADER_SIZE)?).read_array()?, &MAGICS)?;
+        if format.is_located && reader.read_bytes(PADDING.len())? != PADDING {
             return Err(DecodeError::Invalid("header padding is not zero"));
         }
-        let exemptions = read_hashes(&mut reader, MAX_POPULAR_SITES)?;
+        let exemptions = reader.read_exemptions()?;
         let mut remaining_count = reader.read_u32()?;
         if u64::from(remaining_count) > MAX_RECORDS.min(1 << format.member_bits().min(u32::BITS)) {
             return Err(DecodeError::Invalid("member count exceeds the largest possible set"));
         }
         let block_bits = get_block_bits(remaining_count as usize);
         let suffix_bits = format.member_bits() - block_bits;
-        let mut directory =
-            Reader(reader.read_bytes(if format.is_located { DIRECTORY_ENTRY_SIZE << block_bits } else { 0 })?);
-        let (mut blocks, mut word_offset) = (Vec::new(), 0);
+        let directory = reader.read_bytes(if format.is_located { DIRECTORY_ENTRY_SIZE << block_bits } else { 0 })?;
+        let (mut directory, mut blocks, mut word_offset) = (Reader(&directory), Vec::new(), 0);
         for _ in 0..1 << block_bits {
             let count = if format.is_located { directory.read_u32()? } else { reader.read_u32()? };
             if format.is_located && directory.read_u32()? as usize != word_offset {
                 return Err(DecodeError::Invalid("a block's offset is not the end of its predecessor"));
             }
             remaining_count = remaining_count.checked_sub(count).ok_or(WRONG_SUM)?;
-            blocks.push(BlockExtent { count, byte_offset: bytes.len() - reader.0.len() });
-            let block = Block::borrow(reader.0, count, suffix_bits).ok_or(DecodeError::Truncated)?;
-            reader.read_bytes(size_of_val(block.words()))?;
-            word_offset += block.words().len();
+            let word_count = count_words(count, suffix_bits);
+            blocks.push(BlockExtent { count, byte_offset: reader.skip_bytes(word_count * size_of::<Word>())? });
+            word_offset += word_count;
         }
         if remaining_count > 0 {
             return Err(WRONG_SUM);
         }
-        reader.finish()?;
-        Ok(Self { format, exemptions, suffix_bits, blocks })
+        match reader.size - reader.offset {
+            0 => Ok(Self { format, exemptions, suffix_bits, blocks }),
+            count => Err(DecodeError::TrailingBytes { count: count as usize }),
+        }
     }
 
-    /// Returns a block of `bytes`, which must be the input of [`SnapshotIndex::parse`].
-    pub(super) fn get_block<'a>(&self, bytes: &'a [u8], block_index: usize) -> Block<&'a [Word]> {
+    /// Returns a copy of a block of `storage`, which must be the input of [`SnapshotIndex::parse`].
+    pub(super) fn read_block(
+        &self,
+        storage: &dyn SnapshotStorage,
+        block_index: usize,
+    ) -> Result<Block<Vec<Word>>, DecodeError> {
         let BlockExtent { count, byte_offset } = self.blocks[block_index];
-        Block::borrow(&bytes[byte_offset..], count, self.suffix_bits).expect("parse has checked the size")
+        Block::read(count, self.suffix_bits, |bytes| storage.read_bytes(byte_offset, bytes))
+            .map_err(|_| DecodeError::Truncated)
     }
 }

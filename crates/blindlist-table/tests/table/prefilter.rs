@@ -43,25 +43,27 @@ struct Fixture {
     client: Prefilter,
     layered: LayeredPrefilter,
     /// The snapshot of `layered`, and its changes with each delta since.
-    stored: (SharedBytes, Vec<PrefilterDelta>),
+    stored: (Arc<dyn SnapshotStorage>, Vec<PrefilterDelta>),
+    /// The filters of the last few versions, each with the delta that followed it.
+    history: Vec<(Prefilter, PrefilterDelta)>,
 }
 
 impl Fixture {
     fn new(format: PrefilterFormat, table: Table, popular_sites: &PopularSites) -> Self {
         let state = PrefilterState::from_table(format, &table, popular_sites).unwrap();
         let client = Prefilter::decode(&state.filter().encode()).unwrap();
-        let snapshot: SharedBytes = Arc::new(client.encode());
+        let snapshot: Arc<dyn SnapshotStorage> = Arc::new(client.encode());
         let layered = LayeredPrefilter::open(Arc::clone(&snapshot), &[]).unwrap();
-        Self { table, state, client, layered, stored: (snapshot, Vec::new()) }
+        Self { table, state, client, layered, stored: (snapshot, Vec::new()), history: Vec::new() }
     }
 
     /// Applies `delta` to `layered`, which must then equal `client`, also after a restart.
     fn update_layered_filter(&mut self, delta: &PrefilterDelta) {
-        assert!(!matches!(self.layered.apply_delta(delta, &[0; 32]), Ok(Some(_))), "a wrong digest was accepted");
+        assert!(!matches!(self.layered.apply_deltas(&[delta], &[0; 32]), Ok(Some(_))), "a wrong digest was accepted");
         let mut snapshot = Cursor::new(Vec::new());
-        self.layered.write_successor(delta, &mut snapshot).unwrap();
+        self.layered.write_successor(&[delta], &mut snapshot).unwrap().unwrap();
         assert!(*snapshot.get_ref() == self.client.encode(), "the written snapshot is not the canonical one");
-        let successor = self.layered.apply_delta(delta, &self.client.digest()).unwrap();
+        let successor = self.layered.apply_deltas(&[delta], &self.client.digest()).unwrap();
         match &successor {
             Some(successor) => {
                 self.stored
@@ -74,6 +76,22 @@ impl Fixture {
         let merged = LayeredPrefilter::open(Arc::clone(&self.stored.0), &[reopened.get_changes(None)]).unwrap();
         assert_eq!([reopened.digest(), merged.digest()], [self.client.digest(); 2]);
         self.layered = successor.unwrap_or(reopened);
+        self.check_catch_up();
+    }
+
+    /// The recent deltas in one pass, and the delta that merges them, must each lead to `client`.
+    fn check_catch_up(&mut self) {
+        self.history.drain(..self.history.len().saturating_sub(3));
+        let (base, expected) = (&self.history[0].0, self.client.digest());
+        let merged = PrefilterDelta::decode(&base.compute_delta(&self.client).encode()).unwrap();
+        base.clone().apply_delta(&merged, &expected).unwrap();
+        let layered = LayeredPrefilter::open(Arc::new(base.encode()), &[]).unwrap();
+        for deltas in [self.history.iter().map(|(_, delta)| delta).collect(), vec![&merged]] {
+            layered.apply_deltas(&deltas, &expected).unwrap();
+            let mut snapshot = Cursor::new(Vec::new());
+            layered.write_successor(&deltas, &mut snapshot).unwrap().unwrap();
+            assert!(snapshot.into_inner() == self.client.encode(), "{} deltas give another snapshot", deltas.len());
+        }
     }
 
     fn publish_changes(&mut self, changes: Vec<Change>, popular_sites: Option<&PopularSites>) -> PrefilterDelta {
@@ -95,6 +113,7 @@ impl Fixture {
         assert!(self.state.filter().encode() == self.client.encode(), "undo did not restore the filter");
         assert_eq!(*self.state.apply_delta(&applied, &self.table, popular_sites).unwrap().delta(), filter_delta);
 
+        self.history.push((self.client.clone(), filter_delta.clone()));
         let previous = (self.client.encode(), self.client.digest());
         assert_eq!(self.client.apply_delta(&filter_delta, &[0; 32]), Err(PrefilterError::DigestMismatch));
         assert!((self.client.encode(), self.client.digest()) == previous, "a failed delta modified the filter");
@@ -331,7 +350,7 @@ fn located_delta_of_another_filter_changes_nothing() {
     }
 }
 
-/// A snapshot that changes from its first to its second contents, as a mapped file can.
+/// A snapshot that changes from its first to its second contents, as a file can.
 struct ChangingSnapshot([Vec<u8>; 2], AtomicBool);
 
 impl AsRef<[u8]> for ChangingSnapshot {
@@ -344,7 +363,7 @@ impl AsRef<[u8]> for ChangingSnapshot {
 fn flipped_bit_in_a_snapshot_never_changes_a_location() {
     let mut fixture = Fixture::new(create_format(45, true), build_table(100, 30), &PopularSites::default());
     fixture.publish_changes(vec![Change::Delete(create_hash(3)), Change::Upsert(create_record(50, 0))], None);
-    let (intact, changes) = ((*fixture.stored.0).as_ref().to_vec(), &fixture.stored.1);
+    let (intact, changes) = (fixture.history[0].0.encode(), &fixture.stored.1);
     assert_eq!(changes.len(), 1);
     for bit in 0..8 * intact.len() {
         let mut damaged = intact.clone();

@@ -73,6 +73,6 @@ fn agent_loads_the_filter_over_http() {
     let mut command = fixture.create_command("cluster up");
     crate::harness::run_command(command.env("NO_PROXY", "127.0.0.1"), b"").expect_exit_code(0);
     let report = cluster.get_process_status(ProcessName::Agent).unwrap().report.unwrap();
-    assert_eq!(report.details["filter_version"], 2);
+    assert_eq!(report.details["filter_version"], report.health.version.unwrap());
     assert!(report.details.get("queued_lookups").is_none(), "the management endpoint must not show activity");
 }

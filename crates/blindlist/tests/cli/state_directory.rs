@@ -9,6 +9,7 @@ use std::sync::mpsc;
 use blindlist_client::{CallerId, CheckResult, Client, ClientConfig, ClientOptions, Refusal, read_clock};
 use blindlist_cluster::ProcessName;
 use blindlist_cluster::config::read_toml;
+use blindlist_protocol::{FilterFile, SNAPSHOT_CHUNK_COUNT};
 
 use crate::harness::{Fixture, wait_until};
 
@@ -19,7 +20,9 @@ type Damage<'a> = &'a dyn Fn(&Path);
 
 fn start_client(fixture: &Fixture, state_directory: &Path, filter_sources: &[String]) -> Client {
     let config: ClientConfig = read_toml(&fixture.cluster_directory.join("public/client.toml")).unwrap();
-    let (state_directory, filter_sources) = (Some(state_directory.into()), filter_sources.into());
+    let missing_source = fixture.root.path().join("missing").display().to_string();
+    let (state_directory, filter_sources) =
+        (Some(state_directory.into()), [filter_sources, &[missing_source]].concat());
     Client::start(&config, ClientOptions { state_directory, filter_sources, ..ClientOptions::default() }).unwrap()
 }
 
@@ -127,7 +130,7 @@ fn damaged_old_or_foreign_state_is_repaired_without_a_wrong_answer() {
 }
 
 #[test]
-fn snapshot_that_is_damaged_while_mapped_is_replaced_by_the_next_version_and_not_by_a_check() {
+fn snapshot_that_is_damaged_while_in_use_is_replaced_by_the_next_version_and_not_by_a_check() {
     let fixture = Fixture::start_cluster(CLUSTER_OPTIONS);
     let (state, number) = create_state(&fixture);
     let client = start_client(&fixture, &state, &[get_filter_source(&fixture)]);
@@ -166,20 +169,24 @@ fn restart_without_a_network_suspects_listed_urls_and_proves_nothing() {
 #[test]
 fn interrupted_snapshot_download_resumes_after_a_restart() {
     let fixture = Fixture::start_cluster(CLUSTER_OPTIONS);
-    let snapshot = fs::read(fixture.open_cluster().get_filter_directory().join("filter.snapshot")).unwrap();
+    let directory = fixture.open_cluster().get_filter_directory();
+    let size = FilterFile::decode(&fs::read(directory.join(FilterFile::SNAPSHOT_NAME)).unwrap()).unwrap().payload.len();
+    let chunk_size = size.div_ceil(SNAPSHOT_CHUNK_COUNT as usize);
+    let expected_offset = size * 2 / 5 / chunk_size * chunk_size;
     let (listener, (sender, offsets)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
-    let (sources, size) = ([format!("http://{}", listener.local_addr().unwrap())], snapshot.len());
+    let sources = [format!("http://{}", listener.local_addr().unwrap())];
     // Every response ends after two fifths of the file.
     std::thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
             let lines = BufReader::new(&stream).lines().map_while(Result::ok);
             let header: Vec<_> = lines.take_while(|line| !line.is_empty()).map(|line| line.to_lowercase()).collect();
             let offset =
-                header.iter().find_map(|line| line.strip_prefix("range: bytes=")?.strip_suffix('-')?.parse().ok());
+                header.iter().find_map(|line| line.strip_prefix("range: bytes=")?.split_once('-')?.0.parse().ok());
+            let Some(request_line) = header.first() else { continue };
+            let contents = fs::read(directory.join(request_line.split(['/', ' ']).nth(2).unwrap())).unwrap();
             let (status, body) = match offset {
-                _ if !header.first().is_some_and(|line| line.contains("snapshot")) => (404, &[][..]),
-                Some(offset) => (206, &snapshot[offset..]),
-                None => (200, &snapshot[..]),
+                Some(offset) => (206, &contents[offset..]),
+                None => (200, &contents[..]),
             };
             let _ =
                 write!(stream, "HTTP/1.1 {status} -\r\nConnection: close\r\nContent-Length: {}\r\n\r\n", body.len())
@@ -189,10 +196,10 @@ fn interrupted_snapshot_download_resumes_after_a_restart() {
     });
     let state = fixture.root.path().join("state");
     let client = start_client(&fixture, &state, &sources);
-    assert_eq!(offsets.recv_timeout(crate::harness::TIMEOUT), Ok(size * 2 / 5));
+    assert_eq!(offsets.recv_timeout(crate::harness::TIMEOUT), Ok(expected_offset));
     drop(client);
     let client = start_client(&fixture, &state, &sources);
     wait_for_filter(&client, 2);
-    assert!(offsets.try_iter().all(|offset| offset >= size * 2 / 5));
+    assert!(offsets.try_iter().all(|offset| offset >= expected_offset));
     assert_right_answers(&client, &["listed-3.example"], "resumed");
 }

@@ -1,0 +1,198 @@
+//! Chooses the files that lead from a client's prefilter to the served version, and applies them in one pass.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use blindlist_protocol::{DeltaEntry, FilterFile, FilterPointer, SnapshotEntry, VersionId};
+use blindlist_runtime::{Now, Time};
+use blindlist_table::PrefilterDelta;
+
+use super::download::Download;
+use super::{DownloadError, DownloadFault, VersionedFilter};
+
+/// How long sources may answer without a delta that their pointer names before a snapshot replaces it.
+const MISSING_DELTA_TIMEOUT: Duration = Duration::from_secs(600);
+/// One step holds no further delta in memory beyond this many bytes.
+const MAX_STEP_BYTES: u64 = 12 << 20;
+/// A snapshot, which can resume and needs no memory, replaces deltas above half its size and above this.
+const MIN_LARGE_ROUTE_BYTES: u64 = 1 << 20;
+
+/// What a client has and needs.
+pub(super) struct Need {
+    /// The prefilter that the links have accepted.
+    pub filter: Option<VersionedFilter>,
+    /// The newest version that both operators serve. Without one the target is the pointer's version.
+    pub served_number: Option<u64>,
+    /// A served version whose digest the client knows.
+    pub served_id: Option<VersionId>,
+    /// Whether the links may learn `served_number` soon. Deltas are then fetched, but not applied: they could lead
+    /// past the served version.
+    pub is_listing_expected: bool,
+}
+
+enum StepPlan {
+    /// The source has nothing newer than this prefilter.
+    Keep(VersionedFilter),
+    Deltas(VersionedFilter, Vec<DeltaEntry>),
+    Snapshot(SnapshotEntry),
+}
+
+/// The result of one step.
+pub(super) enum StepOutcome {
+    /// The step must be repeated once the listing is known or overdue.
+    AwaitingListing,
+    /// The next step starts from this prefilter.
+    Advanced(VersionedFilter),
+    Complete(VersionedFilter),
+}
+
+/// The state of a catch-up between its steps.
+#[derive(Default)]
+pub(super) struct CatchUp {
+    /// The result of the last step, which the client may not have adopted.
+    pub newest: Option<VersionedFilter>,
+    /// The pointer of a step that awaits the listing.
+    pub pointer: Option<FilterPointer>,
+    /// A prefilter to which authentic deltas did not apply.
+    damaged_version: Option<VersionId>,
+    /// Since when sources have answered without a needed delta.
+    missing_since: Option<Time>,
+}
+
+impl CatchUp {
+    /// Keeps only the prefilter that has been reached.
+    pub fn restart(&mut self) {
+        *self = Self { newest: self.newest.take(), ..Self::default() };
+    }
+
+    /// Fetches one snapshot or one batch of deltas.
+    pub fn run_step(
+        &mut self,
+        download: &mut Download<'_>,
+        need: &Need,
+        now: Now,
+    ) -> Result<StepOutcome, DownloadError> {
+        let pointer = self.pointer.take().map_or_else(|| download.fetch_pointer(now), Ok)?;
+        let target = pointer.version.number.min(need.served_number.unwrap_or(u64::MAX));
+        let plan = self.plan_step(download, need, &pointer, target, now).and_then(|plan| {
+            if let Some(StepPlan::Deltas(_, batch)) = &plan {
+                download.fetch_deltas(batch.iter().map(|delta| (delta.get_name(), delta.file)).collect())?;
+            }
+            Ok(plan)
+        });
+        let filter = match plan.inspect_err(|error| self.record_failure(error, now))? {
+            Some(StepPlan::Keep(filter)) if need.served_number <= Some(filter.get_number()) => {
+                return Ok(StepOutcome::Complete(filter));
+            }
+            None | Some(StepPlan::Keep(_)) => {
+                let (location, number) = (download.location, pointer.version.number);
+                let cause = format!("{location} does not have the served version; its pointer names version {number}");
+                return Err(DownloadError::new(DownloadFault::Outdated, cause));
+            }
+            _ if need.is_listing_expected => {
+                self.pointer = Some(pointer);
+                return Ok(StepOutcome::AwaitingListing);
+            }
+            Some(StepPlan::Deltas(start, batch)) => apply_deltas(download, &start, &batch).inspect_err(|_| {
+                (self.newest, self.damaged_version) = (None, Some(start.version.id()));
+            })?,
+            Some(StepPlan::Snapshot(entry)) => download.fetch_snapshot(&entry)?,
+        };
+        self.damaged_version.take_if(|id| *id == filter.version.id());
+        (self.newest, self.missing_since) = (Some(filter.clone()), None);
+        Ok(if filter.get_number() >= target { StepOutcome::Complete(filter) } else { StepOutcome::Advanced(filter) })
+    }
+
+    /// Returns `None` if the files of `pointer` lead no closer to the version `target`.
+    fn plan_step(
+        &self,
+        download: &mut Download<'_>,
+        need: &Need,
+        pointer: &FilterPointer,
+        target: u64,
+        now: Now,
+    ) -> Result<Option<StepPlan>, DownloadError> {
+        if let Some(filter) = need.filter.as_ref().filter(|filter| filter.get_number() > target) {
+            return Ok(Some(StepPlan::Keep(filter.clone())));
+        }
+        let mut starts: Vec<_> = self.newest.iter().chain(&need.filter).collect();
+        starts.retain(|start| Some(start.version.id()) != self.damaged_version);
+        starts.sort_by_key(|start| Reverse(start.get_number()));
+        let is_overdue = self.missing_since.is_some_and(|time| now.time - time >= MISSING_DELTA_TIMEOUT);
+        let numbers: Vec<_> = starts.iter().flat_map(|start| [start.get_number(), target]).collect();
+        let deltas = pointer.list_deltas(&numbers, |name, file| match download.fetch_index(name, file) {
+            Err(error) if is_overdue && error.is_answer() => Ok(Vec::new()),
+            result => result,
+        })?;
+        let is_of_other_history = |id: VersionId| {
+            let mut named = deltas.iter().flat_map(|delta| [delta.parent, delta.version]).chain([pointer.version]);
+            named.any(|other| other.number == id.number && other != id.into())
+        };
+        let snapshot = select_snapshot(download, pointer, target);
+        let Some(snapshot) = snapshot.filter(|_| !need.served_id.is_some_and(is_of_other_history)) else {
+            return Ok(None);
+        };
+        starts.retain(|start| !is_of_other_history(start.version.id()));
+        // A publisher that has missed versions has no file that leads to them.
+        let end_number = deltas.iter().map(|delta| delta.version.number).filter(|&number| number <= target).max();
+        let find_route = |start: &VersionedFilter| {
+            DeltaEntry::find_route(&deltas, start.version.id().into(), end_number.unwrap_or(target))
+        };
+        let Some((start, route)) = starts.iter().find_map(|&start| Some((start.clone(), find_route(start)?))) else {
+            let is_new = starts.iter().all(|start| snapshot.version != start.version.id().into());
+            return Ok(is_new.then_some(StepPlan::Snapshot(snapshot)));
+        };
+        let replaced = route.iter().filter(|delta| delta.version.number <= snapshot.version.number);
+        let is_large =
+            replaced.map(|delta| delta.file.size).sum::<u64>() > (snapshot.file.size / 2).max(MIN_LARGE_ROUTE_BYTES);
+        let is_useful = start.get_number() < snapshot.version.number && (is_overdue || is_large);
+        Ok(Some(match route[..] {
+            [] => StepPlan::Keep(start),
+            _ if is_useful && download.budget.allows_snapshot(snapshot.file.size) => StepPlan::Snapshot(snapshot),
+            _ => StepPlan::Deltas(start, take_batch(route)),
+        }))
+    }
+
+    fn record_failure(&mut self, error: &DownloadError, now: Now) {
+        if error.is_answer() {
+            self.missing_since.get_or_insert(now.time);
+        }
+    }
+}
+
+/// Returns the first delta of `route`, and the next ones up to [`MAX_STEP_BYTES`].
+fn take_batch(mut route: Vec<DeltaEntry>) -> Vec<DeltaEntry> {
+    while route.len() > 1 && route.iter().map(|delta| delta.file.size).sum::<u64>() > MAX_STEP_BYTES {
+        route.pop();
+    }
+    route
+}
+
+/// Returns the snapshot that the client has begun, or else the newest that is not past the version `target`.
+fn select_snapshot(download: &Download<'_>, pointer: &FilterPointer, target: u64) -> Option<SnapshotEntry> {
+    let is_begun = |entry: &&SnapshotEntry| {
+        download.partial.as_ref().is_some_and(|partial| partial.file == entry.file)
+            || download.shared.store.has_partial_snapshot(entry.file)
+    };
+    let mut candidates = pointer.snapshots.iter().filter(|entry| entry.version.number <= target);
+    candidates.clone().find(is_begun).or(candidates.next_back()).or(pointer.snapshots.first()).copied()
+}
+
+/// Returns the prefilter after the fetched `batch`, which is not empty.
+fn apply_deltas(
+    download: &mut Download<'_>,
+    start: &VersionedFilter,
+    batch: &[DeltaEntry],
+) -> Result<VersionedFilter, DownloadError> {
+    let (mut deltas, mut version) = (Vec::new(), None);
+    for entry in batch {
+        let contents = download.progress.deltas.remove(&entry.file).unwrap_or_default();
+        let file = FilterFile::decode(&contents).map_err(DownloadError::new_invalid)?;
+        deltas.push(PrefilterDelta::decode(file.payload).map_err(DownloadError::new_invalid)?);
+        version = Some(file.version);
+    }
+    let (shared, deltas) = (download.shared, Vec::from_iter(&deltas));
+    VersionedFilter::verify(&shared.trust, version.expect("batch is not empty"), |version| {
+        start.contents.apply_deltas(&*shared.store, version, &deltas)
+    })
+}

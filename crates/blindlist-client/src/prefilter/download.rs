@@ -1,0 +1,198 @@
+//! Transfers of static files from one source. Nothing leaves this module before it has matched the signed pointer.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{Read, Seek, SeekFrom, Write};
+use std::ops::Range;
+
+use blindlist_protocol::{Delegated, FileId, FilterPointer, SnapshotChunks, SnapshotEntry, decode};
+use blindlist_runtime::Now;
+use serde::de::DeserializeOwned;
+
+use super::fetch::{FetchRequest, Fetcher, ResponseReader};
+use super::{DownloadBudget, DownloadError, DownloadFault, FilterContents, VersionedFilter};
+use crate::shared::Shared;
+use crate::store::SnapshotOutput;
+
+const MAX_PARALLEL_REQUESTS: usize = 8;
+const MAX_CACHED_INDEX_COUNT: usize = 16;
+/// The bytes that may be in flight when the client abandons a response.
+const MAX_WINDOW_SIZE: u64 = 6 << 20;
+
+/// Verified files by their IDs.
+type FileCache = BTreeMap<FileId, Vec<u8>>;
+
+/// What the next attempt of a catch-up reuses. Mirrors have chosen it, so it must not reach another network.
+#[derive(Default)]
+pub(super) struct Progress {
+    pub deltas: FileCache,
+    /// Range indices and chunk lists.
+    indices: FileCache,
+    /// After a stall the link may be too slow for parallel requests.
+    has_stalled: bool,
+    /// Whether the last request for the snapshot yielded no chunk, so that the next asks for only one.
+    is_probing: bool,
+    /// Whether the last range request was answered with the whole file.
+    is_range_ignored: bool,
+}
+
+/// A snapshot whose first chunks have been verified.
+pub(super) struct PartialSnapshot {
+    pub file: FileId,
+    output: Box<dyn SnapshotOutput>,
+    pub chunk_count: usize,
+}
+
+impl PartialSnapshot {
+    /// Keeps the intact chunks that an earlier run has stored.
+    fn open(shared: &Shared, file: FileId, chunks: &[FileId]) -> Self {
+        let (mut output, mut bytes) = (shared.store.create_snapshot(Some(file)), Vec::new());
+        let is_stored = |chunk: &&FileId| {
+            bytes.resize(chunk.size as usize, 0);
+            output.read_exact(&mut bytes).is_ok() && FileId::compute(&bytes) == **chunk
+        };
+        let chunk_count = chunks.iter().take_while(is_stored).count();
+        Self { file, output, chunk_count }
+    }
+}
+
+/// One attempt at one source.
+pub(super) struct Download<'a> {
+    pub shared: &'a Shared,
+    pub fetcher: &'a dyn Fetcher,
+    pub location: &'a str,
+    pub budget: &'a mut DownloadBudget,
+    pub progress: &'a mut Progress,
+    pub partial: &'a mut Option<PartialSnapshot>,
+    pub is_cancelled: &'a dyn Fn() -> bool,
+}
+
+impl Download<'_> {
+    pub fn fetch_pointer(&mut self, now: Now) -> Result<FilterPointer, DownloadError> {
+        let reader = self.start_request(FilterPointer::NAME, FilterPointer::MAX_SIZE, None);
+        let signed: Delegated<FilterPointer> = decode(&reader.read_bytes(FilterPointer::MAX_SIZE, self.is_cancelled)?)
+            .map_err(|error| reader.create_error(DownloadFault::Invalid, format_args!("not a pointer: {error}")))?;
+        let pointer = signed.verify_pointer(&self.shared.trust, now.unix_seconds);
+        let pointer = pointer.map_err(|error| reader.create_error(DownloadFault::Invalid, error))?;
+        self.budget.refill_bytes(now.unix_seconds, pointer.snapshots.last().map_or(0, |entry| entry.file.size));
+        Ok(pointer.clone())
+    }
+
+    /// Returns the contents of a range index or a chunk list.
+    pub fn fetch_index<T: DeserializeOwned>(&mut self, name: String, file: FileId) -> Result<T, DownloadError> {
+        if self.progress.indices.len() > MAX_CACHED_INDEX_COUNT {
+            self.progress.indices.clear();
+        }
+        self.fetch_files(vec![(name, file)], |progress| &mut progress.indices)?;
+        decode(&self.progress.indices[&file]).map_err(DownloadError::new_invalid)
+    }
+
+    /// Makes `progress.deltas` hold exactly `files`.
+    pub fn fetch_deltas(&mut self, files: Vec<(String, FileId)>) -> Result<(), DownloadError> {
+        self.progress.deltas.retain(|cached, _| files.iter().any(|(_, file)| file == cached));
+        self.fetch_files(files, |progress| &mut progress.deltas)
+    }
+
+    fn fetch_files(
+        &mut self,
+        mut files: Vec<(String, FileId)>,
+        get_cache: fn(&mut Progress) -> &mut FileCache,
+    ) -> Result<(), DownloadError> {
+        files.retain(|(_, file)| !get_cache(self.progress).contains_key(file));
+        if !files.is_empty() && !self.budget.allows_deltas() {
+            return Err(self.create_budget_error());
+        }
+        let (mut files, mut running) = (files.into_iter(), VecDeque::new());
+        let max_count = if self.progress.has_stalled { 1 } else { MAX_PARALLEL_REQUESTS };
+        loop {
+            let new_files = files.by_ref().take(max_count - running.len());
+            running.extend(new_files.map(|(name, file)| (file, self.start_request(&name, file.size, None))));
+            let Some((file, reader)) = running.front() else { return Ok(()) };
+            match self.read_verified_bytes(reader, *file) {
+                Ok(contents) => get_cache(self.progress).insert(*file, contents),
+                Err(error) => {
+                    // After a stall little is in flight. Otherwise a response that has begun may arrive in full.
+                    self.progress.has_stalled |= error.fault == DownloadFault::Stalled;
+                    for (index, (file, reader)) in running.iter().enumerate() {
+                        let size = reader.get_received_size();
+                        let is_in_flight = index > 0 && size > 0 && error.fault != DownloadFault::Stalled;
+                        self.budget.charge_bytes(if is_in_flight { file.size } else { size });
+                    }
+                    return Err(error);
+                }
+            };
+            running.pop_front();
+        }
+    }
+
+    /// Downloads the chunks of `entry` that the client lacks, and returns its prefilter.
+    pub fn fetch_snapshot(&mut self, entry: &SnapshotEntry) -> Result<VersionedFilter, DownloadError> {
+        let SnapshotChunks { version, chunks } = self.fetch_index(entry.get_chunks_name(), entry.chunks)?;
+        let partial = self.partial.take().filter(|partial| partial.file == entry.file);
+        let mut partial = partial.unwrap_or_else(|| PartialSnapshot::open(self.shared, entry.file, &chunks));
+        while partial.chunk_count < chunks.len() {
+            if let Err(error) = self.fetch_chunks(entry, &chunks, &mut partial) {
+                *self.partial = Some(partial);
+                return Err(error);
+            }
+        }
+        let snapshot = partial.output.finish_snapshot(entry.file.size);
+        VersionedFilter::verify(&self.shared.trust, version, |version| FilterContents::open(version, snapshot, &[]))
+    }
+
+    fn fetch_chunks(
+        &mut self,
+        entry: &SnapshotEntry,
+        chunks: &[FileId],
+        partial: &mut PartialSnapshot,
+    ) -> Result<(), DownloadError> {
+        let (stored, missing) = chunks.split_at(partial.chunk_count);
+        let requested = if self.progress.is_probing { &missing[..1] } else { missing };
+        let [offset, requested_size] = [stored, requested].map(|chunks| chunks.iter().map(|chunk| chunk.size).sum());
+        let size = entry.file.size;
+        if !self.budget.allows_snapshot(if self.progress.is_range_ignored { size } else { size.saturating_sub(offset) })
+        {
+            return Err(self.create_budget_error());
+        }
+        partial.output.seek(SeekFrom::Start(offset)).map_err(DownloadError::new_invalid)?;
+        let range = (requested_size < size).then_some(offset..offset + requested_size);
+        let reader = self.start_request(&entry.get_name(), size, range);
+        let result = requested.iter().try_for_each(|&chunk| {
+            partial.output.write_all(&self.read_verified_bytes(&reader, chunk)?).map_err(DownloadError::new_invalid)?;
+            partial.chunk_count += 1;
+            Ok::<_, DownloadError>(())
+        });
+        self.progress.is_range_ignored = requested_size < size && reader.is_whole_file();
+        self.progress.is_probing = partial.chunk_count == stored.len() && !self.progress.is_range_ignored;
+        let (received_size, response_size) =
+            (reader.get_received_size(), if reader.is_whole_file() { size } else { requested_size });
+        let is_abandoned =
+            result.as_ref().is_err_and(|error| error.fault == DownloadFault::Invalid) && !reader.has_ended();
+        self.budget.charge_bytes(if is_abandoned {
+            response_size.min(received_size + MAX_WINDOW_SIZE)
+        } else {
+            received_size
+        });
+        result
+    }
+
+    fn start_request(&self, name: &str, max_size: u64, range: Option<Range<u64>>) -> ResponseReader {
+        let url = format!("{}/{name}", self.location.trim_end_matches('/'));
+        ResponseReader::start(self.fetcher, FetchRequest { url, range, max_size })
+    }
+
+    fn read_verified_bytes(&self, reader: &ResponseReader, expected: FileId) -> Result<Vec<u8>, DownloadError> {
+        let bytes = reader.read_bytes(expected.size, self.is_cancelled)?;
+        match FileId::compute(&bytes) {
+            actual if actual == expected => Ok(bytes),
+            actual => {
+                Err(reader
+                    .create_error(DownloadFault::Invalid, format_args!("received {actual:?}, expected {expected:?}")))
+            }
+        }
+    }
+
+    fn create_budget_error(&self) -> DownloadError {
+        let cause = format!("snapshots and failed downloads have used {} bytes", self.budget.get_used_bytes());
+        DownloadError::new(DownloadFault::BudgetExhausted, cause)
+    }
+}

@@ -1,0 +1,253 @@
+//! The files of one generation in the state directory. `docs/prefilter.md` lists them.
+//!
+//! Everything is verified when it is loaded, and whatever fails is fetched again. So a write that fails costs only a
+//! later download.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+
+use blindlist_protocol::{Digest, Directory, FileId, IssuedVersion, Operator, Signed, Trust, decode, encode};
+use blindlist_runtime::{OsRandom, Random};
+
+use super::filter_log::{LoggedFilter, decode_log, encode_record};
+use super::snapshot_file::{FileOutput, SnapshotPath, TemporaryStore, open_snapshot};
+use crate::prefilter::{DownloadBudget, FilterContents, StorageFault, VersionedFilter};
+use crate::shared::lock;
+use crate::store::{ClientStore, SnapshotOutput};
+
+const LOG_NAME: &str = "filter.log";
+const BUDGET_NAME: &str = "download.budget";
+const PARTIAL_EXTENSION: &str = "partial";
+/// A longer log is rewritten as one record, which has at most 2.1 MB.
+const MAX_LOG_SIZE: usize = 3 << 20;
+/// More than a log or a directory can have.
+const MAX_FILE_SIZE: u64 = 128 << 20;
+
+/// The stored prefilter and directories of one generation.
+pub(super) struct GenerationStore {
+    pub path: PathBuf,
+    /// Why the store is only read.
+    pub fault: Option<StorageFault>,
+    /// The directories of other generations. They stay until this store has saved a prefilter.
+    pub predecessors: Mutex<Vec<PathBuf>>,
+    /// The snapshot that the log on disk names. Any other is removed when nothing reads it.
+    logged_id: Arc<AtomicU64>,
+    log: Mutex<Option<OpenLog>>,
+}
+
+struct OpenLog {
+    file: File,
+    size: usize,
+    /// The prefilter of the last record.
+    newest: VersionedFilter,
+}
+
+impl GenerationStore {
+    pub fn new(path: PathBuf, fault: Option<StorageFault>) -> Self {
+        Self { path, fault, predecessors: Mutex::default(), logged_id: Arc::default(), log: Mutex::default() }
+    }
+
+    /// Returns the stored prefilter of this generation, or else of a predecessor, if a publisher has signed its digest.
+    ///
+    /// It is a prefilter of any age: it proves nothing until both operators list its manifest.
+    pub fn load_filter(&self, trust: &Trust) -> Option<VersionedFilter> {
+        let predecessors = lock(&self.predecessors).clone();
+        [&self.path].into_iter().chain(&predecessors).find_map(|directory| {
+            let LoggedFilter { snapshot_id: id, manifest, changes } =
+                decode_log(&read_file(&directory.join(LOG_NAME))?)?;
+            let version = IssuedVersion::verify_stored(&manifest, trust).ok()?.confirm(|_, _| true)?;
+            let is_owned = *directory == self.path && self.fault.is_none();
+            let file = open_regular_file(&directory.join(get_snapshot_name(id)))?;
+            let contents = FilterContents::open(
+                &version,
+                open_snapshot(file, is_owned.then(|| self.create_snapshot_path(id))),
+                &changes,
+            )?;
+            if is_owned {
+                self.logged_id.store(id, Ordering::Relaxed);
+            }
+            Some(VersionedFilter {
+                version: version.into(),
+                signed_manifest: manifest.into(),
+                contents: contents.into(),
+            })
+        })
+    }
+
+    /// Removes what an earlier run has left unfinished, other than a partial download. Call it before any other use.
+    pub fn remove_unused_files(&self) {
+        let log = read_file(&self.path.join(LOG_NAME)).and_then(|log| decode_log(&log));
+        let mut used_names = Vec::from(Operator::BOTH.map(get_directory_name));
+        used_names.push(BUDGET_NAME.into());
+        used_names.extend(log.into_iter().flat_map(|log| [get_snapshot_name(log.snapshot_id), LOG_NAME.into()]));
+        for path in list_entries(&self.path).filter(|_| self.fault.is_none()) {
+            if !is_regular_file(&path) || !is_partial(&path) && !used_names.iter().any(|name| path.ends_with(name)) {
+                remove_entry(&path);
+            }
+        }
+    }
+
+    fn create_snapshot_path(&self, id: u64) -> SnapshotPath {
+        SnapshotPath { id, path: self.path.join(get_snapshot_name(id)), logged_id: Arc::clone(&self.logged_id) }
+    }
+
+    fn get_partial_path(&self, download: FileId) -> PathBuf {
+        self.path.join(format!("{}.{PARTIAL_EXTENSION}", download.digest))
+    }
+
+    /// Fails if the store is only read. Somebody may have removed the directory since the start.
+    fn prepare_write(&self) -> io::Result<()> {
+        if self.fault.is_some() {
+            return Err(ErrorKind::PermissionDenied.into());
+        }
+        create_private_directory(&self.path)
+    }
+
+    fn open_output(&self, download: Option<FileId>) -> io::Result<FileOutput> {
+        self.prepare_write()?;
+        let final_path = self.create_snapshot_path(OsRandom.next_u64().max(1));
+        let partial = download.and_then(|download| self.open_partial(self.get_partial_path(download)).ok());
+        let (file, partial_path) = partial.unzip();
+        let file = file.map_or_else(|| File::create_new(&final_path.path), Ok)?;
+        Ok(FileOutput::File { file, partial_path, final_path: Some(final_path) })
+    }
+
+    /// Fails if another connection of this client is downloading the same snapshot.
+    fn open_partial(&self, path: PathBuf) -> io::Result<(File, PathBuf)> {
+        let is_resumable = |other: &PathBuf| *other == path && is_regular_file(other) && !has_other_name(other);
+        list_entries(&self.path)
+            .filter(|other| is_partial(other) && !is_resumable(other))
+            .for_each(|other| remove_entry(&other));
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        file.try_lock()?;
+        Ok((file, path))
+    }
+
+    /// Replaces the file `name` atomically, and returns it positioned at its end.
+    fn replace_file(&self, name: &str, contents: &[u8]) -> io::Result<File> {
+        self.prepare_write()?;
+        let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
+        file.write_all(contents).and_then(|()| file.as_file().sync_all())?;
+        Ok(file.persist(self.path.join(name))?)
+    }
+
+    fn write_log(&self, log: Option<OpenLog>, filter: &VersionedFilter) -> io::Result<OpenLog> {
+        let (id, newest) = (filter.contents.snapshot_id, filter.clone());
+        // A snapshot that is in memory or in another store leaves the older stored prefilter in place.
+        let snapshot_file = File::options().write(true).open(self.path.join(get_snapshot_name(id)))?;
+        if let Some(mut log) = log.filter(|log| log.newest.contents.snapshot_id == id && log.size < MAX_LOG_SIZE) {
+            let record = encode_record(filter, Some(&log.newest));
+            log.file.write_all(&record)?;
+            return Ok(OpenLog { file: log.file, size: log.size + record.len(), newest });
+        }
+        snapshot_file.sync_all()?;
+        let contents = encode_record(filter, None);
+        let file = self.replace_file(LOG_NAME, &contents)?;
+        let previous_id = self.logged_id.swap(id, Ordering::Relaxed);
+        if previous_id != id {
+            remove_entry(&self.path.join(get_snapshot_name(previous_id)));
+        }
+        lock(&self.predecessors).drain(..).for_each(|path| remove_entry(&path));
+        Ok(OpenLog { file, size: contents.len(), newest })
+    }
+
+    fn log_failure<T>(&self, result: io::Result<T>) -> Option<T> {
+        if let (Err(error), None) = (&result, self.fault) {
+            tracing::warn!("cannot write to {}: {error}", self.path.display());
+        }
+        result.ok()
+    }
+}
+
+impl ClientStore for GenerationStore {
+    fn create_snapshot(&self, download: Option<FileId>) -> Box<dyn SnapshotOutput> {
+        match self.log_failure(self.open_output(download)) {
+            Some(output) => Box::new(output),
+            None => TemporaryStore.create_snapshot(None),
+        }
+    }
+
+    fn has_partial_snapshot(&self, download: FileId) -> bool {
+        self.fault.is_none() && is_regular_file(&self.get_partial_path(download))
+    }
+
+    fn save_budget(&self, budget: &DownloadBudget) {
+        self.log_failure(self.replace_file(BUDGET_NAME, &encode(&(Digest::compute(&encode(budget)), budget))));
+    }
+
+    fn load_budget(&self) -> Option<DownloadBudget> {
+        // A damaged count could block downloads for years.
+        let (checksum, budget): (Digest, _) = decode(&read_file(&self.path.join(BUDGET_NAME))?).ok()?;
+        (checksum == Digest::compute(&encode(&budget))).then_some(budget)
+    }
+
+    fn save_filter(&self, filter: &VersionedFilter) -> Result<(), StorageFault> {
+        self.fault.map_or(Ok(()), Err)?;
+        let mut log = lock(&self.log);
+        if log.as_ref().is_none_or(|log| !Arc::ptr_eq(&log.newest.contents, &filter.contents)) {
+            *log = Some(self.log_failure(self.write_log(log.take(), filter)).ok_or(StorageFault::WriteFailed)?);
+        }
+        Ok(())
+    }
+
+    fn save_directory(&self, operator: Operator, directory: &Signed<Directory>) {
+        self.log_failure(self.replace_file(&get_directory_name(operator), &encode(directory)));
+    }
+
+    fn load_directory(&self, operator: Operator) -> Option<Signed<Directory>> {
+        decode(&read_file(&self.path.join(get_directory_name(operator)))?).ok()
+    }
+}
+
+fn get_snapshot_name(id: u64) -> String {
+    format!("filter-{id:016x}.snapshot")
+}
+
+fn get_directory_name(operator: Operator) -> String {
+    format!("operator-{operator}.directory")
+}
+
+fn is_partial(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == PARTIAL_EXTENSION)
+}
+
+fn is_regular_file(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|metadata| metadata.is_file())
+}
+
+/// Returns whether `path` is one of several hard links, through which a write would reach another directory.
+fn has_other_name(path: &Path) -> bool {
+    #[cfg(unix)]
+    return path.metadata().is_ok_and(|metadata| std::os::unix::fs::MetadataExt::nlink(&metadata) > 1);
+    #[cfg(not(unix))]
+    path.is_symlink()
+}
+
+fn open_regular_file(path: &Path) -> Option<File> {
+    is_regular_file(path).then(|| File::open(path).ok())?
+}
+
+fn read_file(path: &Path) -> Option<Vec<u8>> {
+    let mut bytes = Vec::new();
+    open_regular_file(path)?.take(MAX_FILE_SIZE).read_to_end(&mut bytes).ok()?;
+    Some(bytes)
+}
+
+pub(super) fn create_private_directory(path: &Path) -> io::Result<()> {
+    let mut builder = fs::DirBuilder::new();
+    #[cfg(unix)]
+    std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+    builder.recursive(true).create(path)
+}
+
+pub(super) fn list_entries(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+/// Removes a file, a symbolic link or a directory if it can. What remains is tried again at the next start.
+pub(super) fn remove_entry(path: &Path) {
+    let _ = fs::remove_file(path).or_else(|_| fs::remove_dir_all(path));
+}

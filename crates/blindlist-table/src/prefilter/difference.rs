@@ -1,0 +1,47 @@
+//! The delta between any two prefilters, which replaces the deltas of all versions between them.
+
+use super::rice::Sequence;
+use super::set::MemberSet;
+use super::{Prefilter, PrefilterDelta, toggle_sorted};
+
+impl Prefilter {
+    /// Returns the delta that turns this filter into `target`, which must have the same format.
+    pub fn compute_delta(&self, target: &Self) -> PrefilterDelta {
+        let old = iter_changed_blocks(&self.members, &target.members);
+        let mut new = iter_changed_blocks(&target.members, &self.members).map(|(_, member)| member).peekable();
+        let (mut added, mut removed) = (Vec::new(), Vec::new());
+        for (rank, member) in old {
+            added.extend(std::iter::from_fn(|| new.next_if(|&other| other < member)));
+            if new.next_if_eq(&member).is_none() {
+                removed.push((rank, member));
+            }
+        }
+        added.extend(new);
+        let is_moved = |&(_, member): &(u64, u64)| self.format.is_located && added.binary_search(&(member ^ 1)).is_ok();
+        let (moved, removed): (Vec<_>, Vec<_>) = removed.into_iter().partition(is_moved);
+        let (moved_ranks, moved_members): (Vec<_>, Vec<_>) =
+            moved.into_iter().map(|(rank, member)| (rank, member ^ 1)).unzip();
+        let (mut added_members, mut toggled_exemptions) = (Vec::new(), Vec::new());
+        toggle_sorted(&added, &moved_members, &mut added_members);
+        toggle_sorted(&self.exemptions, &target.exemptions, &mut toggled_exemptions);
+        PrefilterDelta {
+            format: self.format,
+            added_members: Sequence::new(&added_members),
+            removed_ranks: Sequence::new(&Vec::from_iter(removed.into_iter().map(|(rank, _)| rank))),
+            moved_ranks: Sequence::new(&moved_ranks),
+            toggled_exemptions,
+        }
+    }
+}
+
+/// Returns the rank and the value of each member of `set`, other than those in the blocks that `other` has too.
+fn iter_changed_blocks(set: &MemberSet, other: &MemberSet) -> impl Iterator<Item = (u64, u64)> {
+    let has_same_partition = set.blocks().len() == other.blocks().len();
+    set.list_first_ranks().into_iter().enumerate().flat_map(move |(block_index, first_rank)| {
+        let mut values = Vec::new();
+        if !has_same_partition || set.block_digests()[block_index] != other.block_digests()[block_index] {
+            set.decode_block(block_index, &mut values);
+        }
+        (first_rank..).zip(values)
+    })
+}
