@@ -38,21 +38,15 @@ pub struct UnterminatedLine {
     pub line: u64,
     /// Whether the syntax shows that the line is complete, as the closing brace of a JSON object does.
     pub is_delimited: bool,
-    /// The hash of the line's last entry, if it has one.
-    pub entry_hash: Option<[u8; 32]>,
     /// The hash of the change that is wrong if the line is truncated. `None` if the line has no entry, its syntax shows
     /// that it is complete, or a terminated line of the import has the same entry.
     pub exclusive_hash: Option<[u8; 32]>,
-    /// The size of the decoded text before the line.
-    pub(crate) text_offset: u64,
 }
 
 /// Tracks the last line of the text that is read through it.
 pub(crate) struct LastLineTracker<Reader> {
     reader: Reader,
-    byte_count: u64,
     newline_count: u64,
-    line_offset: u64,
     is_line_blank: bool,
     /// The last [`TAIL_BYTES`] of the text.
     tail: Vec<u8>,
@@ -60,7 +54,7 @@ pub(crate) struct LastLineTracker<Reader> {
 
 impl<Reader> LastLineTracker<Reader> {
     pub fn new(reader: Reader) -> Self {
-        Self { reader, byte_count: 0, newline_count: 0, line_offset: 0, is_line_blank: true, tail: Vec::new() }
+        Self { reader, newline_count: 0, is_line_blank: true, tail: Vec::new() }
     }
 
     /// Returns the number of entries that a comment in the last line states.
@@ -86,9 +80,8 @@ impl<Reader> LastLineTracker<Reader> {
             let line = self.newline_count + 1;
             let entry_hash = summary.last_entry.filter(|entry| entry.line == line).map(|entry| entry.hash);
             let is_delimited = summary.format == FeedFormat::Jsonl && entry_hash.is_some();
-            let (exclusive_hash, text_offset) = (entry_hash.filter(|_| !is_delimited), self.line_offset);
-            summary.unterminated_line =
-                Some(UnterminatedLine { line, is_delimited, entry_hash, exclusive_hash, text_offset });
+            let exclusive_hash = entry_hash.filter(|_| !is_delimited);
+            summary.unterminated_line = Some(UnterminatedLine { line, is_delimited, exclusive_hash });
         }
     }
 }
@@ -101,12 +94,10 @@ impl<Reader: Read> Read for LastLineTracker<Reader> {
         let mut last_line = &buffer[..length];
         if let Some(index) = last_line.iter().rposition(|&byte| byte == b'\n') {
             self.newline_count += count_newlines(last_line);
-            self.line_offset = self.byte_count + index as u64 + 1;
             self.is_line_blank = true;
             last_line = &last_line[index + 1..];
         }
         self.is_line_blank &= last_line.trim_ascii().is_empty();
-        self.byte_count += length as u64;
         Ok(length)
     }
 }

@@ -56,6 +56,12 @@ pub enum RefusalReason {
         /// The most likely remedy.
         hint: Option<SettingHint>,
     },
+    /// A plain list has a section such as `[whitelist]`, whose entries would be listed.
+    #[error("line {line} starts a section of entries that are not threats; remove that section")]
+    AllowlistSection {
+        /// Line of the section header.
+        line: u64,
+    },
     /// The content is a JSON object without entries, typically an error response.
     #[error(
         "content is a JSON object without an array of entries; its keys are {keys}; unless it is an error \

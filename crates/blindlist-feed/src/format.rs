@@ -92,7 +92,7 @@ fn select_parser(prefix: &str, settings: &FeedSettings) -> Result<Parser, Refusa
             return Ok(Parser::Lines(LineSyntax::Adblock { has_header: adblock::is_header(text) }));
         } else if is_permitted(FeedFormat::Csv)
             && !plain_text::is_hosts_line(text)
-            && let Some(header) = parse_header().or_else(|| commented_header.as_ref()?.fit_to_record(text))
+            && let Some(header) = parse_header().or_else(|| commented_header.as_ref()?.fit_to_record(raw_text))
         {
             return Ok(Parser::Csv(header));
         } else if plain_text::is_entry(text) {

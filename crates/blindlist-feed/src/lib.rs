@@ -108,16 +108,7 @@ pub fn import_files(
     for path in paths {
         check_file_size(path, options.max_file_bytes).map_err(|reason| ImportError::new(path, reason))?;
     }
-    import_sources(paths.iter().map(|path| (path.clone(), File::open(path))), options, u64::MAX, progress)
-}
-
-/// Imports `path` without `last_line`, which an import of the same file has reported.
-pub fn import_terminated_lines(
-    path: &Path,
-    options: &ImportOptions,
-    last_line: &UnterminatedLine,
-) -> Result<Import, ImportError> {
-    import_sources([(path.to_owned(), File::open(path))].into_iter(), options, last_line.text_offset, &|_| {})
+    import_sources(paths.iter().map(|path| (path.clone(), File::open(path))), options, progress)
 }
 
 /// Like [`import_files`], for `(name, reader)` pairs. The name appears only in reports and errors.
@@ -126,7 +117,7 @@ pub fn import_readers<Name: Into<PathBuf>, Reader: Read>(
     options: &ImportOptions,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<Import, ImportError> {
-    import_sources(readers.into_iter().map(|(name, reader)| (name.into(), Ok(reader))), options, u64::MAX, progress)
+    import_sources(readers.into_iter().map(|(name, reader)| (name.into(), Ok(reader))), options, progress)
 }
 
 fn check_file_size(path: &Path, max_file_bytes: u64) -> Result<(), RefusalReason> {
@@ -136,11 +127,9 @@ fn check_file_size(path: &Path, max_file_bytes: u64) -> Result<(), RefusalReason
     Ok(())
 }
 
-/// Reads the first `max_text_bytes` of each source's decoded text.
 fn import_sources(
     sources: impl Iterator<Item = (PathBuf, io::Result<impl Read>)>,
     options: &ImportOptions,
-    max_text_bytes: u64,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<Import, ImportError> {
     let mut collector = Collector::new(options);
@@ -152,7 +141,7 @@ fn import_sources(
     for (path, reader) in sources {
         let import_source = || {
             let (text, is_gzip) = input::open_text(reader?, options.max_file_bytes, &report_bytes)?;
-            let mut text = LastLineTracker::new(text.take(max_text_bytes));
+            let mut text = LastLineTracker::new(text);
             format::parse_feed(&mut text, &path, &mut collector)?;
             let summary = collector.files.last_mut().expect("parse_feed adds a summary");
             text.describe_ending(summary, is_gzip);

@@ -17,6 +17,9 @@ const ENCLOSING_PAIRS: [(char, char); 6] = [('<', '>'), ('"', '"'), ('\'', '\'')
 
 /// Removes whitespace, zero-width spaces, and the byte order marks that concatenated files contain.
 pub(crate) fn trim_padding(text: &str) -> &str {
+    if matches!(text.as_bytes(), [] | [b'!'..=b'~', .., b'!'..=b'~']) {
+        return text;
+    }
     text.trim_matches(|character: char| character.is_whitespace() || matches!(character, '\u{feff}' | '\u{200b}'))
 }
 

@@ -41,7 +41,7 @@ pub struct FileSummary {
     pub entry_count: u64,
     /// Number of skipped entries.
     pub skipped_count: u64,
-    /// The last valid entry, unless an exception of the file cancels it.
+    /// The last valid entry, even if another line cancels it.
     #[serde(skip)]
     pub last_entry: Option<LastEntry>,
     /// What the content shows about a truncation.

@@ -29,8 +29,7 @@ struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 /// A MISP object. Its `name` may follow its attributes.
 #[derive(Deserialize)]
 struct MispObject {
-    #[serde(default)]
-    name: Box<str>,
+    name: Option<String>,
     #[serde(default, rename = "Attribute", alias = "attribute")]
     attributes: Vec<Box<RawValue>>,
 }
@@ -57,7 +56,7 @@ impl<'de> Visitor<'de> for CellVisitor {
                 b"null" | b"[]" | b"{}" => (key, "".into()),
                 // A MISP attribute search embeds the object in each of its attributes.
                 [b'{', ..] if key == "Object" => {
-                    let name = serde_json::from_str(json).map(|MispObject { name, .. }| String::from(name));
+                    let name = serde_json::from_str(json).ok().and_then(|MispObject { name, .. }| name);
                     (OBJECT_NAME_KEY.into(), name.unwrap_or_default().into())
                 }
                 _ => (key, json.into()),
@@ -268,6 +267,7 @@ impl Document<'_, '_, '_> {
         };
         match (node == Node::MispObjects).then(|| serde_json::from_str(value.get())) {
             Some(Ok(MispObject { name, attributes })) => {
+                let name = name.unwrap_or_default();
                 let name = &name[..name.floor_char_boundary(MAX_OBJECT_NAME_BYTES)];
                 attributes.into_iter().try_for_each(|value| push_entry(value, name))
             }

@@ -1,21 +1,25 @@
 //! Lines of URL, domain, wildcard and hosts lists.
 
-use super::table::Role;
+use super::table::{Role, Verdict};
 use super::{adblock, is_comment};
 use crate::entry::EntryBuffer;
 use crate::location::{
-    contains_any, is_ip_address, is_local_host, list_url_columns, parse_location, parse_url, remove_quotes,
-    trim_padding,
+    contains_any, has_private_address, is_ip_address, is_local_host, list_url_columns, parse_location, parse_url,
+    remove_quotes, trim_padding,
 };
-use crate::{Location, SkipReason};
+use crate::{Location, RefusalReason, SkipReason};
 
 /// Returns whether `line` is a URL, a name or a hosts-file line.
 pub(super) fn is_entry(line: &str) -> bool {
     is_hosts_line(line) || parse_url(remove_comment(remove_quotes(line).as_deref().unwrap_or(line))).is_ok()
 }
 
+/// `192.0.2.1 scanner` is a row of a table, and `ff02::1 ip6-allnodes` is not.
 pub(super) fn is_hosts_line(line: &str) -> bool {
-    get_hosts_names(remove_comment(line)).is_some_and(|names| parse_hosts_names(names).is_ok())
+    let is_public = |url| !has_private_address(&url) && !is_local_host(url.host());
+    let has_public_address = || line.split_whitespace().take(1).flat_map(parse_url).any(is_public);
+    let names = get_hosts_names(remove_comment(line)).and_then(|names| parse_hosts_names(names).ok());
+    names.is_some_and(|names| !names.is_empty() || !has_public_address())
 }
 
 /// Returns whether `line` is the header of a single column.
@@ -59,6 +63,10 @@ pub(super) fn parse_line(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
     }
     match parse_location(value) {
         Ok(location) => buffer.add_location(&location),
+        Err(_) if value.starts_with('[') && Verdict::from_value(value) > Some(Verdict::Threat) => {
+            buffer.refuse_import(RefusalReason::AllowlistSection { line: buffer.position.line });
+            Ok(())
+        }
         // A section header, or the header of a single column.
         Err(_) if (value.starts_with('[') && value.ends_with(']')) || is_column_name(value) => Ok(()),
         Err(reason) => Err(reason),

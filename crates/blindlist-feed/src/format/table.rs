@@ -9,8 +9,8 @@ use std::collections::{BTreeSet, HashSet};
 use blindlist_table::ThreatType;
 
 use self::row::{RowError, is_path};
-pub(super) use self::vocabulary::Role;
 use self::vocabulary::{Keyword, is_location_type};
+pub(super) use self::vocabulary::{Role, Verdict};
 use crate::error::{quote_name, quote_names};
 use crate::location::parse_url;
 use crate::settings::SettingHint;

@@ -163,6 +163,7 @@ fn other_spellings_list_the_same_entry() {
         ("\"http://a.test/?to=x http://b.test\"", "a.test/?to=x%20http://b.test"),
         ("*.a.b.c.d.test/1/2/3/*", "a.b.c.d.test/1/2/3/"),
         (r#"{"url":"10.0.0.1/","threat_type":"malware"}"#, "10.0.0.1/"),
+        ("# ip\tcount\n192.0.2.1\t\n", "192.0.2.1/"),
         ("a(.)test", "a.test/"),
         ("http://a.test/x[.]y", "a.test/x[.]y"),
         ("*://*.a.test/*", "a.test/"),

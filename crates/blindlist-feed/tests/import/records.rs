@@ -30,6 +30,8 @@ fn record_lists_its_narrowest_location() {
         ("host,path", "a.test,x/y", Ok("a.test/x/y")),
         ("Host,URI", "a.test,/x", Ok("a.test/x")),
         ("domain,url_path,query", "a.test,/,id=1", Ok("a.test/?id=1")),
+        ("domain,path,query", "a.test,,id=1", Ok("a.test/?id=1")),
+        ("url,is_malware", "a.test,0", Err(NotAThreat)),
         ("domain,hostname", "a.test,user.a.test", Ok("user.a.test/")),
         ("domain,link", "a.test,https://www.a.test/x", Ok("www.a.test/x")),
         ("url,host", "https://a.test/x,192.0.2.1", Ok("a.test/x")),
@@ -124,7 +126,7 @@ fn withdrawn_row_cancels_other_rows_in_either_order() {
 #[test]
 fn misp_object_is_recognised_in_each_layout() {
     let attribute = r#""type":"domain","value":"a.test","to_ids":true,"object_relation":"domain""#;
-    for (name, expected_count) in [("url", 0), ("http-request", 0), ("domain-ip", 1)] {
+    for (name, expected_count) in [("url", 0), ("http-request", 0), ("custom", 0), ("domain-ip", 1)] {
         for feed in [
             format!(r#"{{"Event":{{"Object":[{{"Attribute":[{{{attribute}}}],"name":"{name}"}}]}}}}"#),
             format!(r#"{{"response":{{"Attribute":[{{{attribute},"Object":{{"id":"1","name":"{name}"}}}}]}}}}"#),

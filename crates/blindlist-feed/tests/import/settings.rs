@@ -34,7 +34,7 @@ fn settings_select_the_format_columns_and_rows() {
 }
 
 #[test]
-fn settings_that_do_not_fit_the_file_refuse_it() {
+fn missing_or_mismatched_settings_refuse_the_file() {
     for (feed, settings, expected) in [
         (
             "id,url\n1,a.test\n",
@@ -46,6 +46,8 @@ fn settings_that_do_not_fit_the_file_refuse_it() {
         (r#"[{"url":"a.test"}]"#, "url_column = 'site'", r#"the columns are ["url"]"#),
         (r#"{"count":1,"items":["a.test"]}"#, "", r#"its keys are ["count", "items"]"#),
         ("192.0.2.1 9\n192.0.2.2 10\n", "", "--url-column 1"),
+        ("192.0.2.1 scanner\n", "", "--url-column 1"),
+        ("[block]\na.test\n[Whitelist]\nb.test\n", "", "line 3 starts a section"),
         ("a.test\n", "format = 'json'", "is not JSON"),
         ("<html>\na.test\n", "format = 'plain'", "HTML"),
     ] {

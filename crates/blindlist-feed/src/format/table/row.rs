@@ -8,11 +8,14 @@ use blindlist_url::CanonicalUrl;
 use super::vocabulary::{Verdict, is_location_type, is_url_type, parse_threat_type};
 use super::{Cell, Layout, Role};
 use crate::entry::{EntryBuffer, Fields};
-use crate::location::{parse_url, trim_padding};
+use crate::location::{contains_any, parse_url, trim_padding};
 use crate::{FeedFormat, ImportMode, SkipReason};
 
 /// The MISP objects whose name and address attributes are parts of a URL.
 const URL_OBJECTS: [&str; 4] = ["url", "http-request", "phishing", "shortened-link"];
+
+/// The MISP objects whose `domain` attribute is an indicator by itself.
+const DOMAIN_OBJECTS: [&str; 4] = ["domain-ip", "ip-port", "domain-crawled", "whois"];
 
 /// Why a row is skipped.
 pub(super) struct RowError<'a> {
@@ -43,7 +46,8 @@ impl<'a> Row<'a> {
     fn is_url_part(&self) -> bool {
         let (name, relation) = (self.get_value(Role::ObjectName), self.get_value(Role::ObjectRelation));
         let is_url = || relation.contains("url") || is_url_type(self.get_value(Role::Type));
-        if name.is_empty() { matches!(relation, "host" | "domain") } else { URL_OBJECTS.contains(&name) && !is_url() }
+        (matches!(relation, "host" | "domain") && !DOMAIN_OBJECTS.contains(&name))
+            || (URL_OBJECTS.contains(&name) && !is_url())
     }
 }
 
@@ -101,7 +105,7 @@ impl Layout {
             if !value.is_empty() {
                 row.values[role as usize] = value;
             }
-            if role.is_location() || role == Role::Type || (role == Role::Unknown && value.contains('/')) {
+            if role.is_location() || role == Role::Type || (role == Role::Unknown && contains_any(value, b"/")) {
                 candidates.push((role, &**name, value));
             }
         }
@@ -137,8 +141,8 @@ impl Layout {
             return Err(SkipReason::UrlPart.into());
         }
         // MISP writes `host|port` and `domain|ip`.
-        let location = value.split_once('|').filter(|_| role == Role::Indicator && !value.contains('/'));
-        let location = location.map_or(value, |(host, _)| host);
+        let is_pair = role == Role::Indicator && !value.contains('/');
+        let location = if is_pair { value.split('|').next().unwrap_or(value) } else { value };
         for &(other_role, name, other) in locations().filter(|(_, _, other)| *other != value) {
             let Ok(other) = parse_url(other) else { continue };
             let is_hosting_address =
@@ -149,7 +153,8 @@ impl Layout {
         }
         let (path, query) = (row.get_value(Role::Path), row.get_value(Role::Query));
         let has_path = || location.trim_end_matches('/').rsplit("://").next().is_some_and(|text| text.contains('/'));
-        if !path.is_empty() && !has_path() {
+        let has_query = !query.is_empty() && self.columns.iter().any(|column| column.role == Role::Path);
+        if (has_query || !path.is_empty()) && !has_path() {
             let (host, path) = (location.trim_end_matches('/'), path.trim_start_matches('/'));
             let separator = if query.is_empty() || query.starts_with('?') { "" } else { "?" };
             return Ok(format!("{host}/{path}{separator}{query}").into());

@@ -6,6 +6,8 @@ use blindlist_table::ThreatType;
 const WITHDRAWAL_STEMS: &str =
     "delet remov revo expir until whitelist allow ignor exclu benign legit unblock delist cleared retired inactive";
 
+const MAX_VERDICT_BYTES: usize = "[false positive]".len();
+
 /// The start of a name or value, in lowercase and without ASCII punctuation.
 pub(super) struct Keyword {
     bytes: [u8; 32],
@@ -68,11 +70,12 @@ pub(in crate::format) enum Role {
 impl Role {
     pub fn from_name(name: &str) -> Self {
         let keyword = Keyword::new(name);
-        match keyword.as_str().strip_prefix("is").unwrap_or(keyword.as_str()) {
+        let flag_name = keyword.as_str().strip_prefix("is");
+        match flag_name.unwrap_or(keyword.as_str()) {
             "url" | "uri" => Self::Url,
             "link" => Self::Link,
             "indicator" | "ioc" | "iocvalue" => Self::Indicator,
-            "domain" | "domainname" | "domainaddress" | "hostname" | "fqdn" | "host" => Self::Host,
+            "domain" | "domainname" | "domainaddress" | "subdomain" | "hostname" | "fqdn" | "host" => Self::Host,
             "ip" | "ipaddress" | "dstip" | "address" => Self::Address,
             "value" | "data" => Self::Value,
             "path" | "urlpath" | "uripath" | "pathname" => Self::Path,
@@ -88,6 +91,7 @@ impl Role {
             | "disposition" | "policy" => Self::Verdict,
             "toids" | "active" | "enabled" | "verified" | "confirmed" | "approved" | "valid" | "malicious"
             | "phishing" | "block" | "blocked" | "listed" | "blacklisted" => Self::PositiveFlag,
+            "bad" | "malware" | "phish" | "spam" | "threat" if flag_name.is_some() => Self::PositiveFlag,
             "deleted" | "deletedat" | "deletedate" | "removed" | "removedat" | "revoked" | "withdrawn" | "disabled"
             | "whitelisted" | "allowlisted" | "falsepositive" => Self::NegativeFlag,
             "fp" | "safe" | "validto" | "enddate" => Self::PossibleWithdrawal,
@@ -123,7 +127,7 @@ impl Role {
 
 /// What a row says about its location. The highest verdict of its columns applies.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Verdict {
+pub(in crate::format) enum Verdict {
     Threat,
     /// The row lists nothing, but another row may.
     Inactive,
@@ -135,6 +139,10 @@ pub(super) enum Verdict {
 
 impl Verdict {
     pub fn from_value(value: &str) -> Option<Self> {
+        // Most values are numbers, dates, URLs or sentences.
+        if value.len() > MAX_VERDICT_BYTES || value.starts_with(|character: char| character.is_ascii_digit()) {
+            return None;
+        }
         Some(match Keyword::new(value).as_str() {
             "online" | "offline" | "active" | "confirmed" | "verified" | "malicious" | "bad" | "malware"
             | "phishing" | "phish" | "unwanted" | "scam" | "fraud" | "spam" | "c2" | "block" | "blocked" | "deny"
