@@ -116,6 +116,8 @@ impl<Reader: Read, Inspect: FnMut(&[u8]) -> Result<(), RefusalReason>> Inspectin
 }
 
 impl<Reader: Read, Inspect: FnMut(&[u8]) -> Result<(), RefusalReason>> Read for InspectingReader<Reader, Inspect> {
+    // serde_json reads one byte at a time.
+    #[inline]
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let length = self.reader.read(buffer)?;
         (self.inspect)(&buffer[..length]).map_err(io::Error::other)?;

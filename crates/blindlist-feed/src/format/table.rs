@@ -209,6 +209,8 @@ impl Sample<'_> {
             Role::Indicator if is_typed && !has_role(Role::Type) => Role::Type,
             Role::Type if is_type_optional && !self.get_values(name).any(is_location_type) => Role::Category,
             Role::Link if has_role(Role::Url) => Role::Ignored,
+            // Without these labels, the parent domain would be listed.
+            Role::Host if Keyword::new(name).as_str() == "subdomain" && is_text(name) => Role::PossibleWithdrawal,
             _ if role.is_location() && (has_locations || is_typed) && is_text(name) => Role::Unknown,
             _ => role,
         };

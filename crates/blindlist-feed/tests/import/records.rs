@@ -79,6 +79,7 @@ fn ambiguous_table_is_refused_with_a_setting_that_imports_it() {
         ("url,status", "a.test,New\nb.test,disputed", r#"row_filter = ["status=new"]"#, "a.test/"),
         ("url,confirmed", "a.test,x\nb.test,", r#"row_filter = ["confirmed=x"]"#, "a.test/"),
         ("url,valid_until", "a.test,\nb.test,2020-01-01", r#"row_filter = ["valid_until="]"#, "a.test/"),
+        ("subdomain,domain", ",a.test\nuser,b.test", r#"row_filter = ["subdomain="]"#, "a.test/"),
         ("url,review", "a.test,\nb.test,False-Positive", r#"row_filter = ["review="]"#, "a.test/"),
     ] {
         for feed in format_table(names, rows) {

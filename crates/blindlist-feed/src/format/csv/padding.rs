@@ -25,6 +25,16 @@ impl<Reader> PaddingRemover<Reader> {
         Self { reader, delimiter, state: State::RecordStart }
     }
 
+    /// Returns how many of the next `bytes` leave the state as it is.
+    fn count_field_bytes(&self, bytes: &[u8]) -> usize {
+        let end = match self.state {
+            State::Quoted => bytes.iter().position(|&byte| byte == b'"'),
+            State::Unquoted => bytes.iter().position(|&byte| byte == self.delimiter || byte == b'\n'),
+            _ => Some(0),
+        };
+        end.unwrap_or(bytes.len())
+    }
+
     /// Advances the state and returns whether `byte` is kept.
     fn accept_byte(&mut self, byte: u8) -> bool {
         self.state = match (self.state, byte) {
@@ -45,11 +55,19 @@ impl<Reader: Read> Read for PaddingRemover<Reader> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         loop {
             let length = self.reader.read(buffer)?;
-            let mut output_length = 0;
-            for index in 0..length {
-                buffer[output_length] = buffer[index];
-                output_length += usize::from(self.accept_byte(buffer[index]));
+            let (mut index, mut kept_start, mut output_length) = (0, 0, 0);
+            while index < length {
+                let is_kept = self.accept_byte(buffer[index]);
+                index += 1;
+                if !is_kept {
+                    buffer.copy_within(kept_start..index - 1, output_length);
+                    output_length += index - 1 - kept_start;
+                    kept_start = index;
+                }
+                index += self.count_field_bytes(&buffer[index..length]);
             }
+            buffer.copy_within(kept_start..length, output_length);
+            output_length += length - kept_start;
             // Returning 0 would signal the end of the input.
             if output_length > 0 || length == 0 {
                 return Ok(output_length);

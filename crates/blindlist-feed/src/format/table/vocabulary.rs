@@ -112,6 +112,7 @@ impl Role {
         let is_unset = || matches!(value, "" | "-") || parse_flag(value) == Some(false);
         match self {
             Self::Verdict if !matches!(value, "" | "-") => Verdict::from_value(value),
+            Self::ThreatType if ThreatType::ALL.iter().any(|name| name.as_str() == value) => Some(Verdict::Threat),
             Self::Type | Self::ThreatType | Self::Category => Verdict::from_value(value).or(Some(Verdict::Threat)),
             Self::PositiveFlag => parse_flag(value).map(from_flag),
             Self::NegativeFlag if !is_unset() => {
