@@ -131,6 +131,31 @@ check_planted_bug repetition-adds-datagrams blindlist-server/src/frontend/mod.rs
      }' \
     repeated_keys_change_no_link 'promise: ConstantTraffic'
 
+check_planted_bug keys-never-repeated blindlist-server/src/frontend/workers/pool.rs \
+    '} else if routed.is_repeatable' '} else if false' \
+    every_seed_keeps 'Liveness violated'
+check_planted_bug worker-without-version blindlist-server/src/frontend/workers/pool.rs \
+    'status.held.contains(&header.version)' '!status.held.is_empty()' \
+    every_seed_keeps 'Liveness violated'
+check_planted_bug ignored-version-tag blindlist-client/src/listings.rs \
+    ' && self.tag == compute_version_tag(&self.key, version)' '' \
+    every_seed_keeps 'one operator has never listed'
+check_planted_bug missing-suspected blindlist-client/src/queue/mod.rs \
+    'check.report_suspected(now);' 'if targets.is_some() { check.report_suspected(now); }' \
+    every_seed_keeps 'was not suspected at once'
+check_planted_bug wrong-suspected blindlist-client/src/queue/check.rs \
+    '!self.filter_matches.is_empty() && ' '' \
+    every_seed_keeps 'suspected without a match'
+check_planted_bug missing-first-match blindlist-client/src/queue/mod.rs \
+    'check.report_first_match(now, lookup.version);' '' \
+    every_seed_keeps 'had no first match'
+check_planted_bug wrong-first-match blindlist-client/src/queue/mod.rs \
+    'check.report_first_match(now, lookup.version);' 'check.report_first_match(now, lookup.version.max(2) - 1);' \
+    every_seed_keeps 'had a wrong first match'
+check_planted_bug unlimited-reservations blindlist-server/src/frontend/phases.rs \
+    '(reserved_count as usize) < share' 'true || (reserved_count as usize) < share' \
+    every_seed_keeps 'violated'
+
 test_target=(-p blindlist-server --test lookup_path)
 check_planted_bug adoption-by-lease-index blindlist-server/src/frontend/clients.rs \
     'self.tagger.is_owner(holder.ticket_id, address)' 'true' \
@@ -147,6 +172,18 @@ check_planted_bug different-keys-mix blindlist-server/src/frontend/tags.rs \
 check_planted_bug second-key-for-one-slot blindlist-server/src/worker/evaluator.rs \
     'seen_tags.get(&address.owner_tag)' 'seen_tags.get(&address.owner_tag).filter(|tag| **tag == address.key_tag)' \
     different_keys_at_the_two_members 'answered_count'
+check_planted_bug unlimited-requests blindlist-server/src/frontend/clients.rs \
+    'if class == RateClass::OverRate {' 'if false {' \
+    slots_beyond_the_rate 'assertion'
+check_planted_bug chosen-priority blindlist-server/src/frontend/clients.rs \
+    'priority: compute_priority(header)' 'priority: header.priority' \
+    chosen_priority_gains 'on_time_share'
+check_planted_bug new-session-postpones-response blindlist-server/src/frontend/clients.rs \
+    'if let (None, Some(phase)) = (new.phase, old.phase)' 'if let (Some(_), Some(phase)) = (new.phase, old.phase)' \
+    when_a_client_replaces_its_session 'gaps='
+check_planted_bug pause-ends-leases blindlist-server/src/frontend/clients.rs \
+    '} else if !is_frontend_late && next_tick >= self.recovery_end_tick {' '} else {' \
+    repeated_pauses 'assertion'
 check_planted_bug no-stagger blindlist-client/src/node/mod.rs \
     'if self.get_intent() == Intent::Join { window }' 'if true { window }' \
     burst_of_loss 'assertion'

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fmt::Debug;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -14,11 +14,13 @@ use blindlist_runtime::simulation::{HostId, HostState, START_UNIX_SECONDS, SentD
 use blindlist_runtime::{Random, SocketIndex, Time};
 use blindlist_server::{FrontendReport, PublisherStatus, StoreStatus, WorkerReport};
 
-use crate::Parameters;
 use crate::observer::CleartextHeader;
 use crate::process::{ClientProcess, Environment, Process};
+use crate::{MisbehavingSessions, Parameters};
 
 pub(crate) const PUBLIC_SOCKET: SocketIndex = 1;
+/// The address of [`Parameters::misbehaving_sessions`]. It is public, so that the limit on leases applies.
+pub(crate) const MISBEHAVING_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(203, 0, 113, 8)), 1);
 const CREDENTIAL_LIFETIME_SECONDS: u64 = 365 * 24 * 3600;
 
 /// The datagrams that one host sent to one destination at one instant.
@@ -76,7 +78,7 @@ fn get_server_address(node: NodeId, purpose: SocketPurpose) -> SocketAddr {
 }
 
 pub(crate) fn get_client_address(host: HostId, port: u16) -> SocketAddr {
-    SocketAddr::from(([192, 168, host as u8, 1], port))
+    SocketAddr::from(([192, 168, host as u8, 1 + (host >> 8) as u8], port))
 }
 
 impl Cluster {
@@ -117,9 +119,31 @@ impl Cluster {
                 .map_err(|error| error.to_string())
             });
         }
+        // No fault and no checker applies to this host.
+        if let Some((misbehavior, session_count)) = environment.parameters.misbehaving_sessions {
+            let trust = Arc::clone(&environment.trust);
+            let members = (0..trust.generation().frontends_per_client.into())
+                .map(|index| NodeId::new(Operator::A, Role::Frontend, index));
+            let addresses = Vec::from_iter(members.map(|node| get_server_address(node, SocketPurpose::Public)));
+            let host = world.add_host(&[MISBEHAVING_ADDRESS], move |context| {
+                Ok(MisbehavingSessions::new(
+                    &trust,
+                    Operator::A,
+                    &addresses,
+                    misbehavior,
+                    session_count,
+                    context.random,
+                ))
+            });
+            world.start_host(host);
+        }
         let send_log = Rc::<RefCell<SendLog>>::default();
         let log = Rc::clone(&send_log);
-        world.set_send_observer(move |sent| log.borrow_mut().record_send(sent));
+        world.set_send_observer(move |sent| {
+            if ![sent.source, sent.destination].contains(&MISBEHAVING_ADDRESS) {
+                log.borrow_mut().record_send(sent);
+            }
+        });
         Self {
             world,
             environment,

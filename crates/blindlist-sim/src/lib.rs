@@ -17,7 +17,7 @@ mod run;
 mod simulation;
 mod workload;
 
-pub use adversary::Attack;
+pub use adversary::{Attack, MisbehavingSessions, Misbehavior};
 pub use checkers::{Promise, Statistics, Trace, Violation};
 pub use cluster::Cluster;
 pub use faults::{DiskFault, Fault, FaultId, HostFault, Schedule};

@@ -1,5 +1,6 @@
 //! Runs a range of simulator seeds on all cores, or one seed with the nodes' logs.
 
+use std::ops::ControlFlow;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
@@ -42,6 +43,7 @@ fn main() -> ExitCode {
     let statistics = run_seeds(seeds, thread_count.max(1), |failure| {
         failure_count.fetch_add(1, Ordering::Relaxed);
         println!("{failure}");
+        ControlFlow::Continue(())
     });
     let failure_count = failure_count.into_inner();
     println!("{statistics}{} seeds, {failure_count} failed, {:.1?}", arguments.seed_count, start.elapsed());

@@ -13,7 +13,7 @@ use blindlist_protocol::messages::client::RequestHeader;
 use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
 use blindlist_server::Frontend;
 
-use crate::cluster::PUBLIC_SOCKET;
+use crate::cluster::{MISBEHAVING_ADDRESS, PUBLIC_SOCKET};
 
 /// The flags, connection ID and counter at the start of every datagram, as `docs/links.md` defines them.
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -122,7 +122,7 @@ impl ObservedFrontend {
 
 impl Node for ObservedFrontend {
     fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
-        if socket != PUBLIC_SOCKET {
+        if socket != PUBLIC_SOCKET || source == MISBEHAVING_ADDRESS {
             return self.frontend.handle_datagram(now, socket, source, datagram);
         }
         let header = CleartextHeader::read(datagram);
@@ -144,7 +144,7 @@ impl Node for ObservedFrontend {
         self.frontend.handle_timeout(now, &mut buffer);
         for send in buffer.sends {
             send.transmit(output);
-            if send.socket == PUBLIC_SOCKET {
+            if send.socket == PUBLIC_SOCKET && send.destination != MISBEHAVING_ADDRESS {
                 let (destination, header) = (send.destination, CleartextHeader::read(&send.bytes));
                 self.record_event(now, PublicEvent::Send(PublicSend { destination, header, shape: send.shape }));
             }

@@ -1,10 +1,10 @@
 //! Deployments that are cheap to simulate: the smallest table, long ticks and a short freshness bound.
 
-use blindlist_protocol::{DeploymentSpec, Generation, OperatorSettings, SlotKind};
+use blindlist_protocol::{DeploymentSpec, Generation, OperatorSettings, Profile, SlotKind};
 use blindlist_runtime::Random;
 use blindlist_runtime::simulation::draw_bool;
 
-use crate::PlantedBug;
+use crate::{Misbehavior, PlantedBug};
 
 /// What a [`Simulation`](crate::Simulation) consists of.
 #[derive(Clone, Debug)]
@@ -19,6 +19,8 @@ pub struct Parameters {
     pub reseed_probability: f64,
     /// Whether both operators decrypt their client links, which the key tests and the attacks need.
     pub is_intercepted: bool,
+    /// What further sessions do at the first group of operator A, and their number. They have one address.
+    pub misbehaving_sessions: Option<(Misbehavior, u32)>,
     /// A bug to plant, so that a test can show that a checker finds it.
     pub planted_bug: Option<PlantedBug>,
 }
@@ -72,7 +74,15 @@ impl Default for Parameters {
             retention_seconds: 7 * 24 * 3600,
             max_version_age_seconds: 24 * 3600,
         };
-        Self { spec, client_count: 2, load: 0.2, reseed_probability: 0.0, is_intercepted: false, planted_bug: None }
+        Self {
+            spec,
+            client_count: 2,
+            load: 0.2,
+            reseed_probability: 0.0,
+            is_intercepted: false,
+            misbehaving_sessions: None,
+            planted_bug: None,
+        }
     }
 }
 
@@ -114,6 +124,56 @@ impl Parameters {
         parameters.reseed_probability = choose(random, &[0.0, 0.0, 0.0, 0.15]);
         parameters.spec.publisher_count = choose(random, &[1, 2, 2]);
         parameters
+    }
+
+    /// Gives one seed in 16 the client links of profile `fleet`, half of those hundreds of clients, and one in four
+    /// misbehaving sessions.
+    pub(crate) fn draw_clients(&mut self, random: &mut dyn Random) {
+        let is_fleet = random.next_below(16) == 0;
+        if is_fleet {
+            self.use_fleet_links(choose(random, &[3000, 4000, 30_000, 30_000]));
+            // The key test evaluates every key of an intercepted run.
+            let is_large = random.next_below(2) == 0 && !self.is_intercepted;
+            self.client_count = if is_large { 200 + random.next_below(101) } else { 2 + random.next_below(9) } as usize;
+            // One address may take half of the leases, or 256.
+            self.spec.settings.leases_per_group = 300 + 2 * self.client_count as u32;
+        }
+        // The proxy would give each of these sessions its own address.
+        if !self.is_intercepted && draw_bool(random, if is_fleet { 0.75 } else { 0.2 }) {
+            let DeploymentSpec { generation, settings, .. } = &mut self.spec;
+            let misbehavior = choose(random, &Misbehavior::ALL);
+            let session_count = match (is_fleet, misbehavior) {
+                // Abandoned sessions would take all of a few leases, as any address may.
+                (false, Misbehavior::NewSessions) => return,
+                (false, _) | (_, Misbehavior::NewSessions) => 2,
+                // Enough to fill every batch that meets the deadline.
+                _ => 3 * settings.get_batch_slot_count(generation) as u32,
+            };
+            settings.leases_per_group += if is_fleet { 0 } else { 2 * (session_count + 1) };
+            self.misbehaving_sessions = Some((misbehavior, session_count));
+        }
+    }
+
+    /// Switches to the generation of profile `fleet` with `tick_ms` and a shorter freshness bound, on a pool.
+    fn use_fleet_links(&mut self, tick_ms: u32) {
+        *self = Self { is_intercepted: self.is_intercepted, load: 2.0, ..Self::default() };
+        self.use_pool(3, 1);
+        let DeploymentSpec { generation, settings, .. } = &mut self.spec;
+        let fleet = DeploymentSpec::with_load(Profile::Fleet, generation.max_records, tick_ms, 1, 1);
+        let freshness_ms = 20_000 + 6 * tick_ms;
+        *generation = Generation {
+            freshness_ms,
+            publish_interval_ms: freshness_ms / 2,
+            // As in the profile, three batches meet the deadline.
+            deadline_ms: 3500,
+            ..fleet.expect("the tick is valid").generation
+        };
+        (settings.batch_interval_ms, settings.reply_delay_ms, settings.reply_timeout_ms) = (250, 2250, 2250);
+    }
+
+    /// Returns the factor by which a long client tick stretches a fault schedule.
+    pub(crate) fn get_time_scale(&self) -> u32 {
+        1 + self.spec.generation.request_interval_ms / 7500
     }
 
     /// Switches to the slots of profile `fleet`: one key, a located prefilter and coded fragments from two frontends.

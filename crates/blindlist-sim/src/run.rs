@@ -1,6 +1,6 @@
 //! One whole run from one seed, and many runs in parallel.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::thread;
@@ -30,7 +30,7 @@ pub struct SeedFailure {
 /// One in eight seeds is run again with idle clients, and everything observable must be identical in both runs.
 pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
     let mut random = SeededRandom::new(seed);
-    let schedule = choose(
+    let mut schedule = choose(
         &mut random,
         &[
             Schedule::Tolerated,
@@ -45,16 +45,28 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
     let has_idle_run = random.next_below(8) == 0;
     let mut parameters = Parameters::draw(&mut random);
     parameters.is_intercepted = schedule == Schedule::Malicious || (has_idle_run && random.next_below(2) == 0);
+    let run_seed = random.next_u64();
+    // These are drawn last, so that the other seeds keep their runs.
+    let is_pool = |parameters: &Parameters| parameters.spec.settings.get_assignment().is_pool();
+    parameters.draw_clients(&mut random);
+    if schedule != Schedule::Malicious && random.next_below(if is_pool(&parameters) { 4 } else { 24 }) == 0 {
+        schedule = Schedule::SingleWorker;
+    }
     tracing::info!("{schedule:?} schedule with {parameters:?}");
     let slot_kind = parameters.spec.generation.get_slot_kind();
-    let cell_kind = if parameters.spec.settings.get_assignment().is_pool() { "pool" } else { "coded cell" };
-    let run_seed = random.next_u64();
+    let cell_kind = if is_pool(&parameters) { "pool" } else { "coded cell" };
+    let features = [
+        ("seeds compared with idle clients", has_idle_run),
+        ("seeds with a 30 s tick", parameters.spec.generation.request_interval_ms == 30_000),
+        ("seeds with hundreds of clients", parameters.client_count >= 200),
+        ("seeds with misbehaving sessions", parameters.misbehaving_sessions.is_some()),
+    ];
     let run = |parameters| run_schedule(run_seed, parameters, schedule);
     let simulation = if has_idle_run { compare_with_idle_run(parameters, run) } else { run(parameters) }?;
     let mut statistics = simulation.statistics().clone();
     statistics.add_count(&format!("seeds {schedule:?}"), 1);
     statistics.add_count(&format!("seeds with {slot_kind:?} slots and a {cell_kind}"), 1);
-    statistics.add_count("seeds compared with idle clients", has_idle_run.into());
+    features.into_iter().for_each(|(name, is_present)| statistics.add_count(name, is_present.into()));
     Ok(statistics)
 }
 
@@ -65,22 +77,29 @@ pub fn compare_with_idle_run(
 ) -> Result<Simulation, Violation> {
     let busy = run(parameters.clone())?;
     let idle = run(Parameters { load: 0.0, ..parameters })?;
-    let Some(time) = busy.trace().find_difference(idle.trace()) else { return Ok(busy) };
+    // The busy run lasts longer if it waits for the result of a final check.
+    let end_time = busy.cluster().get_time().min(idle.cluster().get_time());
+    let Some(time) = busy.trace().find_difference(idle.trace()).filter(|&time| time <= end_time) else {
+        return Ok(busy);
+    };
     let message = "the observable traffic of busy clients differs from that of idle clients".to_owned();
     Err(Violation { promise: Promise::Privacy, time, message })
 }
 
 fn run_schedule(seed: u64, parameters: Parameters, schedule: Schedule) -> Result<Simulation, Violation> {
-    let mut random = SeededRandom::new(!seed);
+    let (mut random, time_scale) = (SeededRandom::new(!seed), parameters.get_time_scale());
     let mut simulation = Simulation::new(seed, parameters);
     // Some runs have faults from the very first start.
-    if schedule == Schedule::Tolerated || random.next_below(4) != 0 {
+    if schedule.is_tolerated() || random.next_below(4) != 0 {
         simulation.wait_for_recovery()?;
     }
-    simulation.allow_refusals(schedule != Schedule::Tolerated);
-    simulation.set_update_interval(Some(UPDATE_INTERVAL));
+    simulation.allow_refusals(!schedule.is_tolerated());
+    if schedule == Schedule::SingleWorker {
+        simulation.require_slots_on_time()?;
+    }
+    simulation.set_update_interval(Some(UPDATE_INTERVAL * time_scale));
     let mut scheduler = Scheduler::new(schedule, random.fork());
-    let end = simulation.cluster().get_time() + FAULT_PERIOD;
+    let end = simulation.cluster().get_time() + FAULT_PERIOD * time_scale;
     while simulation.cluster().get_time() < end {
         scheduler.update_faults(&mut simulation);
         simulation.run_step()?;
@@ -90,9 +109,20 @@ fn run_schedule(seed: u64, parameters: Parameters, schedule: Schedule) -> Result
 }
 
 /// Runs `seeds` on `thread_count` threads, calls `report_failure` for each that fails, and sums the others' counts.
-pub fn run_seeds(seeds: Range<u64>, thread_count: usize, report_failure: impl Fn(SeedFailure) + Sync) -> Statistics {
+///
+/// No further seed starts once `report_failure` has returned `Break`.
+pub fn run_seeds(
+    seeds: Range<u64>,
+    thread_count: usize,
+    report_failure: impl Fn(SeedFailure) -> ControlFlow<()> + Sync,
+) -> Statistics {
     let (seeds, total) = (Mutex::new(seeds), Mutex::new(Statistics::default()));
     let take_seed = || seeds.lock().expect("no panic holds the lock").next();
+    let report_failure = |failure| {
+        if report_failure(failure).is_break() {
+            *seeds.lock().expect("no panic holds the lock") = 0..0;
+        }
+    };
     let run_remaining_seeds = || {
         while let Some(seed) = take_seed() {
             match catch_unwind(AssertUnwindSafe(|| run_seed(seed))) {

@@ -1,5 +1,6 @@
 //! The clients' link checks. They draw from their own generator, so the load changes nothing else in a run.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, Receiver, Sender};
 
@@ -9,6 +10,7 @@ use blindlist_runtime::{Random, Time};
 use blindlist_url::hash_expression;
 
 use crate::Cluster;
+use crate::checkers::list_url_expressions;
 use crate::publication::{SITE_COUNT, list_expressions};
 use crate::simulation::STEP;
 
@@ -18,10 +20,26 @@ const MEAN_LOOKUP_COUNT: f64 = 2.5;
 /// The normal load has at most this many unfinished checks for each client, so that its bursts fit the queue.
 const MAX_NORMAL_PENDING_COUNT: usize = 3;
 
+#[derive(Debug)]
+pub(crate) struct ProvisionalUpdate {
+    pub update: CheckUpdate,
+    /// Whether it has the time of the submission.
+    pub is_immediate: bool,
+    /// The version of the client's prefilter at the end of the update's step.
+    pub filter_number: Option<u64>,
+}
+
 pub(crate) struct PendingCheck {
     pub client: HostId,
     pub url: String,
     pub submit_time: Time,
+    /// The same on the client's clock.
+    local_submit_time: Time,
+    /// The version of the client's prefilter at that time.
+    pub filter_number: Option<u64>,
+    /// Whether the caller has checked a URL with a common expression before.
+    pub may_be_cached: bool,
+    pub provisional_updates: Vec<ProvisionalUpdate>,
 }
 
 pub(crate) struct Workload {
@@ -29,6 +47,8 @@ pub(crate) struct Workload {
     /// By check ID, which is the order of submission.
     pending: BTreeMap<u64, PendingCheck>,
     check_count: u64,
+    /// The expressions that each caller of each client has checked.
+    checked_expressions: BTreeSet<(HostId, CallerId, String)>,
     events: (Sender<CheckEvent>, Receiver<CheckEvent>),
     /// The hash of every expression that may need a slot.
     pub hashes: BTreeSet<[u8; 32]>,
@@ -39,7 +59,15 @@ pub(crate) struct Workload {
 impl Workload {
     pub fn new(random: Box<dyn Random>) -> Self {
         let hashes = list_expressions().iter().map(|expression| hash_expression(expression)).collect();
-        Self { random, pending: BTreeMap::new(), check_count: 0, events: mpsc::channel(), hashes, overload_factor: 0 }
+        Self {
+            random,
+            pending: BTreeMap::new(),
+            check_count: 0,
+            checked_expressions: BTreeSet::new(),
+            events: mpsc::channel(),
+            hashes,
+            overload_factor: 0,
+        }
     }
 
     /// Submits one step's checks to each running client.
@@ -47,12 +75,11 @@ impl Workload {
         let (generation, load) = (cluster.generation(), cluster.parameters().load);
         let slot_count = f64::from(generation.slots_per_request) * STEP.div_duration_f64(generation.request_interval());
         for client in cluster.list_clients().into_iter().filter(|_| load > 0.0) {
-            let pending_count = self.pending.values().filter(|check| check.client == client).count();
             // With a prefilter only listed expressions need a slot, so the same rate of checks is a lighter load.
             if draw_bool(&mut *self.random, load * slot_count / MEAN_LOOKUP_COUNT)
-                && pending_count < MAX_NORMAL_PENDING_COUNT
+                && self.has_queue_room(cluster, client)
             {
-                let url = self.draw_url();
+                let url = self.draw_url(cluster);
                 self.submit_check(cluster, client, url);
             }
             let mut extra_count = f64::from(self.overload_factor) * slot_count;
@@ -65,23 +92,61 @@ impl Workload {
         }
     }
 
+    /// Lets each client check the most popular site, unless its queue could overflow.
+    pub fn submit_final_checks(&mut self, cluster: &Cluster) {
+        for client in cluster.list_clients().into_iter().filter(|_| cluster.parameters().load > 0.0) {
+            if !has_single_slot(cluster) || self.has_queue_room(cluster, client) {
+                self.submit_check(cluster, client, format_page_url(cluster, 0));
+            }
+        }
+    }
+
+    fn has_queue_room(&self, cluster: &Cluster, client: HostId) -> bool {
+        let limit = if has_single_slot(cluster) { 1 } else { MAX_NORMAL_PENDING_COUNT };
+        self.pending.values().filter(|check| check.client == client).count() < limit
+    }
+
     /// Submits `url` if `client` is running, and returns the ID of the check.
     pub fn submit_check(&mut self, cluster: &Cluster, client: HostId, url: String) -> Option<u64> {
         let process = cluster.get_running_since(client).and(cluster.get_client(client))?;
         self.check_count += 1;
         let now = process.read_clock(cluster.world.read_clock(client));
         let caller = CallerId(self.check_count % CALLER_COUNT as u64);
+        let filter_number = process.checker.get_status(now).filter_version;
+        let mut may_be_cached = false;
+        for expression in list_url_expressions(&url) {
+            may_be_cached |= !self.checked_expressions.insert((client, caller, expression));
+        }
         process.checker.submit_check(now, caller, self.check_count, url.as_bytes(), &self.events.0);
-        self.pending.insert(self.check_count, PendingCheck { client, url, submit_time: cluster.get_time() });
+        let check = PendingCheck {
+            client,
+            url,
+            submit_time: cluster.get_time(),
+            local_submit_time: now.time,
+            filter_number,
+            may_be_cached,
+            provisional_updates: Vec::new(),
+        };
+        self.pending.insert(self.check_count, check);
         Some(self.check_count)
     }
 
     /// Returns the next finished check with its ID, its result and the simulation time of that result.
     pub fn take_result(&mut self, cluster: &Cluster) -> Result<Option<(u64, PendingCheck, CheckResult, Time)>, String> {
         for event in self.events.1.try_iter() {
-            let CheckUpdate::Final(result) = event.update else { continue };
-            let check =
-                self.pending.remove(&event.check_id).ok_or(format!("check {} has two results", event.check_id))?;
+            let Entry::Occupied(mut entry) = self.pending.entry(event.check_id) else {
+                return Err(format!("check {} has an update after its result", event.check_id));
+            };
+            let CheckUpdate::Final(result) = event.update else {
+                let check = entry.get_mut();
+                check.provisional_updates.push(ProvisionalUpdate {
+                    update: event.update,
+                    is_immediate: event.time == check.local_submit_time,
+                    filter_number: cluster.get_client_status(check.client).and_then(|status| status.filter_version),
+                });
+                continue;
+            };
+            let check = entry.remove();
             let age = cluster
                 .get_client(check.client)
                 .map(|process| process.read_clock(cluster.world.read_clock(check.client)).time - event.time);
@@ -92,19 +157,30 @@ impl Workload {
         Ok(None)
     }
 
-    pub fn find_oldest_pending(&self, client: HostId) -> Option<&PendingCheck> {
-        self.pending.values().find(|check| check.client == client)
+    /// Returns the unfinished checks, oldest first.
+    pub fn iter_pending(&self) -> impl Iterator<Item = &PendingCheck> {
+        self.pending.values()
     }
 
     /// Returns a URL of a site with a popularity of about 1/rank.
-    fn draw_url(&mut self) -> String {
+    fn draw_url(&mut self, cluster: &Cluster) -> String {
         let bound = 1 + self.random.next_below(SITE_COUNT);
         let site = self.random.next_below(bound);
         match self.random.next_below(2) {
             0 => format!("http://site{site}.test/"),
-            _ => format!("https://www.site{site}.test/page"),
+            _ => format_page_url(cluster, site),
         }
     }
+}
+
+/// The queue of such a client holds five lookups, and an expression may take two.
+fn has_single_slot(cluster: &Cluster) -> bool {
+    cluster.generation().slots_per_request == 1
+}
+
+/// Returns a URL of `site` with four expressions, or with two if four might not fit the queue.
+fn format_page_url(cluster: &Cluster, site: u64) -> String {
+    format!("https://{}site{site}.test/page", if has_single_slot(cluster) { "" } else { "www." })
 }
 
 /// Runs the loader of static prefilter files of each running client.

@@ -105,5 +105,5 @@ fn responses_stay_within_half_a_tick_of_their_time_when_a_client_replaces_its_se
     let times = Vec::from_iter(receiver.try_iter());
     let gaps = Vec::from_iter(times.windows(2).map(|pair| pair[1] - pair[0]));
     let range = TICK / 2 - SECOND / 10..=TICK * 3 / 2 + SECOND / 10;
-    assert!(gaps.len() >= 27 && gaps.iter().all(|gap| range.contains(gap)), "{gaps:?}");
+    assert!(gaps.len() >= 27 && gaps.iter().all(|gap| range.contains(gap)), "gaps={gaps:?}");
 }

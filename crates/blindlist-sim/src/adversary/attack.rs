@@ -30,6 +30,8 @@ pub enum Attack {
     AnswerFromOldVersion,
     /// Keeps listing the versions of the attack's start, with the largest validity.
     InflateValidity,
+    /// Lists each version with the tag of another manifest, as an operator does that serves a lost history.
+    ListOtherManifests,
     /// Lists a version that does not exist, and answers every lane request with a manifest that it signed itself.
     ForgeManifest,
     /// Sends earlier shares, of any client, under current sequence numbers, and earlier statuses.
@@ -42,12 +44,13 @@ pub enum Attack {
 
 impl Attack {
     /// Every attack.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::AlterShares,
         Self::AlterOneBit,
         Self::MislabelFragments,
         Self::AnswerFromOldVersion,
         Self::InflateValidity,
+        Self::ListOtherManifests,
         Self::ForgeManifest,
         Self::ReplayResponses,
         Self::AcknowledgeFutureRequest,
@@ -158,6 +161,14 @@ impl Attacker {
                 let listed = &versions[versions.len().saturating_sub(MAX_LISTED_VERSIONS)..];
                 status.versions =
                     listed.iter().map(|&version| ListedVersion { validity_ms: u32::MAX, ..version }).collect();
+                *body = encode(&status);
+            }
+            (Attack::ListOtherManifests, ResponseStatus::KIND) => {
+                let Ok(mut status) = ResponseStatus::decode_frame(body) else { return };
+                for listed in &mut status.versions {
+                    let version = VersionId { number: listed.number, ..VersionId::default() };
+                    *listed = ListedVersion::new(version, listed.validity_ms, &status.admission);
+                }
                 *body = encode(&status);
             }
             (Attack::AcknowledgeFutureRequest, ResponseStatus::KIND) => {

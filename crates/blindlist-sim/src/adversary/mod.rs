@@ -1,9 +1,11 @@
-//! Nodes that hold an operator's keys and do not follow the protocol.
+//! Operators, workers and admitted clients that do not follow the protocol.
 
 mod attack;
 mod proxy;
+mod sessions;
 mod worker;
 
 pub use attack::Attack;
 pub(crate) use proxy::{Interception, ObservedFrame, ProxiedFrontend, UPSTREAM_ROUTE};
+pub use sessions::{MisbehavingSessions, Misbehavior};
 pub(crate) use worker::FaultyWorker;

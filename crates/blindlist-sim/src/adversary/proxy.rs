@@ -24,7 +24,6 @@ const UPSTREAM_SHAPE: Shape = Shape { datagram_size: 2 * CLIENT_DATAGRAM_SIZE, d
 pub(crate) const UPSTREAM_ROUTE: u32 = 1;
 const LIMITS: ListenerLimits =
     ListenerLimits { max_sessions: 256, handshakes_per_second: 1000, client_interval: Duration::from_secs(30) };
-const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A decrypted frame from a client.
 pub(crate) struct ObservedFrame {
@@ -167,7 +166,8 @@ impl Node for ProxiedFrontend {
         }
         self.listener.send_handshake_replies(now, output);
         self.upstreams.retain(|_, upstream| {
-            let is_active = self.listener.get_silence(upstream.session, now) < SESSION_TIMEOUT;
+            let is_active =
+                self.listener.get_silence(upstream.session, now) < 3 * self.trust.generation().get_lease_timeout();
             if !is_active {
                 self.listener.close_session(upstream.session);
             }

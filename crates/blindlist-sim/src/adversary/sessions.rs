@@ -14,6 +14,8 @@ use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
 
 /// A round starts after this time if no status has started it.
 const ROUND_TIMEOUT: Duration = Duration::from_millis(300);
+/// All sessions reconnect after this many such rounds in a row.
+const MAX_SILENT_ROUNDS: u32 = 20;
 /// [`Misbehavior::CrowdedBatches`] spreads its sessions over this many consecutive rounds.
 const CROWDED_ROUND_COUNT: u32 = 8;
 
@@ -24,6 +26,8 @@ pub enum Misbehavior {
     MovingPhase,
     /// Sends a slot in every batch tick.
     SlotFlood,
+    /// Keeps the schedule of a correct client.
+    ChosenPriority,
     /// Sends one slot in each client tick, at nearly the same time as all others.
     CrowdedBatches,
     /// Sends one slot, releases its lease and starts a new session, which has a new rate limit.
@@ -36,9 +40,10 @@ pub enum Misbehavior {
 
 impl Misbehavior {
     /// Every kind.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::MovingPhase,
         Self::SlotFlood,
+        Self::ChosenPriority,
         Self::CrowdedBatches,
         Self::NewSessions,
         Self::OldTickets,
@@ -53,6 +58,8 @@ struct MisbehavingSession {
     ticket: Option<Ticket>,
     old_ticket: Option<Ticket>,
     sequence: u32,
+    /// The number of the tick, at a phase of its own, in the last round.
+    client_tick: Option<u64>,
 }
 
 /// Sessions with the first group of one operator, on socket 0.
@@ -68,6 +75,7 @@ pub struct MisbehavingSessions {
     version_number: u64,
     round_index: u32,
     round_time: Time,
+    silent_round_count: u32,
     client_interval: Duration,
     /// The number of the current client tick, and its first round.
     client_tick: (u64, u32),
@@ -92,7 +100,7 @@ impl MisbehavingSessions {
                 ClientLink::new(address, frontend, request_shape, route, trust.get_prologue(), trust.clone())
             };
             let links = addresses.iter().enumerate().map(create_link).collect();
-            MisbehavingSession { links, ticket: None, old_ticket: None, sequence: 0 }
+            MisbehavingSession { links, ticket: None, old_ticket: None, sequence: 0, client_tick: None }
         };
         Self {
             misbehavior,
@@ -103,6 +111,7 @@ impl MisbehavingSessions {
             version_number: 0,
             round_index: 0,
             round_time: Time(0),
+            silent_round_count: 0,
             client_interval: generation.request_interval(),
             client_tick: (0, 0),
             random,
@@ -110,19 +119,28 @@ impl MisbehavingSessions {
     }
 
     /// Returns the intent and the ticket of this round's request from the session `route`, if it sends one.
-    fn plan_request(&mut self, route: u32) -> Option<(Intent, Option<Ticket>)> {
+    fn plan_request(&mut self, now: Time, route: u32) -> Option<(Intent, Option<Ticket>)> {
+        let session_count = self.sessions.len() as u32;
         let (session, step) = (&mut self.sessions[route as usize], self.round_index + route);
         match self.misbehavior {
             _ if self.is_releasing => Some((Intent::Release, session.ticket)),
             _ if route == 0 || session.ticket.is_none() => Some((Intent::Join, session.ticket)),
             Misbehavior::MovingPhase | Misbehavior::SlotFlood => Some((Intent::Query, session.ticket)),
+            Misbehavior::ChosenPriority => {
+                let offset = self.client_interval * route / session_count;
+                let tick = (now + offset).0 / self.client_interval.as_nanos() as u64;
+                (session.client_tick.replace(tick)? != tick).then_some((Intent::Query, session.ticket))
+            }
             Misbehavior::CrowdedBatches => (self.round_index - self.client_tick.1 == route % CROWDED_ROUND_COUNT)
                 .then_some((Intent::Query, session.ticket)),
             Misbehavior::NewSessions => {
-                if step % 3 == 0 {
-                    session.links.iter_mut().filter(|link| link.is_connected()).for_each(ClientLink::reconnect);
+                if session.sequence >= 3 {
+                    session.links.iter_mut().for_each(ClientLink::reconnect);
                 }
-                Some(([Intent::Join, Intent::Query, Intent::Release][step as usize % 3], None))
+                if !session.links.iter().all(ClientLink::is_connected) {
+                    session.sequence = 0;
+                }
+                Some((if session.sequence == 1 { Intent::Query } else { Intent::Release }, None))
             }
             Misbehavior::OldTickets => Some(match step % 4 {
                 0 => (Intent::Join, None),
@@ -133,14 +151,14 @@ impl MisbehavingSessions {
                 session.sequence += self.random.next_below(3) as u32;
                 let intents = [Intent::Query, Intent::Query, Intent::Query, Intent::Join, Intent::Release];
                 let intent = *intents.get(self.random.next_below(8) as usize)?;
-                let other_route = 1 + self.random.next_below(self.sessions.len() as u64) as usize;
+                let other_route = 1 + self.random.next_below(session_count.into()) as usize;
                 Some((intent, self.sessions.get(other_route).and_then(|other| other.ticket)))
             }
         }
     }
 
     fn send_request(&mut self, now: Now, route: u32, output: &mut dyn Transmit) {
-        let Some((intent, ticket)) = self.plan_request(route) else { return };
+        let Some((intent, ticket)) = self.plan_request(now.time, route) else { return };
         let has_slots = intent == Intent::Query && self.misbehavior != Misbehavior::MovingPhase;
         let session = &mut self.sessions[route as usize];
         session.sequence += 1;
@@ -178,7 +196,7 @@ impl Node for MisbehavingSessions {
                     session.ticket = Some(ticket);
                 }
                 if route == 0 {
-                    self.round_time = now.time;
+                    (self.round_time, self.silent_round_count) = (now.time, 0);
                     self.version_number = status.versions.last().map_or(0, |listed| listed.number);
                 }
             }
@@ -190,6 +208,10 @@ impl Node for MisbehavingSessions {
             return;
         }
         (self.round_time, self.round_index) = (now.time + ROUND_TIMEOUT, self.round_index + 1);
+        self.silent_round_count += 1;
+        if self.silent_round_count.is_multiple_of(MAX_SILENT_ROUNDS) {
+            self.sessions.iter_mut().flat_map(|session| &mut session.links).for_each(ClientLink::reconnect);
+        }
         let tick = now.time.0 / self.client_interval.as_nanos() as u64;
         if tick != self.client_tick.0 {
             self.client_tick = (tick, self.round_index);

@@ -10,15 +10,23 @@ use blindlist_url::{CanonicalUrl, hash_expression};
 use super::Ledger;
 use crate::Cluster;
 
-/// Compares the `matches` of `url` with the contents of `version`.
-pub(crate) fn check_answer(ledger: &Ledger, url: &str, version: u64, matches: &[Match]) -> Result<(), String> {
+pub(crate) fn list_url_expressions(url: &str) -> Vec<String> {
+    CanonicalUrl::parse(url.as_bytes()).map(|url| url.get_expressions()).unwrap_or_default()
+}
+
+/// Returns the records of `url` in `version`.
+pub(super) fn find_matches(ledger: &Ledger, url: &str, version: u64) -> Result<Vec<Match>, String> {
     let list = ledger.get_list(version).ok_or_else(|| format!("{url} was answered from unsaved version {version}"))?;
-    let expressions = CanonicalUrl::parse(url.as_bytes()).map(|url| url.get_expressions()).unwrap_or_default();
     let find_match = |expression: String| {
         let record = list.get(&hash_expression(&expression))?;
         Some(Match { expression, threat_type: record.threat_type(), detail: record.detail().to_owned() })
     };
-    let expected: Vec<_> = expressions.into_iter().filter_map(find_match).collect();
+    Ok(list_url_expressions(url).into_iter().filter_map(find_match).collect())
+}
+
+/// Compares the `matches` of `url` with the contents of `version`.
+pub(crate) fn check_answer(ledger: &Ledger, url: &str, version: u64, matches: &[Match]) -> Result<(), String> {
+    let expected = find_matches(ledger, url, version)?;
     if matches == expected {
         Ok(())
     } else {

@@ -5,21 +5,33 @@ use blindlist_protocol::Role;
 use blindlist_runtime::Time;
 use blindlist_runtime::simulation::HostId;
 
+use super::Ledger;
 use crate::Cluster;
 use crate::workload::PendingCheck;
 
 /// Fails if `check` was submitted at or after `strict_since`, from when no refusal is expected.
 pub(crate) fn check_no_refusal(
     cluster: &Cluster,
+    ledger: &Ledger,
     strict_since: Option<Time>,
     check: &PendingCheck,
     reason: Refusal,
 ) -> Result<(), String> {
-    if strict_since.is_some_and(|start| check.submit_time >= start) {
+    // Each version restarts a check. Three may leave no run of four lookups within the ten slots of a check's timeout.
+    let is_starved = reason == Refusal::Timeout
+        && cluster.generation().slots_per_request == 1
+        && check.filter_number.is_some_and(|number| number + 3 <= ledger.get_newest_number());
+    if strict_since.is_some_and(|start| check.submit_time >= start) && !is_starved {
         let age = cluster.get_time() - check.submit_time;
         return Err(format!("{} refused {} after {age:?}: {reason}", cluster.get_name(check.client), check.url));
     }
     Ok(())
+}
+
+/// Returns the real and dummy slots of the running clients that were not verified within the deadline.
+pub(crate) fn count_failed_slots(cluster: &Cluster) -> u64 {
+    let statuses = cluster.list_clients().into_iter().filter_map(|host| cluster.get_client_status(host));
+    statuses.map(|status| status.slots.late + status.slots.refused + status.slots.lost + status.slots.invalid).sum()
 }
 
 /// Returns the hosts that do not serve, or that lack the version `number`. One serving publisher suffices.

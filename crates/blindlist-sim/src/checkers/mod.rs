@@ -6,6 +6,7 @@ mod ledger;
 mod liveness;
 mod overload;
 mod privacy;
+mod provisional;
 mod traffic;
 
 use std::collections::BTreeMap;
@@ -13,13 +14,14 @@ use std::fmt;
 
 use blindlist_runtime::Time;
 
-pub(crate) use self::answers::{check_answer, check_freshness, check_listed_validity};
+pub(crate) use self::answers::{check_answer, check_freshness, check_listed_validity, list_url_expressions};
 pub(crate) use self::durability::{check_durable_copies, check_stored_history, list_durable_copies};
 pub(crate) use self::ledger::{Ledger, List};
-pub(crate) use self::liveness::{check_no_refusal, list_unrecovered_hosts};
+pub(crate) use self::liveness::{check_no_refusal, count_failed_slots, list_unrecovered_hosts};
 pub(crate) use self::overload::check_queues;
 pub(crate) use self::privacy::PrivacyChecker;
 pub use self::privacy::Trace;
+pub(crate) use self::provisional::check_provisional_results;
 pub(crate) use self::traffic::TrafficChecker;
 
 /// What a checker protects.

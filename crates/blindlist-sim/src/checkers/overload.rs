@@ -1,5 +1,6 @@
 //! P6: overload and lost shards delay or refuse checks, but every check ends, and no queue grows without bound.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::Cluster;
@@ -10,7 +11,10 @@ const EXPIRY_SLACK: Duration = Duration::from_millis(1100);
 
 pub(crate) fn check_queues(cluster: &Cluster, workload: &Workload) -> Result<(), String> {
     let generation = cluster.generation();
-    for host in cluster.list_clients() {
+    let mut checked_hosts = BTreeSet::new();
+    // The oldest check of each client that has one.
+    for check in workload.iter_pending().filter(|check| checked_hosts.insert(check.client)) {
+        let host = check.client;
         let (Some(running_since), Some(client), Some(status)) =
             (cluster.get_running_since(host), cluster.get_client(host), cluster.get_client_status(host))
         else {
@@ -26,7 +30,6 @@ pub(crate) fn check_queues(cluster: &Cluster, workload: &Workload) -> Result<(),
                 status.queued_lookups
             ));
         }
-        let Some(check) = workload.find_oldest_pending(host) else { continue };
         let deadline = (check.submit_time + client.checker.get_check_timeout()).max(running_since);
         if cluster.get_time() > deadline + generation.request_interval() + EXPIRY_SLACK {
             let age = cluster.get_time() - check.submit_time;

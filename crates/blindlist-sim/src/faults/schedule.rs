@@ -22,12 +22,21 @@ pub enum Schedule {
     /// At most `m` workers per partition or pool, one frontend per group and one store per operator are impaired at a
     /// time, beside the publisher. No check may be refused.
     Tolerated,
+    /// One worker of each operator at a time is dead, paused, or cut off from the stores. Every slot must be on time.
+    SingleWorker,
     /// Any fault on any host, also on whole roles and operators.
     Unrestricted,
     /// Frequent faults of stores and publishers only, aimed at the steps of a publication.
     Replication,
     /// One operator attacks its clients while other faults occur.
     Malicious,
+}
+
+impl Schedule {
+    /// Returns whether redundancy must hide every fault from the clients' users.
+    pub(crate) fn is_tolerated(self) -> bool {
+        matches!(self, Self::Tolerated | Self::SingleWorker)
+    }
 }
 
 pub(crate) struct Scheduler {
@@ -59,23 +68,24 @@ impl Scheduler {
         for (id, _) in self.end_times.extract_if(.., |_, end| *end <= now) {
             simulation.end_fault(id);
         }
-        if self.schedule == Schedule::Tolerated {
+        if self.schedule.is_tolerated() {
             self.record_impaired_hosts(simulation);
         }
         if now < self.next_fault_time {
             return;
         }
         let max_gap_ms = match self.schedule {
-            Schedule::Tolerated | Schedule::Replication => 1500,
+            Schedule::Tolerated | Schedule::SingleWorker | Schedule::Replication => 1500,
             Schedule::Unrestricted | Schedule::Malicious => choose(&mut *self.random, &[500, 8000]),
         };
-        self.next_fault_time = now + self.draw_time(max_gap_ms);
+        let time_scale = simulation.cluster().parameters().get_time_scale();
+        self.next_fault_time = now + self.draw_time(max_gap_ms) * time_scale;
         if let Some(fault) = self.draw_fault(simulation).filter(|fault| is_data_safe(simulation, fault)) {
             // Some faults outlast the freshness bound.
             let long_ms = 3 * u64::from(simulation.cluster().generation().freshness_ms) / 2;
             let max_ms = match fault {
                 Fault::Attack(..) => long_ms,
-                _ => choose(&mut *self.random, &[300, 3000, 3000, 8000, long_ms]),
+                _ => choose(&mut *self.random, &[300, 3000, 3000, 8000 * u64::from(time_scale), long_ms]),
             };
             let end = now + self.draw_time(max_ms);
             self.end_times.insert(simulation.start_fault(fault), end);
@@ -102,6 +112,7 @@ impl Scheduler {
             if has_fault
                 || !cluster.is_serving(host)
                 || simulation.injector.is_damaged(host)
+                || (is_partitioned && self.schedule == Schedule::SingleWorker)
                 || (is_frontend && (is_partitioned || !are_clients_connected))
             {
                 self.impaired_times.insert(host, cluster.get_time());
@@ -115,6 +126,7 @@ impl Scheduler {
             (Schedule::Malicious, 0..10) => {
                 Some(Fault::Attack(self.malicious_operator, choose(&mut *self.random, &Attack::ALL)))
             }
+            (Schedule::SingleWorker, _) => self.draw_worker_fault(cluster),
             (Schedule::Tolerated, 0) => {
                 Some(Fault::Hosts(vec![choose(&mut *self.random, &cluster.list_hosts())], self.draw_clock_step()))
             }
@@ -141,6 +153,30 @@ impl Scheduler {
         }
     }
 
+    fn is_impaired(&self, cluster: &Cluster, host: HostId) -> bool {
+        // With a long tick, a client may not have noticed yet that its frontend has restarted.
+        let is_frontend = cluster.get_node_id(host).is_some_and(|node| node.role == Role::Frontend);
+        let settling_time = SETTLING_TIME.max(cluster.generation().request_interval() * 2 * is_frontend.into());
+        self.impaired_times.get(&host).is_some_and(|&time| cluster.get_time() < time + settling_time)
+    }
+
+    fn draw_worker_fault(&mut self, cluster: &Cluster) -> Option<Fault> {
+        let operator = choose(&mut *self.random, &Operator::BOTH);
+        let workers = cluster.list_nodes(operator, Role::Worker);
+        if cluster.parameters().spec.settings.parity_shards == 0
+            || workers.iter().any(|&host| self.is_impaired(cluster, host))
+        {
+            return None;
+        }
+        let hosts = vec![choose(&mut *self.random, &workers)];
+        Some(match self.random.next_below(6) {
+            0 | 1 => Fault::Partition(hosts, cluster.list_nodes(operator, Role::Store)),
+            2 | 3 => Fault::Hosts(hosts, HostFault::Crash(Crash::Kill, DiskFault::Current)),
+            4 => Fault::Hosts(hosts, HostFault::Pause),
+            _ => Fault::Hosts(hosts, HostFault::Crash(Crash::PowerLoss, DiskFault::Empty)),
+        })
+    }
+
     fn draw_tolerated_fault(&mut self, simulation: &Simulation) -> Option<Fault> {
         let cluster = simulation.cluster();
         let spec = &cluster.parameters().spec;
@@ -162,10 +198,7 @@ impl Scheduler {
             (peer.party, peer.role) == (node.party, role)
                 && peer.index as usize / set_size == node.index as usize / set_size
         });
-        let is_impaired = |peer: &HostId| {
-            self.impaired_times.get(peer).is_some_and(|&time| cluster.get_time() < time + SETTLING_TIME)
-        };
-        let impaired_count = peers.into_iter().filter(|peer| *peer == host || is_impaired(peer)).count();
+        let impaired_count = peers.into_iter().filter(|&peer| peer == host || self.is_impaired(cluster, peer)).count();
         if impaired_count > spare_count {
             return None;
         }

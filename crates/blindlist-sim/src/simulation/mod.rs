@@ -20,6 +20,8 @@ use crate::{Cluster, Fault, FaultId, Parameters, Promise, Statistics, Trace, Vio
 pub(crate) const STEP: Duration = Duration::from_millis(61);
 /// An empty worker needs about 15 s at the lane rate of [`Parameters`], and is left out for 60 s after wrong answers.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
+/// A run ends this long after its final checks, or with their last result if that is later.
+const MAX_FINAL_PERIOD: Duration = Duration::from_secs(25);
 
 /// A running deployment. Every method that advances time runs every checker, and stops at the first violation.
 pub struct Simulation {
@@ -34,6 +36,10 @@ pub struct Simulation {
     step_count: u64,
     /// Checks that are submitted from this time on must not be refused.
     strict_since: Option<Time>,
+    /// The clients' count of failed slots, while it must not rise.
+    failed_slot_limit: Option<u64>,
+    /// Since when an operator has listed only manifests other than the saved ones.
+    other_manifests_since: Option<Time>,
     /// The results of the checks that [`Self::check_url`] waits for.
     awaited_results: BTreeMap<u64, Option<CheckResult>>,
     /// The last time at which the clients were overloaded.
@@ -59,6 +65,8 @@ impl Simulation {
             random: random.fork(),
             step_count: 0,
             strict_since: None,
+            failed_slot_limit: None,
+            other_manifests_since: None,
             awaited_results: BTreeMap::new(),
             overload_time: None,
             reflected_byte_count: 0,
@@ -97,6 +105,13 @@ impl Simulation {
     /// Sets whether checks that are submitted from now on may be refused.
     pub fn allow_refusals(&mut self, is_allowed: bool) {
         self.strict_since = (!is_allowed).then(|| self.cluster.get_time());
+    }
+
+    /// Runs until the slots in flight have their outcome. Every later slot must be verified within the deadline.
+    pub(crate) fn require_slots_on_time(&mut self) -> Result<(), Violation> {
+        self.run_for(2 * self.cluster.generation().deadline())?;
+        self.failed_slot_limit = Some(checkers::count_failed_slots(&self.cluster));
+        Ok(())
     }
 
     /// Sets whether clients can download the static prefilter files. Without them, recovery needs no prefilter.
@@ -186,7 +201,7 @@ impl Simulation {
                 self.statistics.add_count("max recovery ms", elapsed.as_millis() as u64);
                 return Ok(());
             }
-            if elapsed >= RECOVERY_TIMEOUT {
+            if elapsed >= self.get_recovery_timeout() {
                 let names: Vec<_> = hosts.into_iter().map(|host| self.cluster.get_name(host)).collect();
                 return self.require_promise(
                     Promise::Liveness,
@@ -197,11 +212,16 @@ impl Simulation {
         }
     }
 
+    /// With a 30 s tick, a client takes several minutes to notice a silence, back off and fetch a version.
+    fn get_recovery_timeout(&self) -> Duration {
+        RECOVERY_TIMEOUT.max(8 * self.cluster.generation().request_interval())
+    }
+
     /// Publishes an update, and runs until the publisher reports it saved and every host serves it.
     pub fn publish_update(&mut self) -> Result<(), Violation> {
         let acknowledged_count = self.publications.count_acknowledged();
         self.request_update(0);
-        self.wait_until("saved update", RECOVERY_TIMEOUT, |simulation| {
+        self.wait_until("saved update", self.get_recovery_timeout(), |simulation| {
             simulation.publications.count_acknowledged() > acknowledged_count
         })?;
         self.wait_for_recovery()
@@ -211,7 +231,7 @@ impl Simulation {
     pub fn check_url(&mut self, client: HostId, url: &str) -> Result<CheckResult, Violation> {
         let id = self.workload.submit_check(&self.cluster, client, url.to_owned()).expect("the client is running");
         self.awaited_results.insert(id, None);
-        self.wait_until("result", RECOVERY_TIMEOUT, |simulation| simulation.awaited_results[&id].is_some())?;
+        self.wait_until("result", self.get_recovery_timeout(), |simulation| simulation.awaited_results[&id].is_some())?;
         Ok(self.awaited_results.remove(&id).flatten().expect("the result has arrived"))
     }
 
@@ -224,7 +244,7 @@ impl Simulation {
         self.publish_update()?;
         // A store learns of a file whose certificate arrived after its start only at the next start.
         self.injector.restart_corrupt_stores(&mut self.cluster);
-        self.wait_until("repair of every store", RECOVERY_TIMEOUT, |simulation| {
+        self.wait_until("repair of every store", self.get_recovery_timeout(), |simulation| {
             !simulation.cluster.list_role(Role::Store).into_iter().any(|host| simulation.injector.is_damaged(host))
         })?;
         let client = self.cluster.get_client(self.cluster.list_clients()[0]).expect("every client has recovered");
@@ -232,13 +252,13 @@ impl Simulation {
         // Checks of an overload may wait in the queues until their timeout.
         self.run_for(self.overload_time.map_or(Duration::ZERO, |time| time + check_timeout - self.cluster.get_time()))?;
         self.strict_since.get_or_insert(self.cluster.get_time());
-        for client in
-            self.cluster.list_clients().into_iter().filter(|_| self.cluster.parameters().load > 0.0).collect::<Vec<_>>()
-        {
-            self.workload.submit_check(&self.cluster, client, "https://www.site0.test/page".to_owned());
-        }
-        let number = self.get_saved_version();
-        self.run_for(check_timeout + 2 * self.cluster.generation().request_interval())?;
+        self.workload.submit_final_checks(&self.cluster);
+        let (number, submit_time) = (self.get_saved_version(), self.cluster.get_time());
+        let duration = check_timeout + 2 * self.cluster.generation().request_interval();
+        self.run_for(duration.min(MAX_FINAL_PERIOD))?;
+        self.wait_until("result of every check", duration, |simulation| {
+            simulation.workload.iter_pending().next().is_none_or(|oldest| oldest.submit_time > submit_time)
+        })?;
         let sample_number = 1 + self.random.next_below(number);
         self.require_promise(
             Promise::Durability,
@@ -257,7 +277,7 @@ impl Simulation {
         ] {
             self.statistics.add_count(name, count);
         }
-        self.traffic.add_counts(&mut self.statistics);
+        self.traffic.add_counts(&self.cluster, &mut self.statistics);
         Ok(())
     }
 }

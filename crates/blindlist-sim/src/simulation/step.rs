@@ -7,7 +7,7 @@ use blindlist_runtime::Time;
 use super::{STEP, Simulation};
 use crate::faults::FORGED_ADDRESS;
 use crate::workload::{PendingCheck, install_filter_files};
-use crate::{Fault, Promise, Violation, checkers};
+use crate::{Attack, Fault, Promise, Violation, checkers};
 
 const FILTER_POLL_STEP_COUNT: u64 = 16;
 
@@ -24,6 +24,7 @@ impl Simulation {
         self.check_versions()?;
         self.check_leases()?;
         self.check_results()?;
+        self.check_slots()?;
         if self.step_count.is_multiple_of(FILTER_POLL_STEP_COUNT) {
             if self.cluster.serves_filter_files {
                 install_filter_files(&self.cluster);
@@ -61,6 +62,9 @@ impl Simulation {
                 _ => {}
             }
         }
+        let attacks = self.cluster.environment.interception.borrow().attacks;
+        let start_time = self.other_manifests_since.unwrap_or(self.cluster.get_time());
+        self.other_manifests_since = attacks.contains(&Some(Attack::ListOtherManifests)).then_some(start_time);
         self.cluster.send_log.borrow_mut().datagrams = records_datagrams.then(Vec::new);
     }
 
@@ -109,6 +113,30 @@ impl Simulation {
         Ok(())
     }
 
+    fn check_slots(&self) -> Result<(), Violation> {
+        let Some(limit) = self.failed_slot_limit else { return Ok(()) };
+        let result = match checkers::count_failed_slots(&self.cluster).saturating_sub(limit) {
+            0 => Ok(()),
+            failed_count => Err(format!("{failed_count} slots were not on time")),
+        };
+        self.require_promise(Promise::Liveness, result)
+    }
+
+    /// Checks an answer from `version` at `time` against the bound and both operators' listings.
+    fn check_freshness(&mut self, version: u64, time: Time) -> Result<(), Violation> {
+        let bound = self.cluster.generation().freshness();
+        let result = if self.other_manifests_since.is_some_and(|start| self.ledger.get_save_time(version) > Some(start))
+        {
+            Err(format!("an answer from version {version}, whose manifest one operator has never listed"))
+        } else {
+            checkers::check_freshness(&self.ledger, version, time, bound)
+        };
+        let staleness = self.require_promise(Promise::Freshness, result)?;
+        self.statistics
+            .add_count("max staleness, in 1/1000 of the bound", (1000.0 * staleness.div_duration_f64(bound)) as u64);
+        Ok(())
+    }
+
     fn check_results(&mut self) -> Result<(), Violation> {
         loop {
             let next = self.workload.take_result(&self.cluster);
@@ -120,6 +148,12 @@ impl Simulation {
     }
 
     fn check_result(&mut self, check: &PendingCheck, result: &CheckResult, time: Time) -> Result<(), Violation> {
+        let prefix_bits = self.cluster.generation().prefilter_bits;
+        self.require_promise(
+            Promise::ExactAnswers,
+            checkers::check_provisional_results(&self.ledger, prefix_bits, check, result),
+        )?;
+        self.statistics.add_count("provisional results", check.provisional_updates.len() as u64);
         let (version, matches, name) = match result {
             CheckResult::Listed { version, matches } => (*version, &matches[..], "answers listed"),
             CheckResult::NotListed { version } => (*version, &[][..], "answers not listed"),
@@ -128,7 +162,7 @@ impl Simulation {
                 self.statistics.add_count(&format!("refusals {}", reason.code()), 1);
                 return self.require_promise(
                     Promise::Liveness,
-                    checkers::check_no_refusal(&self.cluster, self.strict_since, check, *reason),
+                    checkers::check_no_refusal(&self.cluster, &self.ledger, self.strict_since, check, *reason),
                 );
             }
         };
@@ -136,11 +170,7 @@ impl Simulation {
             Promise::ExactAnswers,
             checkers::check_answer(&self.ledger, &check.url, version, matches),
         )?;
-        let bound = self.cluster.generation().freshness();
-        let staleness =
-            self.require_promise(Promise::Freshness, checkers::check_freshness(&self.ledger, version, time, bound))?;
-        self.statistics
-            .add_count("max staleness, in 1/1000 of the bound", (1000.0 * staleness.div_duration_f64(bound)) as u64);
+        self.check_freshness(version, time)?;
         self.statistics.add_count("answers", 1);
         self.statistics.add_count(name, 1);
         Ok(())

@@ -1,5 +1,6 @@
 //! Seeded topologies, workloads and fault schedules.
 
+use std::ops::ControlFlow;
 use std::sync::Mutex;
 
 use blindlist_sim::{run_seed, run_seeds};
@@ -10,8 +11,10 @@ const SEED_COUNT: u64 = 240;
 fn every_seed_keeps_every_promise() {
     let failures = Mutex::new(Vec::new());
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let statistics =
-        run_seeds(0..SEED_COUNT, thread_count, |failure| failures.lock().unwrap().push(failure.to_string()));
+    let statistics = run_seeds(0..SEED_COUNT, thread_count, |failure| {
+        failures.lock().unwrap().push(failure.to_string());
+        ControlFlow::Break(())
+    });
     assert_eq!(
         failures.into_inner().unwrap(),
         Vec::<String>::new(),
@@ -28,18 +31,30 @@ fn every_seed_keeps_every_promise() {
         ("reseeds", 10),
         ("seeds with Located slots and a pool", 30),
         ("seeds with Paired slots and a pool", 10),
+        ("seeds SingleWorker", 15),
+        ("seeds with a 30 s tick", 3),
+        ("seeds with hundreds of clients", 3),
+        ("seeds with misbehaving sessions", 25),
+        ("provisional results", 2000),
         ("real slots with tested keys", 1000),
         ("seeds compared with idle clients", 10),
         ("server ticks checked", 6_000_000),
         ("request ticks checked", 100_000),
         ("response ticks checked", 200_000),
+        ("long request ticks checked", 50_000),
+        ("long response ticks checked", 50_000),
         ("max staleness, in 1/1000 of the bound", 800),
     ] {
         assert!(statistics.get_count(name) >= minimum, "{name} is below {minimum}:\n{statistics}");
     }
-    for kind in ["server", "request", "response"] {
+    for (kind, max_percent) in
+        [("server", 2), ("request", 2), ("response", 2), ("long request", 10), ("long response", 10)]
+    {
         let [checked, exempt] = ["checked", "exempt"].map(|name| statistics.get_count(&format!("{kind} ticks {name}")));
-        assert!(exempt * 50 <= checked, "over 2% of the {kind} ticks are exempt:\n{statistics}");
+        assert!(
+            exempt * 100 <= checked * max_percent,
+            "over {max_percent}% of the {kind} ticks are exempt:\n{statistics}"
+        );
     }
 }
 

@@ -4,6 +4,7 @@ use blindlist_protocol::{Operator, Role};
 use blindlist_runtime::simulation::Crash;
 
 use super::{Pool, PoolParameters, TICK};
+use crate::request_flood::{Misbehavior, start_sessions};
 
 /// The fraction of its speed that a worker sustains: its longest rotation is 1.57 s, of which 0.1 s are fixed.
 const CAPACITY_FRACTION: f64 = 0.936;
@@ -53,4 +54,24 @@ fn overloaded_links_to_the_last_worker_carry_the_same_slots_at_both_operators() 
         outcomes.failed_count > capacity / 2 && outcomes.on_time_count >= capacity * 9 / 10,
         "{outcomes:?} of {capacity}"
     );
+}
+
+/// If the sessions' slots all came first, a third of the other clients' slots would be on time, and not two thirds.
+#[test]
+fn chosen_priority_gains_under_a_sixth_of_the_slots_at_one_and_a_half_times_the_capacity() {
+    // Half of these clients are under the 256 leases that one address may hold.
+    let mut pool = Pool::start(
+        PoolParameters { slots_per_client: 7, ..PoolParameters::new(&[200.0; 3], 1.5 * CAPACITY_FRACTION) },
+        4,
+    );
+    let session_count = pool.cluster.clients.len() / 2;
+    for (host, _) in pool.cluster.clients.split_off(session_count) {
+        pool.cluster.world.crash_host(host, Crash::Kill);
+    }
+    pool.run_for(5 * TICK);
+    start_sessions(&mut pool.cluster, Misbehavior::ChosenPriority, session_count as u32, 2);
+    pool.run_for(3 * TICK);
+    let outcomes = pool.run_for(3 * TICK);
+    let on_time_share = outcomes.on_time_count as f64 / (outcomes.on_time_count + outcomes.failed_count) as f64;
+    assert!((0.58..0.72).contains(&on_time_share), "on_time_share={on_time_share}");
 }

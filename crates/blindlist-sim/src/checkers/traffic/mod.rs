@@ -90,9 +90,14 @@ impl TrafficChecker {
         self.requests.check_silence(cluster)
     }
 
-    pub fn add_counts(&self, statistics: &mut Statistics) {
+    /// A link whose tick is over 1 s has few ticks in a run, of which the first is exempt, so it is counted apart.
+    pub fn add_counts(&self, cluster: &Cluster, statistics: &mut Statistics) {
+        let [request, response] = match cluster.generation().request_interval_ms {
+            ..=1000 => ["request", "response"],
+            _ => ["long request", "long response"],
+        };
         for (kind, counts) in
-            [("server", &self.servers.counts), ("request", &self.requests.counts), ("response", &self.responses.counts)]
+            [("server", &self.servers.counts), (request, &self.requests.counts), (response, &self.responses.counts)]
         {
             statistics.add_count(&format!("{kind} ticks checked"), counts.checked);
             statistics.add_count(&format!("{kind} ticks exempt"), counts.exempt);

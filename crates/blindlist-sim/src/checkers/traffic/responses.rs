@@ -37,7 +37,8 @@ struct ResponseLink {
     response_time: Option<Time>,
     request_time: Time,
     has_request_since_response: bool,
-    has_unanswered_request: bool,
+    /// At most 2: a status is sealed in its batch tick, and may leave only after the next request has arrived.
+    unanswered_request_count: u8,
     /// Whether the lease may have ended since the previous response, other than by the silence since `request_time`.
     may_have_ended: bool,
     /// The ticket in the client's newest request.
@@ -147,7 +148,8 @@ impl FrontendLinks {
         let endpoint = *endpoint;
         let link = self.links.entry(endpoint).or_default();
         link.may_have_ended |= session.is_suspended || !link.must_continue(now, timing);
-        (link.request_time, link.has_request_since_response, link.has_unanswered_request) = (now, true, true);
+        (link.request_time, link.has_request_since_response) = (now, true);
+        link.unanswered_request_count = (link.unanswered_request_count + 1).min(2);
         let Some(header) = &request.request_header else { return };
         link.may_have_ended |= header.intent != Intent::Query;
         self.record_ticket(now, endpoint, header.ticket, timing);
@@ -270,7 +272,7 @@ impl ResponseChecker {
             let link = link.ok_or("sent a response without a request")?;
             let expected = link.get_gap_range(now, frontend.resume_time, self.timing);
             let gap = now - link.response_time.replace(now).unwrap_or(now);
-            (link.has_request_since_response, link.has_unanswered_request, link.may_have_ended) = (false, false, false);
+            (link.has_request_since_response, link.unanswered_request_count, link.may_have_ended) = (false, 0, false);
             return self.counts.check_gap(gap, expected);
         }
         // Before admission, each hello or request gets at most one small reply.
@@ -278,9 +280,9 @@ impl ResponseChecker {
             return Err(format!("sent {:?} to an admitted client", send.shape));
         }
         if send.header.is_sealed() {
-            if !link.is_some_and(|link| std::mem::take(&mut link.has_unanswered_request)) {
-                return Err("sent a status without a request".to_owned());
-            }
+            let link =
+                link.filter(|link| link.unanswered_request_count > 0).ok_or("sent a status without a request")?;
+            link.unanswered_request_count -= 1;
             return check_shape(send.shape, self.layout.status_shape);
         }
         let hello_count = frontend.hello_counts.entry(send.destination).or_default();
