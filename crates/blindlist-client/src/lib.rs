@@ -30,6 +30,7 @@
 
 mod checker;
 mod config;
+mod directories;
 mod listings;
 mod node;
 mod operator_link;

@@ -13,7 +13,7 @@ use crate::protection::ProtectionMonitor;
 use crate::queue::{Check, CheckQueue};
 use crate::store::ClientStore;
 use crate::view::{CheckPlan, ListView};
-use crate::{ClientOptions, ClientStatus, SharedFilters, VerifiedFilterFile};
+use crate::{ClientOptions, ClientStatus, SharedFilters, VerifiedConfig, VerifiedFilterFile};
 
 /// The link thread only ever tries these locks, so that no send waits for a caller.
 pub(crate) struct Shared {
@@ -24,6 +24,8 @@ pub(crate) struct Shared {
     pub view: Mutex<ListView>,
     /// Installed prefilter files. They have their own lock because they decide which version the links name.
     pub filter_files: Mutex<Vec<VerifiedFilterFile>>,
+    /// A configuration with the same trust anchors, whose directories the link thread has not taken.
+    pub new_config: Mutex<Option<Box<VerifiedConfig>>>,
     pub store: Arc<dyn ClientStore>,
     pub filters: SharedFilters,
     /// Whether the program has reported a change of network that the link thread has not handled.
@@ -86,6 +88,7 @@ impl Shared {
             state: state.into(),
             view,
             filter_files: Mutex::default(),
+            new_config: Mutex::default(),
             store,
             filters: options.shared_filters.clone(),
             has_network_change: false.into(),

@@ -32,6 +32,8 @@ pub struct NodeFile {
     pub topology_file: Option<PathBuf>,
     /// The operator's signed [`Directory`](blindlist_protocol::Directory), for frontends.
     pub directory_file: Option<PathBuf>,
+    /// The other operator's signed directory, which a frontend confirms to clients once the file exists.
+    pub peer_directory_file: Option<PathBuf>,
     /// The node's own data directory.
     pub data_directory: PathBuf,
     /// Replaces the IP address of every UDP socket, for example with `0.0.0.0` behind NAT.
@@ -96,8 +98,13 @@ impl NodeFile {
     pub fn read(path: &Path) -> Result<Self, ClusterError> {
         let mut file: Self = read_toml(path)?;
         let mut paths = vec![&mut file.secret_file, &mut file.trust_file, &mut file.data_directory];
-        let optional_paths =
-            [&mut file.replication_file, &mut file.topology_file, &mut file.directory_file, &mut file.partition_file];
+        let optional_paths = [
+            &mut file.replication_file,
+            &mut file.topology_file,
+            &mut file.directory_file,
+            &mut file.peer_directory_file,
+            &mut file.partition_file,
+        ];
         paths.extend(optional_paths.into_iter().flatten());
         paths.extend(file.publisher.iter_mut().flat_map(PublisherSection::iter_paths));
         paths.into_iter().for_each(|relative| *relative = resolve_path(path, relative));
@@ -114,6 +121,12 @@ impl NodeFile {
             replication: file.replication_file.as_deref().map(read_toml).transpose()?,
             topology: file.topology_file.as_deref().map(read_toml).transpose()?,
             directory: file.directory_file.as_deref().map(read_toml).transpose()?,
+            peer_directory: file
+                .peer_directory_file
+                .as_deref()
+                .filter(|path| path.exists())
+                .map(read_toml)
+                .transpose()?,
         };
         Ok(LoadedNode { file, config, secret })
     }

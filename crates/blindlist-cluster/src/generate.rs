@@ -185,6 +185,8 @@ fn create_node_file(node: NodeId, entry: &ProcessEntry, spec: &DeploymentSpec, p
             .then(|| paths.get_public_file("replication")),
         topology_file: (node.role != Role::Publisher).then(|| get_operator_file("topology")),
         directory_file: (node.role == Role::Frontend).then(|| get_operator_file("directory")),
+        peer_directory_file: (node.party.operator().filter(|_| node.role == Role::Frontend))
+            .map(|operator| paths.get_public_file(&format!("{}-directory", operator.other()))),
         data_directory: paths.get_data_directory(name),
         bind_ip: plan.get_host(name).and_then(|host| host.bind_ip),
         management_address: Some(entry.management_address),

@@ -98,6 +98,8 @@ pub struct NodeConfig {
     pub topology: Option<Topology>,
     /// Required by frontends, which pass it on to clients.
     pub directory: Option<Signed<Directory>>,
+    /// The other operator's directory, which frontends confirm to clients.
+    pub peer_directory: Option<Signed<Directory>>,
 }
 
 impl NodeConfig {

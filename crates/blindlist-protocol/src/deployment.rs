@@ -94,6 +94,9 @@ impl Deployment {
             directory: operator
                 .filter(|_| node.role == Role::Frontend)
                 .map(|operator| self.directories[operator.index()].clone()),
+            peer_directory: operator
+                .filter(|_| node.role == Role::Frontend)
+                .map(|operator| self.directories[operator.other().index()].clone()),
         }
     }
 

@@ -5,7 +5,9 @@
 mod assignment;
 mod config;
 mod deployment;
+mod directory;
 mod encoding;
+mod endpoint;
 mod filter_files;
 mod generation;
 mod keys;
@@ -21,7 +23,9 @@ mod version;
 pub use assignment::WorkerAssignment;
 pub use config::{ClientConfig, ConfigError, NodeConfig, Replication};
 pub use deployment::{Deployment, SocketPurpose, create_topology};
+pub use directory::{Directory, DirectoryEndpoints, DirectoryGroup, DirectoryId};
 pub use encoding::{ByteArray, DecodeError, Digest, decode, decode_prefix, encode};
+pub use endpoint::{Endpoint, EndpointHost, Transport};
 pub use filter_files::{
     DeltaEntry, FileDigest, FileId, FilterFile, FilterFileKind, FilterPointer, MERGED_DELTA_SPANS, RangeEntry,
     SNAPSHOT_CHUNK_COUNT, ShortVersionId, SnapshotChunks, SnapshotEntry,
@@ -32,7 +36,7 @@ pub use node_id::{NodeId, Operator, Party, Role};
 pub use profile::{DEFAULT_PREFILTER_BITS, DeploymentSpec, Profile, WorkerLayout, add_spare_leases};
 pub use signed::{Signable, Signed};
 pub use slot_format::{SlotFormat, SlotKind};
-pub use topology::{Cell, Directory, DirectoryGroup, FrontendAddresses, OperatorSettings, Topology};
+pub use topology::{Cell, FrontendAddresses, OperatorSettings, Topology};
 pub use trust::{Roots, Trust, TrustAnchors, TrustError};
 pub use version::{
     Certificate, CertifiedManifest, Delegated, FilterDigests, IssuedVersion, MAX_LISTED_VERSIONS, MAX_LIVE_VERSIONS,

@@ -26,8 +26,8 @@ pub trait Signable: Serialize + Sized {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Signed<T> {
-    signature: ByteArray<64>,
-    value: T,
+    pub(crate) signature: ByteArray<64>,
+    pub(crate) value: T,
 }
 
 impl<T: Signable> Signed<T> {

@@ -8,7 +8,7 @@ use blindlist_table::SUBTABLE_COUNT;
 use serde::{Deserialize, Serialize};
 
 use crate::config::check_range;
-use crate::{ConfigError, Digest, Generation, STORE_COUNT, Signable, WorkerAssignment};
+use crate::{ConfigError, Digest, Directory, DirectoryGroup, Generation, STORE_COUNT, WorkerAssignment};
 
 /// The settings that all nodes of one operator share. Operators choose them independently.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -233,7 +233,7 @@ impl Topology {
                 frontends: members.iter().map(|member| member.public).collect(),
             })
         });
-        Directory { generation, serial, not_after, groups: groups.collect() }
+        Directory { generation, serial, not_after, groups: groups.collect(), endpoints: None }
     }
 
     /// Checks the settings and the size of every cell.
@@ -253,37 +253,4 @@ impl Topology {
         }
         Ok(())
     }
-}
-
-/// The frontends that serve one range of slot leases.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct DirectoryGroup {
-    /// Member `j` is the frontend with node index `index * frontends_per_client + j`.
-    pub index: u32,
-    /// The members' public addresses.
-    pub frontends: Vec<SocketAddr>,
-}
-
-/// An operator's frontend addresses, signed by its root. Clients fetch a newer one through their lane.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Directory {
-    /// The digest of the generation that the frontends serve.
-    pub generation: Digest,
-    /// A directory replaces every directory with a lower serial.
-    pub serial: u32,
-    /// The last Unix second at which the directory is valid.
-    pub not_after: u64,
-    /// The groups that admit clients. Clients leave a group that is no longer listed.
-    pub groups: Vec<DirectoryGroup>,
-}
-
-impl Directory {
-    /// An upper bound of the encoded size with its signature.
-    pub const MAX_SIZE: usize = 1 << 18;
-}
-
-impl Signable for Directory {
-    const CONTEXT: &'static str = "blindlist directory v1";
 }

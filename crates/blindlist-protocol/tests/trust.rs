@@ -135,3 +135,26 @@ fn node_configuration_survives_toml_and_needs_its_own_secret() {
         assert_eq!(config.validate(node.role, other_secret, 0).is_ok(), node == other_secret.get_node());
     }
 }
+
+#[test]
+fn directory_without_its_endpoints_has_the_released_encoding_and_a_valid_signature() {
+    let (deployment, trust) = generate_deployment(1);
+    let directory = deployment.directories[0].get_unverified().clone();
+    let (address, endpoint) =
+        (directory.groups[0].frontends[0], Endpoint::try_from("wss://a.example:443".to_owned()).unwrap());
+    let signed =
+        directory.clone().sign_with_endpoints([(address, vec![endpoint.clone()])].into(), &deployment.root_secrets[0]);
+    let decoded = decode(&encode(&signed)).unwrap();
+    assert_eq!(trust.verify_directory(Operator::A, &decoded, 0).unwrap().get_endpoints(address), [endpoint]);
+
+    let released = encode(&signed.remove_endpoints());
+    assert_eq!(
+        released[64..],
+        encode(&(directory.generation, directory.serial, directory.not_after, &directory.groups))
+    );
+    assert_eq!(trust.verify_directory(Operator::A, &decode(&released).unwrap(), 0), Ok(&directory));
+
+    let mut altered = encode(&signed);
+    *altered.last_mut().unwrap() ^= 1;
+    assert!(trust.verify_directory(Operator::A, &decode(&altered).unwrap(), 0).is_err());
+}

@@ -1,7 +1,7 @@
 //! The choice of the version and of the object in the lane.
 
+use blindlist_protocol::Operator;
 use blindlist_protocol::messages::ObjectName;
-use blindlist_protocol::{Directory, Operator, decode};
 use blindlist_runtime::{Now, Time};
 
 use super::ClientNode;
@@ -12,18 +12,29 @@ impl ClientNode {
             self.versions.add_filter_files(files.drain(..));
         }
         self.versions.choose_version(now, &self.links);
-        let directory = || self.links.iter().find_map(|link| Some((link.operator, link.find_newer_directory()?)));
-        let (source, target) = match self.versions.select_object() {
-            Some(target) => (None, Some(target)),
-            None => directory()
-                .map(|(operator, serial)| (operator, (ObjectName::Directory(serial), Directory::MAX_SIZE)))
-                .unzip(),
-        };
-        let target = target.or_else(|| self.versions.select_filter_update());
-        if std::mem::replace(&mut self.directory_source, source) != source {
-            self.fetcher.set_target(None);
+        let target = self.versions.select_object();
+        self.is_fetch_urgent = target.is_some();
+        self.fetcher.set_target(target.or_else(|| self.versions.select_filter_update()));
+        self.take_new_config();
+        for directories in &mut self.directories {
+            directories.select_objects(now, self.shared.trust.generation(), &self.links);
         }
-        self.fetcher.set_target(target);
+    }
+
+    pub(super) fn handle_chunk(&mut self, now: Now, source_index: usize, body: &[u8]) {
+        self.fetcher.handle_chunk(source_index, body);
+        for (directories, link) in self.directories.iter_mut().zip(&mut self.links) {
+            let confirmed = directories.handle_chunk(now, &self.shared.trust, link, source_index, body);
+            self.unsaved_directories.extend(confirmed.map(|signed| (link.operator, signed)));
+        }
+    }
+
+    /// Takes the directories of a new configuration, if they are newer.
+    fn take_new_config(&mut self) {
+        let Some(config) = self.shared.new_config.try_lock().ok().and_then(|mut config| config.take()) else { return };
+        for (index, directory) in config.directories.into_iter().enumerate() {
+            self.directories[index].add_confirmed(directory, &mut self.links[index]);
+        }
     }
 
     pub(super) fn accept_download(&mut self, now: Now) {
@@ -32,22 +43,7 @@ impl ClientNode {
         {
             return;
         }
-        let Some((name, object)) = self.fetcher.take_complete() else { return };
-        let accepted = object.verify().ok().and_then(|bytes| match (name, self.directory_source) {
-            (ObjectName::Directory(serial), Some(operator)) => {
-                let signed = decode(&bytes).ok()?;
-                let directory = self.shared.trust.verify_directory(operator, &signed, now.unix_seconds).ok()?;
-                (directory.serial == serial)
-                    .then(|| self.links[operator.index()].set_directory(directory.clone().into()))?;
-                self.unsaved_directories.push((operator, signed));
-                Some(())
-            }
-            _ => self.versions.accept_object(now, name, &bytes),
-        });
-        match accepted {
-            Some(()) => self.fetcher.set_target(None),
-            None => self.fetcher.restart(),
-        }
+        self.fetcher.accept_complete(|name, bytes| self.versions.accept_object(now, name, bytes));
     }
 }
 

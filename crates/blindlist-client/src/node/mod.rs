@@ -19,6 +19,7 @@ use blindlist_runtime::{Executor, Node, Now, Random, SocketIndex, Time, Transmit
 use self::admission::{JoinReason, Mode};
 use self::exchange::VERSION_TIMEOUT;
 use self::lane::get_source_index;
+use crate::directories::DirectoryTracker;
 use crate::operator_link::OperatorLink;
 use crate::queue::FreshVersion;
 use crate::shared::{QueueState, Shared, lock};
@@ -71,8 +72,9 @@ pub struct ClientNode {
     versions: VersionTracker,
     slots: SlotTracker,
     fetcher: Fetcher,
-    /// The operator whose directory is being fetched. Other objects come from both.
-    directory_source: Option<Operator>,
+    /// Whether `fetcher` waits for an object that exists, rather than for the next prefilter update.
+    is_fetch_urgent: bool,
+    directories: [DirectoryTracker; 2],
     mode: Mode,
     step: Step,
     schedule: Schedule,
@@ -87,7 +89,7 @@ pub struct ClientNode {
     version_deadline: Option<Time>,
     /// See [`ListView::set_filter_deadline`](crate::view::ListView::set_filter_deadline).
     filter_deadline: Time,
-    /// Fetched directories that the filter worker must store.
+    /// Confirmed directories that the filter worker must store.
     unsaved_directories: Vec<(Operator, Signed<Directory>)>,
     is_service_full: bool,
     silence: OperatorSilence,
@@ -139,11 +141,16 @@ impl ClientNode {
         now: Now,
     ) -> (Self, Checker) {
         let (trust, layout) = (Arc::clone(&config.trust), config.layout);
-        let links = Operator::BOTH.map(|operator| {
+        let mut directories = Operator::BOTH.map(|operator| {
             let (configured, stored) = (&config.directories[operator.index()], store.load_directory(operator));
-            let stored = stored.as_ref().and_then(|signed| trust.verify_directory(operator, signed, 0).ok());
+            // An expired directory does not replace one that is valid for longer.
+            let time = now.unix_seconds.min(configured.not_after);
+            let stored = stored.as_ref().and_then(|signed| trust.verify_directory(operator, signed, time).ok());
             let newer = stored.filter(|stored| stored.serial > configured.serial).cloned();
-            let directory = newer.map_or_else(|| Arc::clone(configured), Arc::new);
+            DirectoryTracker::new(operator, newer.map_or_else(|| Arc::clone(configured), Arc::new))
+        });
+        let links = Operator::BOTH.map(|operator| {
+            let directory = directories[operator.index()].restart();
             let route = options.route.unwrap_or_else(|| random.next_u64() as u32);
             OperatorLink::new(Arc::clone(&trust), operator, directory, layout.request_shape, route, &mut *random)
         });
@@ -161,7 +168,8 @@ impl ClientNode {
             links,
             slots: SlotTracker::new(&trust, layout),
             fetcher: Fetcher::default(),
-            directory_source: None,
+            is_fetch_urgent: false,
+            directories,
             mode: Mode::Querying,
             step: Step::Idle,
             schedule: Schedule::new(now.time, trust.generation().request_interval()),
@@ -191,8 +199,12 @@ impl ClientNode {
     }
 
     fn restart_links(&mut self, now: Time, reason: JoinReason) {
-        for link in &mut self.links {
-            link.restart(self.fixed_route.unwrap_or_else(|| self.random.next_u64() as u32), &mut *self.random);
+        for (link, directories) in self.links.iter_mut().zip(&mut self.directories) {
+            link.restart(
+                directories.restart(),
+                self.fixed_route.unwrap_or_else(|| self.random.next_u64() as u32),
+                &mut *self.random,
+            );
         }
         self.slots.reset_sequences();
         self.versions.restart();
@@ -296,11 +308,16 @@ impl ClientNode {
         };
         let (link, member_index) = (&mut self.links[source_index % 2], source_index / 2);
         let (operator, keys) = (link.operator, keys.filter(|_| link.has_slots(now, member_index)));
-        let is_source = lane_bytes > 0 && self.directory_source.is_none_or(|source| source == operator);
+        let [own, other] = self
+            .directories
+            .get_disjoint_mut([operator.index(), operator.other().index()])
+            .expect("the operators differ");
+        let fetcher = own.find_fetcher(operator).or_else(|| other.find_fetcher(operator));
+        let fetcher = fetcher.filter(|_| !self.is_fetch_urgent || link.is_spare_lane(member_index));
         link.send_request(now, member_index, &mut *self.random, output, |writer| {
             keys.inspect(|keys| keys.write_slots(writer, operator));
-            if is_source {
-                self.fetcher.write_request(writer, source_index, lane_bytes);
+            if lane_bytes > 0 {
+                fetcher.unwrap_or(&mut self.fetcher).write_request(writer, source_index, lane_bytes);
             }
         });
     }
@@ -360,7 +377,7 @@ impl Node for ClientNode {
         for (kind, body) in frames {
             match kind {
                 FragmentHeader::KIND => self.slots.handle_fragment(now.time, frame_source, body).unwrap_or_default(),
-                FRAME_LANE_CHUNK => self.fetcher.handle_chunk(get_source_index(operator, member_index), body),
+                FRAME_LANE_CHUNK => self.handle_chunk(now, get_source_index(operator, member_index), body),
                 ResponseStatus::KIND => {
                     if let Ok(status) = ResponseStatus::decode_frame(body) {
                         self.handle_status(now.time, operator, member_index, status);

@@ -87,6 +87,11 @@ impl OperatorLink {
         self.members.iter().enumerate().map(|(index, member)| u8::from(member.is_serving()) << index).sum()
     }
 
+    /// Returns whether every member of the group has timed out.
+    pub fn is_silent(&self) -> bool {
+        self.trial.is_some() || self.members.iter().all(|member| member.is_silent)
+    }
+
     pub fn is_connected(&self) -> bool {
         self.members.iter().all(Member::is_serving)
     }
@@ -106,6 +111,15 @@ impl OperatorLink {
     /// Returns the newest status of each responding member.
     pub fn iter_statuses(&self) -> impl Iterator<Item = &ResponseStatus> {
         self.members.iter().filter_map(|member| member.status.as_ref())
+    }
+
+    pub fn get_directory_serial(&self) -> u32 {
+        self.directory.serial
+    }
+
+    /// Returns whether a directory may take the lane of `member_index`, which leaves a responding member to versions.
+    pub fn is_spare_lane(&self, member_index: usize) -> bool {
+        self.members[..member_index].iter().any(|member| member.status.is_some())
     }
 
     /// Returns the serial of a newer directory that a member offers.
@@ -145,8 +159,8 @@ impl OperatorLink {
     }
 
     /// Starts again in a random group, with nothing that ties the new sessions to the previous ones.
-    pub fn restart(&mut self, route: u32, random: &mut dyn Random) {
-        (self.route, self.group_position, self.full_group_count) = (route, None, 0);
+    pub fn restart(&mut self, directory: Arc<Directory>, route: u32, random: &mut dyn Random) {
+        (self.directory, self.route, self.group_position, self.full_group_count) = (directory, route, None, 0);
         self.join_next_group(random);
     }
 

@@ -158,8 +158,9 @@ impl Connections {
         let is_same_service = self.active.config.trust == config.trust && has_sources(&self.active);
         let status = self.active.get_status();
         self.newest_version = self.newest_version.max(status.version);
-        // A connected client gets new directories through its lane, and needs no second lease for them.
+        // A connected client needs no second lease for new directories.
         if is_same(&self.active) || is_same_service && status.is_connected {
+            *lock(&self.active.shared.new_config) = Some(crate::VerifiedConfig::new(config)?.into());
             self.candidate = None;
         } else if !self.candidate.as_ref().is_some_and(is_same) {
             let trust = Trust::new(&config.trust)?;

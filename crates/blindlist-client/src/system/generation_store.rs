@@ -207,7 +207,7 @@ fn get_snapshot_name(id: u64) -> String {
 }
 
 fn get_directory_name(operator: Operator) -> String {
-    format!("operator-{operator}.directory")
+    format!("confirmed-{operator}.directory")
 }
 
 fn is_partial(path: &Path) -> bool {

@@ -148,11 +148,13 @@ mod tests {
     }
 
     #[test]
-    fn stored_directory_is_used_only_if_it_is_newer_and_signed_by_its_operator() {
+    fn stored_directory_is_used_only_if_it_is_newer_valid_and_signed_by_its_operator() {
         let (config, moved_address) = (DEPLOYMENT.get_client_config(), SocketAddr::from(([127, 0, 0, 9], 9)));
-        for (serial_increment, signer_index, is_used) in [(1, 0, true), (0, 0, false), (1, 1, false)] {
+        for (serial_increment, signer_index, not_after, is_used) in
+            [(1, 0, 2, true), (0, 0, 2, false), (1, 1, 2, false), (1, 0, 1, false)]
+        {
             let mut directory = config.directories[0].get_unverified().clone();
-            directory.serial += serial_increment;
+            (directory.serial, directory.not_after) = (directory.serial + serial_increment, not_after);
             directory.groups.iter_mut().for_each(|group| group.frontends.fill(moved_address));
             let (root, trust) = (tempfile::tempdir().unwrap(), Trust::new(&config.trust).unwrap());
             let open_store = || StateDirectory::open(root.path()).open_store(&trust);
@@ -167,14 +169,14 @@ mod tests {
                 store,
                 Arc::new(blindlist_runtime::InlineExecutor),
                 random,
-                Now::default(),
+                Now { unix_seconds: 2, ..Now::default() },
             )
             .unwrap();
             let mut capture = Capture::default();
-            while capture.0.is_empty() {
+            while capture.0.len() < 4 {
                 node.handle_timeout(Now { time: node.get_next_deadline(), unix_seconds: 0 }, &mut capture);
             }
-            assert_eq!(capture.0[0] == moved_address, is_used, "serial_increment={serial_increment}");
+            assert_eq!(capture.0.contains(&moved_address), is_used, "serial_increment={serial_increment}");
         }
     }
 }

@@ -52,6 +52,17 @@ impl Fetcher {
         Some((target.0, target.1.take_complete()?))
     }
 
+    /// Passes a complete, small object to `accept`. The download ends if that returns a value, and otherwise starts again.
+    pub fn accept_complete<T>(&mut self, accept: impl FnOnce(ObjectName, &[u8]) -> Option<T>) -> Option<T> {
+        let (name, object) = self.take_complete()?;
+        let accepted = object.verify().ok().and_then(|bytes| accept(name, &bytes));
+        match accepted {
+            Some(_) => self.set_target(None),
+            None => self.restart(),
+        }
+        accepted
+    }
+
     /// Downloads the object again after it failed a check.
     pub fn restart(&mut self) {
         if let Some(target) = &mut self.0 {

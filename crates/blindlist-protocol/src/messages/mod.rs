@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes};
 
-use crate::{DecodeError, VersionId, decode, encode};
+use crate::{DecodeError, Operator, VersionId, decode, encode};
 
 /// A control message that is one postcard-encoded frame.
 pub trait Message: Serialize + DeserializeOwned {
@@ -63,7 +63,7 @@ pub enum ObjectName {
     CertifiedManifest(u64),
     /// The encoded prefilter delta that leads to the saved version with this number.
     FilterDelta(u64),
-    /// The encoded, signed [`Directory`](crate::Directory) with this serial.
+    /// The encoded, signed [`Directory`](crate::Directory) with this serial, without its endpoints.
     Directory(u32),
     /// The manifest of a version, and one of the requesting worker's slices of it.
     Slice {
@@ -85,6 +85,10 @@ pub enum ObjectName {
     Manifest(u64),
     /// [`Self::Manifest`], followed by the prefilter delta that leads to the version if that fits a client's lanes.
     FilterUpdate(u64),
+    /// The encoded [`DirectoryId`](crate::DirectoryId) of the other operator's directory.
+    PeerDirectoryId,
+    /// The encoded, signed directory of either operator with this serial, with its endpoints.
+    WholeDirectory(Operator, u32),
 }
 
 impl ObjectName {

@@ -2,6 +2,7 @@
 
 mod address_limit;
 mod clients;
+mod directories;
 mod leases;
 mod margin;
 mod phases;
@@ -15,21 +16,23 @@ mod tags;
 mod versions;
 mod workers;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{ClientPacer, FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, Listener, ListenerLimits, Object, SessionId};
-use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::batch::AnswerHeader;
 use blindlist_protocol::messages::client::{ClientLayout, RequestHeader, SlotHeader};
 use blindlist_protocol::messages::control::{ControlShapes, FreshnessGrant, FreshnessRequest, WorkerStatus};
-use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT, Trust, encode};
+use blindlist_protocol::messages::{Message, ObjectName};
+use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT, Trust};
 use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
 use zerocopy::FromBytes;
 
 use self::address_limit::ClientAddress;
 use self::clients::ClientSet;
+use self::directories::load_directories;
 use self::leases::LeaseTable;
 pub use self::margin::MarginHistogram;
 pub use self::report::{DirectorySummary, FrontendCounters, FrontendReport, ServedVersion};
@@ -54,8 +57,8 @@ pub struct Frontend {
     clients: ClientSet,
     versions: VersionSet,
     workers: Workers,
-    /// The operator's signed directory and its encoding.
-    directory: (DirectorySummary, Object),
+    /// The operator's directory, and the lane objects of both operators' directories.
+    directory: (DirectorySummary, BTreeMap<ObjectName, Object>),
     lease_capacity: u32,
     reply_timeout: Duration,
     deadline_margin: MarginHistogram,
@@ -98,7 +101,7 @@ impl Frontend {
             clients: ClientSet::new(generation, settings, leases, SlotTagger::new(ticket_key, position.0)),
             versions: VersionSet::new(Arc::clone(&trust), settings, now.time),
             workers,
-            directory: load_directory(config, &trust, now)?,
+            directory: load_directories(config, &trust, now)?,
             lease_capacity: settings.leases_per_group,
             reply_timeout: settings.reply_timeout(),
             deadline_margin: MarginHistogram::default(),
@@ -110,7 +113,7 @@ impl Frontend {
 
     /// Adopts the directory and the peer addresses of `config`, which [`NodeConfig::check_reload`] has accepted.
     pub fn reload(&mut self, config: &NodeConfig, now: Now) -> Result<(), ConfigError> {
-        self.directory = load_directory(config, &self.trust, now)?;
+        self.directory = load_directories(config, &self.trust, now)?;
         self.links.update_addresses(config)
     }
 
@@ -203,16 +206,6 @@ impl Frontend {
             });
         }
     }
-}
-
-fn load_directory(config: &NodeConfig, trust: &Trust, now: Now) -> Result<(DirectorySummary, Object), ConfigError> {
-    let signed = (config.directory.as_ref())
-        .ok_or_else(|| ConfigError::Invalid(format!("{} lacks the directory section", config.node)))?;
-    let directory = trust.verify_directory(config.get_operator()?, signed, now.unix_seconds)?;
-    let group_index = config.node.index / u32::from(trust.generation().frontends_per_client);
-    let has_own_group = directory.groups.iter().any(|group| group.index == group_index);
-    let summary = DirectorySummary { serial: directory.serial, not_after: directory.not_after, has_own_group };
-    Ok((summary, Object::new(Arc::new(encode(signed)))))
 }
 
 impl Node for Frontend {

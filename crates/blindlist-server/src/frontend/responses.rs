@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use blindlist_protocol::decode;
+use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::batch::SlotAddress;
 use blindlist_protocol::messages::client::{Admission, ListedVersion, ResponseStatus};
 use blindlist_protocol::messages::fragments::FragmentHeader;
-use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_runtime::Now;
 
 use super::Frontend;
@@ -72,9 +72,9 @@ impl Frontend {
                 let header = FragmentHeader { sequence, slot_index, fragment_index: 0 };
                 self.layout.fragments.write_share(writer, header, self.member_index, share);
             }
-            session.lane.write_chunks(writer, |name| match decode(name).ok()? {
-                ObjectName::Directory(serial) => (serial == self.directory.0.serial).then(|| self.directory.1.clone()),
-                name => self.versions.find_object(name),
+            session.lane.write_chunks(writer, |name| {
+                let name = decode(name).ok()?;
+                self.directory.1.get(&name).cloned().or_else(|| self.versions.find_object(name))
             });
         });
     }

@@ -1,0 +1,135 @@
+//! Directories in the lanes.
+//!
+//! An operator could sign a directory for one client, whose addresses would then identify the device. So a directory
+//! that its own operator offers lasts only as long as the links, and one that the other operator names is kept.
+
+use std::sync::Arc;
+
+use blindlist_protocol::messages::{Fetcher, ObjectName};
+use blindlist_protocol::{Directory, DirectoryId, Generation, Operator, Signed, Trust, decode};
+use blindlist_runtime::{Now, Time};
+
+use crate::operator_link::OperatorLink;
+
+/// On new links, and again after this many ticks, each operator is asked which directory of the other it has.
+const POLL_INTERVAL_TICKS: u32 = 64;
+
+/// The download of a [`DirectoryId`], or of the directory that it names.
+struct Confirmation {
+    fetcher: Fetcher,
+    source: Operator,
+    expected: Option<DirectoryId>,
+    deadline: Time,
+}
+
+/// The directories of one operator.
+pub(crate) struct DirectoryTracker {
+    operator: Operator,
+    /// What new links start from: the newest directory that is configured, or that the other operator has named.
+    confirmed: Arc<Directory>,
+    /// The download of the directory that the operator itself offers.
+    offer: Fetcher,
+    confirmation: Option<Box<Confirmation>>,
+    poll_time: Time,
+}
+
+impl DirectoryTracker {
+    pub fn new(operator: Operator, confirmed: Arc<Directory>) -> Self {
+        Self { operator, confirmed, offer: Fetcher::default(), confirmation: None, poll_time: Time(0) }
+    }
+
+    /// Forgets the downloads, and returns the directory for new links.
+    pub fn restart(&mut self) -> Arc<Directory> {
+        *self = Self::new(self.operator, Arc::clone(&self.confirmed));
+        Arc::clone(&self.confirmed)
+    }
+
+    /// Keeps `directory` if it is newer. It must be one that all clients get.
+    pub fn add_confirmed(&mut self, directory: Arc<Directory>, link: &mut OperatorLink) {
+        if directory.serial > self.confirmed.serial {
+            if directory.serial >= link.get_directory_serial() {
+                link.set_directory(Arc::clone(&directory));
+            }
+            self.confirmed = directory;
+        }
+    }
+
+    /// Starts and ends downloads.
+    pub fn select_objects(&mut self, now: Time, generation: &Generation, links: &[OperatorLink; 2]) {
+        let (link, other_link) = (&links[self.operator.index()], &links[self.operator.other().index()]);
+        let offered_name = link.find_newer_directory().map(ObjectName::Directory);
+        self.offer.set_target(offered_name.zip(Some(Directory::MAX_SIZE)));
+        let expired = self.confirmation.take_if(|confirmation| {
+            now >= confirmation.deadline || confirmation.source == self.operator && link.is_silent()
+        });
+        if let Some(expired) = expired.filter(|expired| expired.source == self.operator) {
+            // Otherwise the operator could mark a device by withholding its directory.
+            self.start_confirmation(now, generation, self.operator.other(), expired.expected);
+        } else if self.confirmation.is_none() && now >= self.poll_time && other_link.has_session() {
+            self.poll_time = now + POLL_INTERVAL_TICKS * generation.request_interval().max(generation.deadline());
+            self.start_confirmation(now, generation, self.operator.other(), None);
+        }
+    }
+
+    fn start_confirmation(
+        &mut self,
+        now: Time,
+        generation: &Generation,
+        source: Operator,
+        expected: Option<DirectoryId>,
+    ) {
+        let (name, size) = expected.map_or((ObjectName::PeerDirectoryId, DirectoryId::MAX_SIZE), |id| {
+            (ObjectName::WholeDirectory(self.operator, id.serial), Directory::MAX_SIZE.min(id.size as usize))
+        });
+        let tick_count = 1 + 2 * (size as u32).div_ceil(generation.client_lane_bytes);
+        let deadline = now + 2 * generation.deadline() + tick_count * generation.request_interval();
+        let mut fetcher = Fetcher::default();
+        fetcher.set_target(Some((name, size)));
+        self.confirmation = Some(Box::new(Confirmation { fetcher, source, expected, deadline }));
+    }
+
+    /// Returns the download that `source` is asked for, if there is one.
+    pub fn find_fetcher(&mut self, source: Operator) -> Option<&mut Fetcher> {
+        if source == self.operator && self.offer.get_name().is_some() {
+            return Some(&mut self.offer);
+        }
+        let confirmation = self.confirmation.as_mut().filter(|confirmation| confirmation.source == source);
+        confirmation.map(|confirmation| &mut confirmation.fetcher)
+    }
+
+    /// Stores the chunk `body`, and returns a directory that it has completed and that must be saved.
+    pub fn handle_chunk(
+        &mut self,
+        now: Now,
+        trust: &Trust,
+        link: &mut OperatorLink,
+        source_index: usize,
+        body: &[u8],
+    ) -> Option<Signed<Directory>> {
+        let operator = self.operator;
+        let verify_directory = |bytes: &[u8]| {
+            decode(bytes).ok().filter(|signed| trust.verify_directory(operator, signed, now.unix_seconds).is_ok())
+        };
+        self.offer.handle_chunk(source_index, body);
+        self.offer.accept_complete(|name, bytes| {
+            let directory = verify_directory(bytes)?.get_unverified().clone();
+            (name == ObjectName::Directory(directory.serial)).then(|| link.set_directory(directory.into()))
+        });
+        let Confirmation { fetcher, expected, .. } = self.confirmation.as_deref_mut()?;
+        fetcher.handle_chunk(source_index, body);
+        let Some(expected) = *expected else {
+            let id = fetcher.accept_complete(|_, bytes| decode::<DirectoryId>(bytes).ok())?;
+            self.confirmation = None;
+            if id.serial > self.confirmed.serial {
+                // From its owner, so that the operator that names a directory cannot see which clients lack it.
+                self.start_confirmation(now.time, trust.generation(), operator, Some(id));
+            }
+            return None;
+        };
+        let signed = fetcher
+            .accept_complete(|_, bytes| verify_directory(bytes).filter(|signed| signed.compute_id() == expected))?;
+        self.confirmation = None;
+        self.add_confirmed(signed.get_unverified().clone().into(), link);
+        Some(signed)
+    }
+}

@@ -1,0 +1,38 @@
+//! The directories that a frontend passes on to its clients.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use blindlist_link::Object;
+use blindlist_protocol::messages::ObjectName;
+use blindlist_protocol::{ConfigError, NodeConfig, Signed, Trust, encode};
+use blindlist_runtime::Now;
+
+use super::DirectorySummary;
+
+/// Returns the summary of the operator's own directory, and the lane objects of both operators' directories.
+pub(super) fn load_directories(
+    config: &NodeConfig,
+    trust: &Trust,
+    now: Now,
+) -> Result<(DirectorySummary, BTreeMap<ObjectName, Object>), ConfigError> {
+    let signed = (config.directory.as_ref())
+        .ok_or_else(|| ConfigError::Invalid(format!("{} lacks the directory section", config.node)))?;
+    let operator = config.get_operator()?;
+    let directory = trust.verify_directory(operator, signed, now.unix_seconds)?;
+    let peer_id = config.peer_directory.as_ref().map(Signed::compute_id).unwrap_or_default();
+    let mut objects = vec![
+        (ObjectName::Directory(directory.serial), encode(&signed.remove_endpoints())),
+        (ObjectName::WholeDirectory(operator, directory.serial), encode(signed)),
+        (ObjectName::PeerDirectoryId, encode(&peer_id)),
+    ];
+    if let Some(peer_directory) = &config.peer_directory {
+        // Its expiry is the other operator's fault, and must not stop this one.
+        trust.verify_directory(operator.other(), peer_directory, 0)?;
+        objects.push((ObjectName::WholeDirectory(operator.other(), peer_id.serial), encode(peer_directory)));
+    }
+    let group_index = config.node.index / u32::from(trust.generation().frontends_per_client);
+    let has_own_group = directory.groups.iter().any(|group| group.index == group_index);
+    let summary = DirectorySummary { serial: directory.serial, not_after: directory.not_after, has_own_group };
+    Ok((summary, objects.into_iter().map(|(name, bytes)| (name, Object::new(Arc::new(bytes)))).collect()))
+}
