@@ -4,8 +4,10 @@ use std::path::PathBuf;
 
 use blindlist_protocol::{Operator, Role, SavedVersion, Trust};
 use blindlist_runtime::FileDisk;
-use blindlist_server::{HistoryError, SavedContents, export_seed_file, list_saved_versions, read_saved_contents};
-use blindlist_table::Table;
+use blindlist_server::{
+    HistoryError, SavedContents, export_seed_file, list_saved_versions, read_change_counts, read_saved_contents,
+};
+use blindlist_table::{ChangeCounts, Table};
 
 use crate::{ClusterError, LocalCluster};
 
@@ -28,6 +30,21 @@ impl StoreDirectories {
         versions.sort_by_key(SavedVersion::id);
         versions.dedup();
         versions
+    }
+
+    /// Returns each saved version with its changes from its parent, unless no store has its delta file.
+    pub fn list_changes(&self) -> Result<Vec<(SavedVersion, Option<ChangeCounts>)>, ClusterError> {
+        let disks: Vec<_> = self.paths.iter().filter_map(|path| FileDisk::open_unlocked(path).ok()).collect();
+        let read_counts = |version| {
+            let counts = disks.iter().find_map(|disk| read_change_counts(disk, &self.trust, &version).ok());
+            (version, counts)
+        };
+        let versions: Vec<_> = self.list_versions().into_iter().map(read_counts).collect();
+        if versions.is_empty() { Err(self.create_empty_error()) } else { Ok(versions) }
+    }
+
+    fn create_empty_error(&self) -> ClusterError {
+        ClusterError::InvalidRequest(format!("no saved version is in {:?}", self.paths))
     }
 
     /// Returns the contents of the version `number`, by default the newest that any of the stores holds.
@@ -53,7 +70,7 @@ impl StoreDirectories {
         let disks = self.open_disks();
         let numbers = || disks.iter().flat_map(|(_, versions)| versions).map(|version| version.id().number);
         let (Some(oldest), Some(newest)) = (numbers().min(), numbers().max()) else {
-            return Err(ClusterError::InvalidRequest(format!("no saved version is in {:?}", self.paths)));
+            return Err(self.create_empty_error());
         };
         let number = number.unwrap_or(newest);
         let mut cause = format!("the stores hold versions {oldest} to {newest}");

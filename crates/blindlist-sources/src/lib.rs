@@ -32,7 +32,7 @@ pub use feed_watcher::{FEED_DIRECTORY_NAME, FeedReport, FeedWatcher, FeedsReport
 pub use guard::{FileEnding, LastLine, check_first_list};
 pub use manual::{BlockedEntries, ManualMode, ManualOptions};
 pub use popular_sites::PopularHosts;
-pub use provenance::{EntryCounts, EntrySources, FeedListing, UrlSources};
+pub use provenance::{EntryCounts, EntrySources, FeedIndex, FeedListing, UrlSources};
 pub use state::{Sources, Update};
 
 /// The SHA-256 of an expression.

@@ -1,11 +1,11 @@
 //! Reports on where entries come from.
 
-use blindlist_table::{METADATA_SHARD_COUNT, ThreatType};
+use blindlist_table::{METADATA_SHARD_COUNT, Metadata, ThreatType};
 use blindlist_url::hash_expression;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::is_reserved_key;
+use crate::catalog::{Catalog, is_reserved_key};
 use crate::entry::Entry;
 use crate::{Hash, HoldCause, Override, SourceError, Sources, parse_argument};
 
@@ -60,9 +60,29 @@ pub struct EntryCounts {
     pub allowlisted: u64,
 }
 
+/// The feeds of each entry of a version, without its table.
+pub struct FeedIndex {
+    catalog: Catalog,
+    metadata: Metadata,
+}
+
+impl FeedIndex {
+    /// Decodes the feeds in a version's `metadata`.
+    pub fn new(metadata: Metadata) -> Result<Self, SourceError> {
+        Ok(Self { catalog: Catalog::decode(&metadata)?, metadata })
+    }
+
+    /// Returns the names of the feeds that have the entry `hash`.
+    pub fn list_feeds(&self, hash: &Hash) -> Result<Vec<&str>, SourceError> {
+        let listings = Entry::decode(self.metadata.get_value(hash).unwrap_or_default(), || None)?.listings;
+        let feeds =
+            self.catalog.feeds.iter().filter(|(_, feed)| listings.iter().any(|listing| listing.feed_id == feed.id));
+        Ok(feeds.map(|(name, _)| name.as_str()).collect())
+    }
+}
+
 impl Sources<'_> {
-    /// Returns the feeds that have the entry `hash`.
-    pub fn list_feed_listings(&self, hash: &Hash) -> Result<Vec<FeedListing>, SourceError> {
+    fn list_feed_listings(&self, hash: &Hash) -> Result<Vec<FeedListing>, SourceError> {
         let listings = self.find_entry(hash)?.listings;
         let feeds = self.catalog.feeds.iter().filter_map(|(name, feed)| {
             let listing = listings.iter().find(|listing| listing.feed_id == feed.id)?;

@@ -2,9 +2,9 @@
 
 use blindlist_protocol::{SavedVersion, Trust};
 use blindlist_runtime::Disk;
-use blindlist_table::{Metadata, Table};
+use blindlist_table::{ChangeCounts, Delta, Metadata, Table};
 
-use super::files::HistoryError;
+use super::files::{FileKind, FileName, HistoryError, VersionFile};
 use super::list::List;
 use super::load::Loader;
 use super::seed::{SeedProof, encode_seed_file};
@@ -13,6 +13,16 @@ use super::seed::{SeedProof, encode_seed_file};
 pub fn list_saved_versions(disk: &dyn Disk, trust: &Trust) -> Result<Vec<SavedVersion>, HistoryError> {
     let mut loader = Loader::open(disk, trust)?;
     Ok(loader.history.list_rebuildable().iter().filter_map(|id| loader.versions.remove(&id.number)).collect())
+}
+
+/// Returns how `version` differs from its parent, according to its delta file.
+pub fn read_change_counts(
+    disk: &dyn Disk,
+    trust: &Trust,
+    version: &SavedVersion,
+) -> Result<ChangeCounts, HistoryError> {
+    let bytes = disk.read_file(&FileName::new(version.id(), FileKind::Delta).to_string())?;
+    Ok(Delta::decode(VersionFile::decode_version(trust, FileKind::Delta, version.id(), &bytes)?.payload)?.counts())
 }
 
 /// Returns the saved version `number`, or the newest one, with its table checked against the manifest.

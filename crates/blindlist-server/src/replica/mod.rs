@@ -35,7 +35,9 @@ use blindlist_runtime::{Now, Time, Transmit};
 use self::agreement::{StoredVersions, View};
 use self::archive::Archive;
 use self::downloads::{CompletedDownload, Downloads};
-pub use self::export::{SavedContents, export_seed_file, list_saved_versions, read_saved_contents, read_saved_version};
+pub use self::export::{
+    SavedContents, export_seed_file, list_saved_versions, read_change_counts, read_saved_contents, read_saved_version,
+};
 pub use self::files::HistoryError;
 use self::history::History;
 use self::jobs::Jobs;

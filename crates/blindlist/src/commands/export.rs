@@ -24,8 +24,9 @@ enum OperatorArgument {
     B,
 }
 
+/// Where saved versions are read from.
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct StoreArguments {
     /// The cluster directory
     #[arg(long, required_unless_present = "config")]
     dir: Option<PathBuf>,
@@ -35,6 +36,26 @@ pub struct Arguments {
     /// Read only this operator's stores
     #[arg(long, value_enum)]
     operator: Option<OperatorArgument>,
+}
+
+impl StoreArguments {
+    pub fn open_stores(&self) -> Result<StoreDirectories> {
+        if let Some(path) = &self.config {
+            let file = NodeFile::read(path)?;
+            return Ok(StoreDirectories {
+                trust: Trust::new(&read_toml(&file.trust_file)?)?,
+                paths: vec![file.data_directory],
+            });
+        }
+        let cluster = LocalCluster::open(self.dir.as_ref().context("expected --dir or --config")?)?;
+        Ok(cluster.get_store_directories(self.operator.map(|operator| Operator::BOTH[operator as usize]))?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    stores: StoreArguments,
     /// The version [default: the newest saved one]
     #[arg(long, value_name = "N")]
     version: Option<u64>,
@@ -60,13 +81,7 @@ const SEED_FILE_PREFIX: &[u8] = b"blindlist seed ";
 const FEED_STATE_HEADER: &[u8] = b"blindlist feed state 1\n";
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let stores = if let Some(path) = &arguments.config {
-        let file = NodeFile::read(path)?;
-        StoreDirectories { trust: Trust::new(&read_toml(&file.trust_file)?)?, paths: vec![file.data_directory] }
-    } else {
-        let cluster = LocalCluster::open(&arguments.dir.context("expected --dir or --config")?)?;
-        cluster.get_store_directories(arguments.operator.map(|operator| Operator::BOTH[operator as usize]))?
-    };
+    let stores = arguments.stores.open_stores()?;
     if let Some(path) = &arguments.seed_file {
         let bytes = stores.read_seed_file(arguments.version)?;
         write_seed_file(path, &bytes).with_context(|| format!("cannot write {}", path.display()))?;

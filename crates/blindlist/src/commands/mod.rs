@@ -19,6 +19,7 @@ mod selection;
 mod spec;
 mod status;
 mod survey;
+mod versions;
 mod workloads;
 
 use std::process::ExitCode;
@@ -46,6 +47,9 @@ pub enum Command {
     /// Show which feeds list a URL, and resolve faults of the watched feed directory
     #[command(subcommand)]
     Feeds(feeds::Command),
+    /// List and compare the saved versions
+    #[command(subcommand)]
+    Versions(versions::Command),
     /// Print the records of a saved version
     Export(export::Arguments),
     /// Print the canonical form and the expressions of a URL, offline
@@ -101,6 +105,7 @@ impl Command {
             Self::Rollback(arguments) => publish::run_rollback(arguments),
             Self::Allow(arguments) => allow::run(arguments).map(succeed),
             Self::Feeds(command) => feeds::run(command),
+            Self::Versions(command) => versions::run(command).map(succeed),
             Self::Export(arguments) => export::run(arguments),
             Self::Explain(arguments) => explain::run(arguments),
             Self::Plan(arguments) => plan::run(arguments),

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use blindlist_cluster::config::NodeFile;
+use blindlist_url::hash_expression;
 use serde_json::{Value, json};
 
 use crate::harness::{Fixture, wait_until};
@@ -152,7 +153,23 @@ fn decisions_of_a_person_outlast_feed_changes_and_restarts() {
     fixture.write_feed("z.txt", &plain_feed);
     fixture.expect_results("wrong.example manual.example", "plain-0.example plain-1.example plain-2.example");
 
-    fixture.run(&format!("rollback --to {good_version}")).expect_exit_code(0);
+    let differences = fixture.run(&format!("versions diff {good_version}")).expect_exit_code(0).parse_lines();
+    let record = json!({ "threat_type": "other", "detail": "", "feeds": ["z.txt"] });
+    assert_eq!(differences.len(), 2);
+    for (expression, old, new) in
+        [("plain-2.example/", &record, &Value::Null), ("wrong.example/", &Value::Null, &record)]
+    {
+        let expected = json!({ "hash": hex::encode(hash_expression(expression)), "old": old, "new": new });
+        assert!(differences.contains(&expected), "{differences:?}");
+    }
+    let rollback = fixture.run_json(&format!("rollback --to {good_version}"));
+    let versions = fixture.run("versions list --json").expect_exit_code(0).parse_lines();
+    let line = versions.iter().find(|line| line["version"] == rollback["version"]).unwrap();
+    assert!(["added", "changed", "removed", "record_count"].iter().all(|key| line[key] == rollback[key]), "{line}");
+    assert_eq!(
+        fixture.run(&format!("versions diff {good_version} {}", rollback["version"])).expect_exit_code(0).stdout,
+        ""
+    );
     fixture.run("cluster down publisher-0").expect_exit_code(0);
     fixture.run("cluster start").expect_exit_code(0);
     fixture.write_feed("z.txt", &(plain_feed + "later.example\n"));

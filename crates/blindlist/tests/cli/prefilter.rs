@@ -1,10 +1,12 @@
 //! The agent with a prefilter.
 
+use std::collections::HashMap;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{Shutdown, TcpListener};
 
 use blindlist_cluster::ProcessName;
 use blindlist_cluster::local_socket::connect_socket;
+use blindlist_url::hash_expression;
 use serde_json::Value;
 
 use crate::harness::{Fixture, TIMEOUT, wait_until};
@@ -27,6 +29,31 @@ fn api_reports_suspected_first_and_the_filter_follows_updates() {
     fixture.write_file("update.txt", "added.example\n");
     fixture.run_json("publish --update update.txt");
     assert_eq!(fixture.check_urls("added.example listed-3.example example.org"), ["listed", "listed", "not_listed"]);
+}
+
+#[test]
+fn allow_exempts_a_site_from_present_and_later_prefix_collisions() {
+    let mut hosts_by_prefix = HashMap::new();
+    let mut collisions = (0..)
+        .map(|index| format!("host-{index}.example/"))
+        .filter_map(|host| Some((hosts_by_prefix.insert(hash_expression(&host)[..4].to_vec(), host.clone())?, host)));
+    let [(site, listed), (other_site, listed_later)] = [(); 2].map(|()| collisions.next().unwrap());
+    let fixture = Fixture::new();
+    fixture.write_file("list.txt", format!("{listed}\n"));
+    fixture.run("cluster up --list list.txt --prefilter --set generation.prefilter_bits=32").expect_exit_code(0);
+    let is_suspected = |url: &str| {
+        let mut stream = connect_socket(&fixture.open_cluster().get_api_socket(ProcessName::Agent)).unwrap();
+        writeln!(stream, r#"{{"id":1,"url":"{url}"}}"#).and_then(|()| stream.shutdown(Shutdown::Write)).unwrap();
+        std::io::read_to_string(stream).unwrap().contains(r#""event":"suspected""#)
+    };
+    assert!(is_suspected(&site));
+
+    let outcome = fixture.run(&format!("allow {site} {other_site}")).expect_exit_code(0);
+    assert!(outcome.stderr.contains(&format!("{site} was not listed")), "{outcome:?}");
+    fixture.write_file("update.txt", format!("{listed_later}\n"));
+    fixture.run_json("publish --update update.txt");
+    wait_until("the prefilter has the update", || is_suspected(&listed_later));
+    assert_eq!([site, other_site, listed].map(|url| is_suspected(&url)), [false, false, true]);
 }
 
 #[test]

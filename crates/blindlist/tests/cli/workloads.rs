@@ -147,13 +147,15 @@ fn rejected_input_replaces_no_file_and_no_list() {
     };
     let expected = read_state();
     let remote = "--client-config c/public/client.toml --publisher-socket c/run/publisher-0.sock";
-    let replay = format!("replay w {remote} --filter-source c/filters");
+    let guarded_replay = format!("replay w {remote} --filter-source c/filters");
+    let replay = format!("{guarded_replay} --allow-shrink");
     let outputs = "--history h.jsonl --series s.jsonl";
     for (arguments, message) in [
         (format!("replay bad {outputs}"), "slots_per_tick"),
         ("replay bad --history new.jsonl".to_owned(), "slots_per_tick"),
         (format!("replay w {remote} {outputs}"), "--filter-source"),
         (format!("{replay} {outputs} --start-unix-ms 1"), "--start-unix-ms 1 passed"),
+        (format!("{guarded_replay} {outputs}"), "shrink from 2000 to 1000 records"),
         (format!("{replay} {outputs} --ready-share 2"), "expected a share from 0 to 1"),
         (format!("{replay} {outputs} --max-refused-share NaN"), "expected a share from 0 to 1"),
         (format!("{replay} --history h.jsonl --series absent/s.jsonl"), "cannot create absent/s.jsonl"),

@@ -55,6 +55,10 @@ fn mistakes_are_refused_and_change_no_file() {
         ("init keys --dir a/g1 --rotate b-store-0", "no node matches"),
         ("init seed --dir publisher/g1 --export /dev/null --output seed", "has no record"),
         ("init seed --dir publisher/g1 --export a/g1/site.toml --output seed", "line 1"),
+        (
+            r#"init seed --dir publisher/g1 --output seed --export <(printf '{"hash":"%064d","threat_type":"other","detail":""}\n')"#,
+            "pass --feed-state",
+        ),
         ("status --dir a/g1 --host h7", "no node is on host"),
         ("status --dir a", "neither site.toml nor cluster.toml"),
     ];

@@ -28,6 +28,9 @@ pub struct Arguments {
     /// The file that the same `export` wrote with --feed-state: the state of the feeds and the allowlist
     #[arg(long, value_name = "FILE", requires = "export")]
     feed_state: Option<PathBuf>,
+    /// Start from --export without an allowlist and the state of the feeds
+    #[arg(long, requires = "export", conflicts_with = "feed_state")]
+    without_feed_state: bool,
     /// The new seed file
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -45,6 +48,11 @@ pub fn write_seed_file(site: &Site, arguments: Arguments) -> Result<PathBuf> {
         Some(path) => read_export(path, max_records).with_context(|| format!("cannot use {}", path.display()))?,
         None => arguments.import.import_records(&arguments.list, max_records)?,
     };
+    ensure!(
+        arguments.export.is_none() || arguments.feed_state.is_some() || arguments.without_feed_state,
+        "an export has neither the allowlist nor the state of the feeds; pass --feed-state FILE to `export` and to this \
+         command, or --without-feed-state to discard both"
+    );
     let mut contents = Edit::from(changes);
     if let Some(path) = &arguments.feed_state {
         contents.metadata_changes = read_feed_state(path).with_context(|| format!("cannot use {}", path.display()))?;

@@ -1,0 +1,125 @@
+//! `versions`: the saved versions, and the differences between them.
+
+use std::io::{BufWriter, Write};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use blindlist_cluster::StoreDirectories;
+use blindlist_cluster::local_socket::write_message;
+use blindlist_server::SavedContents;
+use blindlist_sources::FeedIndex;
+use blindlist_table::{ChangeCounts, Record, ThreatType};
+use serde::Serialize;
+
+use super::export::StoreArguments;
+use crate::output::{convert_output_error, print_json, print_line, print_progress};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show each saved version with its time, size and changes
+    List {
+        #[command(flatten)]
+        stores: StoreArguments,
+        /// Print one JSON object per version
+        #[arg(long)]
+        json: bool,
+    },
+    /// Print each record that differs between two saved versions, with the feeds that have it
+    Diff {
+        #[command(flatten)]
+        stores: StoreArguments,
+        /// The version to compare with
+        old: u64,
+        /// The other version [default: the newest saved one]
+        new: Option<u64>,
+    },
+}
+
+#[derive(Serialize)]
+struct VersionLine {
+    version: u64,
+    /// In Unix seconds.
+    issue_time: u64,
+    record_count: u64,
+    #[serde(flatten)]
+    counts: Option<ChangeCounts>,
+}
+
+/// A record in one version.
+#[derive(Serialize)]
+struct RecordState<'a> {
+    threat_type: ThreatType,
+    detail: &'a str,
+    feeds: Vec<&'a str>,
+}
+
+#[derive(Serialize)]
+struct DiffLine<'a> {
+    #[serde(with = "hex")]
+    hash: [u8; 32],
+    old: Option<RecordState<'a>>,
+    new: Option<RecordState<'a>>,
+}
+
+/// A [`Record`] in a fifth of its size.
+type CompactRecord = ([u8; 32], ThreatType, Box<str>);
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::List { stores, json } => print_versions(&stores.open_stores()?, json),
+        Command::Diff { stores, old, new } => print_differences(&stores.open_stores()?, old, new),
+    }
+}
+
+fn print_versions(stores: &StoreDirectories, json: bool) -> Result<()> {
+    let versions = stores.list_changes()?;
+    if !json {
+        print_line(" VERSION  ISSUED                   RECORDS     ADDED   CHANGED   REMOVED")?;
+    }
+    for (saved, counts) in versions {
+        let (version, issue_time, record_count) =
+            (saved.id().number, saved.manifest().issue_time, saved.manifest().record_count);
+        if json {
+            print_json(&VersionLine { version, issue_time, record_count, counts })?;
+            continue;
+        }
+        let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(issue_time.min(1 << 37)));
+        let counts =
+            counts.map(|ChangeCounts { added, changed, removed }| format!("{added:>10}{changed:>10}{removed:>10}"));
+        print_line(format_args!("{version:>8}  {time}{record_count:>12}{}", counts.unwrap_or_default()))?;
+    }
+    Ok(())
+}
+
+/// Returns the sorted records of a version, so that only one table is in memory at a time.
+fn read_records(stores: &StoreDirectories, number: Option<u64>) -> Result<(Vec<CompactRecord>, FeedIndex)> {
+    let SavedContents { table, metadata, .. } = stores.read_contents(number)?;
+    let compact_record = |record: Record| (record.hash(), record.threat_type(), record.detail().into());
+    let mut records: Vec<CompactRecord> = table.iter_records().map(compact_record).collect();
+    records.sort_unstable();
+    Ok((records, FeedIndex::new(metadata)?))
+}
+
+fn describe_record<'a>(record: Option<&'a CompactRecord>, feeds: &'a FeedIndex) -> Result<Option<RecordState<'a>>> {
+    let Some((hash, threat_type, detail)) = record else { return Ok(None) };
+    Ok(Some(RecordState { threat_type: *threat_type, detail, feeds: feeds.list_feeds(hash)? }))
+}
+
+fn print_differences(stores: &StoreDirectories, old_number: u64, new_number: Option<u64>) -> Result<()> {
+    let (old_records, old_feeds) = read_records(stores, Some(old_number))?;
+    let (new_records, new_feeds) = read_records(stores, new_number)?;
+    let (mut old_records, mut new_records) = (old_records.iter().peekable(), new_records.iter().peekable());
+    let (mut output, mut difference_count) = (BufWriter::new(std::io::stdout().lock()), 0u64);
+    while let Some(hash) = old_records.peek().into_iter().chain(new_records.peek()).map(|record| record.0).min() {
+        let [old, new] = [&mut old_records, &mut new_records].map(|records| records.next_if(|record| record.0 == hash));
+        if old != new {
+            let line =
+                DiffLine { hash, old: describe_record(old, &old_feeds)?, new: describe_record(new, &new_feeds)? };
+            write_message(&mut output, &line).map_err(convert_output_error)?;
+            difference_count += 1;
+        }
+    }
+    output.flush().map_err(convert_output_error)?;
+    print_progress(format_args!("{difference_count} records differ"));
+    Ok(())
+}
