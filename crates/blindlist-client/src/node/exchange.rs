@@ -22,6 +22,13 @@ impl ClientNode {
         self.exchange_time = self.exchange_time.min(now);
     }
 
+    /// Makes the node call `wake` when it needs [`request_exchange`](Self::request_exchange), instead of polling.
+    ///
+    /// `wake` runs on any thread, and must not block.
+    pub fn set_waker(&mut self, wake: impl Fn() + Send + Sync + 'static) {
+        self.shared.link_thread.register_thread(wake);
+    }
+
     /// Makes checks wait briefly for a prefilter that is being loaded. It holds for the current links.
     pub(crate) fn expect_filter(&mut self, now: Time) {
         self.filter_deadline = now + VERSION_TIMEOUT;

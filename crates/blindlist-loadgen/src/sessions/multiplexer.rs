@@ -64,6 +64,14 @@ impl<N: Node, F: FnMut(u32, Now) -> N> Multiplexer<N, F> {
         }
     }
 
+    /// Calls `update` with the session of `route`, if that has started.
+    pub fn update_session(&mut self, route: u32, update: impl FnOnce(&mut N)) {
+        if let Some(session) = self.sessions.get_mut(route as usize) {
+            update(&mut session.node);
+            self.schedule_session(route);
+        }
+    }
+
     fn get_next_start(&self) -> Time {
         if self.sessions.len() < self.target_count { self.next_start } else { Time::MAX }
     }
@@ -89,9 +97,8 @@ impl<N: Node, F: FnMut(u32, Now) -> N> Multiplexer<N, F> {
 
 impl<N: Node, F: FnMut(u32, Now) -> N> Node for Multiplexer<N, F> {
     fn handle_datagram(&mut self, now: Now, _socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
-        if let Some(route) = get_route(datagram).filter(|&route| (route as usize) < self.sessions.len()) {
-            self.sessions[route as usize].node.handle_datagram(now, 0, source, datagram);
-            self.schedule_session(route);
+        if let Some(route) = get_route(datagram) {
+            self.update_session(route, |node| node.handle_datagram(now, 0, source, datagram));
         }
     }
 
