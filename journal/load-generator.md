@@ -61,9 +61,32 @@ submit thread preempts a link thread inside `Sender::send`, and its `try_recv` s
 was removed. A worker's real-time sending thread polled a channel of its scan thread in the same way, and now tries a lock instead; no stall was
 traced to that.
 
-Each session still verifies each certificate itself. Sharing the result would save 0.55 ms per session and version, but
-needs a way to give a client a manifest that it has not verified. The cost distorts a run only if the link threads are
-saturated, which `max_link_lateness_ms` shows.
+## Ten million sessions
+
+A slot cost 296 µs and a session 22 KB, over half of it copies of the directories, and machines of 4 vCPUs could not start 167,000 sessions in time.
+`perf` put 38% of a start in Ed25519 (the generation, two directories, four delegations and a manifest for each session), and 28% in X25519.
+
+Seven generators ran at once against one loopback cluster, each with 45,000 sessions on its own two Zen 3 vCPUs, three times. The figures are CPU
+time of the link threads. Only 80 to 85% of the slots were on time, equally for all, probably because an operator had only six scan threads.
+
+| Variant | µs per slot | µs per session in its first 35 to 65 s |
+|---|---|---|
+| `302496a` | 348, 340, 341 | 1,586, 1,574, 1,552 |
+| All changes | 153, 150, 150 | 943, 904, 901 |
+| Without batches: an idle thread sleeps 3 ms | 284, 286, 284 | 1,216, 1,214, 1,213 |
+| Without the waker, so that sessions poll their queue | 176, 164, 172 | 957, 936, 937 |
+| Without the cache of valid signatures | 160, 154, 151 | 1,157, 1,112, 1,108 |
+| Without a cache of version tags (`experiments/version_tag_cache.patch`): **chosen** | 155, 148, 152 | 928, 898, 908 |
+| With `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 156, 147, 152 | 929, 922, 894 |
+
+The shared configuration was not varied by itself. With it a session takes 10 to 12 KB, whatever the size of the configured directories; a directory that
+is fetched during a run is still a copy per session.
+
+**Wrong guess.** BLAKE3 had 8% of the samples, and every event hashes the version tags again, but caching them gained nothing. Key generation and system
+calls other than wake-ups were too small to try; what remains is mostly cache misses on a session that is visited five times in a tick.
+
+With 350,000 sessions on six link threads, lateness was 5 to 55 ms in the steady state, and up to 213 ms during the start and the reconnection. The same small
+cluster answered 78% of those slots. A backlog of received datagrams now counts as lateness, because it would otherwise show only as late slots of the servers.
 
 ## Refusing a replay that cannot start
 

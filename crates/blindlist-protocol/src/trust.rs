@@ -84,7 +84,7 @@ impl Trust {
 
     /// Remembers valid signatures. Expiry and every other condition are still checked on each use.
     ///
-    /// It is for many clients in one process, whose handshakes it makes a third cheaper (journal/load-generator.md).
+    /// It is for many clients in one process, and saves each 0.2 ms at its start (journal/load-generator.md).
     /// It is off by default, because a single client's timing would depend on the servers that it has met before.
     pub fn with_signature_cache(self) -> Self {
         Self { signature_cache: Some(Arc::default()), ..self }
