@@ -11,12 +11,10 @@ use blindlist_runtime::{Random, SocketIndex, Time, Transmit};
 
 use crate::{Schedule, get_route};
 
-/// A tick has at most `1 << OFFSET_BITS` different offsets, which bounds the wake-ups.
-const OFFSET_BITS: u32 = 6;
-/// The client links that share an offset, on average.
-const CLIENTS_PER_OFFSET: usize = 32;
-/// The most time between two offsets of client links. A small frontend therefore adds little to a client's wait.
-const MAX_CLIENT_SPACING: Duration = Duration::from_millis(4);
+/// A tick has at most `1 << OFFSET_BITS` different offsets. Each costs a wake-up, which preempts a scan thread.
+const OFFSET_BITS: u32 = 5;
+/// The most client links that share an offset, on average. A frontend with fewer in a batch adds nothing to their wait.
+const CLIENTS_PER_OFFSET: usize = 128;
 
 /// Returns the offset of the link with `position` in a tick of `interval`.
 ///
@@ -92,10 +90,11 @@ impl ClientPacer {
     ///
     /// After a pause of the process, it skips the ticks that are over `max_lateness` late.
     pub fn new(client_count: usize, interval: Duration, max_lateness: Duration, random: &mut dyn Random) -> Self {
-        let offset_count = client_count.div_ceil(CLIENTS_PER_OFFSET).clamp(1, 1 << OFFSET_BITS) as u32;
+        // A power of two gives the offsets of the server links, so both share their wake-ups.
+        let offset_count = client_count.div_ceil(CLIENTS_PER_OFFSET).next_power_of_two().min(1 << OFFSET_BITS) as u32;
         Self {
             offset_count,
-            spacing: (interval / offset_count).min(MAX_CLIENT_SPACING),
+            spacing: interval / offset_count,
             max_lateness,
             hash_multiplier: random.next_u64() | 1,
             bytes: Vec::new(),

@@ -1,6 +1,7 @@
 //! The interface between a state machine and its driver.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use crate::{Now, Time};
 
@@ -31,6 +32,11 @@ pub trait Node {
 
     /// Returns the time of the next call of [`handle_timeout`](Self::handle_timeout).
     fn get_next_deadline(&self) -> Time;
+
+    /// Returns how long frequent datagrams may wait in their socket, so that many share one wake-up.
+    fn get_coalescing_interval(&self) -> Duration {
+        Duration::from_micros(500)
+    }
 
     /// Returns why the process must exit, if it must.
     fn get_exit_reason(&self) -> Option<String> {

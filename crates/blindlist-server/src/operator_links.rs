@@ -20,6 +20,8 @@ pub(crate) struct OperatorLinks {
     pub batch_schedule: Schedule,
     /// When each of those links sends, by the peer's index within the cell.
     pub batch_timers: LinkTimers<usize>,
+    /// How long received datagrams may wait.
+    pub coalescing_interval: Duration,
 }
 
 impl OperatorLinks {
@@ -53,9 +55,10 @@ impl OperatorLinks {
             let offset = compute_link_offset(index + 2 * config.node.index as usize, spread);
             batch_timers.add_link(index, batch_schedule.get_next_deadline() + offset, now.time);
         }
+        let coalescing_interval = (spread / 8).max(batch_interval / 50);
         let (identity, authorizer) = (secret.create_identity(), Arc::new(trust.clone()));
         let links = PeerLinks::new(config.node.into(), identity, trust.get_prologue(), authorizer, random, 0, peers);
-        Ok(Self { links, control_schedule, batch_schedule, batch_timers })
+        Ok(Self { links, control_schedule, batch_schedule, batch_timers, coalescing_interval })
     }
 
     /// Adopts the peer addresses of `config`.

@@ -14,6 +14,10 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// With the system's allocator, a frontend spends a fifth of its time in it (journal/frontend-cpu.md).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The exit code of a usage error or a failure. clap uses the same, and `check` reserves 1 and 3 for results.
 const ERROR_EXIT_CODE: u8 = 2;
 /// `EX_TEMPFAIL` of sysexits.h. The systemd unit restarts a node after it, and not after [`ERROR_EXIT_CODE`].

@@ -74,7 +74,7 @@ fn clients_keep_their_offsets_whoever_else_is_in_the_batch_and_leave_in_small_bu
         let offsets = send_batch(&mut pacer, Time(0));
         assert_eq!(offsets.len(), 1500);
         for offset in offsets.values() {
-            assert!(*offset < INTERVAL && offsets.values().filter(|&other| other == offset).count() <= 64);
+            assert!(*offset < INTERVAL && offsets.values().filter(|&other| other == offset).count() <= 128);
         }
         write_batch(&mut pacer, (0..1500).rev().step_by(7), Time(0) + INTERVAL);
         let later_offsets = send_batch(&mut pacer, Time(0) + INTERVAL);

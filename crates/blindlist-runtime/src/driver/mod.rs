@@ -25,9 +25,7 @@ use crate::clock::{convert_to_timespec, read_time};
 use crate::{DriverCounters, MAX_DATAGRAM_SIZE, Node, PartitionSwitch, SocketIndex, Time, read_clock};
 
 const DEFAULT_MAX_WAIT: Duration = Duration::from_millis(50);
-/// While receives are frequent, the datagrams that arrive within this interval after one share a wake-up.
-const COALESCING_INTERVAL: Duration = Duration::from_micros(500);
-/// A smaller receive buffer could overflow during [`COALESCING_INTERVAL`].
+/// A smaller receive buffer could overflow during a node's [coalescing interval](Node::get_coalescing_interval).
 const MIN_COALESCING_BUFFER_SIZE: usize = 4 << 20;
 /// How long a due timeout waits for queued datagrams. It is also the most that a flood delays a deadline.
 const DRAIN_ALLOWANCE: Duration = Duration::from_micros(500);
@@ -46,7 +44,7 @@ pub struct Driver {
     timer_expiry: Time,
     receive_buffers: ReceiveBuffers,
     send_batch: SendBatch,
-    coalescing_interval: Duration,
+    can_coalesce: bool,
     coalescing_end: Time,
     last_receive_time: Time,
     has_backlog: bool,
@@ -75,7 +73,7 @@ impl Driver {
             timer_expiry: Time(0),
             receive_buffers: ReceiveBuffers::new(),
             send_batch: SendBatch::default(),
-            coalescing_interval: if can_coalesce { COALESCING_INTERVAL } else { Duration::ZERO },
+            can_coalesce,
             coalescing_end: Time(0),
             last_receive_time: Time(0),
             has_backlog: false,
@@ -206,11 +204,12 @@ impl Driver {
                 has_received |= message_count > 0;
             }
             let now = read_time();
-            if has_received {
+            if has_received && self.can_coalesce {
+                let interval = node.get_coalescing_interval();
                 // After an isolated receive, the end of the sleep would only be one more wake-up.
-                let is_frequent = now - std::mem::replace(&mut self.last_receive_time, now) < 2 * COALESCING_INTERVAL;
+                let is_frequent = now - std::mem::replace(&mut self.last_receive_time, now) < 2 * interval;
                 if is_frequent && !has_backlog {
-                    self.coalescing_end = now + self.coalescing_interval;
+                    self.coalescing_end = now + interval;
                 }
             }
             if !has_backlog || now >= end {

@@ -244,6 +244,10 @@ impl Node for Frontend {
         }
     }
 
+    fn get_coalescing_interval(&self) -> Duration {
+        self.links.coalescing_interval
+    }
+
     fn get_next_deadline(&self) -> Time {
         self.links.get_next_deadline().min(self.pacer.get_next_deadline())
     }

@@ -13,6 +13,7 @@ mod table_files;
 mod verification;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use blindlist_link::{FRAME_LANE_CHUNK, LinkCounters};
 use blindlist_protocol::messages::Message;
@@ -221,6 +222,10 @@ impl Node for Worker {
                 });
             }
         }
+    }
+
+    fn get_coalescing_interval(&self) -> Duration {
+        self.links.coalescing_interval
     }
 
     fn get_next_deadline(&self) -> Time {
