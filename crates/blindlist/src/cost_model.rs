@@ -12,13 +12,15 @@ const FRONTEND_SECONDS_PER_SLOT: f64 = 50e-6;
 const LINK_SECONDS_PER_SLOT: f64 = 1.28e-6;
 /// The bytes of keys and answer at which `LINK_SECONDS_PER_SLOT` was measured. A larger slot costs in proportion.
 const LINK_SLOT_SIZE: f64 = 640.0;
+/// CPU seconds in a store for each byte that it sends.
+pub const STORE_SECONDS_PER_BYTE: f64 = 2e-9;
 
 /// The default of `--utilization`: the busy share of the CPUs with every lease taken and the spare machines down.
 pub const DEFAULT_UTILIZATION: f64 = 0.85;
 /// The busy share of the CPUs above which fewer than 99.9% of the slots are on time.
 pub const SATURATION_UTILIZATION: f64 = 0.93;
-/// The share of one CPU that a frontend, which has one thread, is planned to use.
-pub const MAX_FRONTEND_LOAD: f64 = 0.4;
+/// The most of one CPU that the sending thread of a process is planned to use.
+pub const MAX_THREAD_LOAD: f64 = 0.6;
 
 /// A pool has one spare machine for every so many, rounded up.
 pub const MACHINES_PER_SPARE: usize = 16;

@@ -6,8 +6,10 @@ use blindlist_protocol::{
     DeploymentSpec, NodeId, Operator, Profile, Role, STORE_COUNT, WorkerLayout, add_spare_leases,
 };
 
+use super::traffic::Traffic;
 use crate::cost_model::{
-    CellLoad, GROUP_SIZE_DEVIATIONS, MACHINES_PER_SPARE, MAX_FRONTEND_LOAD, MAX_POOL_SIZE, create_batch_layout,
+    CellLoad, GROUP_SIZE_DEVIATIONS, MACHINES_PER_SPARE, MAX_POOL_SIZE, MAX_THREAD_LOAD, STORE_SECONDS_PER_BYTE,
+    create_batch_layout,
 };
 
 /// The most cells that a topology allows.
@@ -19,6 +21,8 @@ pub struct Hardware {
     /// Table bytes times slots per second on one CPU.
     pub scan_rate: f64,
     pub utilization: f64,
+    /// The bytes per second that one machine may send.
+    pub send_rate: f64,
 }
 
 /// The workers of a cell, and the machines that it takes.
@@ -65,6 +69,7 @@ pub struct Layout {
     pub hardware: Hardware,
     pub machines_per_cell: usize,
     pub load: CellLoad,
+    pub traffic: Traffic,
 }
 
 impl Layout {
@@ -95,7 +100,7 @@ impl Layout {
         Self::new(design, machine_count / design.machine_count, client_count, hardware)
     }
 
-    /// Gives every machine the same number of frontends: the fewest that keeps each below `MAX_FRONTEND_LOAD`.
+    /// Gives every machine the same number of frontends: the fewest that keeps each below `MAX_THREAD_LOAD`.
     fn new(design: &CellDesign, cell_count: usize, client_count: u32, hardware: Hardware) -> Result<Self> {
         let mut spec = DeploymentSpec { cell_count, ..design.spec.clone() };
         let member_count = usize::from(spec.generation.frontends_per_client);
@@ -109,9 +114,10 @@ impl Layout {
             spec.settings.leases_per_group = count_group_leases(&spec, client_count);
             spec.validate()?;
             let load = CellLoad::new(&spec, hardware.scan_rate)?;
-            min_frontend_count = (load.frontend_cpus / MAX_FRONTEND_LOAD).ceil() as usize;
+            min_frontend_count = (load.frontend_cpus / MAX_THREAD_LOAD).ceil() as usize;
             if min_frontend_count <= group_count * member_count || group_count == max_group_count {
-                return Ok(Self { spec, client_count, hardware, machines_per_cell: design.machine_count, load });
+                let (traffic, machines_per_cell) = (Traffic::new(&spec)?, design.machine_count);
+                return Ok(Self { spec, client_count, hardware, machines_per_cell, load, traffic });
             }
         }
     }
@@ -141,7 +147,40 @@ impl Layout {
     }
 
     pub fn is_sufficient(&self) -> bool {
-        self.get_peak_utilization() <= self.hardware.utilization
+        self.find_bottleneck().is_none()
+    }
+
+    /// Returns the busy share of one CPU in the thread that serves all links of a process, for each role.
+    pub fn list_thread_loads(&self) -> [(&'static str, f64); 3] {
+        [
+            ("frontend", self.load.frontend_cpus / self.get_frontends_per_cell() as f64),
+            ("worker", self.load.worker_link_cpus / self.spec.settings.get_worker_count() as f64),
+            ("store", self.traffic.store_total * STORE_SECONDS_PER_BYTE),
+        ]
+    }
+
+    /// Returns the bytes per second that the workers and frontends of the busiest machine send.
+    pub fn get_machine_send_rate(&self) -> f64 {
+        let count_local = |count: usize| count.div_ceil(self.machines_per_cell) as f64;
+        count_local(self.get_frontends_per_cell()) * self.traffic.frontend_total
+            + count_local(self.spec.settings.get_worker_count()) * self.traffic.worker_total
+    }
+
+    /// Describes the first limit that the full load exceeds: the CPUs, a single thread or a machine's network.
+    pub fn find_bottleneck(&self) -> Option<String> {
+        let (utilization, send_rate) =
+            (self.get_peak_utilization(), self.get_machine_send_rate() + self.traffic.store_total);
+        if utilization > self.hardware.utilization {
+            return Some(format!("CPU use {utilization:.2} exceeds --utilization {}", self.hardware.utilization));
+        }
+        if let Some((role, load)) = self.list_thread_loads().into_iter().find(|&(_, load)| load > MAX_THREAD_LOAD) {
+            return Some(format!(
+                "the sending thread of a {role} needs {load:.2} CPUs; the limit is {MAX_THREAD_LOAD}"
+            ));
+        }
+        (send_rate > self.hardware.send_rate).then(|| {
+            format!("a machine sends {:.0} MB/s, over --send-rate {}", send_rate / 1e6, self.hardware.send_rate / 1e6)
+        })
     }
 
     /// Returns the hosts `a-0`, `b-0` and so on, and `publisher`.
@@ -227,7 +266,8 @@ mod tests {
                 (Profile::Reference, coded, 100),
             ][random.next_below(3) as usize];
             let designs = list_designs(profile, 1_000_000 + random.next_below(16_000_000), workers);
-            let hardware = Hardware { cpu_count: 8 << random.next_below(4), scan_rate: 1.5e12, utilization: 0.85 };
+            let hardware =
+                Hardware { cpu_count: 8 << random.next_below(4), scan_rate: 1.5e12, utilization: 0.85, send_rate: 1e9 };
             let client_count = 1 + random.next_below(max_clients) as u32;
             let layout = Layout::choose(&designs, client_count, hardware, None).unwrap();
             assert!(layout.get_peak_utilization() <= 0.85);
@@ -255,7 +295,7 @@ mod tests {
 
     #[test]
     fn too_few_machines_are_insufficient_and_a_count_without_equal_cells_is_refused() {
-        let hardware = Hardware { cpu_count: 32, scan_rate: 2e12, utilization: 0.85 };
+        let hardware = Hardware { cpu_count: 32, scan_rate: 2e12, utilization: 0.85, send_rate: 1e9 };
         let coded = WorkerLayout { data_shards: Some(8), ..WorkerLayout::default() };
         for (workers, refused_count) in [(WorkerLayout::default(), 37), (coded, 31)] {
             let designs = list_designs(Profile::Fleet, 16_000_000, workers);
@@ -267,9 +307,21 @@ mod tests {
     }
 
     #[test]
+    fn short_list_gets_the_machines_that_its_threads_and_bytes_need() {
+        let designs = list_designs(Profile::Fleet, 100_000, WorkerLayout::default());
+        let hardware = Hardware { cpu_count: 64, scan_rate: 2e12, utilization: 0.85, send_rate: 1e9 };
+        let choose_layout = |hardware, count| Layout::choose(&designs, 10_000_000, hardware, count).unwrap();
+        assert!(choose_layout(hardware, Some(3)).find_bottleneck().unwrap().contains("thread of a worker"));
+        assert!(choose_layout(hardware, None).traffic.worker_total < 300e6);
+        let slow_network = Hardware { send_rate: 200e6, ..hardware };
+        assert!(choose_layout(slow_network, Some(15)).find_bottleneck().unwrap().contains("--send-rate 200"));
+        assert!(choose_layout(slow_network, None).get_machine_send_rate() < 200e6);
+    }
+
+    #[test]
     fn thirty_machines_are_one_pool_with_two_spares_and_all_cpus_for_each_worker() {
         let designs = list_designs(Profile::Fleet, 16_000_000, WorkerLayout::default());
-        let hardware = Hardware { cpu_count: 64, scan_rate: 2e12, utilization: 0.85 };
+        let hardware = Hardware { cpu_count: 64, scan_rate: 2e12, utilization: 0.85, send_rate: 1e9 };
         let layout = Layout::choose(&designs, 10_000_000, hardware, Some(30)).unwrap();
         assert_eq!((layout.spec.cell_count, layout.spec.settings.pool_workers), (1, 30));
         assert_eq!((layout.get_spare_machines_per_cell(), layout.get_worker_threads()), (2, 64));

@@ -2,6 +2,7 @@
 
 mod layout;
 mod report;
+mod traffic;
 
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
@@ -54,6 +55,9 @@ pub struct Arguments {
     /// The largest share of a machine's CPUs to plan for, with the spare machines down
     #[arg(long, value_name = "SHARE", default_value_t = DEFAULT_UTILIZATION)]
     utilization: f64,
+    /// The megabytes per second that one machine may send; the default is 80% of 10 Gbit/s
+    #[arg(long, value_name = "MB_PER_S", default_value = "1000")]
+    send_rate: NonZeroU32,
     /// Write spec.toml and placement.toml for `cluster generate` to this directory
     #[arg(long, value_name = "DIR")]
     output: Option<PathBuf>,
@@ -90,7 +94,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     };
     ensure!(scan_rate.is_normal() && scan_rate > 0.0, "--scan-rate must be a positive number");
     let cpu_count = arguments.machine_cpus.map_or_else(count_cpus, NonZeroUsize::get);
-    let hardware = Hardware { cpu_count, scan_rate, utilization };
+    let hardware =
+        Hardware { cpu_count, scan_rate, utilization, send_rate: f64::from(arguments.send_rate.get()) * 1e6 };
     let layout =
         Layout::choose(&designs, arguments.clients.get(), hardware, arguments.machines.map(NonZeroUsize::get))?;
     let report = Report::new(&layout)?;

@@ -5,20 +5,15 @@ use std::fmt;
 
 use anyhow::Result;
 use blindlist_cluster::Placement;
-use blindlist_link::Shape;
-use blindlist_protocol::messages::client::ClientLayout;
-use blindlist_protocol::messages::control::ControlShapes;
 use blindlist_protocol::{DeploymentSpec, OperatorSettings, WorkerAssignment};
 use blindlist_server::{create_coding, list_slice_specs};
 use blindlist_table::RECORD_SIZE;
 use serde::Serialize;
 
 use super::layout::Layout;
-use crate::cost_model::{
-    RECOVERY_SOURCE_COUNT, SATURATION_UTILIZATION, WORKER_MEMORY_FACTOR, create_batch_layout, get_client_slot_rate,
-};
+use super::traffic::compute_byte_rate;
+use crate::cost_model::{RECOVERY_SOURCE_COUNT, SATURATION_UTILIZATION, WORKER_MEMORY_FACTOR, get_client_slot_rate};
 
-const IPV4_UDP_HEADER_SIZE: usize = 28;
 const SECONDS_PER_DAY: f64 = 86_400.0;
 
 /// A label and its text.
@@ -28,6 +23,8 @@ type Row = (&'static str, String);
 #[derive(Serialize)]
 pub struct Report {
     pub is_sufficient: bool,
+    /// The limit that an insufficient layout exceeds.
+    bottleneck: Option<String>,
     client_count: u32,
     slots_per_second: f64,
     machine_count: usize,
@@ -46,7 +43,11 @@ pub struct Report {
     /// The most that all machines carry with 99.9% of the slots on time.
     saturation_slots_per_second: f64,
     link_bytes_per_second: BTreeMap<&'static str, f64>,
+    /// The busy share of one CPU in the sending thread of each role.
+    thread_loads: BTreeMap<&'static str, f64>,
+    /// Of the busiest machine, without its store.
     machine_send_bytes_per_second: f64,
+    store_send_bytes_per_second: f64,
     worker_memory_bytes: usize,
     worker_recovery_seconds: f64,
     store_recovery_seconds: f64,
@@ -60,23 +61,10 @@ impl Report {
     pub fn new(layout: &Layout) -> Result<Self> {
         let DeploymentSpec { generation, settings, .. } = &layout.spec;
         let coding = create_coding(generation.validate()?, settings)?;
-        let (client, control) = (ClientLayout::new(generation)?, ControlShapes::new(settings)?);
-        let per_second = |bytes: usize, interval_ms: u32| bytes as f64 * 1000.0 / f64::from(interval_ms);
-        let get_rate = |shape: Shape, interval_ms| {
-            per_second(shape.datagram_count * (shape.datagram_size + IPV4_UDP_HEADER_SIZE), interval_ms)
-        };
-        let requests = get_rate(client.request_shape, generation.request_interval_ms);
-        let responses = get_rate(client.response_shape, generation.request_interval_ms);
-        let batch = create_batch_layout(&layout.spec)?;
-        let [keys, answers] =
-            [batch.key_shape, batch.answer_shape].map(|shape| get_rate(shape, settings.batch_interval_ms));
-        let replication = per_second(layout.spec.replication_lane_bytes, layout.spec.replication_interval_ms);
-        let frontend_bytes =
-            settings.get_worker_count() as f64 * (keys + answers) + f64::from(settings.leases_per_group) * responses;
+        let traffic = &layout.traffic;
         let slices = list_slice_specs(coding, settings.get_assignment(), 0);
         let slice_size: usize = slices.iter().map(|slice| slice.encoded_size()).sum();
-        let publisher_lane = per_second(layout.spec.publisher_lane_bytes, layout.spec.replication_interval_ms);
-        let worker_lane = per_second(settings.worker_lane_bytes, settings.control_interval_ms);
+        let worker_lane = compute_byte_rate(settings.worker_lane_bytes, settings.control_interval_ms);
         let cpu_count = (layout.get_machine_count() * layout.hardware.cpu_count) as f64;
         let max_slots_per_second =
             layout.spec.cell_count as f64 * layout.load.slots_per_second * layout.hardware.utilization
@@ -84,6 +72,7 @@ impl Report {
         let slots_per_cpu_second = layout.load.slots_per_second / layout.load.get_total_cpus();
         Ok(Self {
             is_sufficient: layout.is_sufficient(),
+            bottleneck: layout.find_bottleneck(),
             client_count: layout.client_count,
             slots_per_second: f64::from(layout.client_count) * get_client_slot_rate(generation),
             machine_count: layout.get_machine_count(),
@@ -98,36 +87,38 @@ impl Report {
             max_clients_per_cpu: max_slots_per_second / get_client_slot_rate(generation) / cpu_count,
             saturation_slots_per_second: cpu_count * SATURATION_UTILIZATION * slots_per_cpu_second,
             link_bytes_per_second: BTreeMap::from([
-                ("client to frontend", requests),
-                ("frontend to client", responses),
-                ("frontend to worker", keys),
-                ("worker to frontend", answers),
-                ("store to worker", get_rate(control.store_to_worker, settings.control_interval_ms)),
-                ("store to frontend", get_rate(control.store_to_frontend, settings.control_interval_ms)),
-                ("store to store (lane)", replication),
-                ("publisher's lane", replication.max(publisher_lane)),
+                ("client to frontend", traffic.client_to_frontend),
+                ("frontend to client", traffic.frontend_to_client),
+                ("frontend to worker", traffic.frontend_to_worker),
+                ("worker to frontend", traffic.worker_to_frontend),
+                ("store to worker", traffic.store_to_worker),
+                ("store to frontend", traffic.store_to_frontend),
+                ("store to store (lane)", traffic.store_lane),
+                ("publisher's lane", traffic.publisher_lane),
             ]),
-            machine_send_bytes_per_second: frontend_bytes * layout.get_frontends_per_cell() as f64
-                / layout.machines_per_cell as f64,
+            thread_loads: layout.list_thread_loads().into(),
+            machine_send_bytes_per_second: layout.get_machine_send_rate(),
+            store_send_bytes_per_second: traffic.store_total,
             worker_memory_bytes: WORKER_MEMORY_FACTOR * slice_size,
             worker_recovery_seconds: slice_size as f64 / worker_lane / RECOVERY_SOURCE_COUNT,
             store_recovery_seconds: generation.max_records as f64 * RECORD_SIZE as f64
-                / replication
+                / traffic.store_lane
                 / RECOVERY_SOURCE_COUNT,
             client_bytes_per_day: 2.0
                 * f64::from(generation.frontends_per_client)
-                * (requests + responses)
+                * (traffic.client_to_frontend + traffic.frontend_to_client)
                 * SECONDS_PER_DAY,
             spec: layout.spec.clone(),
             placement: layout.create_placement(),
         })
     }
 
-    fn describe_capacity(&self) -> [Row; 6] {
+    fn describe_capacity(&self) -> [Row; 7] {
         let Self { client_count, slots_per_second, machine_count, machine_cpus, .. } = self;
         let Self { max_slots_per_second, max_clients_per_cpu, .. } = self;
         let max_records = self.spec.generation.max_records;
-        let verdict = if self.is_sufficient { "sufficient" } else { "NOT sufficient" };
+        let verdict = self.bottleneck.as_ref().map_or("sufficient".into(), |cause| format!("NOT sufficient: {cause}"));
+        let threads = self.thread_loads.iter().map(|(role, load)| format!("{role} {:.0}%", 100.0 * load));
         let [peak, overhead] = [self.peak_utilization, self.overhead_share].map(|share| 100.0 * share);
         [
             ("load", format!("{client_count} clients, {slots_per_second:.0} slots/s, {max_records} records")),
@@ -137,6 +128,7 @@ impl Report {
                 "CPU use",
                 format!("{peak:.0}% with every lease taken and no spare; {overhead:.1}% of it is not the scan"),
             ),
+            ("sending threads", format!("{} of a CPU", Vec::from_iter(threads).join(", "))),
             ("capacity", format!("{max_slots_per_second:.0} slots/s, {max_clients_per_cpu:.1} clients per CPU")),
             ("saturation", format!("{:.0} slots/s on all machines", self.saturation_slots_per_second)),
         ]
@@ -167,9 +159,11 @@ impl Report {
 
     fn describe_traffic(&self) -> impl Iterator<Item = Row> {
         let (worker, store) = (self.worker_recovery_seconds, self.store_recovery_seconds);
+        let (machine_rate, store_rate) =
+            (self.machine_send_bytes_per_second / 1e6, self.store_send_bytes_per_second / 1e6);
         let links = self.link_bytes_per_second.iter();
         links.map(|(&link, rate)| (link, format!("{:.3} kB/s per link", rate / 1e3))).chain([
-            ("one machine sends", format!("{:.0} MB/s, without a store", self.machine_send_bytes_per_second / 1e6)),
+            ("one machine sends", format!("{machine_rate:.0} MB/s, and {store_rate:.0} MB/s more with a store")),
             ("transfer after a wipe", format!("worker {worker:.0} s, store at most {store:.0} s")),
             ("one client", format!("{:.1} MB per day, without static downloads", self.client_bytes_per_day / 1e6)),
         ])
