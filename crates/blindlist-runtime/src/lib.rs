@@ -37,7 +37,7 @@ pub use time::{Now, Time};
 pub use {
     clock::read_clock,
     driver_state::{DriverCounters, MAX_DATAGRAM_SIZE, PartitionSwitch},
-    priority::{lower_thread_priority, raise_thread_priority},
+    priority::{lower_thread_priority, pin_thread_to_next_cpu, raise_thread_priority},
     socket_driver::{DriverWaker, SocketDriver, Wakeup},
 };
 #[cfg(feature = "server")]

@@ -1,4 +1,4 @@
-//! Thread priorities. They change only on Linux.
+//! Thread priorities and affinity. They change only on Linux.
 
 /// Lowers the calling thread's priority below that of the process's main thread. Idempotent.
 pub fn lower_thread_priority() {
@@ -30,4 +30,24 @@ pub fn raise_thread_priority() -> bool {
     }
     #[cfg(not(target_os = "linux"))]
     false
+}
+
+/// Binds the calling thread to one of the process's CPUs, another one in each call, unless a quota limits the process.
+///
+/// After each preemption the scheduler would otherwise leave two busy threads on one CPU for a while, and another idle.
+pub fn pin_thread_to_next_cpu() {
+    #[cfg(target_os = "linux")]
+    {
+        use std::sync::atomic::{AtomicUsize, Ordering};
+
+        use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+        static CALL_COUNT: AtomicUsize = AtomicUsize::new(0);
+        let Ok(allowed) = sched_getaffinity(None) else { return };
+        let cpus = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)));
+        if std::thread::available_parallelism().is_ok_and(|count| count.get() == cpus.len()) {
+            let mut set = CpuSet::new();
+            set.set(cpus[CALL_COUNT.fetch_add(1, Ordering::Relaxed) % cpus.len()]);
+            let _ = sched_setaffinity(None, &set);
+        }
+    }
 }

@@ -4,6 +4,7 @@
 //! pool, a scan on 32 threads of a virtual machine takes about 0.7 ms longer (`journal/scan-all-cores.md`).
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, PoisonError, RwLock};
 
@@ -27,24 +28,36 @@ struct Task {
     /// Locked for reading while a thread runs the job, and `None` once the borrow has ended.
     job: Arc<RwLock<Option<JobPointer>>>,
     result_sender: Sender<std::thread::Result<()>>,
+    /// Whether the thread passes the task on to its children.
+    is_forwarded: bool,
 }
 
 /// The threads end after the pool is dropped.
 #[derive(Debug)]
 pub(crate) struct ThreadPool {
-    thread_count: usize,
-    roots: Vec<Sender<Task>>,
+    threads: Vec<Sender<Task>>,
+    running_job_count: AtomicUsize,
 }
 
 impl ThreadPool {
     /// # Panics
     /// If the operating system refuses a thread.
     pub fn new(thread_count: usize, on_thread_start: fn()) -> Self {
-        Self { thread_count, roots: spawn_siblings(0, thread_count, on_thread_start) }
+        let (threads, receivers): (Vec<_>, Vec<_>) = (0..thread_count).map(|_| channel()).unzip();
+        for (thread_index, receiver) in receivers.into_iter().enumerate() {
+            let children = threads.chunks(CHILD_COUNT).nth(thread_index + 1).unwrap_or_default().to_vec();
+            let run_thread = move || {
+                on_thread_start();
+                process_tasks(thread_index, receiver, &children);
+            };
+            let builder = std::thread::Builder::new().name(format!("scan-{thread_index}"));
+            builder.spawn(run_thread).expect("cannot start the scan threads");
+        }
+        Self { threads, running_job_count: AtomicUsize::new(0) }
     }
 
     pub fn thread_count(&self) -> usize {
-        self.thread_count
+        self.threads.len()
     }
 
     /// Calls `job` at most once on each thread, and waits for the calls that have started when the first one returns.
@@ -56,9 +69,13 @@ impl ThreadPool {
         let pointer = JobPointer(unsafe { std::mem::transmute::<*const Job<'_>, *const Job<'static>>(job) });
         let job = Arc::new(RwLock::new(Some(pointer)));
         let (result_sender, results) = channel();
-        send_task(&self.roots, &Task { job: Arc::clone(&job), result_sender });
+        // Threads that run another job need no wake-up, and must not wait until their parent has finished it.
+        let is_forwarded = self.running_job_count.fetch_add(1, Ordering::Relaxed) == 0;
+        let receiver_count = if is_forwarded { CHILD_COUNT.min(self.threads.len()) } else { self.threads.len() };
+        send_task(&self.threads[..receiver_count], &Task { job: Arc::clone(&job), result_sender, is_forwarded });
         let first_result = results.recv();
         *job.write().unwrap_or_else(PoisonError::into_inner) = None;
+        self.running_job_count.fetch_sub(1, Ordering::Relaxed);
         let first_result = first_result.expect("on_thread_start panicked");
         if let Err(payload) = results.try_iter().fold(first_result, Result::and) {
             resume_unwind(payload);
@@ -66,27 +83,11 @@ impl ThreadPool {
     }
 }
 
-/// Spawns [`CHILD_COUNT`] threads from `first_index` on and their descendants, as far as they exist.
-fn spawn_siblings(first_index: usize, thread_count: usize, on_thread_start: fn()) -> Vec<Sender<Task>> {
-    let spawn_thread = |thread_index| {
-        let (sender, receiver) = channel();
-        let children = spawn_siblings(CHILD_COUNT * (thread_index + 1), thread_count, on_thread_start);
-        let run_thread = move || {
-            on_thread_start();
-            process_tasks(thread_index, receiver, &children);
-        };
-        let builder = std::thread::Builder::new().name(format!("scan-{thread_index}"));
-        builder.spawn(run_thread).expect("cannot start the scan threads");
-        sender
-    };
-    (first_index..thread_count.min(first_index + CHILD_COUNT)).map(spawn_thread).collect()
-}
-
 fn process_tasks(thread_index: usize, tasks: Receiver<Task>, children: &[Sender<Task>]) {
     for task in tasks {
         let Ok(guard) = task.job.try_read() else { continue };
         let Some(JobPointer(job)) = *guard else { continue };
-        send_task(children, &task);
+        send_task(if task.is_forwarded { children } else { &[] }, &task);
         // SAFETY: `run_job` borrows the function until it has cleared the pointer, which `guard` prevents.
         let result = catch_unwind(AssertUnwindSafe(|| unsafe { (*job)(thread_index) }));
         task.result_sender.send(result).expect("run_job keeps the receiver until it has the write lock");
@@ -103,7 +104,6 @@ fn send_task(threads: &[Sender<Task>], task: &Task) {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering};
     use std::sync::{Barrier, Mutex};
     use std::time::Duration;
 
@@ -141,6 +141,23 @@ mod tests {
         // Both threads reach this job only after they have handled the previous one.
         pool.run_job(&|_| _ = START_BARRIER.wait());
         assert_eq!(call_count.load(Ordering::Relaxed), 1);
+    }
+
+    #[test]
+    fn thread_that_is_late_in_one_job_keeps_no_other_thread_from_the_next() {
+        let (pool, first_barrier, second_barrier) = (ThreadPool::new(9, || {}), Barrier::new(10), Barrier::new(9));
+        std::thread::scope(|scope| {
+            // Thread 0, the parent of threads 4 to 7, stays in the first job until the other eight are in the second.
+            scope.spawn(|| {
+                pool.run_job(&|index| {
+                    first_barrier.wait();
+                    (index == 0).then(|| second_barrier.wait());
+                });
+            });
+            first_barrier.wait();
+            pool.run_job(&|index| _ = (index != 0).then(|| second_barrier.wait()));
+        });
+        assert_eq!(pool.running_job_count.into_inner(), 0);
     }
 
     #[test]

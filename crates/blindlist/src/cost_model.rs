@@ -7,9 +7,9 @@ use blindlist_server::create_coding;
 use blindlist_table::{ROW_SIZE, SUBTABLE_COUNT};
 
 /// CPU seconds per slot in one frontend, on a client link with one slot per request.
-const FRONTEND_SECONDS_PER_SLOT: f64 = 50e-6;
+const FRONTEND_SECONDS_PER_SLOT: f64 = 32e-6;
 /// CPU seconds on each end of a link between a frontend and a worker, for the room of one slot, used or not.
-const LINK_SECONDS_PER_SLOT: f64 = 1.28e-6;
+const LINK_SECONDS_PER_SLOT: f64 = 0.8e-6;
 /// The bytes of keys and answer at which `LINK_SECONDS_PER_SLOT` was measured. A larger slot costs in proportion.
 const LINK_SLOT_SIZE: f64 = 640.0;
 /// CPU seconds in a store for each byte that it sends.

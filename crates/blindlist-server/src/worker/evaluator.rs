@@ -12,8 +12,9 @@ use blindlist_scan::SliceSpec;
 use serde::{Deserialize, Serialize};
 
 use super::WorkerOptions;
+use super::batch::{Answer, Destination, Query, ScanContext};
 use super::load::LoadControl;
-use super::rotation::{Answer, Destination, Query, Rotation};
+use super::rotation::Rotation;
 use super::scan_job::ScanJob;
 use super::table::VersionSlices;
 
@@ -74,7 +75,7 @@ impl Evaluator {
                 layout.slot_count,
                 options.backend.get_block_key_count(&specs[0].coding()),
             ),
-            job: ScanJob::new(Rotation::new(options.scanner, format, specs), executor),
+            job: ScanJob::new(Rotation::new(ScanContext { scanner: options.scanner, format, specs }), executor),
             answers: vec![VecDeque::new(); settings.get_frontend_count(generation)],
             member_count: generation.frontends_per_client.into(),
             seen_tags: Default::default(),
@@ -89,7 +90,7 @@ impl Evaluator {
 
     /// Returns the keys that the scan is evaluating.
     pub fn count_active_keys(&self) -> usize {
-        self.job.count_active_queries()
+        self.job.count_active_queries()[0]
     }
 
     pub fn handle_key(

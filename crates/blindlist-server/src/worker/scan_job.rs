@@ -7,7 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use blindlist_runtime::{Executor, Time};
 
-use super::rotation::{AdmissionLimits, Query, Rotation, StepResult};
+use super::batch::Query;
+use super::rotation::{AdmissionLimits, Rotation, StepResult};
 
 /// What the job has done since the link thread last asked.
 #[derive(Default)]
@@ -33,18 +34,18 @@ pub(super) struct ScanJob {
     executor: Arc<dyn Executor>,
     exchange: Mutex<Exchange>,
     rotation: Mutex<Rotation>,
-    active_count: AtomicUsize,
+    active_counts: [AtomicUsize; 2],
 }
 
 impl ScanJob {
     pub fn new(rotation: Rotation, executor: Arc<dyn Executor>) -> Arc<Self> {
-        let (exchange, active_count) = Default::default();
-        Arc::new(Self { executor, exchange, rotation: Mutex::new(rotation), active_count })
+        let (exchange, active_counts) = Default::default();
+        Arc::new(Self { executor, exchange, rotation: Mutex::new(rotation), active_counts })
     }
 
-    /// Returns the queries in the current step.
-    pub fn count_active_queries(&self) -> usize {
-        self.active_count.load(Relaxed)
+    /// Returns the queries of the current step, and those of all batches.
+    pub fn count_active_queries(&self) -> [usize; 2] {
+        self.active_counts.each_ref().map(|count| count.load(Relaxed))
     }
 
     pub fn take_progress(&self) -> Progress {
@@ -80,13 +81,16 @@ impl ScanJob {
 
     fn run_step(self: Arc<Self>) {
         let mut rotation = lock(&self.rotation);
-        let result = rotation.run_step();
+        let result = rotation.finish_step();
         let mut exchange = lock(&self.exchange);
         exchange.progress.steps.extend(result);
         let (arrivals, limits) = (mem::take(&mut exchange.arrivals), exchange.limits);
         drop(exchange);
         let expired_count = rotation.admit_queries(arrivals, limits);
-        self.active_count.store(rotation.count_active_queries(), Relaxed);
+        self.active_counts
+            .iter()
+            .zip(rotation.count_active_queries())
+            .for_each(|(shared, count)| shared.store(count, Relaxed));
         let mut exchange = lock(&self.exchange);
         exchange.progress.expired_count += expired_count;
         exchange.is_running = !rotation.is_idle() || !exchange.arrivals.is_empty();

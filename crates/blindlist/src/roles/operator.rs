@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use anyhow::Result;
 use blindlist_cluster::management::Health;
 use blindlist_protocol::{NodeConfig, Role};
-use blindlist_runtime::{Now, count_cpus, lower_thread_priority, read_clock};
+use blindlist_runtime::{Now, count_cpus, lower_thread_priority, pin_thread_to_next_cpu, read_clock};
 use blindlist_scan::Scanner;
 use blindlist_server::{Frontend, FrontendReport, Store, StoreStatus, Worker, WorkerOptions, WorkerReport};
 
@@ -34,7 +34,15 @@ pub fn run_worker(arguments: WorkerArguments) -> Result<()> {
     let backend = select_backend(section.backend.as_deref())?;
     let thread_count = arguments.threads.or(section.threads).map_or_else(count_cpus, NonZeroUsize::get);
     tracing::info!("scanning with backend {backend} on {thread_count} threads");
-    let options = WorkerOptions { backend, scanner: Scanner::new(thread_count, lower_thread_priority) };
+    // Only a pool's worker has a second batch to scan while a thread that cannot move is preempted.
+    let is_pool = process.loaded.config.get_topology()?.settings.get_assignment().is_pool();
+    let start_pinned_thread = || {
+        lower_thread_priority();
+        pin_thread_to_next_cpu();
+    };
+    let on_thread_start =
+        if is_pool && thread_count == count_cpus() { start_pinned_thread } else { lower_thread_priority };
+    let options = WorkerOptions { backend, scanner: Scanner::new(thread_count, on_thread_start) };
     let worker = Worker::new(&process.loaded.config, process.loaded.secret.clone(), resources, options, read_clock())?;
     let config = &process.loaded.config;
     let (generation, settings) =

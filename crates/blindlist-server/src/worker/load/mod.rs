@@ -22,6 +22,8 @@ const WEIGHT_AVERAGING_TIME: Duration = Duration::from_millis(300);
 /// A full rotation of a pool has the fewest blocks of keys that take this fraction of `reply_timeout`. More blocks are
 /// no faster per key, and would take time from the queue, which absorbs changes of the speed.
 const ROTATION_FRACTION: f64 = 0.2;
+/// A pool's worker has two batches if three quarters of a block for each take at most this fraction of `reply_timeout`.
+const MAX_OVERLAP_FRACTION: f64 = 0.45;
 /// The least limit of a worker in a coded cell, whose keys no other worker can take.
 const MIN_CODED_ACTIVE_LIMIT: usize = 512;
 /// A longer gap between two calls is a pause of the process, which says nothing about the speed afterwards.
@@ -33,8 +35,8 @@ const STALL_TICK_COUNT: u32 = 3;
 
 /// How the keys of a rotation are limited, besides by the timeout.
 enum RotationSize {
-    /// A pool's worker scans whole blocks of keys for about `duration`, and queues the other keys.
-    Blocks { block_key_count: usize, duration: Duration },
+    /// A pool's worker scans whole blocks of keys of this size, and queues the other keys.
+    Blocks(usize),
     /// A coded worker gets every key of its cell, and must not drop any of them after a short delay.
     AtLeast(usize),
 }
@@ -50,6 +52,8 @@ pub(super) struct LoadControl {
     remaining_slice_count: usize,
     /// The keys of the current step.
     active_count: usize,
+    /// The keys of all batches.
+    rotating_count: usize,
     /// The busy time since the last completed step.
     pending_time: Duration,
     last_time: Time,
@@ -69,7 +73,7 @@ impl LoadControl {
         Self {
             speed: SpeedEstimate::new(tick_interval.min(max_rotation_time / 2)),
             rotation_size: if assignment.is_pool() {
-                RotationSize::Blocks { block_key_count, duration: reply_timeout.mul_f64(ROTATION_FRACTION) }
+                RotationSize::Blocks(block_key_count)
             } else {
                 RotationSize::AtLeast((4 * settings.groups_per_cell * link_slot_count).max(MIN_CODED_ACTIVE_LIMIT))
             },
@@ -79,6 +83,7 @@ impl LoadControl {
             max_rotation_time,
             remaining_slice_count: 0,
             active_count: 0,
+            rotating_count: 0,
             pending_time: Duration::ZERO,
             last_time: Time::default(),
             elapsed: Duration::ZERO,
@@ -115,9 +120,9 @@ impl LoadControl {
         self.speed.record_sample(key_count, 1.0 / self.slice_count as f64, duration);
     }
 
-    /// Runs after the time and the steps are recorded. The current step has `active_count` keys.
-    pub fn update_weight(&mut self, active_count: usize) {
-        self.active_count = active_count;
+    /// Runs after the time and the steps are recorded. `active_counts` are the keys of the current step and of all batches.
+    pub fn update_weight(&mut self, active_counts: [usize; 2]) {
+        [self.active_count, self.rotating_count] = active_counts;
         let weight = self.estimate_speed() * (-DELAY_GAIN * self.estimate_backlog().as_secs_f64()).exp();
         self.weight += (weight - self.weight) * self.elapsed.div_duration_f64(self.elapsed + WEIGHT_AVERAGING_TIME);
     }
@@ -143,32 +148,39 @@ impl LoadControl {
     }
 
     pub fn compute_limits(&self, now: Time) -> AdmissionLimits {
-        let rotation_time = self.speed.estimate_duration(self.active_count).min(self.max_rotation_time);
+        let (batch_count, max_active_count) = self.choose_batches();
+        let rotation_time = self.speed.estimate_duration(self.rotating_count).min(self.max_rotation_time);
         // The workers of a coded cell must drop the same keys, which only the order of priority ensures.
-        let has_queue = matches!(self.rotation_size, RotationSize::Blocks { .. });
+        let has_queue = matches!(self.rotation_size, RotationSize::Blocks(_));
         AdmissionLimits {
-            max_active_count: self.compute_active_limit(),
+            batch_count,
+            max_active_count,
             completion_time: now + rotation_time + self.tick_interval.min(self.reply_timeout / 4),
             queue_speed: if has_queue { self.estimate_speed() } else { 0.0 },
-            queue_margin: self.tick_interval + 2 * rotation_time / self.slice_count as u32,
+            queue_margin: self.tick_interval + 2 * rotation_time / (batch_count * self.slice_count) as u32,
         }
     }
 
-    /// Returns the keys of a full rotation.
-    fn compute_active_limit(&self) -> usize {
+    /// Returns the number of batches, and the keys of each when it is full.
+    fn choose_batches(&self) -> (usize, usize) {
         let max_count = self.speed.estimate_key_count(self.max_rotation_time);
-        match self.rotation_size {
-            RotationSize::Blocks { block_key_count, duration } => {
-                let count = self.speed.estimate_key_count(duration).max(1).next_multiple_of(block_key_count);
-                // A smaller rotation than one vector would not end sooner.
-                count.min(max_count).max(CHUNK_KEY_COUNT)
-            }
-            RotationSize::AtLeast(count) => max_count.max(count),
+        let block_key_count = match self.rotation_size {
+            RotationSize::Blocks(block_key_count) => block_key_count,
+            RotationSize::AtLeast(count) => return (1, max_count.max(count)),
+        };
+        let count_keys = |fraction: f64| self.speed.estimate_key_count(self.reply_timeout.mul_f64(fraction));
+        let count_block_keys = |fraction| count_keys(fraction).max(1).next_multiple_of(block_key_count);
+        // The kernel takes two vectors at a time.
+        let max_half_count = count_keys(MAX_OVERLAP_FRACTION / 2.0) / (2 * CHUNK_KEY_COUNT) * (2 * CHUNK_KEY_COUNT);
+        if 4 * max_half_count >= 3 * block_key_count {
+            return (2, count_block_keys(ROTATION_FRACTION / 2.0).min(max_half_count));
         }
+        // A smaller batch than one vector would not end sooner.
+        (1, count_block_keys(ROTATION_FRACTION).min(max_count).max(CHUNK_KEY_COUNT))
     }
 
     fn estimate_speed(&self) -> f64 {
-        let key_count = self.compute_active_limit();
+        let (_, key_count) = self.choose_batches();
         key_count as f64 / self.speed.estimate_duration(key_count).as_secs_f64()
     }
 

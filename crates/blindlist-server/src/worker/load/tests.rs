@@ -27,8 +27,10 @@ struct ModelWorker {
     /// The deadline and the count of the keys that arrived together.
     waiting: VecDeque<(Time, usize)>,
     arrival_fraction: f64,
-    /// The keys that joined at each of the last steps.
+    /// The keys that joined the current batch at each of its last steps.
     cohorts: VecDeque<usize>,
+    /// Those of the batch that alternates with it.
+    other_cohorts: VecDeque<usize>,
     /// What remains of the current step, in keys.
     remaining_cost: f64,
     shed_count: usize,
@@ -47,6 +49,7 @@ impl ModelWorker {
             waiting: VecDeque::new(),
             arrival_fraction: 0.0,
             cohorts: [0; SLICE_COUNT].into(),
+            other_cohorts: [0; SLICE_COUNT].into(),
             remaining_cost: 0.0,
             shed_count: 0,
             answered_count: 0,
@@ -56,6 +59,10 @@ impl ModelWorker {
 
     fn count_active_keys(&self) -> usize {
         self.cohorts.iter().sum()
+    }
+
+    fn compute_cost(&self, key_count: usize) -> f64 {
+        key_count as f64 + self.block_cost * key_count.div_ceil(BLOCK_KEY_COUNT) as f64
     }
 
     /// Returns the most keys per second of any rotation that meets the timeout.
@@ -73,13 +80,22 @@ impl ModelWorker {
         while self.remaining_cost < 0.0 {
             self.load.record_step(self.count_active_keys());
             self.answered_count += self.cohorts.pop_front().unwrap();
-            self.admit_keys(self.load.compute_limits(now));
-            let key_count = self.count_active_keys();
-            let cost = key_count as f64 + self.block_cost * key_count.div_ceil(BLOCK_KEY_COUNT).max(1) as f64;
-            self.longest_rotation_seconds = self.longest_rotation_seconds.max(cost / self.speed);
-            self.remaining_cost += cost / SLICE_COUNT as f64;
+            let (limits, other_count) = (self.load.compute_limits(now), self.other_cohorts.iter().sum::<usize>());
+            let is_surplus = limits.batch_count == 1 && other_count > 0 && other_count >= self.count_active_keys();
+            self.admit_keys(if is_surplus { AdmissionLimits { max_active_count: 0, ..limits } } else { limits });
+            let rotation_cost = self.compute_cost(self.count_active_keys()) + self.compute_cost(other_count);
+            self.longest_rotation_seconds = self.longest_rotation_seconds.max(rotation_cost / self.speed);
+            if other_count > 0 || (limits.batch_count == 2 && self.waiting.iter().any(|&(_, count)| count > 0)) {
+                std::mem::swap(&mut self.cohorts, &mut self.other_cohorts);
+                if other_count == 0 {
+                    self.cohorts.pop_front();
+                    self.admit_keys(limits);
+                }
+            }
+            self.remaining_cost += self.compute_cost(self.count_active_keys().max(1)) / SLICE_COUNT as f64;
         }
-        self.load.update_weight(self.count_active_keys());
+        let active_count = self.count_active_keys();
+        self.load.update_weight([active_count, active_count + self.other_cohorts.iter().sum::<usize>()]);
         self.weights.pop_front();
         self.weights.push_back(self.load.get_weight());
     }

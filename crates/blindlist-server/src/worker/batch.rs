@@ -1,0 +1,119 @@
+//! The queries that share the passes over a worker's slices. A query joins at any slice and leaves after all of them.
+//!
+//! With `n` slices a query waits for at most `1/n` of a rotation, and answers leave in `n` small bursts.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use blindlist_protocol::SlotFormat;
+use blindlist_protocol::messages::batch::SlotAddress;
+use blindlist_runtime::Time;
+use blindlist_scan::{CHUNK_KEY_COUNT, Scanner, SliceSpec};
+
+use super::table::{KeyRun, VersionSlices, scan_slice};
+
+/// Where an answer goes, and until when it is of use.
+#[derive(Clone, Copy)]
+pub(super) struct Destination {
+    pub group_index: usize,
+    pub address: SlotAddress,
+    pub deadline: Time,
+}
+
+pub(super) struct Answer {
+    pub destination: Destination,
+    pub bytes: Vec<u8>,
+}
+
+/// The keys of one slot. The link thread prepares it, because all scan threads wait for the work between two steps.
+pub(super) struct Query {
+    pub priority: u8,
+    pub version: Arc<VersionSlices>,
+    /// The key of each sub-table that the worker scans.
+    pub keys: Vec<u8>,
+    /// The XOR of the answers from the slices so far.
+    pub answer: Answer,
+}
+
+/// What all batches of a worker have in common.
+pub(super) struct ScanContext {
+    pub scanner: Scanner,
+    pub format: SlotFormat,
+    pub specs: Vec<SliceSpec>,
+}
+
+impl ScanContext {
+    /// Returns where the answer from the slice of `spec` belongs: several slices form a share, and one is the answer.
+    fn get_answer_range(&self, spec: SliceSpec) -> Range<usize> {
+        match self.specs.len() {
+            1 => 0..spec.coding().slice_answer_size(),
+            _ => self.format.get_share_range(spec.subtable()),
+        }
+    }
+}
+
+/// The queries of one version, each with its remaining slices, oldest first.
+struct VersionRun {
+    version: Arc<VersionSlices>,
+    queries: Vec<(Query, usize)>,
+    key_buffer: Vec<u8>,
+}
+
+#[derive(Default)]
+pub(super) struct Batch {
+    /// None is empty.
+    runs: Vec<VersionRun>,
+    next_slice_index: usize,
+}
+
+impl Batch {
+    pub fn count_queries(&self) -> usize {
+        self.runs.iter().map(|run| run.queries.len()).sum()
+    }
+
+    /// Returns whether `query` fits `max_count` keys, to which the padding of each version's last vector counts.
+    pub fn has_room(&self, query: &Query, max_count: usize) -> bool {
+        let padded_count: usize = self.runs.iter().map(|run| run.queries.len().next_multiple_of(CHUNK_KEY_COUNT)).sum();
+        // The first vector of a version may exceed the limit, since the other versions could refill theirs for ever.
+        padded_count < max_count
+            || self.find_run(query).is_none_or(|index| !self.runs[index].queries.len().is_multiple_of(CHUNK_KEY_COUNT))
+    }
+
+    pub fn add_query(&mut self, query: Query, context: &ScanContext) {
+        let run_index = self.find_run(&query).unwrap_or_else(|| {
+            let version = Arc::clone(&query.version);
+            self.runs.push(VersionRun { version, queries: Vec::new(), key_buffer: Vec::new() });
+            self.runs.len() - 1
+        });
+        self.runs[run_index].queries.push((query, context.specs.len()));
+    }
+
+    /// Scans the next slice, and removes and returns the answers that it completes.
+    pub fn scan_next_slice(&mut self, context: &ScanContext) -> Vec<Answer> {
+        let (slice_index, specs) = (self.next_slice_index, &context.specs);
+        self.next_slice_index = (slice_index + 1) % specs.len();
+        let (key_size, range) = (context.format.get_subtable_key_size(), context.get_answer_range(specs[slice_index]));
+        let key_start = (specs[slice_index].subtable() - specs[0].subtable()) * key_size;
+        // The versions of one table become adjacent, and so share a pass.
+        self.runs.sort_by_key(|run| run.version.id);
+        let runs = self.runs.iter_mut().map(|VersionRun { version, queries, key_buffer }| {
+            key_buffer.clear();
+            queries.iter().for_each(|(query, _)| key_buffer.extend_from_slice(&query.keys[key_start..][..key_size]));
+            let answers = queries.iter_mut().map(|(query, _)| &mut query.answer.bytes[range.clone()]).collect();
+            KeyRun { version, keys: key_buffer, answers }
+        });
+        scan_slice(&context.scanner, slice_index, runs.collect());
+        let mut answers = Vec::new();
+        for run in &mut self.runs {
+            run.queries.iter_mut().for_each(|(_, remaining_count)| *remaining_count -= 1);
+            let finished_count = run.queries.partition_point(|&(_, remaining_count)| remaining_count == 0);
+            answers.extend(run.queries.drain(..finished_count).map(|(query, _)| query.answer));
+        }
+        self.runs.retain(|run| !run.queries.is_empty());
+        answers
+    }
+
+    fn find_run(&self, query: &Query) -> Option<usize> {
+        self.runs.iter().position(|run| Arc::ptr_eq(&run.version, &query.version))
+    }
+}
