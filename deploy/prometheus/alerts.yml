@@ -103,6 +103,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The disk is full or fails.
+      - alert: BlindlistMemoryFault
+        expr: increase(blindlist_table_mismatches_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The table in the memory of the process was corrupt, and has been loaded again. Test the machine's memory.
       - alert: BlindlistDelegationExpiring
         expr: blindlist_delegation_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

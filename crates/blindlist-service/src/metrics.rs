@@ -77,7 +77,7 @@ const DEFINITIONS: &[Definition] = &[
     ("feed_fault", Gauge, "/details/sources/feeds", FeedFaults, "1 if the feed is missing, refused, shrunk or outdated"),
     ("held_entries", Gauge, "/details/sources/held_entries", Length, "Entries of feeds that are not listed until a person accepts them"),
     ("damaged_files", Counter, "/details/damaged_file_count", Number, "Files that were missing, unreadable or corrupt"),
-    ("table_mismatches", Counter, "/details/table_mismatch_count", Number, "Corrupt tables in a worker's memory"),
+    ("table_mismatches", Counter, "/details/table_mismatch_count", Number, "Corrupt tables in the node's memory"),
     ("disk_errors", Counter, "/details/disk_error_count", Number, "Failed disk operations"),
     ("skipped_ticks", Counter, "/details/skipped_tick_count", Number, "Ticks that were skipped because the process ran late"),
     ("frame_overflows", Counter, "/details/frame_overflow_count", Number, "Frames that were dropped because their tick had no room"),

@@ -9,6 +9,8 @@ mod buffer;
 mod delta;
 mod encoding;
 mod geometry;
+#[cfg(feature = "builder")]
+mod integrity;
 mod merkle;
 #[cfg(feature = "builder")]
 mod merkle_tree;

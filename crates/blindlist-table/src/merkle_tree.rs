@@ -84,6 +84,26 @@ impl MerkleTree {
         node_diffs
     }
 
+    /// Returns whether `row` has the hash that the tree holds for the row at `index`.
+    pub(crate) fn verify_row(&self, index: u32, row: &Row) -> bool {
+        hash_row(self.subtable, index, row) == self.levels[0][index as usize]
+    }
+
+    /// Returns whether one of `part_count` equal parts of each level's nodes matches their children.
+    pub(crate) fn verify_nodes(&self, part_index: usize, part_count: usize) -> bool {
+        (1..).zip(self.levels.windows(2)).all(|(level, pair)| {
+            let [start, end] = [part_index, part_index + 1].map(|index| pair[1].len() * index / part_count);
+            (start..end).all(|index| hash_node(self.subtable, level, index as u32, &pair[0]) == pair[1][index])
+        })
+    }
+
+    /// Returns the nodes of `level`, which wraps around.
+    #[cfg(test)]
+    pub(crate) fn get_level_bytes(&mut self, level: usize) -> &mut [u8] {
+        let level_count = self.levels.len();
+        self.levels[level % level_count].as_flattened_mut()
+    }
+
     pub(crate) fn root(&self) -> Node {
         self.levels[self.levels.len() - 1][0]
     }

@@ -99,6 +99,11 @@ impl Metadata {
         iter_entries(self.get_shard_bytes(index))
     }
 
+    /// Returns whether the shard `index` still matches its digest. Only a memory fault changes it.
+    pub fn verify_shard(&self, index: usize) -> bool {
+        self.shards.get(index).and_then(Option::as_ref).is_none_or(|shard| blake3::hash(&shard.bytes) == shard.digest)
+    }
+
     fn get_shard_bytes(&self, index: usize) -> &[u8] {
         self.shards.get(index).and_then(Option::as_ref).map_or(&[], |shard| &shard.bytes)
     }

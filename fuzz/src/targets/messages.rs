@@ -10,7 +10,7 @@ use blindlist_protocol::messages::client::{RequestHeader, ResponseStatus};
 use blindlist_protocol::messages::control::{
     FreshnessGrant, FreshnessRequest, SliceAssignment, VersionUse, WorkerStatus,
 };
-use blindlist_protocol::messages::replication::{CreationAges, HistoryObject, ReplicaReport};
+use blindlist_protocol::messages::replication::{CreationAges, HistoryObject, Rejection, ReplicaReport};
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::{CertifiedManifest, FilterFile, Operator, Signed, TrustAnchors, VersionId, decode, encode};
 use serde::Serialize;
@@ -64,6 +64,7 @@ pub fn run_message(input: &[u8]) -> bool {
         FreshnessGrant::KIND => check_round_trip::<FreshnessGrant>(bytes).is_some(),
         VersionUse::KIND => check_round_trip::<VersionUse>(bytes).is_some(),
         CreationAges::KIND => check_round_trip::<CreationAges>(bytes).is_some(),
+        Rejection::KIND => check_round_trip::<Rejection>(bytes).is_some(),
         ReplicaReport::KIND => check_round_trip::<ReplicaReport>(bytes).is_some(),
         OBJECT_NAME => check_round_trip::<ObjectName>(bytes).is_some(),
         HISTORY_OBJECT => check_round_trip::<HistoryObject>(bytes).is_some(),

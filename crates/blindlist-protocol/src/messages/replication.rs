@@ -84,6 +84,18 @@ impl Message for CreationAges {
     const MAX_SIZE: usize = 377;
 }
 
+/// A store's statement that a proposed version does not follow from its parent. The publisher then checks its memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejection {
+    /// The invalid version.
+    pub version: VersionId,
+}
+
+impl Message for Rejection {
+    const KIND: u8 = 66;
+    const MAX_SIZE: usize = 42;
+}
+
 /// The name of an object that a store or publisher pulls through its lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum HistoryObject {
@@ -115,13 +127,11 @@ impl HistoryObject {
 
 /// Returns what every replication link carries in each tick: a report, two lane requests and the lane.
 ///
-/// A publisher also sends its [`CreationAges`].
+/// A publisher also sends its [`CreationAges`], and a store its last [`Rejection`].
 pub fn compute_replication_shape(replication: &Replication, sender: Role) -> Result<Shape, ConfigError> {
-    let frames = [
-        (ReplicaReport::MAX_SIZE, 1),
-        (CreationAges::MAX_SIZE, usize::from(sender == Role::Publisher)),
-        (get_lane_request_size(HistoryObject::MAX_NAME_SIZE), 2),
-    ];
+    let statement_size = if sender == Role::Publisher { CreationAges::MAX_SIZE } else { Rejection::MAX_SIZE };
+    let frames =
+        [(ReplicaReport::MAX_SIZE, 1), (statement_size, 1), (get_lane_request_size(HistoryObject::MAX_NAME_SIZE), 2)];
     Shape::fit_frames(replication.datagram_size, &frames, replication.get_lane_bytes(sender))
         .map_err(ConfigError::from_cause)
 }
@@ -155,6 +165,7 @@ mod tests {
         assert_eq!(encode(&report).len(), ReplicaReport::MAX_SIZE);
         let ages = CreationAges { ages_ms: vec![(version, u32::MAX); crate::MAX_LIVE_VERSIONS] };
         assert_eq!(encode(&ages).len(), CreationAges::MAX_SIZE);
+        assert_eq!(encode(&Rejection { version }).len(), Rejection::MAX_SIZE);
         let name = HistoryObject::Deltas { first: u64::MAX, last: version };
         assert_eq!(encode(&name).len(), HistoryObject::MAX_NAME_SIZE);
     }

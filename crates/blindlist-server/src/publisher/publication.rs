@@ -107,6 +107,9 @@ pub enum PublishError {
         /// The size of the queue.
         capacity: usize,
     },
+    /// The publisher has found a fault in its memory, and loads its list again. Submitting the publication again is harmless.
+    #[error("the list in the publisher's memory was corrupt and is being loaded again; repeat the publication")]
+    CorruptMemory,
     /// The publisher lost its epoch. Submitting the publication again is harmless.
     #[error("a publisher with a higher epoch interrupted the publication, which may or may not have been saved")]
     Interrupted,

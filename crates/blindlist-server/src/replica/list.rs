@@ -1,14 +1,15 @@
 //! The list of one version in memory, with its differences from recent versions. Only jobs use it.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use blindlist_protocol::messages::control::SliceAssignment;
 use blindlist_protocol::{
     ByteArray, Delegated, Digest, FilterDigests, MAX_LIVE_VERSIONS, MIN_LIVE_VERSIONS, Manifest, Trust, VersionId,
 };
 use blindlist_table::{
-    Applied, Delta, Metadata, PopularSites, PrefilterApplied, PrefilterState, ROW_SIZE, SUBTABLE_COUNT, Seed, Table,
-    TableDiff,
+    Applied, Delta, METADATA_SHARD_COUNT, Metadata, PopularSites, PrefilterApplied, PrefilterState, ROW_SIZE,
+    SUBTABLE_COUNT, Seed, Table, TableDiff,
 };
 
 use super::files::{FileKind, HistoryError, VersionFile, check_field};
@@ -236,6 +237,30 @@ impl List {
             (actual.delta, actual.delta_size) = (expected.delta, expected.delta_size);
         }
         check_field(number, "prefilter", actual == manifest.filter)
+    }
+
+    /// Checks the `parts` of the table, and the same share of the metadata, for memory faults.
+    ///
+    /// The first part includes the prefilter.
+    pub fn verify_memory(&self, parts: Range<usize>) -> Result<(), HistoryError> {
+        let manifest =
+            self.staged.as_ref().and_then(|staged| staged.signed.as_ref()).unwrap_or(&self.base).get_unverified();
+        let (number, part_count) = (manifest.number, self.table.get_part_count());
+        let mut shards = parts.start * METADATA_SHARD_COUNT / part_count..parts.end * METADATA_SHARD_COUNT / part_count;
+        check_field(number, "metadata", shards.all(|index| self.base_metadata.contents.verify_shard(index)))?;
+        if parts.start == 0 {
+            check_field(number, "prefilter", self.prefilter.iter().all(PrefilterState::verify_filter))?;
+            self.check_contents(manifest)?;
+        }
+        let is_intact = match parts.len() == part_count {
+            true => self.table.verify_all_parts(),
+            false => parts.into_iter().all(|index| self.table.verify_part(index)),
+        };
+        check_field(number, "table", is_intact)
+    }
+
+    pub fn flip_record_bit(&mut self, hash: &[u8; 32], bit_index: usize) {
+        self.table.flip_record_bit(hash, bit_index);
     }
 
     /// Returns the table of the staged version, or else of the last step.

@@ -16,6 +16,7 @@ pub(crate) mod peers;
 pub(crate) mod pipeline;
 mod plan;
 mod quota;
+mod scrub;
 pub(crate) mod seed;
 pub(crate) mod startup;
 mod status;
@@ -25,7 +26,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_protocol::messages::replication::{Ballot, CreationAges, HistoryObject, ReplicaReport};
+use blindlist_protocol::messages::Message;
+use blindlist_protocol::messages::replication::{Ballot, CreationAges, HistoryObject, Rejection, ReplicaReport};
 use blindlist_protocol::{
     CertifiedManifest, ConfigError, Delegated, Manifest, NodeConfig, NodeId, NodeSecret, Operator, Receipt,
     Replication, Role, Trust, VersionId, decode,
@@ -180,7 +182,12 @@ impl Replica {
             report.snapshots = self.archive.coverage.get_snapshot_range();
             self.reported_staged = report.staged.as_ref().and_then(|ballot| ballot.get_unverified().version);
         }
-        self.peers.send_tick(now, output, report.as_ref(), ages, |peer_index, peer, lane, writer| {
+        self.peers.send_tick(now, output, report.as_ref(), |peer_index, peer, lane, writer| {
+            match (ages, self.pipeline.rejected) {
+                (Some(ages), _) => ages.write_frame(writer),
+                (None, Some(version)) => Rejection { version }.write_frame(writer),
+                (None, None) => false,
+            };
             self.downloads.write_requests(writer, peer_index);
             let other_operator = peer.party.operator().filter(|_| peer.party != self.config.node.party);
             lane.write_chunks(writer, |name| {
@@ -246,7 +253,7 @@ impl Replica {
     pub fn fetch_next_version(&mut self, now: Now, proposed: Option<VersionId>) {
         let saved = self.pipeline.saved;
         let next = self.history().get_id(saved + 1).or(proposed.filter(|version| version.number == saved + 1));
-        let next = next.filter(|&version| !self.pipeline.is_rejected(version));
+        let next = next.filter(|&version| self.pipeline.rejected != Some(version));
         self.pipeline.start_next_step(&self.jobs, &self.archive, now.time, next);
         let planner = Planner {
             history: &self.archive.history,
@@ -259,6 +266,10 @@ impl Replica {
         };
         let is_ready = [self.pipeline.is_idle(), self.archive.can_store_files()];
         self.downloads.update_plan(&self.jobs, &planner, now.time, is_ready);
+    }
+
+    pub fn flip_record_bit(&self, hash: &[u8; 32], bit_index: usize) {
+        self.pipeline.list.lock_list().iter_mut().for_each(|list| list.flip_record_bit(hash, bit_index));
     }
 
     pub fn get_status(&self, now: Now) -> ReplicaStatus {
@@ -278,6 +289,7 @@ impl Replica {
             peers: self.peers.list_statuses(now),
             disk_error_count: self.jobs.disk_error_count,
             damaged_file_count: self.jobs.damaged_file_count,
+            table_mismatch_count: self.pipeline.table_mismatch_count,
             rejected_message_count: self.peers.rejected_report_count + self.downloads.rejected_object_count,
             links: self.peers.get_counters(),
         }

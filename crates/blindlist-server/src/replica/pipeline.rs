@@ -1,6 +1,7 @@
 //! Moves a node's table and files from one version to the next: apply, write, and save once it is certified.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use blindlist_protocol::{Delegated, Manifest, Trust, VersionId};
@@ -8,9 +9,11 @@ use blindlist_runtime::{Task, Time};
 use blindlist_table::RECORD_SIZE;
 
 use super::archive::{Archive, HistoryWrite};
-use super::files::{FileKind, FileName, VersionFile, encode_certificate_file};
+use super::files::{FileKind, FileName, HistoryError, VersionFile, encode_certificate_file};
 use super::jobs::Jobs;
 use super::list::{List, ListSummary};
+use super::scrub::MemoryScrub;
+use super::startup::reload_list;
 use super::transfer::VerifiedFile;
 
 /// Every node takes a snapshot at the multiples of this version number, so that they hold the same ones.
@@ -50,15 +53,24 @@ impl Staging {
     }
 }
 
+/// Why a job has staged no version.
+pub(crate) enum StagingError {
+    /// The version does not follow from the list in memory, so one of the two is wrong.
+    Mismatch(VersionId, HistoryError),
+    /// The list in memory is corrupt.
+    CorruptMemory(HistoryError),
+}
+
 enum PipelineState {
     Idle,
-    Applying(Task<(Option<Staging>, ListSummary)>),
+    Applying(Task<(Result<Option<Staging>, StagingError>, ListSummary)>),
+    Reloading(Task<Result<(ListSummary, bool), String>>),
     Staging(HistoryWrite, Box<Staged>),
     Saving(HistoryWrite),
 }
 
 enum SnapshotJob {
-    Encoding(FileName, Task<Option<Vec<u8>>>),
+    Encoding(FileName, Task<Result<Option<Vec<u8>>, HistoryError>>),
     Writing(HistoryWrite),
 }
 
@@ -71,7 +83,15 @@ pub(crate) struct Pipeline {
     pub staged: Option<Staged>,
     pub summary: ListSummary,
     /// A version with a valid signature whose contents do not match its manifest.
-    rejected: Arc<Mutex<Option<VersionId>>>,
+    pub rejected: Option<VersionId>,
+    /// The last version that did not match some node's list. This node has loaded its own again to find out which is wrong.
+    disputed: Option<VersionId>,
+    needs_reload: bool,
+    scrub: MemoryScrub,
+    pub table_mismatch_count: u64,
+    /// Whether a reload has found the staged version invalid, until the publisher takes note.
+    pub has_withdrawn_staged: bool,
+    pub exit_reason: Option<String>,
     /// Downloaded files that wait for their turn.
     pending_files: BTreeMap<VersionId, VerifiedFile>,
     state: PipelineState,
@@ -87,7 +107,13 @@ impl Pipeline {
             saved: 0,
             staged: None,
             summary: ListSummary::default(),
-            rejected: Arc::default(),
+            rejected: None,
+            disputed: None,
+            needs_reload: false,
+            scrub: MemoryScrub::default(),
+            table_mismatch_count: 0,
+            has_withdrawn_staged: false,
+            exit_reason: None,
             pending_files: BTreeMap::new(),
             state: PipelineState::Idle,
             commit: None,
@@ -100,11 +126,48 @@ impl Pipeline {
     }
 
     pub fn is_idle(&self) -> bool {
-        matches!(self.state, PipelineState::Idle)
+        matches!(self.state, PipelineState::Idle) && !self.needs_reload
     }
 
-    pub fn is_rejected(&self, version: VersionId) -> bool {
-        *self.rejected.lock().expect("no code panics while it holds the lock") == Some(version)
+    /// Checks the staged version against a list from the files, once, because a store has rejected it.
+    pub fn dispute_staged(&mut self) {
+        if self.disputed != self.get_staged_id() {
+            tracing::warn!("a store has rejected the proposed version; loading the list again to check it");
+            (self.disputed, self.needs_reload) = (self.get_staged_id(), true);
+        }
+    }
+
+    fn report_corruption(&mut self, evidence: impl Display) {
+        self.table_mismatch_count += 1;
+        tracing::error!("the list in this process's memory was corrupt, and is replaced from its files: {evidence}");
+    }
+
+    fn handle_corruption(&mut self, error: HistoryError) {
+        if !self.needs_reload && !matches!(self.state, PipelineState::Reloading(_)) {
+            self.report_corruption(error);
+            self.needs_reload = true;
+        }
+    }
+
+    fn handle_staging_error(&mut self, error: StagingError) {
+        match error {
+            StagingError::CorruptMemory(error) => self.handle_corruption(error),
+            StagingError::Mismatch(version, error) if self.disputed == Some(version) => {
+                tracing::error!(version = version.number, "the publisher signed an invalid version: {error}");
+                self.rejected = Some(version);
+            }
+            StagingError::Mismatch(version, error) => {
+                tracing::warn!(version = version.number, "loading the list again to rule out a memory fault: {error}");
+                (self.disputed, self.needs_reload) = (Some(version), true);
+            }
+        }
+    }
+
+    fn start_reload(&mut self, jobs: &Jobs) {
+        let (disk, trust, list, saved) = (jobs.get_disk(), Arc::clone(&self.trust), self.list.clone(), self.saved);
+        let staged = self.staged.as_ref().map(|staged| (staged.id, staged.file.kind));
+        let task = jobs.spawn_compute(move || reload_list(&*disk, &trust, &list, saved, staged));
+        (self.state, self.needs_reload) = (PipelineState::Reloading(task), false);
     }
 
     /// Replaces the files that wait to be applied.
@@ -119,7 +182,7 @@ impl Pipeline {
     pub fn start_staging(
         &mut self,
         jobs: &Jobs,
-        stage: impl FnOnce(&mut Option<List>) -> Option<Staging> + Send + 'static,
+        stage: impl FnOnce(&mut Option<List>) -> Result<Option<Staging>, StagingError> + Send + 'static,
     ) {
         assert!(self.is_idle(), "one version is staged at a time");
         let (list, has_saved_version) = (self.list.clone(), self.saved > 0);
@@ -138,7 +201,7 @@ impl Pipeline {
         let Some(staged) = self.staged.take_if(|staged| is_idle && staged.file == file) else { return };
         let (list, summary) = (self.list.clone(), self.summary);
         self.state = PipelineState::Applying(jobs.spawn_compute(move || {
-            (list.lock_list().as_ref().map(|list| Staging { staged, bytes: list.encode_newest_file() }), summary)
+            (Ok(list.lock_list().as_ref().map(|list| Staging { staged, bytes: list.encode_newest_file() })), summary)
         }));
     }
 
@@ -148,15 +211,41 @@ impl Pipeline {
             self.summary = summary;
         }
         self.advance_snapshot(jobs, archive, now);
+        if let Some(error) = self.scrub.poll_fault(jobs, &self.list, now) {
+            self.handle_corruption(error);
+        }
         match &mut self.state {
+            PipelineState::Idle if self.needs_reload => self.start_reload(jobs),
             PipelineState::Idle => {}
             PipelineState::Applying(task) => {
                 let Some((staging, summary)) = task.take_result() else { return };
                 (self.summary, self.commit) = (summary, None);
+                let staging = staging.map_err(|error| self.handle_staging_error(error)).unwrap_or_default();
                 self.state = staging.map_or(PipelineState::Idle, |Staging { staged, bytes }| {
                     PipelineState::Staging(HistoryWrite::start(jobs, now, vec![(staged.file, bytes)]), Box::new(staged))
                 });
+                if let PipelineState::Staging(_, staged) = &self.state
+                    && let Some(version) = self.disputed.take_if(|disputed| *disputed == staged.id)
+                {
+                    self.report_corruption(format_args!("version {} applied only after that", version.number));
+                }
             }
+            PipelineState::Reloading(task) => match task.take_result() {
+                None => {}
+                Some(Err(reason)) => self.exit_reason = Some(reason),
+                Some(Ok((summary, is_staged))) => {
+                    (self.summary, self.commit, self.state) = (summary, None, PipelineState::Idle);
+                    self.scrub = MemoryScrub::default();
+                    let withdrawn = self.staged.take_if(|_| !is_staged);
+                    self.has_withdrawn_staged = withdrawn.is_some();
+                    if let Some(staged) = withdrawn.filter(|staged| self.disputed == Some(staged.id)) {
+                        self.report_corruption(format_args!(
+                            "version {} was built from it and is invalid",
+                            staged.id.number
+                        ));
+                    }
+                }
+            },
             PipelineState::Staging(write, staged) => {
                 if write.poll_completion(jobs, &mut archive.history, now) {
                     self.staged = Some((**staged).clone());
@@ -213,21 +302,16 @@ impl Pipeline {
 
     fn stage_download(&mut self, jobs: &Jobs, id: VersionId) {
         let Some(VerifiedFile { signed, bytes, list: snapshot, .. }) = self.pending_files.remove(&id) else { return };
-        let (trust, rejected) = (Arc::clone(&self.trust), Arc::clone(&self.rejected));
+        let trust = Arc::clone(&self.trust);
         self.start_staging(jobs, move |list| {
             if snapshot.is_some() {
                 *list = snapshot;
-                return Some(Staging::new(signed, FileKind::Snapshot, bytes));
+                return Ok(Some(Staging::new(signed, FileKind::Snapshot, bytes)));
             }
-            let list = list.as_mut()?;
-            if let Err(error) =
-                VersionFile::decode(&trust, FileKind::Delta, &bytes).and_then(|file| list.stage_file(&file))
-            {
-                tracing::error!(version = id.number, "the publisher signed an invalid version: {error}");
-                *rejected.lock().expect("no code panics while it holds the lock") = Some(id);
-                return None;
-            }
-            Some(Staging::new(signed, FileKind::Delta, bytes))
+            let Some(list) = list else { return Ok(None) };
+            let result = VersionFile::decode(&trust, FileKind::Delta, &bytes).and_then(|file| list.stage_file(&file));
+            result.map_err(|error| StagingError::Mismatch(id, error))?;
+            Ok(Some(Staging::new(signed, FileKind::Delta, bytes)))
         });
     }
 
@@ -240,7 +324,11 @@ impl Pipeline {
         let entry = archive.history.get_entry(self.saved).filter(|entry| !entry.has_file(FileKind::Snapshot));
         if let Some(entry) = entry.filter(|_| is_due && self.snapshot.is_none()) {
             let list = self.list.clone();
-            let task = jobs.spawn_compute(move || list.lock_list().as_ref()?.encode_snapshot_file());
+            let task = jobs.spawn_compute(move || {
+                let Some(list) = &*list.lock_list() else { return Ok(None) };
+                // The file would have a valid checksum, and replace those from which the list can be repaired.
+                list.verify_memory(0..list.table().get_part_count()).map(|()| list.encode_snapshot_file())
+            });
             self.snapshot = Some(SnapshotJob::Encoding(FileName::new(entry.id, FileKind::Snapshot), task));
         }
     }
@@ -251,10 +339,12 @@ impl Pipeline {
             SnapshotJob::Writing(write) => write.poll_completion(jobs, &mut archive.history, now),
         });
         if let Some(SnapshotJob::Encoding(file, task)) = &self.snapshot
-            && let Some(bytes) = task.take_result()
+            && let Some(result) = task.take_result()
         {
+            let file = *file;
+            let bytes = result.map_err(|error| self.handle_corruption(error)).unwrap_or_default();
             self.snapshot =
-                bytes.map(|bytes| SnapshotJob::Writing(HistoryWrite::start(jobs, now, vec![(*file, bytes)])));
+                bytes.map(|bytes| SnapshotJob::Writing(HistoryWrite::start(jobs, now, vec![(file, bytes)])));
         }
     }
 }

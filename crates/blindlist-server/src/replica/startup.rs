@@ -1,7 +1,7 @@
-//! The job with which a store or publisher reads its data directory.
+//! The jobs with which a store or publisher reads its data directory.
 
 use blindlist_protocol::messages::replication::Ballot;
-use blindlist_protocol::{Delegated, Trust};
+use blindlist_protocol::{Delegated, Trust, VersionId};
 use blindlist_runtime::{Disk, Now};
 
 use super::files::{FileKind, FileName, HistoryError};
@@ -48,6 +48,28 @@ pub(crate) fn load_directory(
         Some((_, error)) if seeded.saved == 0 && seeded.staged.is_none() => Err(describe_seed_error(error)),
         _ => Ok(seeded),
     }
+}
+
+/// Replaces the list in `shared` by the version `saved` from the files, and stages `staged` if its file is valid.
+///
+/// Returns the summary, and whether it has staged that version.
+pub(super) fn reload_list(
+    disk: &dyn Disk,
+    trust: &Trust,
+    shared: &SharedList,
+    saved: u64,
+    staged: Option<(VersionId, FileKind)>,
+) -> Result<(ListSummary, bool), String> {
+    let mut loader = Loader::open(disk, trust).map_err(|error| format!("cannot load the list again: {error}"))?;
+    let mut list = shared.lock_list();
+    // The memory need not hold two lists.
+    *list = None;
+    if saved > 0 {
+        let rebuilt = loader.rebuild_list(Some(saved), RECENT_VERSION_COUNT);
+        *list = Some(rebuilt.ok_or(format!("cannot load version {saved} again from its files; a restart fetches it"))?);
+    }
+    let is_staged = staged.and_then(|(version, kind)| loader.stage_version(&mut list, version, kind)).is_some();
+    Ok((list.as_ref().map(List::summarize).unwrap_or_default(), is_staged))
 }
 
 fn load_files(

@@ -48,6 +48,8 @@ pub struct ReplicaStatus {
     pub disk_error_count: u64,
     /// Files that were missing, unreadable or corrupt.
     pub damaged_file_count: u64,
+    /// How often the list in memory was corrupt, so that the node loaded it again.
+    pub table_mismatch_count: u64,
     /// Authenticated reports and downloaded objects that were malformed or wrongly signed.
     pub rejected_message_count: u64,
     /// Dropped datagrams and handshakes on the replication links.

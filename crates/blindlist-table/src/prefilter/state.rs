@@ -94,6 +94,13 @@ impl PrefilterState {
         &self.filter
     }
 
+    /// Returns whether the filter's contents still match its digest. Only a memory fault changes them.
+    pub fn verify_filter(&self) -> bool {
+        let Prefilter { format, members, exemptions, digest, .. } = &self.filter;
+        members.blocks().iter().zip(members.block_digests()).all(|(block, digest)| block.compute_digest() == *digest)
+            && super::compute_digest(*format, members.block_digests(), exemptions) == *digest
+    }
+
     /// Returns the current popular-site list.
     pub fn popular_sites(&self) -> &PopularSites {
         &self.popular_sites

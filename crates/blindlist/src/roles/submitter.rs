@@ -16,7 +16,9 @@ enum Submission {
 
 fn convert_error(error: PublishError) -> Failure {
     match error {
-        PublishError::Interrupted | PublishError::QueueFull { .. } => Failure::Unavailable(error.to_string()),
+        PublishError::Interrupted | PublishError::CorruptMemory | PublishError::QueueFull { .. } => {
+            Failure::Unavailable(error.to_string())
+        }
         _ => Failure::Refused(error.to_string()),
     }
 }
