@@ -20,6 +20,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The store has not heard both other stores, or the only publisher, since its start. New versions may stop.
+      - alert: BlindlistStoreNeedsPeer
+        expr: blindlist_awaited_store == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            Lookups stop within 10 minutes. Run `systemctl start blindlist-g1@{{ $labels.store }}` (g1 is the generation) on the
+            host of that store. An empty data directory suffices.
       - alert: BlindlistNoSpareShard
         expr: blindlist_spare_shards < 1
         for: 3m

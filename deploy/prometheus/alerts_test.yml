@@ -207,3 +207,11 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: [{labels: '{alertname="BlindlistMemoryFault", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_awaited_store{instance="healthy", store="a-store-2"}', values: 1x10 stale}
+      - {series: 'blindlist_awaited_store{instance="failing", store="a-store-2"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistStoreNeedsPeer", instance="failing"}', value: 1}]

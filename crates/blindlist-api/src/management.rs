@@ -28,11 +28,6 @@ pub struct StatusReport {
 }
 
 impl StatusReport {
-    /// Returns false for a store that does not vote. In release 0.1.0, which lacks the field, every ready store votes.
-    pub fn is_voter(&self) -> bool {
-        self.details["is_voter"] != false
-    }
-
     /// Returns the field of `details` at the JSON `pointer`. Stores and publishers nest their common fields.
     pub fn find_detail(&self, pointer: &str) -> Option<&serde_json::Value> {
         [&self.details, &self.details["replica"]].into_iter().find_map(|details| details.pointer(pointer))

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindlist_protocol::{DeploymentSpec, NodeId, Role, STORE_QUORUM};
+use blindlist_protocol::{DeploymentSpec, NodeId, Role, STORE_COUNT, STORE_QUORUM};
 use blindlist_server::{DirectorySummary, ServedVersion};
 use serde::Deserialize;
 
@@ -21,11 +21,16 @@ struct FrontendView {
     directory: DirectorySummary,
     versions: Vec<ServedVersion>,
     lease_count: usize,
-    /// Absent in release 0.1.0.
-    confirmed_lease_count: Option<usize>,
+    confirmed_lease_count: usize,
     oldest_used_version: Option<u64>,
     lease_capacity: usize,
     unusable_workers: Vec<usize>,
+}
+
+/// A store as a publisher reports it.
+#[derive(Deserialize)]
+struct PeerView {
+    is_caught_up: bool,
 }
 
 /// What a node reported. A node that did not respond has the default.
@@ -34,6 +39,8 @@ struct NodeView {
     health: Health,
     uptime: Duration,
     is_voter: bool,
+    /// The stores of both operators that a publisher hears and that vote.
+    voting_peer_count: usize,
     /// The versions that a worker holds or a frontend serves.
     versions: BTreeSet<u64>,
     frontend: Option<FrontendView>,
@@ -47,7 +54,15 @@ impl NodeView {
             None => BTreeSet::deserialize(&report.details["held_versions"]).unwrap_or_default(),
         };
         let uptime = Duration::from_millis(report.traffic.uptime_ms);
-        Self { health: report.health, uptime, is_voter: report.is_voter(), versions, frontend }
+        let peers = Vec::<PeerView>::deserialize(&report.details["replica"]["peers"]).unwrap_or_default();
+        Self {
+            health: report.health,
+            uptime,
+            is_voter: report.details["is_voter"] == true,
+            voting_peer_count: peers.iter().filter(|peer| peer.is_caught_up).count(),
+            versions,
+            frontend,
+        }
     }
 
     fn is_drained(&self) -> bool {
@@ -59,7 +74,7 @@ impl NodeView {
     }
 
     fn count_confirmed_leases(&self) -> usize {
-        self.frontend.as_ref().and_then(|view| view.confirmed_lease_count).unwrap_or(self.count_leases())
+        self.frontend.as_ref().map_or(0, |view| view.confirmed_lease_count)
     }
 }
 
@@ -80,9 +95,9 @@ impl RestartChecker {
     }
 
     /// Returns why `stopping` must not stop together now, or `None` if they may.
-    pub fn find_obstacle(&self, stopping: &BTreeSet<NodeId>) -> Option<String> {
+    pub fn check_restart_safety(&self, stopping: &BTreeSet<NodeId>) -> Option<String> {
         stopping.iter().find_map(|&node| match node.role {
-            Role::Publisher => None,
+            Role::Publisher => self.check_publisher(node),
             Role::Store => self.check_store(node, stopping),
             Role::Worker => self.check_worker(node, stopping),
             Role::Frontend if self.nodes.get(&node).is_some_and(NodeView::is_drained) => None,
@@ -101,6 +116,17 @@ impl RestartChecker {
         let nodes = self.nodes.iter().filter(move |(other, _)| other.party == node.party && other.role == role);
         (nodes.filter(|(other, _)| !stopping.contains(other)).map(|(other, view)| (other.index as usize, view)))
             .filter(move |(index, _)| index / size == block)
+    }
+
+    /// While a store is down, only a publisher that has kept running lets another store of its operator restart.
+    fn check_publisher(&self, node: NodeId) -> Option<String> {
+        let count = self.nodes.get(&node).filter(|view| view.health.is_ready)?.voting_peer_count;
+        (count < 2 * STORE_COUNT).then(|| {
+            format!(
+                "{node} hears {count} of {} stores vote; without it, one more restart of a store stops lookups",
+                2 * STORE_COUNT
+            )
+        })
     }
 
     fn check_store(&self, node: NodeId, stopping: &BTreeSet<NodeId>) -> Option<String> {
@@ -202,7 +228,7 @@ mod tests {
             directory,
             versions: Vec::new(),
             lease_count: 3,
-            confirmed_lease_count: Some(3),
+            confirmed_lease_count: 3,
             oldest_used_version: Some(4),
             lease_capacity: 8,
             unusable_workers: Vec::new(),
@@ -214,6 +240,7 @@ mod tests {
                 health,
                 uptime: Duration::from_secs(5),
                 is_voter: true,
+                voting_peer_count: 0,
                 versions: [4, 5].into(),
                 frontend: (role == Role::Frontend).then(|| frontend.clone()),
             };
@@ -224,7 +251,7 @@ mod tests {
 
     impl RestartChecker {
         fn is_safe(&self, names: &str) -> bool {
-            self.find_obstacle(&names.split(' ').map(parse_node).collect()).is_none()
+            self.check_restart_safety(&names.split(' ').map(parse_node).collect()).is_none()
         }
 
         fn get_view(&mut self, name: &str) -> &mut NodeView {
@@ -251,7 +278,7 @@ mod tests {
         *checker.get_view("a-store-1") = NodeView::default();
         checker.get_view("a-worker-1").versions = [4].into();
         checker.get_frontend("a-frontend-3").unusable_workers = vec![4];
-        checker.get_frontend("a-frontend-1").confirmed_lease_count = Some(2);
+        checker.get_frontend("a-frontend-1").confirmed_lease_count = 2;
         for name in ["a-store-0", "a-worker-0", "a-worker-9", "a-frontend-0"] {
             assert!(!checker.is_safe(name), "{name}");
         }
@@ -271,13 +298,13 @@ mod tests {
     #[test]
     fn member_may_stop_once_its_partner_has_its_versions_and_has_confirmed_its_leases() {
         let mut checker = create_checker(Profile::Fleet);
-        checker.get_frontend("a-frontend-0").confirmed_lease_count = Some(100_000);
+        checker.get_frontend("a-frontend-0").confirmed_lease_count = 100_000;
         checker.get_frontend("a-frontend-1").lease_count = 100_000;
         for (uptime_seconds, confirmed_count, expected) in
             [(31, 0, false), (31, 99_999, false), (31, 100_000, true), (121, 99_899, false), (121, 99_900, true)]
         {
             checker.get_view("a-frontend-1").uptime = Duration::from_secs(uptime_seconds);
-            checker.get_frontend("a-frontend-1").confirmed_lease_count = Some(confirmed_count);
+            checker.get_frontend("a-frontend-1").confirmed_lease_count = confirmed_count;
             assert_eq!(checker.is_safe("a-frontend-0"), expected, "{confirmed_count} leases after {uptime_seconds} s");
         }
         checker.get_view("a-frontend-1").versions = [5].into();
@@ -291,6 +318,17 @@ mod tests {
         let mut checker = create_checker(Profile::Small);
         checker.get_view("a-store-1").is_voter = false;
         assert!(checker.is_safe("a-store-1") && !checker.is_safe("a-store-0"));
+    }
+
+    #[test]
+    fn leading_publisher_may_stop_only_while_every_store_votes() {
+        let mut checker = create_checker(Profile::Small);
+        for (is_ready, voting_peer_count, expected) in [(true, 6, true), (true, 5, false), (false, 4, true)] {
+            let view =
+                NodeView { health: Health { is_ready, version: Some(5) }, voting_peer_count, ..NodeView::default() };
+            checker.nodes.insert(parse_node("publisher-0"), view);
+            assert_eq!(checker.is_safe("publisher-0"), expected, "voting_peer_count={voting_peer_count}");
+        }
     }
 
     #[test]

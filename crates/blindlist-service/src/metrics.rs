@@ -72,6 +72,7 @@ const DEFINITIONS: &[Definition] = &[
     ("lane_backlog_bytes", Gauge, "/details/lane_backlog_bytes", Number, "The bytes that the lanes have yet to carry"),
     ("versions_behind", Gauge, "/details/versions_behind", Number, "Saved versions that the node has yet to apply"),
     ("store_voter", Gauge, "/details/is_voter", Number, "1 if the store votes on new versions"),
+    ("awaited_store", Gauge, "/details/awaited_stores", Label("store"), "1 while the store can neither vote nor vouch until this silent one starts"),
     ("list_records", Gauge, "/details/record_count", Number, "The records of the newest saved version"),
     ("max_records", Gauge, "/details/max_records", Number, "The capacity of the generation's table"),
     ("feed_fault", Gauge, "/details/sources/feeds", FeedFaults, "1 if the feed is missing, refused, shrunk or outdated"),

@@ -63,7 +63,7 @@ pub struct ReplicaReport {
     pub receipt: Option<Delegated<Receipt>>,
     /// The numbers of the sender's oldest and newest snapshot. It holds every version from the oldest to `saved`.
     pub snapshots: Option<(u64, u64)>,
-    /// The version `saved`, if the store vouches for it for the whole freshness bound and has no successor staged.
+    /// The version `saved`, if the store vouches for it for the whole freshness bound and has voted for no successor.
     pub current: Option<CurrentVersion>,
 }
 

@@ -157,6 +157,15 @@ impl View {
         })
     }
 
+    /// Returns whether `operator` has chosen `version`, or a quorum of it holds the version and may vote for it.
+    pub fn can_choose(&self, operator: Operator, version: VersionId) -> bool {
+        let can_vote = |Report { state, recovery, .. }: &Report| {
+            state.staged.is_some_and(|proposal| proposal.version == version)
+                && (state.is_vote || *recovery == Recovery::CaughtUp)
+        };
+        self.find_quorum(operator, can_vote).is_some() || self.has_chosen(operator, version)
+    }
+
     /// Returns whether the publisher with `state` may propose in the epoch `state.promise`.
     ///
     /// Its first proposal must then be the version of `state.staged`, if there is one.

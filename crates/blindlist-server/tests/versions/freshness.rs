@@ -286,7 +286,9 @@ fn store_that_may_not_vote_finishes_the_version_that_it_voted_for() {
         let receipt_numbers = [A[1], B[0]].map(|host| cluster.get_status(host).unwrap().receipt_version);
         assert_eq!(receipt_numbers, [Some(number); 2], "step={step}");
         assert_eq!(list_validities_ms(&cluster, frontend, number), [0, FRESHNESS_MS, 0], "step={step}");
+        // A version without a quorum of votes is saved first, and is older than the restarted stores.
+        let staged_number = cluster.get_status(A[1]).unwrap().replica.staged_version;
         cluster.start_hosts(&[A[2], PUBLISHER]);
-        expect_renewal(&mut cluster, frontend, number + 1);
+        expect_renewal(&mut cluster, frontend, staged_number.unwrap_or(number) + 1);
     }
 }

@@ -123,11 +123,15 @@ fn receipt_from_before_a_wipe_completes_no_certificate() -> TestResult {
         simulation.cluster().get_store_status(host).unwrap().receipt_version == Some(next_version)
     };
     let outsiders = [&stores[3..], &simulation.cluster().list_role(Role::Publisher)].concat();
-    // Stores 1 and 2 vote, but hear neither B nor store 0, so store 0 is the only one of A that signs.
+    // B votes only once it hears that A has staged the version.
+    let partition_to_b = simulation.start_fault(Fault::OneWayPartition(stores[..3].to_vec(), stores[3..].to_vec()));
+    simulation.request_update(0);
+    simulation.run_for(4 * SECOND)?;
+    // Stores 1 and 2 have voted, but hear neither B nor store 0, so store 0 is the only one of A that signs.
     let partition_from_b = simulation.start_fault(Fault::OneWayPartition(stores[3..].to_vec(), vec![stores[1]]));
     simulation.start_fault(Fault::OneWayPartition(stores[3..].to_vec(), vec![stores[2]]));
     let separation = simulation.start_fault(Fault::OneWayPartition(vec![stores[0]], stores[1..3].to_vec()));
-    simulation.request_update(0);
+    simulation.end_fault(partition_to_b);
     simulation.wait_until("receipt", 10 * SECOND, |simulation| has_receipt(simulation, stores[0]))?;
     simulation.run_for(SECOND)?;
     assert!(has_receipt(&simulation, stores[3]) && !has_receipt(&simulation, stores[1]));

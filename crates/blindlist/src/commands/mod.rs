@@ -11,6 +11,7 @@ mod export;
 mod extension;
 mod feeds;
 mod init;
+mod node_reports;
 mod plan;
 mod publish;
 mod publisher_client;
@@ -18,7 +19,6 @@ mod rolling_restart;
 mod selection;
 mod spec;
 mod status;
-mod survey;
 mod versions;
 mod workloads;
 

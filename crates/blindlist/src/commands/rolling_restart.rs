@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use blindlist_cluster::{LocalCluster, ProcessName};
 use blindlist_protocol::{NodeId, Role};
 
+use super::node_reports::{LOCAL_HOST, NodeReports, POLL_INTERVAL};
 use super::selection::NodeSelection;
-use super::survey::{LOCAL_HOST, POLL_INTERVAL, Survey};
 use crate::output::{print_line, print_progress};
 
 #[derive(clap::Args)]
@@ -43,15 +43,15 @@ impl Step {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let survey = Survey::query_nodes(&arguments.dir)?;
+    let reports = NodeReports::query_nodes(&arguments.dir)?;
     let is_loopback_cluster =
-        LocalCluster::is_cluster_directory(&arguments.dir) && survey.nodes.iter().all(|node| node.host == LOCAL_HOST);
+        LocalCluster::is_cluster_directory(&arguments.dir) && reports.nodes.iter().all(|node| node.host == LOCAL_HOST);
     ensure!(
         is_loopback_cluster || arguments.command.is_some(),
         "{} is not a loopback cluster; --command must restart the nodes of a host",
         arguments.dir.display()
     );
-    let steps = list_steps(&survey, &arguments.selection, is_loopback_cluster)?;
+    let steps = list_steps(&reports, &arguments.selection, is_loopback_cluster)?;
     for (index, step) in steps.iter().enumerate() {
         let description = format!("{} on {}", step.join_names(), step.host);
         print_progress(format_args!("step {} of {}: {description}", index + 1, steps.len()));
@@ -65,13 +65,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 }
 
 /// Returns a step for each host with selected nodes, or for each such node if all share one machine.
-fn list_steps(survey: &Survey, selection: &NodeSelection, is_loopback_cluster: bool) -> Result<Vec<Step>> {
-    let hosts = survey.list_hosts();
+fn list_steps(reports: &NodeReports, selection: &NodeSelection, is_loopback_cluster: bool) -> Result<Vec<Step>> {
+    let hosts = reports.list_hosts();
     let selected = selection.resolve(&hosts)?;
     let mut steps = BTreeMap::<_, BTreeSet<_>>::new();
     for (node, host) in hosts {
         // A standby publisher that started would fence the active one.
-        let is_standby = node.role == Role::Publisher && survey.find_report(node).is_none();
+        let is_standby = node.role == Role::Publisher && reports.find_report(node).is_none();
         if !is_standby && selected.as_ref().is_none_or(|selected| selected.contains(&node)) {
             steps.entry((host, is_loopback_cluster.then_some(node))).or_default().insert(node);
         }
@@ -81,11 +81,11 @@ fn list_steps(survey: &Survey, selection: &NodeSelection, is_loopback_cluster: b
 
 impl Arguments {
     fn run_step(&self, step: &Step) -> Result<()> {
-        self.wait_until("not safe to stop", |survey| survey.create_checker().find_obstacle(&step.nodes))?;
+        self.wait_until("not safe to stop", |reports| reports.create_checker().check_restart_safety(&step.nodes))?;
         let restart_time = Instant::now();
         self.restart_nodes(step)?;
-        self.wait_until("not back", |survey| {
-            step.nodes.iter().find_map(|&node| match survey.find_report(node) {
+        self.wait_until("not back", |reports| {
+            step.nodes.iter().find_map(|&node| match reports.find_report(node) {
                 None => Some(format!("{node} does not respond")),
                 Some(report) if u128::from(report.traffic.uptime_ms) > restart_time.elapsed().as_millis() => {
                     Some(format!("{node} has not restarted"))
@@ -109,10 +109,10 @@ impl Arguments {
         Ok(())
     }
 
-    /// Queries the nodes until `find_obstacle` returns `None`, for at most `--timeout`.
-    fn wait_until(&self, failure: &str, find_obstacle: impl Fn(&Survey) -> Option<String>) -> Result<()> {
+    /// Queries the nodes until `get_unmet_condition` returns `None`, for at most `--timeout`.
+    fn wait_until(&self, failure: &str, get_unmet_condition: impl Fn(&NodeReports) -> Option<String>) -> Result<()> {
         let deadline = Instant::now() + Duration::from_secs(self.timeout.into());
-        while let Some(obstacle) = find_obstacle(&Survey::query_nodes(&self.dir)?) {
+        while let Some(obstacle) = get_unmet_condition(&NodeReports::query_nodes(&self.dir)?) {
             ensure!(Instant::now() < deadline, "{failure} after {} s: {obstacle}", self.timeout);
             std::thread::sleep(POLL_INTERVAL);
         }

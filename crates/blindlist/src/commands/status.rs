@@ -13,8 +13,8 @@ use blindlist_runtime::read_clock;
 use blindlist_sources::FeedsReport;
 use serde::{Deserialize, Serialize};
 
+use super::node_reports::{NodeReport, NodeReports, POLL_INTERVAL};
 use super::selection::NodeSelection;
-use super::survey::{NodeReport, POLL_INTERVAL, Survey};
 use crate::output::{escape_text, print_json, print_line};
 
 #[derive(clap::Args)]
@@ -66,11 +66,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 }
 
 fn create_overview(arguments: &Arguments) -> Result<Overview> {
-    let survey = Survey::query_nodes(&arguments.dir)?;
-    let (generation, checker) = (survey.spec.generation.number, survey.create_checker());
-    let selected = arguments.selection.resolve(&survey.list_hosts())?;
+    let reports = NodeReports::query_nodes(&arguments.dir)?;
+    let (generation, checker) = (reports.spec.generation.number, reports.create_checker());
+    let selected = arguments.selection.resolve(&reports.list_hosts())?;
     let create_status = |NodeReport { node, host, report }| {
-        let restart_obstacle = checker.find_obstacle(&BTreeSet::from([node]));
+        let restart_obstacle = checker.check_restart_safety(&BTreeSet::from([node]));
         NodeStatus {
             node,
             name: node.into(),
@@ -80,11 +80,11 @@ fn create_overview(arguments: &Arguments) -> Result<Overview> {
             report,
         }
     };
-    let mut nodes: Vec<_> = survey.nodes.into_iter().map(create_status).collect();
+    let mut nodes: Vec<_> = reports.nodes.into_iter().map(create_status).collect();
     let (is_ok, summary) = match selected {
         Some(selected) => {
             nodes.retain(|status| selected.contains(&status.node));
-            match checker.find_obstacle(&selected) {
+            match checker.check_restart_safety(&selected) {
                 Some(obstacle) => (false, format!("not safe to stop: {obstacle}")),
                 None => (true, "safe to stop".to_owned()),
             }
@@ -130,6 +130,7 @@ fn describe_details(report: &StatusReport) -> Vec<String> {
     let now = read_clock().unix_seconds as i64;
     let get_number = |pointer: &str| report.find_detail(pointer)?.as_i64();
     let is_draining = report.find_detail("/directory/has_own_group").is_some_and(|value| value == false);
+    let mut awaited_stores = report.details["awaited_stores"].as_object().into_iter().flatten();
     let notes = [
         get_number("/lease_count")
             .zip(get_number("/lease_capacity"))
@@ -137,7 +138,10 @@ fn describe_details(report: &StatusReport) -> Vec<String> {
         get_number("/spare_shard_count").map(|count| format!("{count} spare workers")),
         get_number("/directory/serial").map(|serial| format!("directory {serial}")),
         is_draining.then(|| "not in the directory".to_owned()),
-        (!report.is_voter()).then(|| "does not vote yet".to_owned()),
+        (report.details["is_voter"] == false).then(|| "does not vote yet".to_owned()),
+        awaited_stores
+            .find(|(_, is_awaited)| **is_awaited == true)
+            .map(|(store, _)| format!("start {store}, with its own or an empty disk")),
         (report.details["is_vouching"] == false).then(|| "does not vouch".to_owned()),
         get_number("/issue_time").map(|time| format!("list age {} s", now.saturating_sub(time))),
         get_number("/lane_backlog_bytes").filter(|&size| size > 0).map(|size| format!("lane backlog {size} bytes")),

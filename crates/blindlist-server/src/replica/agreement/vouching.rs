@@ -13,8 +13,6 @@ use std::ops::RangeFrom;
 
 use blindlist_protocol::{STORE_COUNT, VersionId};
 
-use super::State;
-
 /// What one store process has learned from reports, all of which were sent after it started.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct VouchingRule {
@@ -22,6 +20,8 @@ pub(crate) struct VouchingRule {
     first_number: Option<u64>,
     /// Maps an epoch to the lowest version number that its publisher has reported as not proposed.
     unproposed_numbers: BTreeMap<u64, u64>,
+    /// The highest number that the process has reported a vote for. Its state forgets the vote for a later proposal.
+    voted_number: u64,
     /// Each version was created at most this many milliseconds before the process started.
     creation_ages_ms: BTreeMap<VersionId, u32>,
 }
@@ -51,7 +51,7 @@ impl VouchingRule {
 
     /// Starts to vouch from `saved` if both other stores of the operator report it as `current`. Returns whether it did.
     ///
-    /// A receipt for a successor needs the vote of one of those stores, which would still hold that successor.
+    /// A receipt for a successor needs the vote of one of those stores, which then reports no `current`.
     pub fn accept_peer_versions(&mut self, saved: VersionId, current: impl Iterator<Item = VersionId>) -> bool {
         current.filter(|&version| version == saved).count() == STORE_COUNT - 1 && self.start_vouching(saved)
     }
@@ -75,9 +75,14 @@ impl VouchingRule {
         self.creation_ages_ms.get(&successor).copied()
     }
 
-    /// Returns whether a store may report its newest saved version as current while it has the durable `state`.
-    pub fn is_current(&self, state: &State, has_full_validity: bool) -> bool {
-        self.allows_number(state.saved) && has_full_validity && state.staged.is_none()
+    /// Records that the process reports a vote for the version `number`.
+    pub fn record_vote(&mut self, number: u64) {
+        self.voted_number = number;
+    }
+
+    /// Returns whether a store may report its newest saved version, which has the number `saved`, as current.
+    pub fn is_current(&self, saved: u64, has_full_validity: bool) -> bool {
+        self.allows_number(saved) && has_full_validity && self.voted_number <= saved
     }
 
     fn start_vouching(&mut self, saved: VersionId) -> bool {

@@ -7,10 +7,10 @@
 use std::collections::BTreeSet;
 
 use blindlist_protocol::{ByteArray, Operator, STORE_QUORUM};
-use stateright::{Checker, HasDiscoveries, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property, StateRecorder};
 
 use super::*;
-use crate::replica::agreement::{Proposal, Report, View};
+use crate::replica::agreement::{Proposal, Report, State, View};
 
 const SAFETY: &str = "a process vouches for no version whose successor an earlier process of its store has signed";
 const INHERITANCE: &str = "the validity of an older version counts from before its successor was saved";
@@ -20,8 +20,8 @@ const INHERITANCE: &str = "the validity of an older version counts from before i
 enum Defect {
     /// One peer's report counts for both.
     OnePeerSuffices,
-    /// A store reports a version as current although it has staged a successor.
-    IgnoresStaged,
+    /// A store reports a version as current although it has voted for a successor.
+    IgnoresVote,
     /// A store reports a version as current although it does not vouch itself.
     PeerNeedNotVouch,
     /// Votes from before a restart still form quorums.
@@ -127,12 +127,14 @@ impl Vouching {
         let incarnations = system.get_incarnations();
         system.stores[peer].incarnations[index] = incarnations[index];
         system.stores[index].incarnations[peer] = incarnations[peer];
-        let Store { mut state, mut rule, .. } = system.stores[peer].clone();
-        state.staged.take_if(|_| self.defect == Some(Defect::IgnoresStaged));
+        let Store { state, mut rule, .. } = system.stores[peer].clone();
+        if self.defect == Some(Defect::IgnoresVote) {
+            rule.voted_number = 0;
+        }
         if self.defect == Some(Defect::PeerNeedNotVouch) {
             rule.start_vouching(create_id(0));
         }
-        system.stores[index].peer_numbers[peer] = if rule.is_current(&state, true) { state.saved } else { 0 };
+        system.stores[index].peer_numbers[peer] = if rule.is_current(state.saved, true) { state.saved } else { 0 };
     }
 
     fn hear_publisher(&self, system: &mut System, index: usize, epoch: u64) {
@@ -231,7 +233,7 @@ impl Model for Vouching {
         let may_restart = system.get_incarnations().iter().sum::<u64>() < self.restart_count;
         for (index, Store { state, rule, signed, .. }) in system.stores.iter().enumerate() {
             actions.extend((state.staged.is_none() && state.saved < proposed).then_some(Action::Vote { index }));
-            let may_sign = state.staged.is_some() && (*signed..system.chosen).contains(&state.saved);
+            let may_sign = (*signed..system.chosen).contains(&state.saved);
             actions.extend(may_sign.then_some(Action::Sign { index }));
             actions.extend((state.saved < certified).then_some(Action::Save { index }));
             if may_restart && index < self.restarting_store_count {
@@ -253,13 +255,15 @@ impl Model for Vouching {
         match action {
             Action::Propose { epoch } => system.epochs.push(epoch),
             Action::Vote { index } => {
-                let state = &mut system.stores[index].state;
+                let Store { state, rule, .. } = &mut system.stores[index];
+                rule.record_vote(state.saved + 1);
                 state.staged = Some(Proposal { epoch: 1, version: create_id(state.saved + 1) });
             }
             Action::Sign { index } => system.stores[index].signed = system.stores[index].state.saved + 1,
             Action::Save { index } => {
-                let state = &mut system.stores[index].state;
-                (state.saved, state.staged) = (state.saved + 1, None);
+                let Store { state, rule, .. } = &mut system.stores[index];
+                // A vote for a saved version has no effect, so forgetting it only merges states.
+                (state.saved, state.staged, rule.voted_number) = (state.saved + 1, None, 0);
             }
             Action::Restart { index, saved } => {
                 let (mut incarnations, signed) = (system.get_incarnations(), system.stores[index].signed);
@@ -346,11 +350,31 @@ fn creation_ages_extend_no_validity() {
     check_model(CREATION_AGES);
 }
 
+/// Store 2 is silent, and store 0 restarts and hears store 1 and a publisher that does not know of version 2.
+///
+/// The same reports occur whether or not stores 0 and 2 have saved that version, so no rule can let store 0 vouch.
+#[test]
+fn no_rule_lets_a_restarted_store_vouch_without_its_silent_peer_or_the_only_publisher() {
+    use Action::*;
+    let model = Vouching { version_count: 2, restart_count: 1, ..PUBLISHER_REPORTS };
+    let actions =
+        [Restart { index: 0, saved: 1 }, HearPeer { index: 0, peer: 1 }, HearPublisher { index: 0, epoch: 1 }];
+    let intact =
+        actions.into_iter().try_fold(model.init_states().remove(0), |system, action| model.next_state(&system, action));
+    let get_known_states =
+        |system: &System| [0, 1].map(|index| Store { signed: 0, forgotten: 0, ..system.stores[index].clone() });
+    let (recorder, list_systems) = StateRecorder::new_with_accessor();
+    model.checker().visitor(recorder).spawn_bfs().join();
+    let expected = get_known_states(&intact.unwrap());
+    let equal_systems = list_systems().into_iter().filter(|system| get_known_states(system) == expected);
+    assert_eq!(BTreeSet::from_iter(equal_systems.map(|system| system.get_certified_number())), [1, 2].into());
+}
+
 #[test]
 fn each_weaker_rule_has_a_counterexample() {
     use Defect::*;
     let peer_models =
-        [OnePeerSuffices, IgnoresStaged, PeerNeedNotVouch, NoIncarnations].map(|defect| (PEER_REPORTS, defect));
+        [OnePeerSuffices, IgnoresVote, PeerNeedNotVouch, NoIncarnations].map(|defect| (PEER_REPORTS, defect));
     let publisher_models = [NewestSuffices, AnyEpoch, IgnoresProposal].map(|defect| (PUBLISHER_REPORTS, defect));
     let age_models = [AgeByNumber, AgeFromProposal, AgeFromUse].map(|defect| (CREATION_AGES, defect));
     for (model, defect) in peer_models.into_iter().chain(publisher_models).chain(age_models) {

@@ -20,12 +20,12 @@ pub struct NodeReport {
     pub report: Option<StatusReport>,
 }
 
-pub struct Survey {
+pub struct NodeReports {
     pub spec: DeploymentSpec,
     pub nodes: Vec<NodeReport>,
 }
 
-impl Survey {
+impl NodeReports {
     /// Queries every node of the site or cluster in `directory`.
     pub fn query_nodes(directory: &Path) -> Result<Self> {
         if LocalCluster::is_cluster_directory(directory) {
