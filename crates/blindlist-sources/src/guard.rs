@@ -12,6 +12,10 @@ use crate::{Hash, ManualMode, ManualOptions, ParsedFile, SourceError, Sources};
 const FEW_ENTRIES: u64 = 5;
 /// A fall by more than the previous count divided by this is held.
 const FALL_DIVISOR: u64 = 5;
+/// Contents that may be a prefix of the previous ones are also held if they lack more than this many entries.
+const MAX_PREFIX_FALL: u64 = 100;
+/// A list has no order. One that adds nothing counts as a prefix once it lacks the previous count divided by this.
+const SUBSET_FALL_DIVISOR: u64 = 10;
 /// A rise to more than this multiple of the previous count is held.
 const RISE_FACTOR: u64 = 20;
 /// A list of up to this many entries is typed rather than downloaded, and editors often omit its last newline.
@@ -101,7 +105,8 @@ impl Comparison {
     fn is_large_fall(&self) -> bool {
         let is_no_prefix = self.adds_entries || self.reaches_previous_end;
         let is_expected = (self.is_complete && self.entry_count > 0) || (self.is_rolling_window && is_no_prefix);
-        let limit = FEW_ENTRIES.max(self.previous_count / FALL_DIVISOR);
+        let max_limit = if is_no_prefix { u64::MAX } else { MAX_PREFIX_FALL };
+        let limit = (self.previous_count / FALL_DIVISOR).clamp(FEW_ENTRIES, max_limit);
         self.previous_count.saturating_sub(self.entry_count) > limit && !is_expected
     }
 
@@ -248,7 +253,13 @@ impl Sources<'_> {
     pub(crate) fn guard_size(&self, changes: &[Change]) -> Result<(), SourceError> {
         let counts = self.count_changes(changes);
         let entry_count = self.record_count + counts.added - counts.removed;
-        Comparison { previous_count: self.record_count, entry_count, ..Comparison::default() }.check_size()
+        Comparison {
+            previous_count: self.record_count,
+            entry_count,
+            reaches_previous_end: true,
+            ..Comparison::default()
+        }
+        .check_size()
     }
 
     /// Refuses a publication that may be truncated or mistaken. The `changes` are sorted and distinct, and those of a
@@ -273,13 +284,14 @@ impl Sources<'_> {
             is_complete: are_files_complete && entry_count >= previous_count / PARTIAL_LIST_DIVISOR,
             is_rolling_window: options.is_rolling_window,
             adds_entries: counts.added > new_lines.len() as u64,
-            ..Comparison::default()
+            reaches_previous_end: counts.removed <= previous_count / SUBSET_FALL_DIVISOR,
+            was_terminated: false,
         };
         let may_be_prefix = !comparison.adds_entries
             && (counts.removed > 0 || counts.changed == 1)
             && (entry_count > 1 || previous_count > FEW_ENTRIES);
         let is_suspect = |file: &&FileEnding| {
-            // The list has no order, so only the number of removals shows whether a file reaches its previous end.
+            // A truncated line can spell a listed entry, so an unterminated file may lack only a few others.
             let is_end_reached = file
                 .last_line
                 .is_some_and(|line| line.is_delimited || (line.has_entry && counts.removed <= FEW_ENTRIES));

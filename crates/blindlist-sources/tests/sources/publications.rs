@@ -18,7 +18,9 @@ fn format_array(count: usize) -> String {
 fn replacement_is_refused_for_a_large_fall_or_rise() {
     for (previous_count, contents, expected) in [
         (1000, format_hosts("b", 0..1), "shrink from 1000 to 1 "),
-        (1000, format_hosts("a", 0..799), "shrink from 1000 to 799"),
+        (2000, format_hosts("a", 0..1799), "shrink from 2000 to 1799"),
+        (2000, format_hosts("a", 0..1800), ""),
+        (1000, format_hosts("b", 0..799), "shrink from 1000 to 799"),
         (1000, format_hosts("b", 0..800), ""),
         (1000, format_array(100), ""),
         (1000, format_array(99), "shrink"),

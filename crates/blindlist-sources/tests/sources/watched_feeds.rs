@@ -86,10 +86,11 @@ fn new_contents_truncated_within_any_line_add_only_whole_lines_and_remove_nothin
 fn large_fall_is_held_unless_the_file_is_complete() {
     let publisher = Publisher::new();
     publisher.update_feed("feed", format_hosts("a", 0..1000));
-    assert_eq!(publisher.update_feed("feed", format_hosts("a", 0..799)), "shrunk");
-    assert_eq!(publisher.update_feed("feed", format_hosts("a", 300..1001)), "shrunk");
+    assert_eq!(publisher.update_feed("feed", format_hosts("a", 0..899)), "shrunk");
+    assert_eq!(publisher.update_feed("feed", format_hosts("a", 202..1001)), "shrunk");
     publisher.expect_list(format_hosts("a", 0..1001));
-    assert_eq!(publisher.update_feed("feed", format_hosts("a", 0..800)), "ok");
+    assert_eq!(publisher.update_feed("feed", format_hosts("a", 200..1000)), "ok");
+    assert_eq!(publisher.update_feed("feed", format_hosts("a", 200..900)), "ok");
 
     let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::fast());
     encoder.write_all(format_hosts("a", 0..10).as_bytes()).unwrap();
