@@ -82,7 +82,7 @@ groups:
         for: 6m
         labels: {severity: warning}
         annotations:
-          summary: The feed {{ $labels.feed }} is missing, refused, shrunk, truncated or outdated. Run `blindlist feeds status`.
+          summary: The feed {{ $labels.feed }} is missing, refused, shrunk, grown, truncated or outdated. Run `blindlist feeds status`.
       - alert: BlindlistEntriesHeld
         expr: blindlist_held_entries > 0
         labels: {severity: warning}

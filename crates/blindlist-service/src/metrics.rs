@@ -75,7 +75,7 @@ const DEFINITIONS: &[Definition] = &[
     ("awaited_store", Gauge, "/details/awaited_stores", Label("store"), "1 while the store can neither vote nor vouch until this silent one starts"),
     ("list_records", Gauge, "/details/record_count", Number, "The records of the newest saved version"),
     ("max_records", Gauge, "/details/max_records", Number, "The capacity of the generation's table"),
-    ("feed_fault", Gauge, "/details/sources/feeds", FeedFaults, "1 if the feed is missing, refused, shrunk or outdated"),
+    ("feed_fault", Gauge, "/details/sources/feeds", FeedFaults, "1 if the list does not follow the feed's file"),
     ("held_entries", Gauge, "/details/sources/held_entries", Length, "Entries of feeds that are not listed until a person accepts them"),
     ("damaged_files", Counter, "/details/damaged_file_count", Number, "Files that were missing, unreadable or corrupt"),
     ("table_mismatches", Counter, "/details/table_mismatch_count", Number, "Corrupt tables in the node's memory"),

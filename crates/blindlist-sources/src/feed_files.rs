@@ -132,6 +132,9 @@ impl FeedDirectory {
         let import = result.map_err(|error| FileRefusal {
             cause: match &error.reason {
                 reason @ RefusalReason::Empty => format!("{reason}; if the feed is empty, run `feeds accept`"),
+                reason @ (RefusalReason::AmbiguousTable { hint: Some(_), .. } | RefusalReason::NoEntryArray { .. }) => {
+                    format!("{reason} under [{:?}] in {SETTINGS_FILE_NAME}", file.path.file_name().unwrap_or_default())
+                }
                 reason => reason.to_string(),
             },
             is_permanent: !matches!(error.reason, RefusalReason::Io(_)),
