@@ -10,13 +10,26 @@ const MAX_PAGE_BACKLOG = { checkCount: 512, size: 8 * 1024 * 1024 };
 /** The caller of navigations by the user, the browser and extensions. */
 export const BROWSER_CALLER = "#browser";
 
-/** @typedef {{ resolve: (verdict: Verdict) => void, onSuspected: () => void, suspected: boolean, start: number, size: number }} Check */
+/** @typedef {{ resolve: (verdict: Verdict) => void, onSuspected: (verdict: Verdict) => void, suspected: boolean, start: number, size: number }} Check */
+
+/** @type {AgentStatus} */
+const UNAVAILABLE_STATUS = { protection: { state: "off", cause: "agent_unavailable" } };
+/** @type {Set<(status: AgentStatus) => void>} Each is called at every change of the protection. */
+export const statusListeners = new Set();
+
+/** @param {string} code @param {string} explanation @returns {Verdict} */
+function createRefusal(code, explanation, suspected = false) {
+  return { status: "refused", code, reason: `${code}: ${explanation}`, suspected };
+}
 
 class Connection {
   /** @type {Map<number, Check>} In order of submission. */
   #checks = new Map();
   #nextId = 0;
   #timeoutMs = RESPONSE_MARGIN_MS;
+  #lookupTimeMs = 0;
+  /** @type {Protection | undefined} */
+  #protection;
   #port = chrome.runtime.connectNative(HOST_NAME);
   #timer = setInterval(() => this.#expireChecks(), RESPONSE_MARGIN_MS / 4);
   isClosed = false;
@@ -24,9 +37,23 @@ class Connection {
   constructor() {
     this.#port.onMessage.addListener((event) => this.#handleEvent(event));
     this.#port.onDisconnect.addListener(() => this.#close(chrome.runtime.lastError?.message ?? "the port closed"));
+    this.requestStatus();
   }
 
-  /** @param {string} url @param {string} caller @param {() => void} onSuspected @returns {Promise<Verdict>} */
+  requestStatus() {
+    this.#postMessage({ command: "watch_status" });
+  }
+
+  /** @param {object} message */
+  #postMessage(message) {
+    try {
+      this.#port.postMessage(message);
+    } catch (error) {
+      this.#close(String(error));
+    }
+  }
+
+  /** @param {string} url @param {string} caller @param {Check["onSuspected"]} onSuspected @returns {Promise<Verdict>} */
   submitCheck(url, caller, onSuspected) {
     return new Promise((resolve) => {
       const id = this.#nextId++;
@@ -34,14 +61,10 @@ class Connection {
       const request = { id, url: url.split("#", 1)[0].slice(0, MAX_URL_LENGTH + 1), caller };
       const size = JSON.stringify(request).length;
       if (caller !== BROWSER_CALLER && !this.#hasPageCapacity(size)) {
-        return resolve({ status: "refused", reason: "queue_full: too many checks by pages are unanswered" });
+        return resolve(createRefusal("queue_full", "too many checks by pages are unanswered"));
       }
       this.#checks.set(id, { resolve, onSuspected, suspected: false, start: performance.now(), size });
-      try {
-        this.#port.postMessage(request);
-      } catch (error) {
-        this.#close(String(error));
-      }
+      this.#postMessage(request);
     });
   }
 
@@ -55,18 +78,23 @@ class Connection {
   #handleEvent(event) {
     if (event.event === "hello") {
       this.#timeoutMs = event.check_timeout_ms + RESPONSE_MARGIN_MS;
+      this.#lookupTimeMs = event.lookup_time_ms;
       return;
+    }
+    if (event.event === "status") {
+      this.#protection = event.protection;
+      return statusListeners.forEach((listener) => listener(event));
     }
     if (event.event === "error") return this.#close(event.message);
     const check = this.#checks.get(event.id);
     if (!check) return;
     if (event.event === "suspected") {
-      if (!check.suspected) check.onSuspected();
+      if (!check.suspected) check.onSuspected({ status: "suspected", lookupTimeMs: this.#lookupTimeMs });
       check.suspected = true;
     } else {
       this.#checks.delete(event.id);
-      const { status, version, matches, reason, suspected } = event;
-      check.resolve({ status, version, matches, reason, suspected });
+      const { status, version, matches, code, reason, suspected } = event;
+      check.resolve({ status, version, matches, code, reason, suspected, protection: this.#protection });
     }
   }
 
@@ -83,9 +111,10 @@ class Connection {
     clearInterval(this.#timer);
     this.#port.disconnect();
     for (const { resolve, suspected } of this.#checks.values()) {
-      resolve({ status: "refused", reason: `agent_unavailable: ${cause}`, suspected });
+      resolve(createRefusal("agent_unavailable", cause, suspected));
     }
     this.#checks.clear();
+    statusListeners.forEach((listener) => listener(UNAVAILABLE_STATUS));
   }
 }
 
@@ -96,9 +125,22 @@ let connection = new Connection();
  * Returns the final verdict for `url`. Every failure is a refusal.
  * @param {string} url
  * @param {string} caller A host name, which the relay reduces to its site, or a name that starts with "#".
- * @param {() => void} onSuspected Called first if the prefilter matches.
+ * @param {Check["onSuspected"]} onSuspected Called first if the prefilter matches.
  */
 export function checkUrl(url, caller, onSuspected = () => {}) {
+  return getConnection().submitCheck(url, caller, onSuspected);
+}
+
+/** @returns {Promise<AgentStatus>} */
+export function fetchStatus() {
+  const { promise, resolve } = Promise.withResolvers();
+  statusListeners.add(resolve);
+  setTimeout(resolve, RESPONSE_MARGIN_MS, UNAVAILABLE_STATUS);
+  getConnection().requestStatus();
+  return promise.finally(() => statusListeners.delete(resolve));
+}
+
+function getConnection() {
   if (connection.isClosed) connection = new Connection();
-  return connection.submitCheck(url, caller, onSuspected);
+  return connection;
 }

@@ -1,19 +1,24 @@
-// The service worker: checks every top-level navigation, and replaces a dangerous page with the warning page.
+// The service worker: checks every top-level navigation, covers a suspected page, and replaces a listed one.
 
-import { BROWSER_CALLER, checkUrl } from "./agent.js";
+import { BROWSER_CALLER, checkUrl, fetchStatus, statusListeners } from "./agent.js";
+import { describeProtection } from "./protection.js";
 import { Severity, describeVerdict, getSeverity } from "./verdict.js";
+import { WarningTab, ignoreClosedTab } from "./warning-tab.js";
 import { MAX_STORED_URL_LENGTH, WARNING_URL, createWarningUrl, longUrls } from "./warning-url.js";
 
 /** A tab whose page keeps cancelling the warning is replaced after this many attempts. */
 const MAX_WARNING_ATTEMPTS = 10;
 /** The transition types of the navigations that a page can start. */
 const PAGE_TRANSITIONS = ["link", "form_submit", "reload"];
-/** A page that causes more separate warning tabs is replaced instead. */
-const MAX_WARNING_TAB_COUNT = 4;
+/** A covered page that causes more warnings is replaced at its next refusal. */
+const MAX_WARNING_COUNT = 32;
+/** A download can start this long before the service worker learns of its request. */
+const DOWNLOAD_START_MARGIN_MS = 2000;
 const NOTIFICATION_ID = "refusal";
 const BADGES = [
   { text: "", color: "#1e7a46" },
   { text: "?", color: "#f2b01e" },
+  { text: "…", color: "#4a5260" },
   { text: "!", color: "#b3261e" },
 ];
 
@@ -24,6 +29,8 @@ class Tab {
   requestedUrl;
   /** @type {string | undefined} The same for all hops of a redirect chain. */
   requestId;
+  /** The URL of the first hop of that chain. */
+  firstUrl = "";
   /** Whether a hop of that chain had a method other than GET. */
   isSubmission = false;
   /** @type {{ url: string, verdict?: Verdict } | undefined} */
@@ -32,26 +39,33 @@ class Tab {
   committedUrl;
   /** @type {Map<string, number>} The severity that the user has accepted for each origin. */
   acceptedSeverities = new Map();
-  /** @type {string | undefined} A suspected URL that proved not to be listed. */
-  clearedUrl;
   /** @type {{ url: string, warning: Warning, attemptCount: number } | undefined} Until the user leaves it. */
   activeWarning;
-  /** @type {Map<string, Promise<chrome.tabs.Tab | void>>} The separate warning tabs of submissions, by submitted URL. */
-  warningTabs = new Map();
+  isClosed = false;
+
+  /** @param {number} tabId */
+  constructor(tabId) {
+    this.warningTab = new WarningTab(tabId);
+  }
 
   /** Ends the warnings so far, including those of checks that are still running. */
   startEpoch() {
     this.epoch++;
-    for (const creation of this.warningTabs.values()) {
-      creation.then(async (tab) => tab?.id && chrome.tabs.remove(tab.id)).catch(ignoreClosedTab);
-    }
-    this.warningTabs.clear();
+    this.warningTab.removeWarnings(() => true);
   }
 
   /** @param {string} url @param {Verdict} verdict */
   acceptVerdict(url, verdict) {
-    if (verdict.status === "not_listed") this.clearedUrl = url;
-    else this.acceptedSeverities.set(new URL(url).origin, getSeverity(verdict));
+    const { origin } = new URL(url);
+    // After a false match the origin's other pages probably match too. They are still replaced if they are listed.
+    const severity = verdict.status === "not_listed" ? Severity.PENDING : getSeverity(verdict);
+    this.acceptedSeverities.set(origin, Math.max(severity, this.acceptedSeverities.get(origin) ?? Severity.NONE));
+    this.warningTab.removeWarnings((warning) => warning.url === url || this.isAccepted(warning.url, warning.verdict));
+  }
+
+  /** @param {string} url @param {Verdict} verdict */
+  isAccepted(url, verdict) {
+    return getSeverity(verdict) <= (this.acceptedSeverities.get(new URL(url).origin) ?? Severity.NONE);
   }
 }
 
@@ -61,7 +75,7 @@ let hasNotified = false;
 
 /** @param {number} tabId */
 function getTab(tabId) {
-  const tab = tabs.get(tabId) ?? new Tab();
+  const tab = tabs.get(tabId) ?? new Tab(tabId);
   tabs.set(tabId, tab);
   return tab;
 }
@@ -82,23 +96,37 @@ async function checkNavigation(tabId, navigation) {
   const { epoch, committedUrl: previousUrl } = tab;
   /** @type {Tab["latestCheck"]} */
   const check = (tab.latestCheck = { url });
+  const startTime = Date.now();
   /** @param {Verdict} verdict */
   const warnUser = (verdict) => {
-    const acceptedSeverity = tab.acceptedSeverities.get(new URL(url).origin) ?? Severity.NONE;
-    if (tab.epoch !== epoch || getSeverity(verdict) <= acceptedSeverity) return;
-    const warning = { url, caller, verdict, isSubmission, previousUrl: previousUrl === url ? undefined : previousUrl };
-    // Replacing the page would cancel the submission or discard its response, and neither can be restored.
-    if (isSubmission && verdict.status !== "listed" && tab.warningTabs.size < MAX_WARNING_TAB_COUNT) {
-      if (!tab.warningTabs.has(url)) tab.warningTabs.set(url, openWarningTab(tabId, warning).catch(ignoreClosedTab));
-    } else {
-      openWarning(tabId, tab, warning);
-    }
+    if (tab.epoch !== epoch) return;
+    if (tab.isAccepted(url, verdict)) return tab.warningTab.removeWarnings((warning) => warning.url === url);
+    const warning = {
+      url,
+      caller,
+      verdict,
+      isSubmission,
+      startTime,
+      previousUrl: previousUrl === url ? undefined : previousUrl,
+    };
+    if (needsWarningTab(tab, warning)) tab.warningTab.setWarning(warning);
+    else openWarning(tabId, tab, warning);
   };
-  check.verdict = await checkUrl(url, caller, () => url !== tab.clearedUrl && warnUser({ status: "suspected" }));
+  let isSuspected = false;
+  check.verdict = await checkUrl(url, caller, (verdict) => {
+    isSuspected = true;
+    check.verdict = verdict;
+    updateBadge(tabId, tab);
+    warnUser(verdict);
+  });
+  if (isSuspected && check.verdict.status === "not_listed") tab.acceptVerdict(url, check.verdict);
   updateBadge(tabId, tab);
   if (getSeverity(check.verdict) !== Severity.UNCHECKED) {
     hasNotified = false;
     warnUser(check.verdict);
+    if (check.verdict.status === "listed" && !tab.isAccepted(url, check.verdict)) {
+      await removeDownloads(navigation.firstUrl, startTime);
+    }
   } else if (await needsRefusalWarning(check.verdict, navigation)) {
     warnUser(check.verdict);
   } else if (!hasNotified) {
@@ -108,13 +136,33 @@ async function checkNavigation(tabId, navigation) {
   }
 }
 
+/**
+ * Replacing the page cancels its request or discards the response, and the request may not be repeatable.
+ * @param {Tab} tab @param {Warning} warning
+ */
+function needsWarningTab({ isClosed, warningTab }, { verdict: { status, suspected }, isSubmission }) {
+  if (status === "suspected") return true;
+  if (isClosed) return warningTab.warningCount > 0;
+  return status === "refused" && (suspected || isSubmission) && warningTab.warningCount < MAX_WARNING_COUNT;
+}
+
+/** Cancels and deletes what the navigation to `url` has downloaded since `startTime`. @param {string} url @param {number} startTime */
+async function removeDownloads(url, startTime) {
+  const startedAfter = new Date(startTime - DOWNLOAD_START_MARGIN_MS).toISOString();
+  for (const { id } of await chrome.downloads.search({ url, startedAfter })) {
+    await chrome.downloads.cancel(id);
+    // It fails unless the download was complete, and the cancellation has then removed the partial file.
+    await chrome.downloads.removeFile(id).catch(() => {});
+  }
+}
+
 /** @param {Verdict} refusal @param {CheckedNavigation} navigation */
-async function needsRefusalWarning({ reason = "" }, { url, caller, isRedirect }) {
+async function needsRefusalWarning({ code }, { url, caller, isRedirect }) {
   // The author of a page, a redirect or a URL can cause these refusals, to get a listed URL past the check.
   const isChosenBySite = caller !== BROWSER_CALLER || isRedirect;
-  if (url.length > MAX_STORED_URL_LENGTH || (isChosenBySite && reason.startsWith("queue_full:"))) return true;
+  if (url.length > MAX_STORED_URL_LENGTH || (isChosenBySite && code === "queue_full")) return true;
   // Escapes in the path can raise the number of expressions above the smallest queue capacity.
-  if (reason.startsWith("too_many_lookups:") && new URL(url).pathname.includes("%")) return true;
+  if (code === "too_many_lookups" && new URL(url).pathname.includes("%")) return true;
   return Boolean((await chrome.storage.local.get("warnOnRefusal")).warnOnRefusal);
 }
 
@@ -130,13 +178,6 @@ function openWarning(tabId, tab, warning) {
   } else if (attemptCount === MAX_WARNING_ATTEMPTS + 1) {
     replaceTab(tabId, url).catch(ignoreClosedTab);
   }
-}
-
-/** Opens `warning` in front of the tab `tabId`, which continues to load. @param {number} tabId @param {Warning} warning */
-async function openWarningTab(tabId, warning) {
-  const { windowId, index, active } = await chrome.tabs.get(tabId);
-  const url = createWarningUrl({ ...warning, submissionTabId: tabId });
-  return chrome.tabs.create({ windowId, index: index + 1, active, url });
 }
 
 /** @param {number} tabId @param {string} url */
@@ -158,10 +199,11 @@ function updateBadge(tabId, tab) {
   ]).catch(ignoreClosedTab);
 }
 
-/** @param {Error} error */
-function ignoreClosedTab(error) {
-  if (!error.message.startsWith("No tab with id")) throw error;
-}
+// The button's state for tabs without a verdict.
+statusListeners.add(({ protection }) => {
+  void chrome.action.setBadgeText({ text: protection.state === "off" ? "off" : "" });
+  void chrome.action.setTitle({ title: `Blindlist: ${describeProtection(protection).title}` });
+});
 
 // Reports each hop of a redirect chain, with its initiator, as the request starts.
 chrome.webRequest.onBeforeRequest.addListener(
@@ -174,10 +216,11 @@ chrome.webRequest.onBeforeRequest.addListener(
       tab.startEpoch();
       tab.activeWarning = undefined;
     }
+    if (!isRedirect) tab.firstUrl = url;
     tab.requestId = requestId;
     tab.requestedUrl = url;
     tab.isSubmission = method !== "GET" || (isRedirect && tab.isSubmission);
-    void checkNavigation(tabId, { url, caller, isRedirect, isSubmission: tab.isSubmission });
+    void checkNavigation(tabId, { url, caller, isRedirect, firstUrl: tab.firstUrl, isSubmission: tab.isSubmission });
     return undefined;
   },
   { urls: ["http://*/*", "https://*/*"], types: ["main_frame"] },
@@ -196,7 +239,8 @@ chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url, transitionT
     }
     const isChecked = url === tab.requestedUrl;
     const isSubmission = isChecked ? tab.isSubmission : transitionType === "form_submit";
-    if (!isChecked) void checkNavigation(tabId, { url, caller: getCaller("null"), isRedirect: false, isSubmission });
+    if (!isChecked)
+      void checkNavigation(tabId, { url, caller: getCaller("null"), isRedirect: false, firstUrl: url, isSubmission });
     if (!isSubmission) tab.committedUrl = url;
   } else if (!url.startsWith(WARNING_URL)) {
     tab.activeWarning = undefined;
@@ -213,18 +257,27 @@ chrome.webNavigation.onErrorOccurred.addListener(({ tabId, url }) => {
   if (tab?.activeWarning?.url === url) openWarning(tabId, tab, tab.activeWarning.warning);
 });
 
+chrome.webNavigation.onBeforeNavigate.addListener(({ tabId, frameId, url }) => {
+  if (frameId === 0 && !url.startsWith(WARNING_URL)) WarningTab.releaseTab(tabId);
+});
+
+chrome.tabs.onActivated.addListener(({ tabId }) => tabs.get(tabId)?.warningTab.activateTab());
+
+// A separate warning outlasts its page, since a tab that was opened for a download closes by itself.
 chrome.tabs.onRemoved.addListener((tabId) => {
-  tabs.get(tabId)?.startEpoch();
+  getTab(tabId).isClosed = true;
   tabs.delete(tabId);
-  for (const { warningTabs } of tabs.values()) {
-    warningTabs.forEach(async (creation, url) => (await creation)?.id === tabId && warningTabs.delete(url));
-  }
+  WarningTab.releaseTab(tabId);
 });
 
 // Only the extension's own pages can send messages: it has no content script and no external listener.
 chrome.runtime.onMessage.addListener((/** @type {PageMessage} */ message, sender, sendResponse) => {
   if (message.type === "check") {
     void checkUrl(message.url, message.caller).then(sendResponse);
+    return true;
+  }
+  if (message.type === "get_status") {
+    void fetchStatus().then(sendResponse);
     return true;
   }
   if (message.type === "get_verdict") {
@@ -235,6 +288,8 @@ chrome.runtime.onMessage.addListener((/** @type {PageMessage} */ message, sender
     const tab = getTab(message.tabId ?? sender.tab.id);
     tab.activeWarning = undefined;
     if (message.type === "proceed") tab.acceptVerdict(message.url, message.verdict);
+    else if (message.type === "replace_page") openWarning(message.tabId, tab, message.warning);
+    else tab.startEpoch();
     sendResponse();
   }
   return false;

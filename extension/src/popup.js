@@ -1,5 +1,6 @@
-// The toolbar popup: the verdict for the active tab, and the refusal policy.
+// The toolbar popup: the verdict for the active tab, the protection, and the refusal policy.
 
+import { describeAge, describeProtection } from "./protection.js";
 import { getElement, renderVerdict, sendMessage } from "./view.js";
 
 const checkbox = /** @type {HTMLInputElement} */ (getElement("warn-on-refusal"));
@@ -9,3 +10,11 @@ checkbox.addEventListener("change", () => chrome.storage.local.set({ warnOnRefus
 const [tab] = await chrome.tabs.query({ active: true, currentWindow: true });
 const verdict = tab?.id !== undefined && (await sendMessage({ type: "get_verdict", tabId: tab.id }));
 if (verdict) renderVerdict(verdict);
+
+/** @type {AgentStatus} */
+const { protection, list_age_seconds: ageSeconds } = await sendMessage({ type: "get_status" });
+const { title, reason = "" } = describeProtection(protection);
+getElement("protection").textContent = title;
+getElement("protection-reason").textContent = reason;
+if (typeof ageSeconds === "number")
+  getElement("list-age").textContent = `The list was published ${describeAge(ageSeconds)}.`;

@@ -10,12 +10,28 @@ interface Verdict {
   status: "listed" | "not_listed" | "refused" | "suspected";
   version?: number;
   matches?: Match[];
+  code?: string;
   reason?: string;
   suspected?: boolean;
+  /** With `suspected`: the longest time of one lookup. */
+  lookupTimeMs?: number;
+  /** At the time of a final result. */
+  protection?: Protection;
+}
+
+interface Protection {
+  state: "protected" | "degraded" | "off";
+  cause?: string;
+}
+
+interface AgentStatus {
+  protection: Protection;
+  list_age_seconds?: number | null;
 }
 
 type AgentEvent =
-  | { event: "hello"; check_timeout_ms: number }
+  | { event: "hello"; check_timeout_ms: number; lookup_time_ms: number }
+  | ({ event: "status" } & AgentStatus)
   | { event: "suspected"; id: number }
   | ({ event: "result"; id: number } & Verdict)
   | { event: "error"; message: string };
@@ -25,6 +41,8 @@ interface CheckedNavigation {
   url: string;
   caller: string;
   isRedirect: boolean;
+  /** The URL of the first hop. */
+  firstUrl: string;
   /** Whether this hop or an earlier one had a method other than GET. The extension never requests such a URL. */
   isSubmission: boolean;
 }
@@ -35,10 +53,12 @@ interface Warning {
   /** Set if `url` is only a prefix. The service worker keeps the whole URL under this ID. */
   longUrlId?: string;
   isSubmission: boolean;
-  /** Set if the warning has its own tab: the tab in which the submission continues. */
-  submissionTabId?: number;
+  /** Set if the warning has its own tab: the tab in which the page continues to load. */
+  pageTabId?: number;
   caller: string;
   verdict: Verdict;
+  /** The start of the check, as `Date.now()`. */
+  startTime: number;
   /** The page that "Go back" opens. */
   previousUrl?: string;
 }
@@ -48,5 +68,7 @@ type PageMessage =
   | { type: "check"; url: string; caller: string }
   | { type: "proceed"; url: string; verdict: Verdict; tabId?: number }
   | { type: "go_back"; tabId?: number }
+  | { type: "replace_page"; warning: Warning; tabId: number }
+  | { type: "get_status" }
   | { type: "get_long_url"; longUrlId: string }
   | { type: "get_verdict"; tabId: number };

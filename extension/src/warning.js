@@ -2,24 +2,24 @@
 
 import { getElement, renderVerdict, sendMessage } from "./view.js";
 
+const PROGRESS_INTERVAL_MS = 250;
+
 /** @type {Warning} */
 const warning = JSON.parse(decodeURIComponent(location.hash.slice(1)));
-const { isSubmission, submissionTabId: tabId, longUrlId, previousUrl = "about:blank" } = warning;
+const { isSubmission, pageTabId: tabId, longUrlId, previousUrl = "about:blank" } = warning;
 /** @type {string | undefined} A prefix of the URL must be neither checked nor opened. */
 const url = longUrlId ? await sendMessage({ type: "get_long_url", longUrlId }) : warning.url;
 
-/** Closes this separate tab. @param {number} tabId @param {string} [url] Replaces the page in the tab `tabId`. */
-async function returnToTab(tabId, url) {
-  const ownTab = await chrome.tabs.getCurrent();
-  await chrome.tabs.update(tabId, { url, active: ownTab?.active || undefined });
-  if (ownTab?.id) await chrome.tabs.remove(ownTab.id);
+/** Leaves the warning for `url`. A separate tab closes instead. @param {string} url */
+function leaveWarning(url) {
+  if (tabId === undefined) location.replace(url);
+  else window.close();
 }
 
 /** @param {string} url */
 async function acceptUrl(url) {
   await sendMessage({ type: "proceed", url, verdict: warning.verdict, tabId });
-  if (tabId !== undefined) await returnToTab(tabId);
-  else location.replace(isSubmission ? previousUrl : url);
+  leaveWarning(isSubmission ? previousUrl : url);
 }
 
 /** @param {string} url */
@@ -27,22 +27,39 @@ async function repeatCheck(url) {
   warning.verdict = await sendMessage({ type: "check", url, caller: warning.caller });
   if (warning.verdict.status === "not_listed") await acceptUrl(url);
   else renderVerdict(warning.verdict, url);
+  if (warning.verdict.status === "listed" && tabId !== undefined) {
+    await sendMessage({ type: "replace_page", warning: { ...warning, pageTabId: undefined }, tabId });
+  }
+}
+
+/** After `lookupTimeMs` the lookup is queued behind others or repeated, and its end is unknown. @param {number} lookupTimeMs */
+function renderProgress(lookupTimeMs) {
+  const [progress, remainingMs] = [getElement("progress"), warning.startTime + lookupTimeMs - Date.now()];
+  if (remainingMs > 0) progress.setAttribute("value", String(1 - remainingMs / lookupTimeMs));
+  else progress.removeAttribute("value");
+  getElement("remaining-time").textContent =
+    remainingMs > 0 ? `Up to ${Math.ceil(remainingMs / 1000)} s left` : "This is taking longer than usual";
 }
 
 // Not `history.back()`: the previous entry is the dangerous page if that committed before its verdict arrived.
 getElement("back").addEventListener("click", async () => {
+  // First, since the message uncovers the page. Its tab may have closed.
+  if (tabId !== undefined) await chrome.tabs.update(tabId, { url: previousUrl }).catch(() => {});
   await sendMessage({ type: "go_back", tabId });
-  if (tabId !== undefined) await returnToTab(tabId, previousUrl);
-  else location.replace(previousUrl);
+  leaveWarning(previousUrl);
 });
 
 renderVerdict(warning.verdict, warning.url);
 if (isSubmission && tabId === undefined) getElement("proceed").textContent = "Allow this site and return to the form";
+const { lookupTimeMs } = warning.verdict;
+if (lookupTimeMs) {
+  getElement("proceed").textContent = "Continue without waiting";
+  renderProgress(lookupTimeMs);
+  setInterval(renderProgress, PROGRESS_INTERVAL_MS, lookupTimeMs);
+}
 if (url) {
   getElement("proceed").addEventListener("click", () => acceptUrl(url));
   getElement("retry").addEventListener("click", () => repeatCheck(url));
-  // With the same caller, this check shares the lookups of the one that raised the suspicion.
-  if (warning.verdict.status === "suspected") void repeatCheck(url);
 } else {
   getElement("proceed").remove();
   getElement("retry").remove();

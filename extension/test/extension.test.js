@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
+import { existsSync } from "node:fs";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, afterEach, before, beforeEach, describe, it } from "node:test";
@@ -47,8 +48,8 @@ async function openUrl(url) {
 }
 
 /** @param {string} status @param {string} title */
-async function waitForWarning(status, title) {
-  await page.locator(`body.warning[data-status=${status}] h1`, { hasText: title }).waitFor();
+async function waitForWarning(status, title, target = page) {
+  await target.locator(`body.warning[data-status=${status}] h1`, { hasText: title }).waitFor();
 }
 
 /** Waits until the local page at `url` is open with a final verdict, which the toolbar button shows. @param {string} url @param {string} badgeText @param {string} title */
@@ -68,15 +69,28 @@ async function openUnlistedPage(url) {
   await waitForPage(url, "", "Not listed");
 }
 
-/** Submits a POST form from a new unlisted page. @param {string} action */
-async function submitForm(action) {
+/** Submits a form from a new unlisted page. @param {string} action */
+async function submitForm(action, method = "post") {
   await openUnlistedPage(createUrl("form.test"));
   pages.requests.length = 0;
-  await page.evaluate((action) => {
-    const form = Object.assign(document.createElement("form"), { method: "post", action });
-    form.append(Object.assign(document.createElement("input"), { name: "amount", value: "5" }));
-    document.body.appendChild(form).submit();
-  }, action);
+  await page.evaluate(
+    (attributes) => {
+      const form = Object.assign(document.createElement("form"), attributes);
+      form.append(Object.assign(document.createElement("input"), { name: "amount", value: "5" }));
+      document.body.appendChild(form).submit();
+    },
+    { method, action },
+  );
+}
+
+/** Returns the tab that `action` opens. @param {() => Promise<unknown>} action */
+async function waitForNewTab(action) {
+  return (await Promise.all([browser.waitForEvent("page"), action()]))[0];
+}
+
+function openPopup() {
+  const url = new URL("popup.html", worker.url()).href;
+  return waitForNewTab(() => worker.evaluate((url) => chrome.tabs.create({ url, active: false }), url));
 }
 
 /** @param {string} name */
@@ -275,15 +289,25 @@ describe("extension with refusals", () => {
         "a notification shows",
         async () => "refusal" in (await worker.evaluate(() => chrome.notifications.getAll())),
       );
-      const popupUrl = new URL("popup.html", worker.url()).href;
-      const [popup] = await Promise.all([
-        browser.waitForEvent("page"),
-        worker.evaluate((url) => chrome.tabs.create({ url, active: false }), popupUrl),
-      ]);
+      const popup = await openPopup();
       await popup.getByText("This page could not be checked").waitFor();
+      await popup.getByText("Protection is off").waitFor();
+      await popup.locator("#protection-reason", { hasText: "cannot be reached" }).waitFor();
       await saveScreenshot("popup", popup);
       await popup.close();
+      assert.equal(await worker.evaluate(() => chrome.action.getBadgeText({})), "off");
     });
+  });
+
+  it("shows that protection is on, and the age of the list", async () => {
+    await waitUntil(
+      "the badge clears",
+      async () => (await worker.evaluate(() => chrome.action.getBadgeText({}))) === "",
+    );
+    const popup = await openPopup();
+    await popup.getByText("Protection is on").waitFor();
+    await popup.getByText(/^The list was published \d+ (second|minute)s? ago\.$/).waitFor();
+    await popup.close();
   });
 
   it("shares a cache within a site only", async () => {
@@ -321,7 +345,7 @@ describe("extension with refusals", () => {
       const verdicts = await page.evaluate(checkLongUrls, [...Array(5).fill("page.test"), "#browser"]);
       const expected = [...Array(4).fill("agent_unavailable"), "queue_full", "agent_unavailable"];
       assert.deepEqual(
-        verdicts.map(({ reason }) => reason.split(":")[0]),
+        verdicts.map(({ code }) => code),
         expected,
       );
     });
@@ -360,38 +384,122 @@ describe("extension with a short queue", () => {
   });
 });
 
-describe("extension with suspected URLs", () => {
-  // 16-bit prefixes make a collision easy to find.
+describe("extension with slow lookups", () => {
+  // A record takes at least 2.4 s, and 16-bit prefixes make a collision easy to find.
+  setUpSuite([
+    "--profile",
+    "fleet",
+    "--tick-ms",
+    process.env.TICK_MS ?? "5000",
+    "--clients",
+    "16",
+    "--set",
+    "generation.prefilter_bits=16",
+  ]);
+
+  /** Returns the neutral tab that `action` opens. @param {() => Promise<unknown>} action */
+  async function waitForNeutralTab(action) {
+    const neutralTab = await waitForNewTab(action);
+    await waitForWarning("suspected", "Checking this address", neutralTab);
+    return neutralTab;
+  }
+
+  /** @param {string} url */
+  const followLink = (url) => page.evaluate((url) => void (location.href = url), url);
+
+  it("covers a false match with a neutral page, and requests a single-use link and its redirect once", async () => {
+    const host = findCollidingHost("phishing.test");
+    const [url, targetUrl] = [createUrl(host, "/once?redirect=/account"), createUrl(host, "/account")];
+    pages.requests.length = 0;
+    const neutralTab = await waitForNeutralTab(() => openUrl(url));
+    await neutralTab.getByText(/^Up to \d+ s left$/).waitFor();
+    assert.ok(await neutralTab.getByRole("progressbar").isVisible());
+    await saveScreenshot("suspected", neutralTab);
+    await neutralTab.waitForEvent("close", { timeout: 60_000 });
+    await waitForPage(targetUrl, "", "Not listed");
+    assert.deepEqual(pages.requests, [`GET ${url}`, `GET ${targetUrl}`]);
+
+    let newTabCount = 0;
+    browser.on("page", () => newTabCount++);
+    // The site is another caller, with an empty cache.
+    await followLink(createUrl(host, "/link"));
+    await waitForPage(createUrl(host, "/link"), "", "Not listed");
+    assert.equal(newTabCount, 0);
+    await page.close();
+    page = await browser.newPage();
+    await openUnlistedPage(createUrl(host, "/cached"));
+    assert.equal(newTabCount, 1);
+  });
+
+  it("sends a GET form with a false match once, and its download arrives once", async () => {
+    const url = createUrl(findCollidingHost("toolbar.test"), "/file.bin");
+    const downloading = page.waitForEvent("download");
+    await (await waitForNeutralTab(() => submitForm(url, "get"))).waitForEvent("close", { timeout: 60_000 });
+    assert.equal(await readFile(await (await downloading).path(), "utf8"), "Local file");
+    assert.deepEqual(pages.requests, [`GET ${url}?amount=5`]);
+    assert.equal(page.url(), createUrl("form.test"));
+  });
+
+  it("deletes a listed download that arrived before its record", async () => {
+    await openUnlistedPage(createUrl("page.test"));
+    const downloading = page.waitForEvent("download");
+    const url = createUrl("short.test", `/?redirect=${createUrl("shared-host.test", "/downloads/file.bin")}`);
+    await waitForNeutralTab(() => followLink(url));
+    const path = await (await downloading).path();
+    await waitForWarning("listed", "distributes malware");
+    await waitUntil("the file is deleted", async () => !existsSync(path));
+  });
+
+  it("keeps a suspected page covered, and replaces it once it is listed although the user did not wait", async () => {
+    const neutralTab = await waitForNeutralTab(() => openUrl(createUrl("phishing.test")));
+    const isActive = () => neutralTab.evaluate(async () => Boolean((await chrome.tabs.getCurrent())?.active));
+    await page.bringToFront();
+    await waitUntil("the neutral tab is in front again", isActive);
+    await Promise.all([
+      neutralTab.waitForEvent("close"),
+      neutralTab
+        .getByText("Continue without waiting")
+        .click()
+        .catch(() => {}),
+    ]);
+    await waitForWarning("listed", "Deceptive site");
+  });
+});
+
+describe("extension with suspected URLs and refusals", () => {
   setUpSuite(["--set", "generation.prefilter_bits=16"]);
 
-  it("warns at once, and keeps the warning if the confirmation is refused", async () => {
+  /** Returns the warning tab of `url`, which is opened while an operator is paused. @param {string} url */
+  async function openRefusedUrl(url) {
+    const opening = browser.waitForEvent("page");
     await cluster.pauseNodesDuring("b-frontend", async () => {
-      await openUrl(createUrl("phishing.test"));
-      await waitForWarning("suspected", "probably dangerous");
-      await saveScreenshot("suspected");
-      await waitForWarning("refused", "probably dangerous");
+      await openUrl(url);
+      await waitForWarning("refused", "probably dangerous", await opening);
     });
-    await page.click("#retry");
+    return opening;
+  }
+
+  it("warns if the confirmation is refused, and replaces the page if a second check lists it", async () => {
+    const warningTab = await openRefusedUrl(createUrl("phishing.test"));
+    await Promise.all([warningTab.waitForEvent("close"), warningTab.click("#retry").catch(() => {})]);
     await waitForWarning("listed", "Deceptive site");
   });
 
-  it("opens a suspected page that proves not to be listed", async () => {
-    const url = createUrl(findCollidingHost("phishing.test"));
-    const warning = page.waitForEvent("framenavigated", (frame) => frame.url().includes("warning.html"));
-    await openUrl(url);
-    await warning;
-    await waitForPage(url, "", "Not listed");
-  });
-
-  it("checks and opens the whole of a long suspected URL", async () => {
+  it("checks and keeps the whole of a long suspected URL", async () => {
     const url = createUrl(findCollidingHost("markup.test"), `/?${"x".repeat(1_500_000)}`);
-    await cluster.pauseNodesDuring("b-frontend", async () => {
-      await openUrl(url);
-      await waitForWarning("refused", "probably dangerous");
-    });
-    await page.click("#retry");
+    const warningTab = await openRefusedUrl(url);
+    await Promise.all([warningTab.waitForEvent("close"), warningTab.click("#retry").catch(() => {})]);
     await waitUntil("the page opens", async () => page.url().startsWith("http"));
     assert.ok(page.url() === url, `the URL has ${page.url().length} of ${url.length} characters`);
+  });
+
+  it("does not close a warning tab in which the user has opened another page", async () => {
+    const warningTab = await openRefusedUrl(createUrl("uncategorized.test"));
+    await warningTab.goto(createUrl("other.test"));
+    await page.bringToFront();
+    await openUnlistedPage(createUrl("next.test"));
+    assert.equal(await warningTab.textContent("h1"), "Local page");
+    await warningTab.close();
   });
 
   it("neither repeats nor alters a suspected submission that proves not to be listed", async () => {

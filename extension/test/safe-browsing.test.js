@@ -247,7 +247,7 @@ describe("Safe Browsing API with one slot in each tick", () => {
   const cluster = new Cluster();
   before(() => cluster.start(["--profile", "fleet", "--tick-ms", process.env.TICK_MS ?? "5000", "--clients", "16"]));
   after(() => cluster.stop());
-  const countSlots = async () => (await cluster.getAgentDetails()).slots.sent;
+  const countSlots = async () => (await cluster.getAgentStatus()).details.slots.sent;
 
   it("takes one slot for 56 requests for one listed URL, and answers an unlisted one meanwhile", async () => {
     // Just after a slot, so that no record can arrive before the next.
@@ -272,7 +272,7 @@ describe("Safe Browsing API with one slot in each tick", () => {
     await assert.rejects(findMatches(), { status: 503, message: /^threatEntries\[1\] is suspected.* timeout: / });
     const expectedCount = (await countSlots()) + 2;
     const isVerified = async () => {
-      const { slots } = await cluster.getAgentDetails();
+      const { slots } = (await cluster.getAgentStatus()).details;
       return slots.on_time + slots.late >= expectedCount;
     };
     await waitUntil("two more slots are verified", isVerified, 90_000);

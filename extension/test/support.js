@@ -30,6 +30,9 @@ export class Cluster {
     const url = stderr.match(/http:\/\/127\.0\.0\.1:\d+\/v4\/threatMatches:find/)?.[0];
     if (!url) throw new Error(`cluster up did not print the Safe Browsing address: ${stderr}`);
     this.safeBrowsingUrl = url;
+    // A change of version during a test would clear the callers' caches.
+    const version = Number(stderr.match(/ready at version (\d+)/)?.[1]);
+    await waitUntil(`the agent has version ${version}`, async () => (await this.getAgentStatus()).version === version);
   }
 
   /** @param {string[]} commandArguments */
@@ -44,14 +47,13 @@ export class Cluster {
     return JSON.parse((await this.runCommand(["cluster", "status", "--json"])).stdout).nodes;
   }
 
-  async getAgentDetails() {
+  async getAgentStatus() {
     this.#agentAddress ??= (await this.listNodes()).find(({ name }) => name === "agent")?.management_address;
-    return (await (await fetch(`http://${this.#agentAddress}/status`)).json()).details;
+    return (await fetch(`http://${this.#agentAddress}/status`)).json();
   }
 
   /** Stops the agent, and runs `body` with one that has no state and an empty mirror. @param {() => Promise<void>} body */
   async runAgentWithoutPrefilter(body) {
-    await this.getAgentDetails();
     await this.runCommand(["cluster", "down", "agent"]);
     const [sourcePath, configPath] = ["config", "other"].map((name) =>
       join(this.directory, `nodes/agent/${name}.toml`),
@@ -60,8 +62,8 @@ export class Cluster {
     await writeFile(configPath, config);
     const agent = spawn(BINARY_PATH, ["agent", "--config", configPath], { stdio: "ignore" });
     try {
-      const lacksPrefilter = async () => /^(prefilter|download)_/.test((await this.getAgentDetails()).protection.cause);
-      await waitUntil("only the prefilter is missing", () => lacksPrefilter().catch(() => false));
+      const hasFailed = async () => (await this.getAgentStatus()).details.protection.cause === "download_failed";
+      await waitUntil("the download fails", () => hasFailed().catch(() => false));
       await body();
     } finally {
       agent.kill();
@@ -103,7 +105,7 @@ export async function waitUntil(description, isMet, timeoutMs = 30_000) {
 
 /**
  * Serves a page for every URL. `?redirect=URL` redirects by status code, `?script=URL` by script; `?reload` loops.
- * `requests` receives the method, URL and body of each request other than for an icon.
+ * `file.bin` is a download. `requests` receives the method, URL and body of each request other than for an icon.
  */
 export async function startPageServer() {
   /** @type {string[]} */
@@ -115,6 +117,9 @@ export async function startPageServer() {
     const parameters = new URL(request.url ?? "", "http://localhost").searchParams;
     const [redirect, script] = [parameters.get("redirect"), parameters.get("script")];
     if (redirect) return void response.writeHead(302, { location: redirect }).end();
+    if (request.url?.includes("/file.bin")) {
+      return void response.writeHead(200, { "content-disposition": "attachment" }).end("Local file");
+    }
     response.writeHead(200, { "content-type": "text/html" });
     if (parameters.has("reload")) return void response.end("<script>location.reload()</script>");
     response.end(script ? `<script>location.replace(${JSON.stringify(script)})</script>` : "<h1>Local page</h1>");
