@@ -39,10 +39,11 @@ run_example() {
   local state_directory filter_source
   state_directory=$(mktemp -d -p "$work_directory")
   for filter_source in "$cluster_directory/filters" "$work_directory/missing"; do
-    "$@" "$client_file" "$state_directory" "$filter_source" https://phishing.test/login https://www.unlisted.test/a/b?c |
-      tr -d '\r' | sort | diff - <(printf '%s\n' \
+    "$@" "$client_file" "$state_directory" "$filter_source" https://phishing.test/login https://www.unlisted.test/a/b?c \
+      2>"$work_directory/example.log" | tr -d '\r' | sort | diff - <(printf '%s\n' \
       'https://phishing.test/login: listed; show the warning' \
-      'https://phishing.test/login: suspected; show the warning' \
+      'https://phishing.test/login: suspected; hold the request and show a neutral page' \
       'https://www.unlisted.test/a/b?c: not listed; open the page')
+    grep '^protection: Protected' "$work_directory/example.log"
   done
 }

@@ -6,6 +6,7 @@ mod canary;
 mod native_messaging;
 mod safe_browsing;
 
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,7 +16,9 @@ use anyhow::{Result, ensure};
 use blindlist_api::ProcessName;
 use blindlist_api::config::{AgentFile, read_toml};
 use blindlist_api::management::Health;
-use blindlist_client::{Checker, Client, ClientConfig, ClientOptions, ClientStatus, read_clock};
+use blindlist_client::{
+    Checker, Client, ClientConfig, ClientOptions, ClientStatus, Protection, ProtectionCause, read_clock,
+};
 use serde_json::json;
 
 use self::canary::Canary;
@@ -25,6 +28,7 @@ use blindlist_service::Service;
 
 /// Without a `SIGHUP`, the configuration is read this often, or once in a tick if that is longer.
 const MIN_RELOAD_INTERVAL: Duration = Duration::from_secs(5);
+const DEFAULT_UPDATE_INTERVAL_MS: u32 = 30 * 60_000;
 
 /// The command line of an agent.
 #[derive(clap::Args)]
@@ -50,6 +54,7 @@ pub fn run_agent(arguments: Arguments) -> Result<()> {
         state_directory: file.state_directory.or_else(|| std::env::var_os("STATE_DIRECTORY").map(PathBuf::from)),
         filter_sources: file.filter_source.into_iter().chain(file.filter_mirrors).collect(),
         bind_address: file.bind_address,
+        disable_links: file.disable_links,
         ..ClientOptions::default()
     };
     let (counters, partition) = service.get_driver_state();
@@ -67,8 +72,16 @@ pub fn run_agent(arguments: Arguments) -> Result<()> {
         Box::new(move || describe_status(&status_checker, canary.as_ref())),
     )?;
     let (stop_flag, mut reload_error) = (service.into_stop_flag(), None);
+    let update_interval_ms = file.filter_update_interval_ms.map_or(DEFAULT_UPDATE_INTERVAL_MS, NonZeroU32::get);
+    let update_interval = Duration::from_millis(update_interval_ms.into());
+    let mut update_time = read_clock().time + update_interval;
     loop {
-        std::thread::park_timeout(MIN_RELOAD_INTERVAL.max(checker.get_generation().request_interval()));
+        let reload_interval = MIN_RELOAD_INTERVAL.max(checker.get_generation().request_interval());
+        std::thread::park_timeout(reload_interval.min(update_time - read_clock().time));
+        if read_clock().time >= update_time {
+            checker.update_prefilter();
+            update_time = read_clock().time + update_interval;
+        }
         if stop_flag.load(Ordering::Relaxed) {
             tracing::info!("agent stopped");
             return Ok(());
@@ -105,7 +118,11 @@ fn describe_status(checker: &Checker, canary: Option<&Canary>) -> (Health, serde
     let ClientStatus { version, is_connected, queue_capacity, filter_version, needs_filter_file, slots, .. } = &status;
     let can_answer =
         if generation.prefilter_bits.is_some() { filter_version == version } else { slots.on_time + slots.late > 0 };
-    let health = Health { is_ready: *is_connected && version.is_some() && can_answer, version: *version };
+    let is_ready_without_links = status.protection == Protection::Degraded(ProtectionCause::LinksDisabled);
+    let health = Health {
+        is_ready: *is_connected && version.is_some() && can_answer || is_ready_without_links,
+        version: *version,
+    };
     let details = json!({
         "protection": status.protection,
         "list_age_seconds": status.list_age_seconds,

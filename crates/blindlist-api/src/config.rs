@@ -39,6 +39,11 @@ pub struct AgentFile {
     pub filter_mirrors: Vec<String>,
     /// Where the prefilter and the operators' directories are kept between runs. The default is `$STATE_DIRECTORY`.
     pub state_directory: Option<PathBuf>,
+    /// See [`ClientOptions::disable_links`](blindlist_client::ClientOptions::disable_links).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub disable_links: bool,
+    /// The time between the updates of the prefilter with `disable_links`. The default is 30 minutes.
+    pub filter_update_interval_ms: Option<NonZeroU32>,
     /// For fault tests: the agent discards all datagrams while this file exists.
     pub partition_file: Option<PathBuf>,
     /// Makes the agent a canary.

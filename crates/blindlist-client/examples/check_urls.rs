@@ -19,6 +19,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     // A real program starts its client at boot: a link that opens for a check shows when the user browses.
     let client = Client::start(&toml::from_str(&std::fs::read_to_string(config_path)?)?, options)?;
+    let (protection_sender, changes) = mpsc::channel();
+    client.checker().subscribe_to_protection(protection_sender);
+    let indicator =
+        std::thread::spawn(move || changes.iter().for_each(|protection| eprintln!("protection: {protection:?}")));
 
     let (sender, events) = mpsc::channel();
     for (index, url) in urls.iter().enumerate() {
@@ -32,11 +36,15 @@ fn main() -> Result<(), Box<dyn Error>> {
             CheckUpdate::Final(CheckResult::Listed { .. }) => "listed; show the warning",
             CheckUpdate::Final(CheckResult::NotListed { .. }) => "not listed; open the page",
             CheckUpdate::Final(CheckResult::Refused { suspected: false, .. }) => "refused; open the page as unchecked",
-            CheckUpdate::Final(CheckResult::Refused { suspected: true, .. })
-            | CheckUpdate::Suspected
-            | CheckUpdate::FirstMatch { .. } => "suspected; show the warning",
+            CheckUpdate::Final(CheckResult::Refused { suspected: true, .. }) => {
+                "suspected and refused; show the warning"
+            }
+            CheckUpdate::Suspected | CheckUpdate::FirstMatch { .. } => {
+                "suspected; hold the request and show a neutral page"
+            }
         };
         println!("{}: {action}", urls[event.check_id as usize]);
     }
-    Ok(())
+    drop(client);
+    indicator.join().map_err(|_| "the indicator thread panicked".into())
 }

@@ -19,7 +19,7 @@ use crate::{
     StorageFault, VerifiedFilterFile,
 };
 
-/// Settings that concern one client only. None of them changes what it sends.
+/// Settings that concern one client only.
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
     /// A check is refused this long after its submission. The queue holds what the slots carry in half of it.
@@ -42,6 +42,12 @@ pub struct ClientOptions {
     pub filter_sources: Vec<String>,
     /// Fetches the URLs of `filter_sources` in place of the built-in HTTP client.
     pub fetcher: Option<Arc<dyn Fetcher>>,
+    /// Runs a [`Client`](crate::Client) without links, for a device that cannot send in every tick.
+    ///
+    /// It saves the links' 1.35 MB an hour and their wake-ups. It is off because every check then ends with
+    /// [`Refusal::LinksDisabled`], suspected or not, and because the times of [`Checker::update_prefilter`] follow the
+    /// user's activity. See `journal/protection-state.md`.
+    pub disable_links: bool,
     /// The UDP address of a [`Client`](crate::Client). The default is a free port, and a new one on each network.
     pub bind_address: Option<SocketAddr>,
 }
@@ -56,6 +62,7 @@ impl Default for ClientOptions {
             state_directory: None,
             filter_sources: Vec::new(),
             fetcher: None,
+            disable_links: false,
             bind_address: None,
         }
     }
@@ -198,7 +205,11 @@ impl Checker {
             list_age_seconds: issue_time.map(|time| now.unix_seconds.saturating_sub(time)),
             queued_lookups: state.queue.count_queued_lookups(),
             queue_capacity: state.queue.get_capacity(),
-            filter_version: if is_updating { view.get_filter_number() } else { state.link_status.filter_version },
+            filter_version: if is_updating || !shared.has_links {
+                view.get_filter_number()
+            } else {
+                state.link_status.filter_version
+            },
             needs_filter_file: state.link_status.needs_filter_file && !is_updating,
             download_fault: state.faults.download,
             storage_fault: state.faults.storage,

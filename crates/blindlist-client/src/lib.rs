@@ -48,6 +48,7 @@ mod system;
 mod test_deployment;
 mod versions;
 mod view;
+mod without_links;
 
 pub use blindlist_protocol::ClientConfig;
 #[cfg(feature = "system")]

@@ -64,6 +64,8 @@ pub enum ProtectionCause {
     DownloadFailed,
     /// The program, a mirror or the daily byte budget has postponed its download.
     DownloadDeferred,
+    /// The client runs [without links](crate::ClientOptions::disable_links), and its latest update has succeeded.
+    LinksDisabled,
     /// The client has stopped.
     Stopped,
 }
@@ -144,7 +146,9 @@ impl ProtectionMonitor {
         let is_filter_missing = self.needs_filter && view.get_fresh_filter_number(now).is_none();
         // The version can expire, as during a sleep, before the link thread reports that.
         let version_cause = view.get_fresh_version(now).is_none().then_some(ProtectionCause::Connecting);
-        let link_cause = self.link_cause.or(version_cause);
+        let add_download_fault =
+            |cause| if cause == ProtectionCause::PrefilterLoading { self.filter_cause } else { cause };
+        let link_cause = self.link_cause.map(add_download_fault).or(version_cause);
         match link_cause.or(is_filter_missing.then_some(self.filter_cause)) {
             None => Protection::Protected,
             Some(cause @ ProtectionCause::Stopped) => Protection::Off(cause),

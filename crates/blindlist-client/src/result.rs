@@ -46,6 +46,9 @@ pub enum Refusal {
     /// `filter_age` is the time since the prefilter's version was issued, if there is a prefilter.
     #[error("{code}: no list version is known that both operators serve and vouch for{}", describe_filter_age(*filter_age), code = self.code())]
     NoFreshVersion { filter_age: Option<Duration> },
+    /// `filter_age` is as in [`NoFreshVersion`](Self::NoFreshVersion).
+    #[error("{code}: a client without links only compares URLs with its prefilter{}", describe_filter_age(*filter_age), code = self.code())]
+    LinksDisabled { filter_age: Option<Duration> },
     #[error("{code}: an operator admits no more clients", code = self.code())]
     ServiceFull,
     #[error("{code}: the client has stopped", code = self.code())]
@@ -72,6 +75,7 @@ impl Refusal {
             Self::OperatorRefused => RefusalCode::OperatorRefused,
             Self::VerificationFailed => RefusalCode::VerificationFailed,
             Self::NoFreshVersion { .. } => RefusalCode::NoFreshVersion,
+            Self::LinksDisabled { .. } => RefusalCode::LinksDisabled,
             Self::ServiceFull => RefusalCode::ServiceFull,
             Self::Stopped => RefusalCode::Stopped,
             Self::Cancelled => RefusalCode::Cancelled,
@@ -95,6 +99,7 @@ pub enum RefusalCode {
     OperatorRefused,
     VerificationFailed,
     NoFreshVersion,
+    LinksDisabled,
     ServiceFull,
     Stopped,
     Cancelled,

@@ -10,15 +10,19 @@ use blindlist_url::MAX_EXPRESSION_COUNT;
 
 use crate::prefilter::{Faults, VersionedFilter};
 use crate::protection::ProtectionMonitor;
-use crate::queue::{Check, CheckQueue};
+use crate::queue::{Check, CheckQueue, FreshVersion};
 use crate::store::ClientStore;
 use crate::view::{CheckPlan, ListView};
-use crate::{ClientOptions, ClientStatus, SharedFilters, VerifiedConfig, VerifiedFilterFile};
+use crate::{
+    ClientOptions, ClientStatus, ProtectionCause, Refusal, SharedFilters, SlotCounters, VerifiedConfig,
+    VerifiedFilterFile,
+};
 
 /// The link thread only ever tries these locks, so that no send waits for a caller.
 pub(crate) struct Shared {
     pub trust: Arc<Trust>,
     pub timeout: Duration,
+    pub has_links: bool,
     pub state: Mutex<QueueState>,
     /// The only lock of a check that the prefilter answers.
     pub view: Mutex<ListView>,
@@ -34,6 +38,8 @@ pub(crate) struct Shared {
     pub link_thread: Notifier,
     pub filter_worker: Notifier,
     pub filter_loader: Notifier,
+    /// Makes the loader of a client without links read the pointer.
+    pub update_request: Notifier,
 }
 
 /// Wakes one of the client's threads. A simulated client has none.
@@ -85,6 +91,7 @@ impl Shared {
         Self {
             trust,
             timeout,
+            has_links: true,
             state: state.into(),
             view,
             filter_files: Mutex::default(),
@@ -96,7 +103,18 @@ impl Shared {
             link_thread: Notifier::default(),
             filter_worker: Notifier::default(),
             filter_loader: Notifier::default(),
+            update_request: Notifier::default(),
         }
+    }
+
+    /// Refuses every check from `now`, and reports that protection is off.
+    pub fn stop_checks(&self, now: Time) {
+        let QueueState { queue, protection, .. } = &mut *lock(&self.state);
+        lock(&self.view).set_version(FreshVersion::default(), None, false);
+        protection.set_link_state(Some(ProtectionCause::Stopped), SlotCounters::default());
+        protection.report_change(now, &lock(&self.view));
+        queue.set_global_refusal(now, Some(Refusal::Stopped));
+        queue.set_version(FreshVersion::default());
     }
 
     pub fn stop_threads(&self) {

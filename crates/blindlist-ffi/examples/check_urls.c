@@ -22,9 +22,17 @@ static void exit_on_error(BlindlistCode code) {
 
 static const char *choose_action(const BlindlistEvent *event) {
   if (event->verdict == BLINDLIST_VERDICT_LISTED) return "listed; show the warning";
-  if (event->is_suspected) return "suspected; show the warning";
+  if (event->verdict == BLINDLIST_VERDICT_SUSPECTED) return "suspected; hold the request and show a neutral page";
+  if (event->is_suspected) return "suspected and refused; show the warning";
   if (event->verdict == BLINDLIST_VERDICT_NOT_LISTED) return "not listed; open the page";
   return "refused; open the page as unchecked";
+}
+
+static void show_protection(const BlindlistClient *client) {
+  static const char *const STATE_NAMES[] = {"Off", "Degraded", "Protected"};
+  BlindlistProtection protection;
+  exit_on_error(blindlist_get_protection(client, &protection));
+  fprintf(stderr, "protection: %s, cause %d\n", STATE_NAMES[protection.state], (int)protection.cause);
 }
 
 int main(int argc, char **argv) {
@@ -35,8 +43,8 @@ int main(int argc, char **argv) {
   fclose(file);
 
   const char *sources[] = {argv[3]};
-  BlindlistOptions options = {
-      .struct_size = sizeof options, .state_directory = argv[2], .filter_sources = sources, .filter_source_count = 1};
+  BlindlistOptions options = {.struct_size = sizeof options, .state_directory = argv[2], .filter_sources = sources,
+                              .filter_source_count = 1, .report_protection = true};
   BlindlistClient *client;
   intptr_t handle;
   exit_on_error(blindlist_start_client_with_options(config, config_size, &options, &client));
@@ -50,8 +58,12 @@ int main(int argc, char **argv) {
     WAIT_FOR_HANDLE(handle);  // A browser adds the handle to its own loop instead.
     BlindlistEvent *event;
     while (blindlist_receive_event(client, 0, &event) == BLINDLIST_CODE_OK) {
-      printf("%s: %s\n", argv[event->check_id], choose_action(event));
-      pending_count -= event->verdict != BLINDLIST_VERDICT_SUSPECTED;
+      if (event->verdict == BLINDLIST_VERDICT_PROTECTION_CHANGED) {
+        show_protection(client);
+      } else {
+        printf("%s: %s\n", argv[event->check_id], choose_action(event));
+        pending_count -= event->verdict != BLINDLIST_VERDICT_SUSPECTED;
+      }
       blindlist_free_event(event);
     }
   }

@@ -45,7 +45,7 @@ typedef enum {
   BLINDLIST_CODE_PANIC = 7,
 } BlindlistCode;
 
-// What an event says. Every value other than `BLINDLIST_VERDICT_SUSPECTED` is final.
+// What an event says. The first three values end a check.
 typedef enum {
   // There is no answer. This never means that the URL is safe.
   BLINDLIST_VERDICT_REFUSED = 0,
@@ -55,6 +55,8 @@ typedef enum {
   BLINDLIST_VERDICT_LISTED = 2,
   // A prefilter of any age matched or, if the event has a match, the first record was verified. The final event follows.
   BLINDLIST_VERDICT_SUSPECTED = 3,
+  // Not about a check: call `blindlist_get_protection`. Only a client with the option `report_protection` sends it.
+  BLINDLIST_VERDICT_PROTECTION_CHANGED = 4,
 } BlindlistVerdict;
 
 // The category of a list entry.
@@ -83,9 +85,59 @@ typedef enum {
   BLINDLIST_REFUSAL_SERVICE_FULL = 11,
   BLINDLIST_REFUSAL_STOPPED = 12,
   BLINDLIST_REFUSAL_CANCELLED = 13,
+  BLINDLIST_REFUSAL_LINKS_DISABLED = 14,
 } BlindlistRefusal;
 
-// A running client: up to three threads and one UDP socket.
+// What a client can do for its user.
+typedef enum {
+  // An ordinary URL is refused, and a listed one is not suspected.
+  BLINDLIST_PROTECTION_STATE_OFF = 0,
+  // Listed URLs are still found or suspected, but checks are slow or refused, and the newest entries may be missed.
+  BLINDLIST_PROTECTION_STATE_DEGRADED = 1,
+  // Checks get verified answers from a fresh version.
+  BLINDLIST_PROTECTION_STATE_PROTECTED = 2,
+} BlindlistProtectionState;
+
+// Why a client is not protected. Later releases may add values.
+typedef enum {
+  BLINDLIST_PROTECTION_CAUSE_NONE = 0,
+  BLINDLIST_PROTECTION_CAUSE_OTHER = 1,
+  BLINDLIST_PROTECTION_CAUSE_CONNECTING = 2,
+  BLINDLIST_PROTECTION_CAUSE_OPERATOR_UNREACHABLE = 3,
+  BLINDLIST_PROTECTION_CAUSE_SERVICE_FULL = 4,
+  BLINDLIST_PROTECTION_CAUSE_NO_FRESH_VERSION = 5,
+  BLINDLIST_PROTECTION_CAUSE_LOOKUPS_FAILING = 6,
+  BLINDLIST_PROTECTION_CAUSE_PREFILTER_LOADING = 7,
+  BLINDLIST_PROTECTION_CAUSE_DOWNLOAD_FAILED = 8,
+  BLINDLIST_PROTECTION_CAUSE_DOWNLOAD_DEFERRED = 9,
+  BLINDLIST_PROTECTION_CAUSE_LINKS_DISABLED = 10,
+  BLINDLIST_PROTECTION_CAUSE_STOPPED = 11,
+} BlindlistProtectionCause;
+
+// Why the last attempt at a needed download has failed.
+typedef enum {
+  BLINDLIST_DOWNLOAD_FAULT_NONE = 0,
+  BLINDLIST_DOWNLOAD_FAULT_UNREACHABLE = 1,
+  BLINDLIST_DOWNLOAD_FAULT_TLS = 2,
+  BLINDLIST_DOWNLOAD_FAULT_STALLED = 3,
+  BLINDLIST_DOWNLOAD_FAULT_REJECTED = 4,
+  BLINDLIST_DOWNLOAD_FAULT_MISSING = 5,
+  BLINDLIST_DOWNLOAD_FAULT_INVALID = 6,
+  BLINDLIST_DOWNLOAD_FAULT_OUTDATED = 7,
+  BLINDLIST_DOWNLOAD_FAULT_DEFERRED = 8,
+  BLINDLIST_DOWNLOAD_FAULT_BUDGET_EXHAUSTED = 9,
+} BlindlistDownloadFault;
+
+// Why the state directory is not written. The client answers as usual.
+typedef enum {
+  BLINDLIST_STORAGE_FAULT_NONE = 0,
+  BLINDLIST_STORAGE_FAULT_LOCKED = 1,
+  BLINDLIST_STORAGE_FAULT_READ_ONLY = 2,
+  BLINDLIST_STORAGE_FAULT_INSECURE = 3,
+  BLINDLIST_STORAGE_FAULT_WRITE_FAILED = 4,
+} BlindlistStorageFault;
+
+// A running client: a few threads and sockets.
 typedef struct BlindlistClient BlindlistClient;
 
 // A request in progress. Use it from any thread, also after its client has stopped, until `blindlist_finish_fetch`.
@@ -132,6 +184,11 @@ typedef struct {
   uint32_t check_timeout_ms;
   // Fetches the URLs of `filter_sources` in place of the built-in HTTP client. It is copied.
   const BlindlistFetcher *fetcher;
+  // Sends an event with `BLINDLIST_VERDICT_PROTECTION_CHANGED` at the start, and when the state or its cause changes.
+  bool report_protection;
+  // Opens no link, for a device that cannot send in every tick. Every check then ends with
+  // `BLINDLIST_REFUSAL_LINKS_DISABLED`, and `is_suspected` is its only result. See `blindlist_update_prefilter`.
+  bool disable_links;
 } BlindlistOptions;
 
 // Text that is not NUL-terminated. In an event it is UTF-8.
@@ -171,6 +228,16 @@ typedef struct {
   // The code of `reason`.
   BlindlistRefusal refusal;
 } BlindlistEvent;
+
+// What a program shows to its user.
+typedef struct {
+  BlindlistProtectionState state;
+  BlindlistProtectionCause cause;
+  BlindlistDownloadFault download_fault;
+  BlindlistStorageFault storage_fault;
+  // The time since the publisher issued the client's version, or `UINT64_MAX` if it has none.
+  uint64_t list_age_seconds;
+} BlindlistProtection;
 
 // A client's state.
 typedef struct {
@@ -227,6 +294,16 @@ BlindlistCode blindlist_update_config(const BlindlistClient *client, const char 
 //
 // `client` is a running client.
 BlindlistCode blindlist_notify_network_change(const BlindlistClient *client);
+
+// Makes a client with `disable_links` download the newest changes of the prefilter, without blocking.
+//
+// The update is complete when the cause is `BLINDLIST_PROTECTION_CAUSE_LINKS_DISABLED` again. Call it from the operating
+// system's periodic task, and never because of a check.
+//
+// # Safety
+//
+// `client` is a running client.
+BlindlistCode blindlist_update_prefilter(const BlindlistClient *client);
 
 // Stops and frees `client`. Events that have not been received are discarded.
 //
@@ -291,19 +368,12 @@ BlindlistCode blindlist_cancel_check(const BlindlistClient *client,
 // `client` is a running client, and `handle` is writable.
 BlindlistCode blindlist_get_event_handle(const BlindlistClient *client, ptrdiff_t *handle);
 
-// Waits up to `timeout_ms` for the next event of a submitted check, and stores it in `event`.
+// Waits up to `timeout_ms` for the next event, and stores it in `event`.
 //
 // # Safety
 //
 // `client` is a running client, and `event` is writable.
 BlindlistCode blindlist_receive_event(const BlindlistClient *client, uint32_t timeout_ms, BlindlistEvent **event);
-
-// Stores the state of `client` in `status`.
-//
-// # Safety
-//
-// `client` is a running client, and `status` is writable.
-BlindlistCode blindlist_get_status(const BlindlistClient *client, BlindlistStatus *status);
 
 // Returns the NUL-terminated message of this thread's latest error. It is valid until the thread's next error.
 const char *blindlist_get_last_error(void);
@@ -336,6 +406,27 @@ bool blindlist_write_fetch_body(const BlindlistFetch *fetch, const void *data, s
 //
 // `fetch` is NULL or unfinished, and no other thread uses it.
 void blindlist_finish_fetch(BlindlistFetch *fetch, uint32_t outcome);
+
+// Stores the protection of `client` in `protection`.
+//
+// # Safety
+//
+// `client` is a running client, and `protection` is writable.
+BlindlistCode blindlist_get_protection(const BlindlistClient *client, BlindlistProtection *protection);
+
+// Stores in `validity_ms` how long a result from `version` may be cached: 0 if the version has expired or is replaced.
+//
+// # Safety
+//
+// `client` is a running client, and `validity_ms` is writable.
+BlindlistCode blindlist_get_remaining_validity(const BlindlistClient *client, uint64_t version, uint64_t *validity_ms);
+
+// Stores the state of `client` in `status`.
+//
+// # Safety
+//
+// `client` is a running client, and `status` is writable.
+BlindlistCode blindlist_get_status(const BlindlistClient *client, BlindlistStatus *status);
 
 #ifdef __cplusplus
 }  // extern "C"

@@ -10,41 +10,24 @@ use blindlist_client::{CallerId, CheckEvent, CheckUpdate, Client, ClientConfig, 
 use crate::BlindlistOptions;
 use crate::arguments::{borrow_output, borrow_slice};
 use crate::error::{BlindlistCode, Error, run_guarded};
-use crate::event::{BlindlistEvent, BlindlistText, create_event};
-use crate::event_queue::EventQueue;
-use crate::options::convert_options;
+use crate::event::{BlindlistEvent, BlindlistText, create_event, create_protection_event};
+use crate::event_queue::{EventQueue, QueuedEvent};
+use crate::options::{convert_options, copy_options};
 
 /// The most submitted checks whose final event has not been received.
 pub const BLINDLIST_MAX_PENDING_CHECKS: usize = 65536;
 
-/// A running client: up to three threads and one UDP socket.
+/// A running client: a few threads and sockets.
 pub struct BlindlistClient {
-    client: Client,
+    pub(crate) client: Client,
     events: EventQueue,
     pending_count: AtomicUsize,
-}
-
-/// A client's state.
-#[repr(C)]
-pub struct BlindlistStatus {
-    /// The version that checks are answered from, or 0 if there is no fresh one.
-    pub version: u64,
-    /// The version of the prefilter, or 0 if there is none.
-    pub filter_version: u64,
-    /// The lookups that wait for a slot. It depends on the user's activity and must stay on the device.
-    pub queued_lookups: usize,
-    /// The most lookups that may wait. A URL needs up to 30.
-    pub queue_capacity: usize,
-    /// Whether both operators have admitted the client and are responding.
-    pub is_connected: bool,
-    /// Whether the client is downloading static files to bring its prefilter up to date.
-    pub needs_filter_file: bool,
 }
 
 /// # Safety
 ///
 /// `client` is NULL or a running client.
-unsafe fn borrow_client<'a>(client: *const BlindlistClient) -> Result<&'a BlindlistClient, Error> {
+pub(crate) unsafe fn borrow_client<'a>(client: *const BlindlistClient) -> Result<&'a BlindlistClient, Error> {
     // SAFETY: the caller's obligation.
     unsafe { client.as_ref() }.ok_or_else(|| Error::null_pointer("client"))
 }
@@ -90,11 +73,14 @@ pub unsafe extern "C" fn blindlist_start_client_with_options(
 ) -> BlindlistCode {
     run_guarded(|| {
         // SAFETY: the caller's obligations.
-        let (config, options, output) = unsafe {
-            (parse_config(config, config_size)?, convert_options(options)?, borrow_output("client", client)?)
-        };
-        let client = Client::start(&config, options)?;
-        let client = BlindlistClient { client, events: EventQueue::default(), pending_count: 0.into() };
+        let (config, options, output) =
+            unsafe { (parse_config(config, config_size)?, copy_options(options)?, borrow_output("client", client)?) };
+        // SAFETY: the caller's obligation.
+        let (client, events) = (Client::start(&config, unsafe { convert_options(&options) }?)?, EventQueue::default());
+        if options.report_protection {
+            client.checker().subscribe_to_protection(events.clone());
+        }
+        let client = BlindlistClient { client, events, pending_count: 0.into() };
         output.write(Box::into_raw(Box::new(client)));
         Ok(())
     })
@@ -129,6 +115,20 @@ pub unsafe extern "C" fn blindlist_update_config(
 pub unsafe extern "C" fn blindlist_notify_network_change(client: *const BlindlistClient) -> BlindlistCode {
     // SAFETY: the caller's obligation.
     run_guarded(|| unsafe { borrow_client(client) }.map(|handle| handle.client.checker().notify_network_change()))
+}
+
+/// Makes a client with `disable_links` download the newest changes of the prefilter, without blocking.
+///
+/// The update is complete when the cause is `BLINDLIST_PROTECTION_CAUSE_LINKS_DISABLED` again. Call it from the operating
+/// system's periodic task, and never because of a check.
+///
+/// # Safety
+///
+/// `client` is a running client.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn blindlist_update_prefilter(client: *const BlindlistClient) -> BlindlistCode {
+    // SAFETY: the caller's obligation.
+    run_guarded(|| unsafe { borrow_client(client) }.map(|handle| handle.client.checker().update_prefilter()))
 }
 
 /// Stops and frees `client`. Events that have not been received are discarded.
@@ -266,7 +266,7 @@ pub unsafe extern "C" fn blindlist_get_event_handle(
     })
 }
 
-/// Waits up to `timeout_ms` for the next event of a submitted check, and stores it in `event`.
+/// Waits up to `timeout_ms` for the next event, and stores it in `event`.
 ///
 /// # Safety
 ///
@@ -280,40 +280,18 @@ pub unsafe extern "C" fn blindlist_receive_event(
     run_guarded(|| {
         // SAFETY: the caller's obligations.
         let (handle, output) = unsafe { (borrow_client(client)?, borrow_output("event", event)?) };
-        let CheckEvent { check_id, update, .. } = handle
+        let event = handle
             .events
             .receive_event(Duration::from_millis(timeout_ms.into()))
             .ok_or_else(|| Error::new(BlindlistCode::Timeout, format_args!("no event within {timeout_ms} ms")))?;
+        let QueuedEvent::Check(CheckEvent { check_id, update, .. }) = event else {
+            output.write(create_protection_event());
+            return Ok(());
+        };
         if matches!(update, CheckUpdate::Final(_)) {
             handle.pending_count.fetch_sub(1, Relaxed);
         }
         output.write(create_event(check_id, update));
-        Ok(())
-    })
-}
-
-/// Stores the state of `client` in `status`.
-///
-/// # Safety
-///
-/// `client` is a running client, and `status` is writable.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn blindlist_get_status(
-    client: *const BlindlistClient,
-    status: *mut BlindlistStatus,
-) -> BlindlistCode {
-    run_guarded(|| {
-        // SAFETY: the caller's obligations.
-        let (handle, output) = unsafe { (borrow_client(client)?, borrow_output("status", status)?) };
-        let status = handle.client.checker().get_status(read_clock());
-        output.write(BlindlistStatus {
-            version: status.version.unwrap_or(0),
-            filter_version: status.filter_version.unwrap_or(0),
-            queued_lookups: status.queued_lookups,
-            queue_capacity: status.queue_capacity,
-            is_connected: status.is_connected,
-            needs_filter_file: status.needs_filter_file,
-        });
         Ok(())
     })
 }

@@ -46,7 +46,7 @@ impl From<StartError> for Error {
     fn from(error: StartError) -> Self {
         match error {
             StartError::Config(_) => Self::new(BlindlistCode::InvalidConfig, error),
-            StartError::NoFilterSource => Self::new(BlindlistCode::InvalidArgument, error),
+            StartError::NoFilterSource | StartError::NoPrefilter => Self::new(BlindlistCode::InvalidArgument, error),
             StartError::Io(_) => Self::new(BlindlistCode::Io, error),
         }
     }

@@ -57,7 +57,7 @@ impl BlindlistMatch {
     }
 }
 
-/// What an event says. Every value other than `BLINDLIST_VERDICT_SUSPECTED` is final.
+/// What an event says. The first three values end a check.
 #[repr(C)]
 pub enum BlindlistVerdict {
     /// There is no answer. This never means that the URL is safe.
@@ -68,6 +68,8 @@ pub enum BlindlistVerdict {
     Listed = 2,
     /// A prefilter of any age matched or, if the event has a match, the first record was verified. The final event follows.
     Suspected = 3,
+    /// Not about a check: call `blindlist_get_protection`. Only a client with the option `report_protection` sends it.
+    ProtectionChanged = 4,
 }
 
 /// Why a check is refused. Each value is the code with which `reason` begins. Later releases may add values.
@@ -90,6 +92,7 @@ pub enum BlindlistRefusal {
     ServiceFull = 11,
     Stopped = 12,
     Cancelled = 13,
+    LinksDisabled = 14,
 }
 
 impl BlindlistRefusal {
@@ -108,6 +111,7 @@ impl BlindlistRefusal {
             Refusal::ServiceFull => Self::ServiceFull,
             Refusal::Stopped => Self::Stopped,
             Refusal::Cancelled => Self::Cancelled,
+            Refusal::LinksDisabled { .. } => Self::LinksDisabled,
             _ => Self::Other,
         }
     }
@@ -143,6 +147,10 @@ struct OwnedEvent {
 
 /// Returns an event that the caller must pass to [`blindlist_free_event`].
 pub(crate) fn create_event(check_id: u64, update: CheckUpdate) -> *mut BlindlistEvent {
+    Box::into_raw(convert_update(check_id, update)).cast()
+}
+
+fn convert_update(check_id: u64, update: CheckUpdate) -> Box<OwnedEvent> {
     use BlindlistVerdict::{Listed, NotListed, Refused, Suspected};
     let refusal = BlindlistRefusal::new(&update);
     let (verdict, is_suspected, version, matches, reason) = match update {
@@ -169,7 +177,14 @@ pub(crate) fn create_event(check_id: u64, update: CheckUpdate) -> *mut Blindlist
         reason: BlindlistText::new(&reason),
         refusal,
     };
-    Box::into_raw(Box::new(OwnedEvent { event, memory: (matches, views, reason) })).cast()
+    Box::new(OwnedEvent { event, memory: (matches, views, reason) })
+}
+
+/// Like [`create_event`], for a change of the protection.
+pub(crate) fn create_protection_event() -> *mut BlindlistEvent {
+    let mut owned = convert_update(0, CheckUpdate::Suspected);
+    (owned.event.verdict, owned.event.is_suspected) = (BlindlistVerdict::ProtectionChanged, false);
+    Box::into_raw(owned).cast()
 }
 
 /// Frees `event`. Events may outlive their client.

@@ -5,11 +5,18 @@ use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use blindlist_client::{CheckEvent, EventSink};
+use blindlist_client::{CheckEvent, EventSink, Protection, ProtectionSink};
+
+pub(crate) enum QueuedEvent {
+    Check(CheckEvent),
+    ProtectionChange,
+}
 
 #[derive(Default)]
 struct QueueState {
-    events: VecDeque<CheckEvent>,
+    events: VecDeque<QueuedEvent>,
+    /// Whether `events` has a change of the protection, which stands for all later ones.
+    has_protection_change: bool,
     /// Set exactly while `events` is not empty. It exists once the program has asked for it.
     signal: Option<Signal>,
 }
@@ -18,10 +25,11 @@ struct QueueState {
 pub(crate) struct EventQueue(Arc<(Mutex<QueueState>, Condvar)>);
 
 impl EventQueue {
-    pub fn receive_event(&self, timeout: Duration) -> Option<CheckEvent> {
+    pub fn receive_event(&self, timeout: Duration) -> Option<QueuedEvent> {
         let result = self.0.1.wait_timeout_while(self.lock_state(), timeout, |state| state.events.is_empty());
         let (mut state, _) = result.unwrap_or_else(PoisonError::into_inner);
         let event = state.events.pop_front()?;
+        state.has_protection_change &= !matches!(event, QueuedEvent::ProtectionChange);
         state.signal.as_ref().filter(|_| state.events.is_empty()).inspect(|signal| signal.clear());
         Some(event)
     }
@@ -38,6 +46,16 @@ impl EventQueue {
         Ok(state.signal.insert(signal).get_handle())
     }
 
+    fn push_event(&self, event: QueuedEvent) {
+        let mut state = self.lock_state();
+        if matches!(event, QueuedEvent::ProtectionChange) && std::mem::replace(&mut state.has_protection_change, true) {
+            return;
+        }
+        state.signal.as_ref().filter(|_| state.events.is_empty()).inspect(|signal| signal.set());
+        state.events.push_back(event);
+        self.0.1.notify_one();
+    }
+
     fn lock_state(&self) -> MutexGuard<'_, QueueState> {
         self.0.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -45,10 +63,14 @@ impl EventQueue {
 
 impl EventSink for EventQueue {
     fn send_event(&self, event: CheckEvent) {
-        let mut state = self.lock_state();
-        state.signal.as_ref().filter(|_| state.events.is_empty()).inspect(|signal| signal.set());
-        state.events.push_back(event);
-        self.0.1.notify_one();
+        self.push_event(QueuedEvent::Check(event));
+    }
+}
+
+impl ProtectionSink for EventQueue {
+    fn send_protection(&self, _: Protection) -> bool {
+        self.push_event(QueuedEvent::ProtectionChange);
+        true
     }
 }
 

@@ -11,9 +11,11 @@ mod event;
 mod event_queue;
 mod fetch;
 mod options;
+mod status;
 
 pub use client::*;
 pub use error::{BlindlistCode, blindlist_get_last_error};
 pub use event::*;
 pub use fetch::*;
 pub use options::BlindlistOptions;
+pub use status::*;

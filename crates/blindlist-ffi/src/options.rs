@@ -26,25 +26,42 @@ pub struct BlindlistOptions {
     pub check_timeout_ms: u32,
     /// Fetches the URLs of `filter_sources` in place of the built-in HTTP client. It is copied.
     pub fetcher: *const BlindlistFetcher,
+    /// Sends an event with `BLINDLIST_VERDICT_PROTECTION_CHANGED` at the start, and when the state or its cause changes.
+    pub report_protection: bool,
+    /// Opens no link, for a device that cannot send in every tick. Every check then ends with
+    /// `BLINDLIST_REFUSAL_LINKS_DISABLED`, and `is_suspected` is its only result. See `blindlist_update_prefilter`.
+    pub disable_links: bool,
+}
+
+/// The values of `struct_size` in every release.
+const STRUCT_SIZES: [usize; 2] = [std::mem::offset_of!(BlindlistOptions, fetcher), size_of::<BlindlistOptions>()];
+
+/// Returns `options`, with zero in the fields that the program's header does not have.
+///
+/// # Safety
+///
+/// `options` is NULL, or is readable for its `struct_size`.
+pub(crate) unsafe fn copy_options(options: *const BlindlistOptions) -> Result<BlindlistOptions, Error> {
+    // SAFETY: zero is valid for every field.
+    let mut copy: BlindlistOptions = unsafe { std::mem::zeroed() };
+    // SAFETY: the caller's obligation. `struct_size` is the first field in every release.
+    let Some(&struct_size) = (unsafe { options.cast::<usize>().as_ref() }) else { return Ok(copy) };
+    if !STRUCT_SIZES.contains(&struct_size) {
+        let message = format!("options.struct_size is {struct_size}; expected one of {STRUCT_SIZES:?}");
+        return Err(Error::new(BlindlistCode::InvalidArgument, message));
+    }
+    // SAFETY: the caller's obligation, and the check above.
+    unsafe { options.cast::<u8>().copy_to_nonoverlapping((&raw mut copy).cast(), struct_size) };
+    Ok(copy)
 }
 
 /// # Safety
 ///
-/// `options` is NULL, or is readable for its `struct_size` and has valid pointers.
-pub(crate) unsafe fn convert_options(options: *const BlindlistOptions) -> Result<ClientOptions, Error> {
-    let mut converted = ClientOptions::default();
-    if options.is_null() {
-        return Ok(converted);
-    }
-    // SAFETY: the caller's obligation. `struct_size` is the first field in every release.
-    let (struct_size, expected_size) = (unsafe { options.cast::<usize>().read() }, size_of::<BlindlistOptions>());
-    if struct_size != expected_size {
-        let message = format!("options.struct_size is {struct_size}; expected {expected_size}");
-        return Err(Error::new(BlindlistCode::InvalidArgument, message));
-    }
-    // SAFETY: the caller's obligations, and the check above.
+/// `options` has valid pointers.
+pub(crate) unsafe fn convert_options(options: &BlindlistOptions) -> Result<ClientOptions, Error> {
+    let mut converted = ClientOptions { disable_links: options.disable_links, ..ClientOptions::default() };
+    // SAFETY: the caller's obligation.
     unsafe {
-        let options = &*options;
         if !options.state_directory.is_null() {
             converted.state_directory = Some(copy_path("options.state_directory", options.state_directory)?);
         }

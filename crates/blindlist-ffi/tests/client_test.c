@@ -23,7 +23,7 @@
 
 static const char *const LISTED_URL = "https://www.phishing.test/login?user=1";
 static const char *const UNLISTED_URL = "https://unlisted.test/";
-enum { EVENT_TIMEOUT_MS = 60000, POLL_INTERVAL_MS = 50, MAX_CONFIG_SIZE = 1 << 20 };
+enum { EVENT_TIMEOUT_MS = 60000, POLL_INTERVAL_MS = 50, FRESHNESS_MS = 600000, MAX_CONFIG_SIZE = 1 << 20 };
 
 static bool has_prefix(BlindlistText text, const char *prefix) {
   return text.size >= strlen(prefix) && memcmp(text.data, prefix, strlen(prefix)) == 0;
@@ -107,6 +107,11 @@ static void test_blocking_checks(const BlindlistClient *client) {
 
   EXPECT(blindlist_check_url(client, 1, UNLISTED_URL, strlen(UNLISTED_URL), &event) == BLINDLIST_CODE_OK);
   EXPECT(event->verdict == BLINDLIST_VERDICT_NOT_LISTED && event->version > 0 && event->match_count == 0);
+  uint64_t validity_ms = 0;
+  EXPECT(blindlist_get_remaining_validity(client, event->version, &validity_ms) == BLINDLIST_CODE_OK);
+  EXPECT(validity_ms > 0 && validity_ms <= FRESHNESS_MS);
+  EXPECT(blindlist_get_remaining_validity(client, event->version + 1, &validity_ms) == BLINDLIST_CODE_OK);
+  EXPECT(validity_ms == 0);
   blindlist_free_event(event);
 
   static char long_url[3 << 20];
@@ -190,6 +195,66 @@ static void test_state_directory(const char *filter_source, const char *state_di
   }
 }
 
+static BlindlistProtection wait_for_cause(const BlindlistClient *client, BlindlistProtectionCause cause) {
+  BlindlistProtection protection;
+  do {
+    BlindlistEvent *event = receive_event(client);
+    EXPECT(event->verdict == BLINDLIST_VERDICT_PROTECTION_CHANGED && !event->is_suspected);
+    blindlist_free_event(event);
+    EXPECT(blindlist_get_protection(client, &protection) == BLINDLIST_CODE_OK);
+  } while (protection.cause != cause);
+  return protection;
+}
+
+static BlindlistClient *start_reporting_client(const char *filter_source, bool disable_links) {
+  BlindlistOptions options = {.struct_size = sizeof options, .filter_sources = &filter_source, .filter_source_count = 1,
+                              .report_protection = true, .disable_links = disable_links};
+  BlindlistClient *client = NULL;
+  EXPECT(blindlist_start_client_with_options(config, config_size, &options, &client) == BLINDLIST_CODE_OK);
+  return client;
+}
+
+static void test_protection_events(const char *filter_source) {
+  BlindlistClient *client = start_reporting_client(filter_source, false);
+  BlindlistProtection protection = wait_for_cause(client, BLINDLIST_PROTECTION_CAUSE_NONE);
+  EXPECT(protection.state == BLINDLIST_PROTECTION_STATE_PROTECTED && protection.list_age_seconds < 3600);
+  blindlist_stop_client(client);
+
+  client = start_reporting_client("missing-directory", true);
+  protection = wait_for_cause(client, BLINDLIST_PROTECTION_CAUSE_DOWNLOAD_FAILED);
+  EXPECT(protection.state == BLINDLIST_PROTECTION_STATE_OFF && protection.list_age_seconds == UINT64_MAX);
+  EXPECT(protection.download_fault == BLINDLIST_DOWNLOAD_FAULT_MISSING);
+  blindlist_stop_client(client);
+}
+
+static void test_client_without_links(const char *filter_source) {
+  BlindlistClient *client = start_reporting_client(filter_source, true);
+  wait_for_cause(client, BLINDLIST_PROTECTION_CAUSE_LINKS_DISABLED);
+  EXPECT(blindlist_update_prefilter(client) == BLINDLIST_CODE_OK);
+  EXPECT(wait_for_cause(client, BLINDLIST_PROTECTION_CAUSE_LINKS_DISABLED).state == BLINDLIST_PROTECTION_STATE_DEGRADED);
+  for (int is_listed = 0; is_listed < 2; is_listed++) {
+    const char *url = is_listed ? LISTED_URL : UNLISTED_URL;
+    BlindlistEvent *event = NULL;
+    EXPECT(blindlist_check_url(client, 0, url, strlen(url), &event) == BLINDLIST_CODE_OK);
+    EXPECT(event->refusal == BLINDLIST_REFUSAL_LINKS_DISABLED && event->is_suspected == is_listed);
+    blindlist_free_event(event);
+  }
+  blindlist_stop_client(client);
+}
+
+// The fields after `struct_size` are not read. `disable_links` would fail the start or the wait.
+static void test_options_of_release_0_2(BlindlistOptions options, bool has_filter) {
+  BlindlistClient *client = NULL;
+  options.disable_links = true;
+  if (!has_filter) {
+    EXPECT(blindlist_start_client_with_options(config, config_size, &options, &client) == BLINDLIST_CODE_INVALID_ARGUMENT);
+  }
+  options.struct_size = 5 * sizeof(size_t);
+  EXPECT(blindlist_start_client_with_options(config, config_size, &options, &client) == BLINDLIST_CODE_OK);
+  wait_until_ready(client, has_filter);
+  blindlist_stop_client(client);
+}
+
 static void test_batch_larger_than_queue(const BlindlistClient *client) {
   BlindlistStatus status;
   EXPECT(blindlist_get_status(client, &status) == BLINDLIST_CODE_OK);
@@ -244,7 +309,12 @@ int main(int argc, char **argv) {
   test_batch_larger_than_queue(client);
   test_pending_limit(client);
   blindlist_stop_client(client);
-  if (has_filter) test_state_directory(argv[2], argv[3]);
+  test_options_of_release_0_2(options, has_filter);
+  if (has_filter) {
+    test_state_directory(argv[2], argv[3]);
+    test_protection_events(argv[2]);
+    test_client_without_links(argv[2]);
+  }
   printf("client_test passed %s a prefilter\n", has_filter ? "with" : "without");
   return 0;
 }

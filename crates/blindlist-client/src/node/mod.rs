@@ -21,13 +21,12 @@ use self::exchange::VERSION_TIMEOUT;
 use self::lane::get_source_index;
 use crate::directories::DirectoryTracker;
 use crate::operator_link::OperatorLink;
-use crate::queue::FreshVersion;
-use crate::shared::{QueueState, Shared, lock};
+use crate::shared::Shared;
 use crate::silence::OperatorSilence;
 use crate::slots::{FrameSource, PreparedKeys, SlotTracker};
 use crate::store::{ClientStore, MemoryStore};
 use crate::versions::VersionTracker;
-use crate::{Checker, ClientOptions, ProtectionCause, Refusal, VerifiedConfig};
+use crate::{Checker, ClientOptions, VerifiedConfig};
 
 /// A tick that is later than this, after a short suspend, is skipped. Its request would move the session's responses.
 const MAX_TICK_LATENESS: Duration = Duration::from_millis(250);
@@ -431,12 +430,7 @@ impl Node for ClientNode {
 
 impl Drop for ClientNode {
     fn drop(&mut self) {
-        let QueueState { queue, protection, .. } = &mut *lock(&self.shared.state);
-        lock(&self.shared.view).set_version(FreshVersion::default(), None, false);
-        protection.set_link_state(Some(ProtectionCause::Stopped), self.slots.counters);
-        protection.report_change(self.last_tick_time, &lock(&self.shared.view));
-        queue.set_global_refusal(self.last_tick_time, Some(Refusal::Stopped));
-        queue.set_version(FreshVersion::default());
+        self.shared.stop_checks(self.last_tick_time);
         self.shared.stop_threads();
     }
 }

@@ -141,6 +141,9 @@ impl FilterLoader {
                         self.install_filter(&shared, filter.into(), &read_clock);
                     }
                     shared.set_faults(|faults| faults.download = None);
+                    if !self.has_links {
+                        shared.set_needs_filter_file(false);
+                    }
                     self.poll_time = if self.has_links { now.time + self.add_jitter(poll_interval) } else { Time::MAX };
                     self.schedule_retry(now.time + INSTALL_TIME);
                 }

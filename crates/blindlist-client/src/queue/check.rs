@@ -101,7 +101,7 @@ impl Check {
     }
 
     pub fn send_refusal(self, now: Time, mut reason: Refusal) {
-        if let Refusal::NoFreshVersion { filter_age } = &mut reason {
+        if let Refusal::NoFreshVersion { filter_age } | Refusal::LinksDisabled { filter_age } = &mut reason {
             *filter_age = self.filter_age.map(|FilterAge { time, age }| age + (now - time));
         }
         self.send_update(now, CheckUpdate::Final(CheckResult::Refused { reason, suspected: self.is_suspected }));

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use blindlist_protocol::ClientConfig;
+use blindlist_protocol::{ClientConfig, Trust};
 use blindlist_runtime::{
     DriverCounters, OsRandom, PartitionSwitch, SocketDriver, Wakeup, raise_thread_priority, read_clock,
 };
@@ -53,6 +53,12 @@ impl Connection {
             Some(store) => store,
             None => Arc::new(TemporaryStore),
         };
+        if options.disable_links {
+            let shared = Shared::new(Trust::new(&config.trust)?.into(), client_store, &options);
+            let shared = Arc::new(Shared { has_links: false, ..shared });
+            return Self { config: config.clone(), filter_sources, shared, store, threads: Vec::new() }
+                .start_without_links(fetcher);
+        }
         let (job_sender, jobs) = mpsc::channel();
         let executor = Arc::new(WorkerExecutor { jobs: job_sender, worker: Notifier::default() });
         let (mut node, _) =
@@ -82,12 +88,29 @@ impl Connection {
         Ok(connection)
     }
 
+    fn start_without_links(mut self, fetcher: Option<Arc<dyn Fetcher>>) -> Result<Self, StartError> {
+        let is_requested = Arc::new(AtomicBool::new(false));
+        self.shared.set_needs_filter_file(true);
+        if !self.start_loader(fetcher, Arc::clone(&is_requested))? {
+            return Err(StartError::NoPrefilter);
+        }
+        let loader = self.threads[0].thread().clone();
+        self.shared.update_request.register_thread(move || {
+            is_requested.store(true, Ordering::Relaxed);
+            loader.unpark();
+        });
+        Ok(self)
+    }
+
     pub fn get_status(&self) -> ClientStatus {
         Checker::new(Arc::clone(&self.shared)).get_status(read_clock())
     }
 
     /// Returns whether `status` has a fresh version, a verified slot and, if the generation has one, the prefilter.
     pub fn can_answer(&self, status: &ClientStatus) -> bool {
+        if !self.shared.has_links {
+            return !status.needs_filter_file;
+        }
         let has_filter =
             self.shared.trust.generation().prefilter_bits.is_none() || status.filter_version == status.version;
         status.version.is_some() && status.slots.on_time + status.slots.late > 0 && has_filter
@@ -109,8 +132,7 @@ impl Connection {
         let expand_source = |source: &String| source.replace(GENERATION_PLACEHOLDER, &generation.number.to_string());
         let (shared, store) = (Arc::clone(&self.shared), self.store.clone());
         let sources = self.filter_sources.iter().map(expand_source).collect();
-        self.threads
-            .push(LoaderTask { shared, store, sources, fetcher, has_new_network, has_links: true }.spawn_thread()?);
+        self.threads.push(LoaderTask { shared, store, sources, fetcher, has_new_network }.spawn_thread()?);
         Ok(true)
     }
 }
@@ -118,8 +140,8 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         self.shared.stop_threads();
-        // However the link thread ended, dropping its node has refused the unfinished checks.
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
+        self.shared.stop_checks(read_clock().time);
     }
 }
 

@@ -55,8 +55,6 @@ pub(super) struct LoaderTask {
     pub fetcher: Option<Arc<dyn Fetcher>>,
     /// Set by the link thread when it starts new links.
     pub has_new_network: Arc<AtomicBool>,
-    /// See [`FilterLoader::has_links`].
-    pub has_links: bool,
 }
 
 impl LoaderTask {
@@ -67,15 +65,18 @@ impl LoaderTask {
     }
 
     fn run(self) {
-        let Self { shared, store, sources, fetcher, has_new_network, has_links } = self;
+        let Self { shared, store, sources, fetcher, has_new_network } = self;
         let mut loader = FilterLoader::new(sources, Arc::new(SystemFetcher::new(fetcher)), Box::new(OsRandom));
-        (loader.has_new_network, loader.has_links) = (has_new_network, has_links);
+        (loader.has_new_network, loader.has_links) = (has_new_network, shared.has_links);
         if let Some(store) = store {
             shared.set_faults(|faults| faults.storage = store.fault);
             store
                 .load_filter(&shared.trust)
                 .into_iter()
                 .for_each(|filter| install_stored_filter(&shared, &loader, filter));
+        }
+        if !shared.has_links {
+            shared.refuse_checks_without_links(read_clock().time);
         }
         lower_thread_priority();
         let checker = Checker::new(Arc::clone(&shared));

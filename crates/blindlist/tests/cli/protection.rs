@@ -1,9 +1,14 @@
-//! The protection state and the canary of an agent.
+//! The protection state, the canary and the mode without links.
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::Shutdown;
+use std::sync::mpsc;
+use std::time::Duration;
 
+use blindlist_client::ProtectionCause::{LinksDisabled, Stopped};
+use blindlist_client::{CallerId, CheckResult, Client, ClientOptions, Protection, Refusal};
 use blindlist_cluster::ProcessName;
+use blindlist_cluster::config::{AgentFile, read_toml};
 use blindlist_cluster::local_socket::connect_socket;
 use serde_json::{Value, json};
 
@@ -35,7 +40,7 @@ fn socket_reports_each_change_of_the_protection() {
     let mut wait_for_protection = |expected: Value| events.find(|event| event["protection"] == expected).unwrap();
     stream.write_all(WATCH_COMMAND).unwrap();
     let status = wait_for_protection(json!({"state": "protected"}));
-    assert!(status["version"] == 2 && status["list_age_seconds"].as_u64().unwrap() < 600, "{status}");
+    assert!(status["version"].is_u64() && status["list_age_seconds"].as_u64().unwrap() < 600, "{status}");
     fixture.run("cluster down a-frontend-0 a-frontend-1").expect_exit_code(0);
     wait_for_protection(json!({"state": "degraded", "cause": "operator_unreachable"}));
     fixture.run("cluster start").expect_exit_code(0);
@@ -57,4 +62,70 @@ fn canary_without_the_prefilter_answers_no_unlisted_url() {
     let unlisted = &details["canary"]["unlisted"];
     assert!(unlisted["correct"] == 0 && unlisted["refused"].as_u64() >= Some(2), "{details}");
     assert_eq!(details["protection"]["state"], "degraded");
+}
+
+#[test]
+fn agent_without_links_follows_the_static_files_and_sends_no_datagram() {
+    let fixture = Fixture::start_cluster("--synthetic 100 --profile fleet --tick-ms 5000 --clients 16");
+    let list_suspected = || -> Vec<bool> {
+        let reports = fixture.run("check --json listed-1.example added.example").expect_exit_code(3).parse_lines();
+        assert!(reports.iter().all(|report| report["code"] == "links_disabled"), "{reports:?}");
+        reports.iter().map(|report| report["suspected"] == true).collect()
+    };
+    let wait_for_cause =
+        |cause: &str| wait_until(cause, || get_agent_details(&fixture)["protection"]["cause"] == cause);
+    let options = "disable_links = true\nfilter_update_interval_ms = 500\n";
+    restart_agent(&fixture, |config| config.replace("../../data/", "") + options);
+    wait_for_cause("links_disabled");
+    assert_eq!(list_suspected(), [true, false]);
+
+    fixture.write_file(
+        "update.jsonl",
+        "{\"op\":\"delete\",\"url\":\"listed-1.example/\"}\n{\"op\":\"upsert\",\"url\":\"added.example/\"}\n",
+    );
+    let version = fixture.run_json("publish --update update.jsonl")["version"].clone();
+    wait_until("the prefilter is updated", || get_agent_details(&fixture)["filter_version"] == version);
+    wait_for_cause("links_disabled");
+    assert_eq!(list_suspected(), [false, true]);
+    let report = fixture.open_cluster().get_process_status(ProcessName::Agent).unwrap().report.unwrap();
+    assert_eq!(report.traffic.sent_datagrams, 0);
+
+    restart_agent(&fixture, |config| config.replace("../../filters", "missing"));
+    wait_for_cause("download_failed");
+    assert_eq!(list_suspected(), [false, true]);
+}
+
+#[test]
+fn client_without_links_downloads_only_on_request() {
+    let fixture = Fixture::start_cluster("--synthetic 100 --prefilter");
+    let cluster = fixture.open_cluster();
+    let config =
+        read_toml(&AgentFile::read(&cluster.get_config_path(ProcessName::Agent)).unwrap().client_file).unwrap();
+    let state_directory = tempfile::tempdir().unwrap();
+    let options = ClientOptions {
+        disable_links: true,
+        state_directory: Some(state_directory.path().into()),
+        filter_sources: vec![cluster.get_filter_directory().display().to_string()],
+        ..ClientOptions::default()
+    };
+    let is_suspected = |client: &Client| match client.check_url(CallerId(0), "added.example") {
+        CheckResult::Refused { reason: Refusal::LinksDisabled { filter_age: Some(_) }, suspected } => suspected,
+        result => panic!("{result:?}"),
+    };
+    let (client, (sender, changes)) = (Client::start(&config, options.clone()).unwrap(), mpsc::channel());
+    client.checker().subscribe_to_protection(sender);
+    let wait_for_update = || while changes.recv_timeout(TIMEOUT).unwrap() != Protection::Degraded(LinksDisabled) {};
+    wait_for_update();
+    fixture.write_file("update.txt", "added.example\n");
+    fixture.run_json("publish --update update.txt");
+    assert_eq!(fixture.check_urls("added.example"), ["listed"]);
+    client.checker().notify_network_change();
+    assert!(!is_suspected(&client));
+    assert!(changes.recv_timeout(Duration::from_secs(2)).is_err() && !is_suspected(&client));
+    client.checker().update_prefilter();
+    wait_for_update();
+    assert!(is_suspected(&client));
+    drop(client);
+    assert_eq!(changes.iter().last(), Some(Protection::Off(Stopped)));
+    assert!(is_suspected(&Client::start(&config, options).unwrap()), "the first check waits for the stored prefilter");
 }
