@@ -25,6 +25,11 @@ pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
     postcard::to_stdvec(value).expect("protocol types have sequences of known length")
 }
 
+/// Encodes `value` into the start of `buffer`, and returns that part. Panics if `buffer` is too short.
+pub fn encode_into<'a, T: Serialize>(value: &T, buffer: &'a mut [u8]) -> &'a [u8] {
+    postcard::to_slice(value, buffer).expect("the buffer holds the encoded value")
+}
+
 /// Decodes a value that fills `bytes` exactly.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     match decode_prefix(bytes)? {

@@ -24,7 +24,7 @@ pub use assignment::WorkerAssignment;
 pub use config::{ClientConfig, ConfigError, NodeConfig, Replication};
 pub use deployment::{Deployment, SocketPurpose, create_topology};
 pub use directory::{Directory, DirectoryEndpoints, DirectoryGroup, DirectoryId};
-pub use encoding::{ByteArray, DecodeError, Digest, decode, decode_prefix, encode};
+pub use encoding::{ByteArray, DecodeError, Digest, decode, decode_prefix, encode, encode_into};
 pub use endpoint::{Endpoint, EndpointHost, Transport};
 pub use filter_files::{
     DeltaEntry, FileDigest, FileId, FilterFile, FilterFileKind, FilterPointer, MERGED_DELTA_SPANS, RangeEntry,

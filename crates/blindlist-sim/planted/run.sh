@@ -73,7 +73,7 @@ check_planted_bug frame-overflow blindlist-server/src/frontend/responses.rs \
 check_planted_bug lease-needs-every-store blindlist-server/src/frontend/versions.rs \
     'expiries[STORE_COUNT - STORE_QUORUM]' 'expiries[0]' \
     every_tolerated_fault 'promise: Liveness'
-check_planted_bug unchecked-slot-tag blindlist-server/src/frontend/session.rs \
+check_planted_bug unchecked-slot-tag blindlist-server/src/frontend/requests.rs \
     '.filter(|slot| slot.address == *address)' '' \
     clients_with_the_same_lease 'assertion'
 check_planted_bug ignored-incarnation blindlist-server/src/replica/agreement.rs \
@@ -152,26 +152,29 @@ check_planted_bug missing-first-match blindlist-client/src/queue/mod.rs \
 check_planted_bug wrong-first-match blindlist-client/src/queue/mod.rs \
     'check.report_first_match(now, lookup.version);' 'check.report_first_match(now, lookup.version.max(2) - 1);' \
     every_seed_keeps 'had a wrong first match'
-check_planted_bug unlimited-reservations blindlist-server/src/frontend/phases.rs \
-    '(reserved_count as usize) < share' 'true || (reserved_count as usize) < share' \
-    every_seed_keeps 'violated'
 
 test_target=(-p blindlist-server --test lookup_path)
 check_planted_bug adoption-by-lease-index blindlist-server/src/frontend/clients.rs \
     'self.tagger.is_owner(holder.ticket_id, address)' 'true' \
     share_never_reaches '0 passed; 2 failed'
-check_planted_bug adoption-of-fifth-sequence blindlist-server/src/frontend/session.rs \
+check_planted_bug adoption-of-fifth-sequence blindlist-server/src/frontend/requests.rs \
     'MAX_ADOPTION_DISTANCE: u32 = 4' 'MAX_ADOPTION_DISTANCE: u32 = 5' \
     member_adopts_up_to_four 'assertion'
-check_planted_bug adoption-renews-lease blindlist-server/src/frontend/session.rs \
-    '// Answers to different keys must not mix' 'self.last_heard = self.last_heard + std::time::Duration::from_secs(5); //' \
+check_planted_bug adoption-renews-lease blindlist-server/src/frontend/clients.rs \
+    'let is_owner =' 'session.last_heard = session.last_heard + Duration::from_secs(5); let is_owner =' \
     renews_no_lease 'assertion'
 check_planted_bug different-keys-mix blindlist-server/src/frontend/tags.rs \
-    '&[header.as_bytes(), keys]' '&[header.as_bytes(), &keys[..0]]' \
+    '.update(keys)' '.update(&keys[..0])' \
     different_keys_at_the_two_members 'panicked'
 check_planted_bug second-key-for-one-slot blindlist-server/src/worker/evaluator.rs \
     'seen_tags.get(&address.owner_tag)' 'seen_tags.get(&address.owner_tag).filter(|tag| **tag == address.key_tag)' \
     different_keys_at_the_two_members 'answered_count'
+check_planted_bug unlimited-reservations blindlist-server/src/frontend/phases.rs \
+    '(reserved_count as usize) < share' 'true || (reserved_count as usize) < share' \
+    each_misbehavior 'CrowdedBatches'
+check_planted_bug spare-answers-in-order blindlist-server/src/worker/evaluator.rs \
+    'header.priority == KeyHeader::SPARE_PRIORITY' 'false' \
+    slots_of_ever_new_sessions 'Outcomes'
 check_planted_bug unlimited-requests blindlist-server/src/frontend/clients.rs \
     'if class == RateClass::OverRate {' 'if false {' \
     slots_beyond_the_rate 'assertion'
@@ -181,9 +184,12 @@ check_planted_bug chosen-priority blindlist-server/src/frontend/clients.rs \
 check_planted_bug new-session-postpones-response blindlist-server/src/frontend/clients.rs \
     'if let (None, Some(phase)) = (new.phase, old.phase)' 'if let (Some(_), Some(phase)) = (new.phase, old.phase)' \
     when_a_client_replaces_its_session 'gaps='
+check_planted_bug unnoticed-pause blindlist-server/src/frontend/clients.rs \
+    'due_tick_count.saturating_sub(1)' 'due_tick_count.min(0)' \
+    repeated_pauses 'is_tick_first=false'
 check_planted_bug pause-ends-leases blindlist-server/src/frontend/clients.rs \
     '} else if !is_frontend_late && next_tick >= self.recovery_end_tick {' '} else {' \
-    repeated_pauses 'assertion'
+    repeated_pauses 'is_tick_first=true'
 check_planted_bug no-stagger blindlist-client/src/node/mod.rs \
     'if self.get_intent() == Intent::Join { window }' 'if true { window }' \
     burst_of_loss 'assertion'

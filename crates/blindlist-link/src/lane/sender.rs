@@ -18,15 +18,18 @@ struct QueuedRange {
     remaining_ticks: u8,
 }
 
+#[derive(Default)]
 struct Transfer {
-    name: Box<[u8]>,
+    name: Vec<u8>,
     ranges: VecDeque<QueuedRange>,
 }
 
-/// The unsent ranges that the other end of one link has requested. It owns no heap memory when idle.
+/// The unsent ranges that the other end of one link has requested.
 #[derive(Default)]
 pub struct LaneSender {
     transfers: Vec<Transfer>,
+    /// The buffers of a finished transfer, for the next one.
+    spare_transfer: Transfer,
 }
 
 impl LaneSender {
@@ -47,7 +50,7 @@ impl LaneSender {
         let Some((name, ranges)) = decode_request(body) else { return };
         let index = self.transfers.iter().position(|transfer| *transfer.name == *name).unwrap_or(self.transfers.len());
         if index == self.transfers.len() && index < MAX_OBJECT_COUNT {
-            self.transfers.push(Transfer { name: name.into(), ranges: VecDeque::new() });
+            name.clone_into(&mut self.transfers.push_mut(std::mem::take(&mut self.spare_transfer)).name);
         }
         let Some(transfer) = self.transfers.get_mut(index) else { return };
         for range in ranges {
@@ -78,9 +81,8 @@ impl LaneSender {
         }
         // Objects take turns at the front of the lane.
         self.transfers.rotate_left(1);
-        self.transfers.retain(|transfer| !transfer.ranges.is_empty());
-        if self.transfers.is_empty() {
-            self.transfers = Vec::new();
+        for transfer in self.transfers.extract_if(.., |transfer| transfer.ranges.is_empty()) {
+            self.spare_transfer = transfer;
         }
     }
 }

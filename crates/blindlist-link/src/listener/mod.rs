@@ -168,19 +168,25 @@ impl Listener {
 
     /// Records whether the owner sends to `session` in every tick. If so, those ticks carry the replies to a client that
     /// has abandoned the session for a new handshake.
-    pub fn set_periodic(&mut self, session: SessionId, is_periodic: bool) {
-        let Some(endpoint) = self.get_session(session).map(Session::get_endpoint) else { return };
-        if is_periodic {
-            self.periodic_sessions.insert(endpoint, session);
-        } else if self.periodic_sessions.get(&endpoint) == Some(&session) {
+    pub fn set_periodic(&mut self, id: SessionId, is_periodic: bool) {
+        let Some(session) = self.get_session_mut(id).filter(|session| session.is_periodic != is_periodic) else {
+            return;
+        };
+        session.is_periodic = is_periodic;
+        let endpoint = session.get_endpoint();
+        if !is_periodic {
             self.periodic_sessions.remove(&endpoint);
+        } else if let Some(replaced) =
+            self.periodic_sessions.insert(endpoint, id).and_then(|id| self.get_session_mut(id))
+        {
+            replaced.is_periodic = false;
         }
     }
 
     /// Returns the periodic session that the client of `session` has abandoned for it, which the owner must close.
     pub fn find_predecessor(&self, session: SessionId) -> Option<SessionId> {
-        let endpoint = self.get_session(session)?.get_endpoint();
-        self.periodic_sessions.get(&endpoint).copied().filter(|&periodic| periodic != session)
+        let endpoint = self.get_session(session).filter(|session| !session.is_periodic)?.get_endpoint();
+        self.periodic_sessions.get(&endpoint).copied()
     }
 
     /// Erases a session. A stale ID has no effect.
@@ -238,11 +244,9 @@ impl Listener {
             let session = slot.session.as_mut().ok_or(DropCause::UnknownSession)?;
             let (id, previous_endpoint) = (SessionId { index, generation: slot.generation }, session.get_endpoint());
             self.counters.handshakes_completed += u64::from(session.open_datagram(now, source, header, datagram)?);
-            if session.get_endpoint() != previous_endpoint
-                && self.periodic_sessions.get(&previous_endpoint) == Some(&id)
-            {
+            if session.get_endpoint() != previous_endpoint && std::mem::take(&mut session.is_periodic) {
                 self.periodic_sessions.remove(&previous_endpoint);
-                self.periodic_sessions.insert(session.get_endpoint(), id);
+                self.set_periodic(id, true);
             }
             return Ok(id);
         }

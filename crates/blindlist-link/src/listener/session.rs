@@ -28,6 +28,8 @@ pub(super) struct Session {
     /// Identifies the hello that created the session.
     pub hello_digest: u64,
     pub receive_time: Time,
+    /// Whether the session is in the listener's `periodic_sessions`, which saves a lookup for each request.
+    pub is_periodic: bool,
     /// Whether the newest datagram came from an IP address other than the validated one.
     is_suspended: bool,
     channel: ClientChannel,
@@ -48,6 +50,7 @@ impl Session {
             connection_id,
             hello_digest,
             receive_time,
+            is_periodic: false,
             is_suspended: false,
             channel,
             other_phase: None,

@@ -46,6 +46,8 @@ pub struct KeyHeader {
 impl KeyHeader {
     /// The frame kind.
     pub const KIND: u8 = 32;
+    /// The priority of a slot that may use only capacity that no other needs.
+    pub const SPARE_PRIORITY: u8 = 0;
 }
 
 /// The start of an answer frame. One part of the worker's answer follows.

@@ -8,6 +8,7 @@ use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::push_frame;
+use crate::CLIENT_DATAGRAM_SIZE;
 
 /// Fragment `i` of a coded share with the halves `a` and `b` is `COEFFICIENTS[i][0] * a + COEFFICIENTS[i][1] * b`.
 const COEFFICIENTS: [[u8; 2]; 4] = [[1, 0], [0, 1], [1, 1], [1, 2]];
@@ -87,8 +88,10 @@ impl FragmentLayout {
         match share {
             None => push_fragment(0, &[]),
             Some(share) if self.is_coded => {
+                let fragment = &mut [0; CLIENT_DATAGRAM_SIZE][..share.len() / 2];
                 for (index, &coefficients) in COEFFICIENTS.iter().enumerate().skip(2 * member_index).take(2) {
-                    push_fragment(index, &combine_halves(coefficients, share));
+                    combine_halves(coefficients, share, fragment);
+                    push_fragment(index, fragment);
                 }
             }
             Some(share) => {
@@ -138,7 +141,10 @@ impl PartialShare {
         self.is_complete = self.received_mask.count_ones() as usize == layout.fragment_count;
         if self.is_complete && layout.is_coded {
             let inverse = invert_matrix([COEFFICIENTS[first_index], COEFFICIENTS[index]]);
-            self.bytes = inverse.map(|coefficients| combine_halves(coefficients, &self.bytes)).concat();
+            let fragments = self.bytes.clone();
+            for (coefficients, half) in inverse.into_iter().zip(self.bytes.chunks_mut(fragments.len() / 2)) {
+                combine_halves(coefficients, &fragments, half);
+            }
         }
     }
 }
@@ -163,10 +169,11 @@ fn invert_matrix([[a, b], [c, d]]: [[u8; 2]; 2]) -> [[u8; 2]; 2] {
     [[d, b], [c, a]].map(|row| row.map(|element| multiply_elements(inverse, element)))
 }
 
-fn combine_halves([first_factor, second_factor]: [u8; 2], bytes: &[u8]) -> Vec<u8> {
+fn combine_halves([first_factor, second_factor]: [u8; 2], bytes: &[u8], output: &mut [u8]) {
     let (first, second) = bytes.split_at(bytes.len() / 2);
-    let pairs = first.iter().zip(second);
-    pairs.map(|(&first, &second)| multiply_byte(first_factor, first) ^ multiply_byte(second_factor, second)).collect()
+    for (byte, (&first, &second)) in output.iter_mut().zip(first.iter().zip(second)) {
+        *byte = multiply_byte(first_factor, first) ^ multiply_byte(second_factor, second);
+    }
 }
 
 #[cfg(test)]

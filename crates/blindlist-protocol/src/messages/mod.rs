@@ -13,11 +13,12 @@ pub mod replication;
 pub use fetcher::Fetcher;
 
 use blindlist_link::{FrameWriter, get_lane_request_size, record_frame_overflow};
+use postcard::ser_flavors::Size;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes};
 
-use crate::{DecodeError, Operator, VersionId, decode, encode};
+use crate::{DecodeError, Operator, VersionId, decode, encode, encode_into};
 
 /// A control message that is one postcard-encoded frame.
 pub trait Message: Serialize + DeserializeOwned {
@@ -28,12 +29,12 @@ pub trait Message: Serialize + DeserializeOwned {
 
     /// Appends the message to the tick, and returns whether it had room. Lack of room is a frame overflow.
     fn write_frame(&self, writer: &mut FrameWriter<'_>) -> bool {
-        let body = encode(self);
-        if body.len() > Self::MAX_SIZE {
-            record_frame_overflow(Self::KIND, body.len());
+        let size = postcard::serialize_with_flavor(self, Size::default()).unwrap_or(usize::MAX);
+        if size > Self::MAX_SIZE {
+            record_frame_overflow(Self::KIND, size);
             return false;
         }
-        writer.push_reserved(Self::KIND, body.len()).map(|destination| destination.copy_from_slice(&body)).is_some()
+        writer.push_reserved(Self::KIND, size).map(|body| encode_into(self, body)).is_some()
     }
 
     /// Decodes the body of a frame.

@@ -15,17 +15,19 @@ use super::address_limit::ClientAddress;
 use super::leases::{Holder, LeaseRequester, LeaseTable};
 use super::phases::{PhaseRequester, PhaseTable};
 use super::reply_schedule::ReplySchedule;
-use super::request_rate::{RateClass, RequestRate, SPARE_PRIORITY, compute_priority};
-use super::session::{ReplyTiming, Session, Slot};
+use super::request_rate::{RateClass, RequestRate, compute_priority};
+use super::requests::{DueSlot, FreeBuffers, Request, Slot};
+use super::session::{ReplyTiming, Session};
+use super::session_lists::SessionLists;
 use super::tags::SlotTagger;
-use super::workers::{SlotAnswers, SlotKeys};
+use super::workers::{SlotAnswers, SlotKeys, Workers};
 
 /// A session without a lease outlives its last datagram by one client tick and this time.
 const UNADMITTED_TIMEOUT: Duration = Duration::from_secs(3);
 /// A session with a phase loses its lease when this many consecutive requests have found no batch within the deadline.
 const MAX_MISSED_BATCHES: u8 = 3;
-/// The time in which every session is checked for silence once.
-const SWEEP_PERIOD_MS: u32 = 1000;
+/// Every session is checked for silence once in this time, or in a tenth of the tick if that is longer.
+const MIN_SWEEP_PERIOD_MS: u32 = 1000;
 
 /// The clients that send slots and present the ticket of their lease.
 #[derive(Clone, Copy, Default)]
@@ -42,6 +44,7 @@ pub(super) struct ClientSet {
     pub phases: PhaseTable,
     pub replies: ReplySchedule,
     pub timing: ReplyTiming,
+    buffers: FreeBuffers,
     request_rate: RequestRate,
     /// The requests that were ignored because their session sent too many.
     pub over_rate_count: u64,
@@ -61,6 +64,9 @@ pub(super) struct ClientSet {
     partial_summary: ConfirmedLeaseSummary,
     /// The result of the last complete sweep.
     pub confirmed_leases: ConfirmedLeaseSummary,
+    /// One list, of the sessions without a lease.
+    unadmitted_sessions: SessionLists,
+    /// The position in that list of the last eviction.
     eviction_index: usize,
     /// The batch tick after the last one that ran.
     next_tick: u64,
@@ -92,6 +98,7 @@ impl ClientSet {
             phases,
             replies: ReplySchedule::new(timing),
             timing,
+            buffers: FreeBuffers::default(),
             request_rate: RequestRate::new(generation),
             over_rate_count: 0,
             forward_queue: VecDeque::new(),
@@ -102,10 +109,13 @@ impl ClientSet {
             batch_slot_count,
             lease_timeout: generation.get_lease_timeout(),
             unadmitted_timeout: generation.request_interval() + UNADMITTED_TIMEOUT,
-            sweep_tick_count: SWEEP_PERIOD_MS.div_ceil(settings.batch_interval_ms) as usize,
+            sweep_tick_count: MIN_SWEEP_PERIOD_MS
+                .max(generation.request_interval_ms / 10)
+                .div_ceil(settings.batch_interval_ms) as usize,
             sweep_index: 0,
             partial_summary: ConfirmedLeaseSummary::default(),
             confirmed_leases: ConfirmedLeaseSummary::default(),
+            unadmitted_sessions: SessionLists::new(1),
             eviction_index: 0,
             next_tick: 0,
             last_tick_time: None,
@@ -130,7 +140,11 @@ impl ClientSet {
         if self.sessions.len() <= id.index as usize {
             self.sessions.resize_with(id.index as usize + 1, || None);
         }
-        self.sessions[id.index as usize].get_or_insert_with(|| Session::new(id, get_address(), now)).last_heard = now;
+        let create_session = || {
+            self.unadmitted_sessions.move_session(id.index, 0);
+            Session::new(id, get_address(), now)
+        };
+        self.sessions[id.index as usize].get_or_insert_with(create_session).last_heard = now;
     }
 
     /// Grants, renews or ends the session's lease. Returns the index of the session that lost its lease to it.
@@ -148,7 +162,12 @@ impl ClientSet {
         let requester = LeaseRequester { session_index, address: session.address };
         let previous_holder = ticket.and_then(|ticket| self.leases.get_holder(ticket.lease_index));
         let grant = self.leases.grant_lease(now, requester, session.lease_index, ticket);
+        if session.lease_index.is_none() && grant.lease_index.is_some() {
+            self.unadmitted_sessions.remove_session(session_index);
+        }
         session.lease_index = grant.lease_index;
+        let holder = grant.lease_index.and_then(|lease_index| self.leases.get_holder(lease_index));
+        session.is_lease_confirmed = holder.is_some_and(|holder| holder.has_presented_ticket());
         if let (Some(_), Some(displaced), Some(ticket)) = (grant.displaced_session, previous_holder, ticket) {
             self.displace_holder(displaced, ticket.id);
         }
@@ -175,7 +194,7 @@ impl ClientSet {
         session_index: u32,
         header: &SlotHeader,
         version: Option<VersionKey>,
-        keys: &[u8],
+        keys: Vec<u8>,
     ) {
         let lease_index = self.get_session(session_index).and_then(|session| session.phase.and(session.lease_index));
         let holder = lease_index.and_then(|lease_index| self.leases.get_holder(lease_index));
@@ -186,13 +205,22 @@ impl ClientSet {
         let Some(session) = self.sessions[session_index as usize].as_mut() else { return };
         session.version_number = version.and(NonZeroU64::new(header.version.get()));
         let max_requests = ((self.timing.delay + self.timing.slack) / self.timing.period) as usize + 4;
-        if session.open_request(sequence, self.slot_count, max_requests) && self.phases.is_tick_past_deadline() {
-            // A request that missed its batch would take the batch of this one, and so on for ever.
-            session.requests.retain(|request| request.due_tick.is_some() || request.sequence == sequence);
+        let unopened = session.unopened_request.take_if(|unopened| unopened.0 == sequence);
+        let pending = session.get_or_create_pending(&mut self.buffers);
+        if let Some((_, class)) = unopened {
+            if self.phases.is_tick_past_deadline() {
+                // A request that missed its batch would take the batch of this one, and so on for ever.
+                pending.requests.retain(|request| request.due_tick.is_some());
+            }
+            let request = Request::new(sequence, self.slot_count, class != RateClass::Conforming, &mut self.buffers);
+            pending.add_request(request, max_requests);
         }
-        let address = self.tagger.create_address(holder.ticket_id, lease_index, header, keys);
-        let answers = session.take_adopted_answers(&address);
-        let Some(request) = session.find_request(sequence) else { return };
+        if pending.find_request(sequence).is_none() {
+            return;
+        }
+        let address = self.tagger.create_address(holder.ticket_id, lease_index, header, &keys);
+        let answers = pending.take_adopted_answers(&address, &mut self.buffers);
+        let Some(request) = pending.find_request(sequence) else { return };
         let slot_index = usize::from(header.slot_index.get());
         let entry = request.slots.get_mut(slot_index).filter(|_| slot_index >= request.next_slot_index);
         let Some(slot @ None) = entry else { return };
@@ -203,7 +231,7 @@ impl ClientSet {
                 timeout_ms: self.timeout_ms.into(),
                 priority: compute_priority(header),
             },
-            keys: keys.into(),
+            keys,
         });
         *slot = Some(Slot { address, is_served: version.is_some(), keys, answers });
         // The rest of a request whose first datagrams left with the previous batch.
@@ -219,17 +247,27 @@ impl ClientSet {
     pub fn find_answers(&mut self, address: &SlotAddress) -> Option<&mut SlotAnswers> {
         let holder = self.leases.get_holder(address.lease_index.get())?;
         let session = self.sessions.get_mut(holder.requester.session_index as usize)?.as_mut()?;
-        if session.find_slot(address).is_some() {
-            return session.find_slot(address).map(|slot| &mut slot.answers);
+        if session.pending.as_mut().is_some_and(|pending| pending.find_slot(address).is_some()) {
+            return session.pending.as_mut()?.find_slot(address).map(|slot| &mut slot.answers);
         }
         let is_owner = holder.has_presented_ticket() && self.tagger.is_owner(holder.ticket_id, address);
-        is_owner.then(|| session.find_or_adopt_slot(address, self.slot_count))?
+        let acknowledged_sequence = session.acknowledged_sequence.filter(|_| is_owner && session.phase.is_some())?;
+        let pending = session.get_or_create_pending(&mut self.buffers);
+        pending.find_or_adopt_slot(address, acknowledged_sequence, self.slot_count, &mut self.buffers)
+    }
+
+    /// Queues the ranges in the `body` of a lane request for the session's next response or status.
+    pub fn handle_lane_request(&mut self, session_index: u32, body: &[u8]) {
+        if let Some(session) = &mut self.sessions[session_index as usize] {
+            session.get_or_create_pending(&mut self.buffers).lane.handle_request(body);
+        }
     }
 
     /// Returns whether a session waits for the answer to its slot at `address`.
     pub fn is_answer_awaited(&mut self, address: &SlotAddress) -> bool {
         let holder = self.leases.get_holder(address.lease_index.get());
-        let slot = holder.and_then(|holder| self.get_session(holder.requester.session_index)?.find_slot(address));
+        let slot = holder
+            .and_then(|holder| self.get_session(holder.requester.session_index)?.pending.as_mut()?.find_slot(address));
         slot.is_some_and(|slot| slot.answers.decodable_time.is_none())
     }
 
@@ -252,7 +290,7 @@ impl ClientSet {
         for is_reserved in [true, false] {
             self.schedule_requests(tick, is_reserved, Some(request_capacity));
         }
-        let mut batch = Vec::new();
+        let mut batch = Vec::with_capacity(self.batch_slot_count.min(self.forward_queue.len() * self.slot_count));
         while let Some(&(session_index, sequence)) = self.forward_queue.front() {
             if self.forward_request(session_index, sequence, &mut batch) == Some(false) {
                 break;
@@ -262,10 +300,28 @@ impl ClientSet {
         batch
     }
 
-    /// Returns the session if it gets a response in `tick`.
-    pub fn begin_response(&mut self, session_index: u32, tick: u64) -> Option<&mut Session> {
-        let session = self.sessions[session_index as usize].as_mut()?;
-        self.replies.begin_response(session, tick).then_some(session)
+    /// Returns whether the session gets a response in `tick`, and moves that response's slots to the empty `due_slots`.
+    pub fn begin_response(
+        &mut self,
+        session_index: u32,
+        tick: u64,
+        workers: &Workers,
+        due_slots: &mut Vec<DueSlot>,
+    ) -> bool {
+        let Some(session) = &mut self.sessions[session_index as usize] else { return false };
+        let is_due = self.replies.begin_response(session, tick);
+        if let Some(pending) = session.pending.as_mut().filter(|_| is_due) {
+            pending.take_due_slots(tick, self.timing, workers, due_slots, &mut self.buffers);
+        }
+        is_due
+    }
+
+    /// Empties `due_slots` after a response or a status, and keeps the buffers that the session no longer needs.
+    pub fn finish_response(&mut self, session_index: u32, due_slots: &mut Vec<DueSlot>) {
+        due_slots.drain(..).for_each(|due| self.buffers.return_answers(due.slot.answers));
+        if let Some(session) = &mut self.sessions[session_index as usize] {
+            self.buffers.pending_requests.extend(session.pending.take_if(|pending| pending.is_empty()));
+        }
     }
 
     /// Checks the next part of the sessions for silence, and removes and returns those that have timed out.
@@ -277,8 +333,7 @@ impl ClientSet {
                 self.confirmed_leases = std::mem::take(&mut self.partial_summary);
             }
             let Some(session) = &self.sessions[self.sweep_index] else { continue };
-            let holder = session.phase.and(session.lease_index).and_then(|index| self.leases.get_holder(index));
-            if holder.is_some_and(|holder| holder.has_presented_ticket()) {
+            if session.phase.is_some() && session.is_lease_confirmed {
                 let ConfirmedLeaseSummary { lease_count, oldest_version } = &mut self.partial_summary;
                 *lease_count += 1;
                 *oldest_version = oldest_version.iter().copied().chain(session.version_number).min();
@@ -294,11 +349,12 @@ impl ClientSet {
 
     /// Removes and returns the next session without a lease, in cyclic order, other than the one at `kept_index`.
     pub fn evict_unadmitted_session(&mut self, kept_index: u32) -> Option<SessionId> {
-        let id = (0..self.sessions.len()).find_map(|_| {
-            self.eviction_index = (self.eviction_index + 1) % self.sessions.len();
-            let session = self.sessions[self.eviction_index].as_ref()?;
-            (session.lease_index.is_none() && session.id.index != kept_index).then_some(session.id)
+        let candidates = self.unadmitted_sessions.get_list(0);
+        let session_index = (0..candidates.len()).find_map(|_| {
+            self.eviction_index = (self.eviction_index + 1) % candidates.len();
+            Some(candidates[self.eviction_index]).filter(|&index| index != kept_index)
         })?;
+        let id = self.get_session(session_index)?.id;
         self.remove_session(id.index);
         Some(id)
     }
@@ -311,8 +367,8 @@ impl ClientSet {
             if max_queue_length.is_some_and(|length| self.forward_queue.len() >= length) {
                 break;
             }
-            if let Some(session) = &mut self.sessions[session_index as usize]
-                && let Some(sequence) = session.schedule_request(tick + self.timing.delay, max_queue_length.is_some())
+            if let Some(Session { pending: Some(pending), .. }) = &mut self.sessions[session_index as usize]
+                && let Some(sequence) = pending.schedule_request(tick + self.timing.delay, max_queue_length.is_some())
             {
                 self.forward_queue.push_back((session_index, sequence));
             }
@@ -322,13 +378,13 @@ impl ClientSet {
     /// Moves a request's keys to `batch`. Returns whether all had room, or `None` if the request is gone.
     fn forward_request(&mut self, session_index: u32, sequence: u32, batch: &mut Vec<SlotKeys>) -> Option<bool> {
         let session = self.sessions[session_index as usize].as_mut()?;
-        let request = session.find_request(sequence)?;
+        let request = session.pending.as_mut()?.find_request(sequence)?;
         for slot in request.slots.iter_mut().flatten().filter(|slot| slot.keys.is_some()) {
             if batch.len() == self.batch_slot_count {
                 return Some(false);
             }
             if let Some(keys) = slot.keys.as_mut().filter(|_| request.uses_spare_capacity) {
-                keys.header.priority = SPARE_PRIORITY;
+                keys.header.priority = KeyHeader::SPARE_PRIORITY;
             }
             batch.extend(slot.keys.take());
         }
@@ -357,7 +413,7 @@ impl ClientSet {
         let requester = PhaseRequester { session_index, address_group, lease_count };
         if let Some(phase) = self.phases.place_session(requester, session.phase, next_tick) {
             session.missed_batch_count = 0;
-            if session.phase.replace(phase) != Some(phase) {
+            if session.phase.replace(phase) != Some(phase) || session.deferred_reply_tick.is_some() {
                 self.replies.follow_phase(session, next_tick);
             }
         } else if !is_frontend_late && next_tick >= self.recovery_end_tick {
@@ -369,7 +425,7 @@ impl ClientSet {
     fn displace_holder(&mut self, displaced: Holder, ticket_id: [u8; 8]) {
         let session_index = displaced.requester.session_index;
         let Some(session) = self.sessions[session_index as usize].as_mut() else { return };
-        session.displacing_ticket_id = Some(ticket_id);
+        (session.displacing_ticket_id, session.is_lease_confirmed) = (Some(ticket_id), false);
         let is_other_client = displaced.ticket_id != ticket_id;
         session.lease_index = is_other_client.then(|| self.leases.allocate_lease(displaced.requester)).flatten();
         if session.lease_index.is_none() {
@@ -395,7 +451,9 @@ impl ClientSet {
     fn revoke_lease(&mut self, session_index: u32) -> Option<u32> {
         self.remove_phase(session_index);
         let session = self.sessions[session_index as usize].as_mut()?;
-        (session.requests, session.adopted_slots, session.missed_batch_count) = (VecDeque::new(), VecDeque::new(), 0);
+        session.pending.iter_mut().for_each(|pending| pending.clear_slots());
+        session.missed_batch_count = 0;
+        self.unadmitted_sessions.move_session(session_index, 0);
         session.lease_index.take()
     }
 
@@ -404,7 +462,7 @@ impl ClientSet {
         if let Ok([Some(old), Some(new)]) = self.sessions.get_disjoint_mut([old_index as usize, new_index as usize]) {
             new.next_reply_tick = new.next_reply_tick.max(old.next_reply_tick);
             if let (None, Some(phase)) = (new.phase, old.phase) {
-                (new.phase, new.is_reply_move_deferred) = (old.phase, old.is_reply_move_deferred);
+                (new.phase, new.deferred_reply_tick) = (old.phase, old.deferred_reply_tick);
                 self.phases.insert_session(new_index, new.address.group, phase);
                 self.replies.copy_schedule(old_index, new_index);
             }
@@ -415,6 +473,7 @@ impl ClientSet {
     /// Ends the session's lease and forgets it.
     pub fn remove_session(&mut self, session_index: u32) {
         self.release_lease(session_index);
+        self.unadmitted_sessions.remove_session(session_index);
         self.sessions[session_index as usize] = None;
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use blindlist_protocol::messages::client::{TagKey, Ticket};
-use blindlist_protocol::{ByteArray, SecretKey, encode};
+use blindlist_protocol::{ByteArray, SecretKey, encode, encode_into};
 use blindlist_runtime::{Now, Random, Time};
 use subtle::ConstantTimeEq;
 
@@ -204,7 +204,7 @@ impl LeaseTable {
 
     fn compute_mac(&self, ticket: &Ticket) -> ByteArray<16> {
         let fields = (ticket.id, ticket.lease_index, ticket.not_after, ticket.is_provisional);
-        let hash = blake3::keyed_hash(&self.mac_key, &encode(&fields));
+        let hash = blake3::keyed_hash(&self.mac_key, encode_into(&fields, &mut [0; 32]));
         ByteArray(std::array::from_fn(|index| hash.as_bytes()[index]))
     }
 }

@@ -9,6 +9,7 @@ mod phases;
 mod reply_schedule;
 mod report;
 mod request_rate;
+mod requests;
 mod responses;
 mod session;
 mod session_lists;
@@ -144,9 +145,9 @@ impl Frontend {
                 let (header, keys) =
                     SlotHeader::ref_from_prefix(body).ok().filter(|(_, keys)| keys.len() == keys_size)?;
                 let version = self.versions.use_version(now.time, header.version.get());
-                self.clients.handle_slot(now.time, id.index, header, version, keys);
+                self.clients.handle_slot(now.time, id.index, header, version, self.workers.copy_keys(keys));
             }
-            FRAME_LANE_REQUEST => self.clients.get_session(id.index)?.lane.handle_request(body),
+            FRAME_LANE_REQUEST => self.clients.handle_lane_request(id.index, body),
             _ => return None,
         }
         Some(())

@@ -14,6 +14,8 @@ use super::session_lists::SessionLists;
 
 /// A session stays in its phase while its requests wait at most this many batches, which absorbs jitter.
 const JITTER_TICKS: usize = 1;
+/// The new sessions of addresses that replace their sessions too often share this fraction of a batch.
+const CHURN_SHARE_DIVISOR: usize = 32;
 
 /// The batch of a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,9 +39,9 @@ pub(super) struct PhaseRequester {
     pub lease_count: usize,
 }
 
-/// The reservations that an address group has made in one client tick.
+/// How often the sessions of an address group have taken a new phase in one client tick.
 #[derive(Clone, Copy, Default)]
-struct RecentReservations {
+struct RecentPlacements {
     /// The number of that tick, modulo 2^32.
     period: u32,
     count: u32,
@@ -51,7 +53,7 @@ pub(super) struct PhaseTable {
     /// The current reservations of each address group in each phase. No count is 0.
     reservation_counts: Vec<BTreeMap<AddressGroup, u32>>,
     /// Indexed by address group.
-    recent_reservations: Vec<RecentReservations>,
+    recent_placements: Vec<RecentPlacements>,
     phase_capacity: usize,
     /// The most batches that a request can skip and still be answered within the deadline.
     max_wait_ticks: usize,
@@ -62,7 +64,7 @@ impl PhaseTable {
         Self {
             sessions: SessionLists::new(2 * phase_count),
             reservation_counts: vec![BTreeMap::new(); phase_count],
-            recent_reservations: vec![RecentReservations::default(); AddressGroup::COUNT],
+            recent_placements: vec![RecentPlacements::default(); AddressGroup::COUNT],
             phase_capacity,
             max_wait_ticks,
         }
@@ -92,9 +94,9 @@ impl PhaseTable {
             let PhaseRequester { session_index, address_group, .. } = requester;
             self.remove_session(session_index, address_group, current);
             self.insert_session(session_index, address_group, phase);
-            let count = self.count_recent_reservations(address_group, next_tick) + u32::from(phase.is_reserved);
-            self.recent_reservations[address_group.index()] =
-                RecentReservations { period: self.get_period(next_tick), count };
+            let count = self.count_recent_placements(address_group, next_tick) + 1;
+            self.recent_placements[address_group.index()] =
+                RecentPlacements { period: self.get_period(next_tick), count };
         }
         Some(phase)
     }
@@ -130,10 +132,18 @@ impl PhaseTable {
             let phase = Phase { index, is_reserved };
             self.sessions.get_list(phase.get_list_index()).len() - usize::from(current == Some(phase))
         };
-        let has_room = |index| count_others(index, true) + count_others(index, false) < self.phase_capacity;
+        // A new session has a new rate limit, so an address could otherwise send a slot in every batch under one lease.
+        let is_churning = self.count_recent_placements(requester.address_group, next_tick) as usize
+            >= 2 * (requester.lease_count + 1);
+        let max_unreserved_count =
+            self.phase_capacity.div_ceil(if is_churning && current.is_none() { CHURN_SHARE_DIVISOR } else { 1 });
+        let has_room = |index| {
+            count_others(index, false)
+                < max_unreserved_count.min(self.phase_capacity.saturating_sub(count_others(index, true)))
+        };
         let is_held = |index| current == Some(Phase { index, is_reserved: true });
         let can_reserve = |index| {
-            count_others(index, true) < self.phase_capacity && self.is_within_share(requester, index, next_tick)
+            !is_churning && count_others(index, true) < self.phase_capacity && self.is_within_share(requester, index)
         };
         // A reservation may take the room of an unreserved session, whose responses continue.
         let reserved_index = indices.clone().find(|&index| is_held(index) || can_reserve(index));
@@ -142,19 +152,16 @@ impl PhaseTable {
     }
 
     /// Returns whether the requester's address group may make one more reservation in the phase `index`.
-    fn is_within_share(&self, requester: PhaseRequester, index: u32, next_tick: u64) -> bool {
+    fn is_within_share(&self, requester: PhaseRequester, index: u32) -> bool {
         let PhaseRequester { address_group, lease_count, .. } = requester;
         // Three standard deviations above the mean.
         let mean_count = lease_count.div_ceil(self.get_phase_count());
         let share = mean_count + (9 * mean_count).isqrt();
-        let reserved_count = self.reservation_counts[index as usize].get(&address_group).copied().unwrap_or(0);
-        // A new session has a new rate limit, so an address could otherwise send a slot in every batch under one lease.
-        let recent_count = self.count_recent_reservations(address_group, next_tick);
-        (reserved_count as usize) < share && (recent_count as usize) < 2 * (lease_count + 1)
+        self.reservation_counts[index as usize].get(&address_group).is_none_or(|&count| (count as usize) < share)
     }
 
-    fn count_recent_reservations(&self, address_group: AddressGroup, tick: u64) -> u32 {
-        let recent = self.recent_reservations[address_group.index()];
+    fn count_recent_placements(&self, address_group: AddressGroup, tick: u64) -> u32 {
+        let recent = self.recent_placements[address_group.index()];
         if recent.period == self.get_period(tick) { recent.count } else { 0 }
     }
 

@@ -3,6 +3,8 @@
 //! A session's batch follows its requests at once. Its responses follow the batch, but stay between half a tick and one
 //! and a half ticks apart.
 
+use std::num::NonZeroU64;
+
 use super::session::{ReplyTiming, Session};
 use super::session_lists::SessionLists;
 
@@ -27,14 +29,14 @@ impl ReplySchedule {
         let is_due = tick >= session.next_reply_tick;
         if is_due {
             session.next_reply_tick = tick + self.timing.period.div_ceil(2);
-            if session.is_reply_move_deferred {
+            if session.deferred_reply_tick.is_some_and(|deferred| deferred.get() >= session.next_reply_tick) {
                 self.follow_phase(session, tick + 1);
             }
         }
         is_due
     }
 
-    /// Moves the responses to the session's phase: from `next_tick` on, or else after the next response.
+    /// Moves the responses to the session's phase: from `next_tick` on, or else after the next response or request.
     pub fn follow_phase(&mut self, session: &mut Session, next_tick: u64) {
         let (ReplyTiming { delay, period, .. }, session_index) = (self.timing, session.id.index);
         let Some(phase) = session.phase else { return self.sessions.remove_session(session_index) };
@@ -42,8 +44,9 @@ impl ReplySchedule {
         let earliest_tick = next_tick.max(session.next_reply_tick);
         let reply_tick = earliest_tick + (list_index + period - earliest_tick % period) % period;
         let has_responses = session.next_reply_tick > 0 && self.sessions.find_list(session_index).is_some();
-        session.is_reply_move_deferred = has_responses && reply_tick > session.next_reply_tick + period - period % 2;
-        if !session.is_reply_move_deferred {
+        let is_too_late = has_responses && reply_tick > session.next_reply_tick + period - period % 2;
+        session.deferred_reply_tick = NonZeroU64::new(reply_tick).filter(|_| is_too_late);
+        if !is_too_late {
             self.sessions.move_session(session_index, list_index as usize);
         }
     }

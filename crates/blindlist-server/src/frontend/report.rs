@@ -57,7 +57,7 @@ pub struct FrontendReport {
     pub directory: DirectorySummary,
     /// The admitted clients.
     pub lease_count: usize,
-    /// Those of `lease_count` that send slots and present the ticket of their lease, counted once a second.
+    /// Those of `lease_count` that send slots and present the ticket of their lease, counted once a second, or ten times per tick.
     pub confirmed_lease_count: usize,
     /// The lowest of `versions` that one of those clients uses.
     pub oldest_used_version: Option<u64>,

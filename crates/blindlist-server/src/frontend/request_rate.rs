@@ -7,10 +7,7 @@ use blindlist_protocol::messages::client::SlotHeader;
 use blindlist_protocol::messages::is_sequence_after;
 use blindlist_runtime::Time;
 
-/// The priority of a slot that may use only spare capacity. [`compute_priority`] returns higher ones.
-pub(super) const SPARE_PRIORITY: u8 = 0;
-
-/// Returns the priority of a slot at an overloaded link or worker. Both operators compute the same.
+/// Returns the priority of a slot at an overloaded link or worker. It is at least 1, and the same at both operators.
 ///
 /// Multiples of the golden ratio spread consecutive sequence numbers evenly over the range. The client's own byte only
 /// breaks ties: it moves a slot by at most a sixteenth of the range.

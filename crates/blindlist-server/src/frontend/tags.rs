@@ -27,7 +27,9 @@ impl SlotTagger {
     ) -> SlotAddress {
         let address = SlotAddress {
             owner_tag: [0; 8],
-            key_tag: compute_tag(&self.keys_key, &[header.as_bytes(), keys]),
+            key_tag: truncate_hash(
+                blake3::Hasher::new_keyed(&self.keys_key).update(header.as_bytes()).update(keys).finalize(),
+            ),
             lease_index: lease_index.into(),
             sequence: header.sequence,
             slot_index: header.slot_index,
@@ -41,14 +43,12 @@ impl SlotTagger {
     }
 
     fn compute_owner_tag(&self, ticket_id: [u8; 8], address: &SlotAddress) -> [u8; 8] {
-        let SlotAddress { lease_index, sequence, slot_index, .. } = address;
-        compute_tag(&self.owner_key, &[&ticket_id, lease_index.as_bytes(), sequence.as_bytes(), slot_index.as_bytes()])
+        // The ticket ID takes the place of the key tag, so that one short hash covers it and the last three fields.
+        let input = SlotAddress { key_tag: ticket_id, ..*address };
+        truncate_hash(blake3::keyed_hash(&self.owner_key, &input.as_bytes()[size_of_val(&input.owner_tag)..]))
     }
 }
 
-fn compute_tag(key: &[u8; 32], parts: &[&[u8]]) -> [u8; 8] {
-    let mut hasher = blake3::Hasher::new_keyed(key);
-    parts.iter().for_each(|part| _ = hasher.update(part));
-    let hash = hasher.finalize();
+fn truncate_hash(hash: blake3::Hash) -> [u8; 8] {
     std::array::from_fn(|index| hash.as_bytes()[index])
 }

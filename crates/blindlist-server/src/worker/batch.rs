@@ -18,6 +18,8 @@ pub(super) struct Destination {
     pub group_index: usize,
     pub address: SlotAddress,
     pub deadline: Time,
+    /// Whether the key has the lowest priority.
+    pub uses_spare_capacity: bool,
 }
 
 pub(super) struct Answer {

@@ -117,7 +117,8 @@ impl Evaluator {
         for (subtable, key) in self.subtables.clone().zip(subtable_keys.chunks_mut(key_size)) {
             self.format.write_subtable_key(&version.prg, keys, subtable, key);
         }
-        let destination = Destination { group_index, address, deadline };
+        let uses_spare_capacity = header.priority == KeyHeader::SPARE_PRIORITY;
+        let destination = Destination { group_index, address, deadline, uses_spare_capacity };
         self.load.record_arrivals(1);
         self.arrivals.push(Query {
             priority: header.priority,
@@ -164,6 +165,13 @@ impl Evaluator {
         let answers = &mut self.answers[frontend_index];
         let count = answers.len();
         answers.retain(|answer| now - answer.destination.deadline <= self.member_delay);
+        // A link carries the answers to both members, which may have filled their spare room with different keys.
+        if answers.len() > self.layout.slot_count {
+            answers.make_contiguous().sort_by_key(|answer| answer.destination.uses_spare_capacity);
+            answers.truncate(
+                answers.partition_point(|answer| !answer.destination.uses_spare_capacity).max(self.max_backlog),
+            );
+        }
         answers.drain(..answers.len().saturating_sub(self.max_backlog));
         if frontend_index.is_multiple_of(self.member_count) {
             self.counters.expired += (count - answers.len()) as u64;

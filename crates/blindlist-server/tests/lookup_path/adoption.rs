@@ -122,9 +122,8 @@ fn different_keys_at_the_two_members_exclude_no_worker_and_stay_within_the_rate_
             assert_eq!((report.excluded_workers, report.inconsistent_slot_count), (vec![], 0));
             answered_count += client.get_received(cluster, member_index).answered_sequences.len() as u32;
         }
-        // A worker allows a fifteenth more than the lease's rate, and a burst of five slots.
-        let limit = TICK_COUNT * 16 / 15 + 5;
-        assert!((TICK_COUNT / 2..=limit).contains(&answered_count), "answered_count={answered_count}");
+        // A worker evaluates one key for each slot.
+        assert!((TICK_COUNT / 2..=TICK_COUNT).contains(&answered_count), "answered_count={answered_count}");
     }
 }
 

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{ClientLink, MIN_DATAGRAM_SIZE, Schedule, Shape};
-use blindlist_protocol::{MAX_LIVE_VERSIONS, NodeId, Operator, Role, SlotKind, Trust};
+use blindlist_protocol::{MAX_LIVE_VERSIONS, NodeId, Operator, Profile, Role, SlotKind, Trust};
 use blindlist_runtime::simulation::{Crash, HostId};
 use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
 
-use crate::cluster::{Cluster, SECOND, SLOT_KINDS, create_fleet_spec, remove_optional_prefilter};
+use crate::cluster::{Cluster, SECOND, SLOT_KINDS, create_fleet_spec, create_spec, remove_optional_prefilter};
 
 /// Sends 1,500 new hellos a second and ignores the replies.
 struct HelloFlood {
@@ -133,5 +133,30 @@ fn clients_fetch_the_newest_manifest_while_one_operator_is_down() {
         frontends.iter().for_each(|&host| cluster.world.start_host(host));
         // One tick each for the handshake, for the status that lists the version, and for a slot that names it.
         assert_eq!(count_unserved_clients(&mut cluster, 3 * TICK + SECOND), 0, "{kind:?}");
+    }
+}
+
+/// The first request after the restart completes the handshake. Tickets expire in the longer outage.
+#[test]
+fn full_group_serves_the_first_request_of_every_new_session_after_a_restart() {
+    const TICK: Duration = Duration::from_secs(30);
+    const CLIENT_COUNT: usize = 1500;
+    let mut spec = create_spec(Profile::Fleet, TICK.as_millis() as u32, CLIENT_COUNT as u32, 1);
+    (spec.settings.pool_workers, spec.settings.data_shards, spec.settings.parity_shards) = (2, 1, 1);
+    (spec.settings.control_interval_ms, spec.settings.worker_lane_bytes) = (200, 30_000);
+    let mut cluster = Cluster::start(&spec, 1);
+    cluster.add_clients(CLIENT_COUNT);
+    cluster.world.run_for(6 * TICK);
+    assert_eq!(count_unserved_clients(&mut cluster, TICK), 0);
+    for outage in [2 * TICK, 17 * TICK] {
+        let members = list_members(&cluster, &[0]);
+        members.iter().for_each(|&host| cluster.world.crash_host(host, Crash::Kill));
+        cluster.world.run_for(outage);
+        members.iter().for_each(|&host| cluster.world.start_host(host));
+        cluster.world.run_for(TICK);
+        assert_eq!(count_unserved_clients(&mut cluster, TICK + 3 * SECOND), 0, "outage={outage:?}");
+        for tick_index in 0..4 {
+            assert_eq!(count_unserved_clients(&mut cluster, TICK), 0, "outage={outage:?} tick_index={tick_index}");
+        }
     }
 }

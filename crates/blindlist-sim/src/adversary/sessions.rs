@@ -16,8 +16,8 @@ use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
 const ROUND_TIMEOUT: Duration = Duration::from_millis(300);
 /// All sessions reconnect after this many such rounds in a row.
 const MAX_SILENT_ROUNDS: u32 = 20;
-/// [`Misbehavior::CrowdedBatches`] spreads its sessions over this many consecutive rounds.
-const CROWDED_ROUND_COUNT: u32 = 8;
+/// The sessions of [`Misbehavior::CrowdedBatches`] in each round. A batch of profile `fleet` holds 129.
+const CROWDED_SESSION_COUNT: u32 = 140;
 
 /// What each session does. All slots claim the highest priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,7 +131,7 @@ impl MisbehavingSessions {
                 let tick = (now + offset).0 / self.client_interval.as_nanos() as u64;
                 (session.client_tick.replace(tick)? != tick).then_some((Intent::Query, session.ticket))
             }
-            Misbehavior::CrowdedBatches => (self.round_index - self.client_tick.1 == route % CROWDED_ROUND_COUNT)
+            Misbehavior::CrowdedBatches => (self.round_index - self.client_tick.1 == route / CROWDED_SESSION_COUNT)
                 .then_some((Intent::Query, session.ticket)),
             Misbehavior::NewSessions => {
                 if session.sequence >= 3 {

@@ -15,12 +15,22 @@ pub(super) struct CodedCell {
     share: Vec<u8>,
     /// The slots of the current tick.
     pub batch: Vec<SlotKeys>,
+    /// The key buffers of earlier batches.
+    pub free_keys: Vec<Vec<u8>>,
 }
 
 impl CodedCell {
     pub fn new(coding: Coding, format: SlotFormat, assignment: WorkerAssignment) -> Self {
         let share = vec![0; format.get_share_size()];
-        Self { coding, format, assignment, decoder: Decoder::new(coding), share, batch: Vec::new() }
+        Self {
+            coding,
+            format,
+            assignment,
+            decoder: Decoder::new(coding),
+            share,
+            batch: Vec::new(),
+            free_keys: Vec::new(),
+        }
     }
 
     pub fn write_keys(&self, worker_index: usize, mut push_keys: impl FnMut(&KeyHeader, &[u8])) {
@@ -31,8 +41,8 @@ impl CodedCell {
     /// Stores `answer`, which has the size of a slice answer.
     pub fn store_answer(&self, now: Time, answers: &mut SlotAnswers, worker_index: usize, answer: &[u8]) {
         if answers.bytes.is_empty() {
-            answers.bytes = vec![0; self.coding.worker_count() * answer.len()];
-            answers.present = vec![0; self.coding.partition_count()];
+            answers.bytes.resize(self.coding.worker_count() * answer.len(), 0);
+            answers.present.resize(self.coding.partition_count(), 0);
         }
         answers.bytes[worker_index * answer.len()..][..answer.len()].copy_from_slice(answer);
         answers.present[worker_index / self.coding.shard_count()] |= 1 << (worker_index % self.coding.shard_count());

@@ -19,7 +19,7 @@ use crate::create_coding;
 /// The keys of one slot on their way to the workers.
 pub(super) struct SlotKeys {
     pub header: KeyHeader,
-    pub keys: Box<[u8]>,
+    pub keys: Vec<u8>,
 }
 
 /// What the workers have answered for one slot. It allocates with the first answer.
@@ -34,6 +34,13 @@ pub(super) struct SlotAnswers {
 }
 
 impl SlotAnswers {
+    /// Forgets all answers, and keeps the allocations.
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.present.clear();
+        self.decodable_time = None;
+    }
+
     /// Stores `part` of a worker's whole answer.
     fn store_part(&mut self, now: Time, layout: &BatchLayout, part_index: u8, part: &[u8]) {
         self.bytes.resize(layout.answer_size, 0);
@@ -75,11 +82,24 @@ impl Workers {
         Ok(Self { layout, health: WorkerHealth::new(assignment), dispatcher })
     }
 
+    /// Returns a copy of `keys`, in the buffer of an earlier slot if one is free.
+    pub fn copy_keys(&mut self, keys: &[u8]) -> Vec<u8> {
+        let mut buffer = match &mut self.dispatcher {
+            Dispatcher::Coded(cell) => cell.free_keys.pop(),
+            Dispatcher::Pool(pool) => pool.free_keys.pop(),
+        }
+        .unwrap_or_default();
+        keys.clone_into(&mut buffer);
+        buffer
+    }
+
     /// Decides which workers get the slots of this tick. `is_awaited` tells whether an earlier slot still lacks its answer.
     pub fn dispatch_keys(&mut self, now: Time, batch: Vec<SlotKeys>, is_awaited: impl FnMut(&SlotAddress) -> bool) {
         self.health.advance_tick(now);
         match &mut self.dispatcher {
-            Dispatcher::Coded(cell) => cell.batch = batch,
+            Dispatcher::Coded(cell) => {
+                cell.free_keys.extend(std::mem::replace(&mut cell.batch, batch).into_iter().map(|slot| slot.keys))
+            }
             Dispatcher::Pool(pool) => pool.dispatch_keys(now, &mut self.health, batch, is_awaited),
         }
     }

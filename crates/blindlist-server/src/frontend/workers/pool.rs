@@ -43,6 +43,8 @@ pub(super) struct Pool {
     /// 0 for an unusable worker.
     weights: Vec<f64>,
     pub probes: Probes,
+    /// The key buffers of slots that are past their deadline.
+    pub free_keys: Vec<Vec<u8>>,
     pub repeated_key_count: u64,
 }
 
@@ -64,6 +66,7 @@ impl Pool {
             queues: std::iter::repeat_with(WorkerQueues::default).take(settings.get_worker_count()).collect(),
             weights: vec![0.0; settings.get_worker_count()],
             probes: Probes::new(layout, settings.reply_timeout(), random),
+            free_keys: Vec::new(),
             repeated_key_count: 0,
         }
     }
@@ -83,7 +86,9 @@ impl Pool {
         for worker_index in 0..self.queues.len() {
             let queues = &mut self.queues[worker_index];
             queues.unsent.retain(|routed| routed.deadline > now);
-            while queues.sent.pop_front_if(|routed| routed.deadline <= now).is_some() {}
+            while let Some(expired) = queues.sent.pop_front_if(|routed| routed.deadline <= now) {
+                self.free_keys.push(expired.slot.keys);
+            }
             if self.weights[worker_index] == 0.0 {
                 self.repeat_keys(now, health, worker_index, &mut is_awaited);
             }
@@ -145,8 +150,6 @@ impl Pool {
     }
 
     /// Chooses among the holders of the key's version by weighted rendezvous hashing.
-    ///
-    /// The choice does not depend on the sequence number, so that a worker can limit the rate of a lease.
     fn select_worker(&self, health: &WorkerHealth, header: &KeyHeader) -> Option<usize> {
         let mut hasher = blake3::Hasher::new_keyed(&self.routing_key);
         hasher.update(&header.address.lease_index.to_bytes()).update(&header.address.slot_index.to_bytes());

@@ -112,7 +112,7 @@ impl Probes {
         self.random.fill_bytes(header.address.as_mut_bytes());
         header.address.lease_index = SlotAddress::PROBE_LEASE_INDEX.into();
         // Every byte string of the right size is a valid key.
-        let mut keys = vec![0; self.layout.keys_size].into_boxed_slice();
+        let mut keys = vec![0; self.layout.keys_size];
         self.random.fill_bytes(&mut keys);
         let answers = workers.iter().map(|&index| (index, SlotAnswers::default())).collect();
         self.pending.push_back(Probe { address: header.address, deadline: now + self.timeout, answers });

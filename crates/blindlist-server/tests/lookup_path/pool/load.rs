@@ -75,3 +75,17 @@ fn chosen_priority_gains_under_a_sixth_of_the_slots_at_one_and_a_half_times_the_
     let on_time_share = outcomes.on_time_count as f64 / (outcomes.on_time_count + outcomes.failed_count) as f64;
     assert!((0.58..0.72).contains(&on_time_share), "on_time_share={on_time_share}");
 }
+
+/// Without a common ticket the two members forward different slots, whose answers share each worker's links.
+#[test]
+fn slots_of_ever_new_sessions_displace_no_answer_of_a_nearly_full_group() {
+    let mut pool =
+        Pool::start(PoolParameters { slots_per_client: 2, ..PoolParameters::new(&[900.0, 300.0, 300.0], 0.3) }, 5);
+    for (host, _) in pool.cluster.clients.split_off(pool.cluster.clients.len() * 4 / 5) {
+        pool.cluster.world.crash_host(host, Crash::Kill);
+    }
+    pool.run_for(5 * TICK);
+    start_sessions(&mut pool.cluster, Misbehavior::NewSessions, 80, 2);
+    let outcomes = pool.run_for(3 * TICK);
+    assert!(outcomes.failed_count == 0 && outcomes.on_time_count > 4000, "{outcomes:?}");
+}
