@@ -55,6 +55,7 @@ pub fn run_agent(arguments: Arguments) -> Result<()> {
         filter_sources: file.filter_source.into_iter().chain(file.filter_mirrors).collect(),
         bind_address: file.bind_address,
         disable_links: file.disable_links,
+        proxy: file.proxy.clone(),
         ..ClientOptions::default()
     };
     let (counters, partition) = service.get_driver_state();
@@ -129,6 +130,7 @@ fn describe_status(checker: &Checker, canary: Option<&Canary>) -> (Health, serde
         "download_fault": status.download_fault,
         "storage_fault": status.storage_fault,
         "is_connected": is_connected,
+        "stream_count": status.stream_count,
         "queue_capacity": queue_capacity,
         "filter_version": filter_version,
         "needs_filter_file": needs_filter_file,

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use pcap_parser::{Block, Linktype, PcapBlockOwned, PcapError, create_reader};
 
 use crate::AuditError;
-use crate::packet::{UdpPacket, parse_frame};
+use crate::packet::{Packet, Segment, UdpPacket, parse_frame};
 use crate::ticks::Burst;
 
 const READ_BUFFER_SIZE: usize = 4 << 20;
@@ -17,6 +17,8 @@ const READ_BUFFER_SIZE: usize = 4 << 20;
 pub struct Capture {
     /// Bursts by source and destination.
     pub(crate) links: BTreeMap<(SocketAddr, SocketAddr), Vec<Burst>>,
+    /// The TCP segments that open a connection or have a payload, with their times.
+    pub(crate) streams: BTreeMap<(SocketAddr, SocketAddr), Vec<(f64, Segment)>>,
     pub(crate) packet_count: u64,
     pub(crate) ignored_packet_count: u64,
     /// Whether a file ended inside a packet record, as it does when the capturing program is killed.
@@ -97,8 +99,11 @@ impl Capture {
             interfaces.get(interface_index).ok_or_else(|| self.create_format_error("undeclared interface"))?;
         let time = interface.offset_seconds + f64::from(seconds) + units as f64 / interface.units_per_second;
         match parse_frame(interface.link_type, frame)? {
-            Some(packet) => self.add_packet(time, packet),
-            None => self.ignored_packet_count += 1,
+            Some(Packet::Udp(packet)) => self.add_packet(time, packet),
+            Some(Packet::Tcp(link, segment)) if segment.is_syn || segment.payload_size > 0 => {
+                self.streams.entry(link).or_default().push((time, segment));
+            }
+            _ => self.ignored_packet_count += 1,
         }
         Ok(())
     }

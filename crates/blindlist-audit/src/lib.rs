@@ -10,6 +10,7 @@ mod link;
 mod packet;
 mod plot;
 mod report;
+mod stream;
 mod table;
 mod ticks;
 

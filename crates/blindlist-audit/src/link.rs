@@ -62,7 +62,10 @@ impl LinkReport {
             let next_burst = bursts.get(bursts.partition_point(|other| other.start <= burst.start));
             let precedes_gap = next_burst.is_none_or(|next| next.start - burst.start > MIN_GAP * ticks.interval);
             let is_capture_start = burst.start == bursts[0].start;
-            if is_reply_link && is_between_sessions && burst.volume.byte_count < ticks.expected.byte_count {
+            // A TLS handshake may be larger than a tick.
+            let is_stream_start = self.is_stream && bursts[0].has_handshake && previous_tick.is_none();
+            let is_smaller = burst.volume.byte_count < ticks.expected.byte_count;
+            if is_stream_start || is_reply_link && is_between_sessions && is_smaller {
                 self.admission_burst_count += 1;
                 if previous_tick.is_none() {
                     first_admission_end = Some(burst.end);

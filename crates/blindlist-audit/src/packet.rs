@@ -1,8 +1,10 @@
-//! From a captured frame to the addresses and volume of its UDP datagrams.
+//! From a captured frame to the addresses and volume of its UDP datagrams or its TCP segment.
 
 use std::net::{IpAddr, SocketAddr};
 
-use etherparse::{EtherType, IpNumber, Ipv6ExtensionSlice, LaxNetSlice, LaxSlicedPacket, UdpHeaderSlice};
+use etherparse::{
+    EtherType, IpNumber, Ipv6ExtensionSlice, LaxNetSlice, LaxSlicedPacket, TcpHeaderSlice, UdpHeaderSlice,
+};
 use pcap_parser::Linktype;
 
 use crate::{AuditError, Volume};
@@ -28,8 +30,22 @@ pub struct UdpPacket {
     pub is_handshake: bool,
 }
 
-/// Returns `None` for anything but a UDP packet or its first fragment. `frame` may be truncated after the UDP header.
-pub(crate) fn parse_frame(link_type: Linktype, frame: &[u8]) -> Result<Option<UdpPacket>, AuditError> {
+/// One captured TCP segment.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Segment {
+    pub sequence: u32,
+    pub payload_size: u32,
+    pub is_syn: bool,
+}
+
+pub(crate) enum Packet {
+    Udp(UdpPacket),
+    /// With its source and destination.
+    Tcp((SocketAddr, SocketAddr), Segment),
+}
+
+/// Returns `None` for anything but UDP or TCP, and for later fragments. `frame` may be truncated after those headers.
+pub(crate) fn parse_frame(link_type: Linktype, frame: &[u8]) -> Result<Option<Packet>, AuditError> {
     let parse_cooked = |protocol_offset: usize, header_size: usize| {
         let protocol = u16::from_be_bytes(*frame.get(protocol_offset..)?.first_chunk()?);
         Some(LaxSlicedPacket::from_ether_type(EtherType(protocol), frame.get(header_size..)?))
@@ -42,36 +58,59 @@ pub(crate) fn parse_frame(link_type: Linktype, frame: &[u8]) -> Result<Option<Ud
         Linktype::LINUX_SLL2 => parse_cooked(0, 20),
         Linktype(other) => return Err(AuditError::LinkType(other)),
     };
-    Ok(packet.and_then(|packet| parse_udp(&packet)))
+    Ok(packet.and_then(|packet| parse_transport(&packet)))
 }
 
-fn parse_udp(packet: &LaxSlicedPacket<'_>) -> Option<UdpPacket> {
-    let (source, destination, is_later_fragment): (IpAddr, IpAddr, _) = match packet.net.as_ref()? {
+fn parse_transport(packet: &LaxSlicedPacket<'_>) -> Option<Packet> {
+    let (source, destination, is_later_fragment, transport_size): (IpAddr, IpAddr, _, usize) = match packet
+        .net
+        .as_ref()?
+    {
         LaxNetSlice::Ipv4(ip) => {
             let header = ip.header();
-            (header.source_addr().into(), header.destination_addr().into(), header.fragments_offset().value() > 0)
+            (
+                header.source_addr().into(),
+                header.destination_addr().into(),
+                header.fragments_offset().value() > 0,
+                header.payload_len().unwrap_or(0).into(),
+            )
         }
         LaxNetSlice::Ipv6(ip) => {
             let is_later_fragment = ip.extensions().clone().into_iter().any(
                 |extension| matches!(extension, Ipv6ExtensionSlice::Fragment(header) if header.fragment_offset().value() > 0),
             );
-            (ip.header().source_addr().into(), ip.header().destination_addr().into(), is_later_fragment)
+            (
+                ip.header().source_addr().into(),
+                ip.header().destination_addr().into(),
+                is_later_fragment,
+                usize::from(ip.header().payload_length()).saturating_sub(ip.extensions().slice().len()),
+            )
         }
         LaxNetSlice::Arp(_) => return None,
     };
-    let ip_payload = packet.ip_payload().filter(|payload| payload.ip_number == IpNumber::UDP && !is_later_fragment)?;
-    let header = UdpHeaderSlice::from_slice(ip_payload.payload).ok()?;
+    let ip_payload = packet.ip_payload().filter(|_| !is_later_fragment)?;
+    if ip_payload.ip_number == IpNumber::TCP {
+        let header = TcpHeaderSlice::from_slice(ip_payload.payload).ok()?;
+        let payload_size = transport_size.checked_sub(header.slice().len())? as u32;
+        let link = ((source, header.source_port()).into(), (destination, header.destination_port()).into());
+        return Some(Packet::Tcp(
+            link,
+            Segment { sequence: header.sequence_number(), payload_size, is_syn: header.syn() },
+        ));
+    }
+    let header =
+        UdpHeaderSlice::from_slice(ip_payload.payload).ok().filter(|_| ip_payload.ip_number == IpNumber::UDP)?;
     let size = usize::from(header.length()).checked_sub(UDP_HEADER_SIZE)?;
     let captured = &ip_payload.payload[UDP_HEADER_SIZE..];
     let datagram_count = count_segments(captured, size) as u64;
-    Some(UdpPacket {
+    Some(Packet::Udp(UdpPacket {
         source: SocketAddr::new(source, header.source_port()),
         destination: SocketAddr::new(destination, header.destination_port()),
         volume: Volume { datagram_count, byte_count: size as u64 },
         is_handshake: captured
             .first()
             .is_some_and(|flags| flags & LINK_VERSION_MASK != 0 && flags & LINK_SEALED_FLAG == 0),
-    })
+    }))
 }
 
 /// Returns how many datagrams an offload packet of `size` bytes holds, judging by the `captured` start of it.
@@ -104,7 +143,8 @@ mod tests {
         {
             let mut frame = Vec::new();
             etherparse::PacketBuilder::ipv4([1; 4], [2; 4], 64).udp(1, 2).write(&mut frame, payload).unwrap();
-            assert_eq!(parse_frame(Linktype::RAW, &frame).unwrap().unwrap().is_handshake, expected, "{payload:?}");
+            let packet = parse_frame(Linktype::RAW, &frame).unwrap();
+            assert!(matches!(packet, Some(Packet::Udp(udp)) if udp.is_handshake == expected), "{payload:?}");
         }
     }
 }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use serde::Serialize;
 
+use crate::stream::list_new_bytes;
 use crate::ticks::Burst;
 use crate::{Capture, Volume};
 
@@ -85,6 +86,8 @@ pub struct LinkReport {
     pub destination: String,
     /// Whether one end is a public address.
     pub is_client_link: bool,
+    /// Whether it is a TCP connection. Its tick then counts as one datagram.
+    pub is_stream: bool,
     /// The result.
     pub verdict: Verdict,
     /// The measured tick.
@@ -122,9 +125,9 @@ pub struct Report {
     pub start_unix_seconds: f64,
     /// The time from the first packet to the last.
     pub duration_seconds: f64,
-    /// UDP packets as captured. One may hold several datagrams.
+    /// UDP packets and segments of streams, as captured. One may hold several datagrams.
     pub packet_count: u64,
-    /// Packets that are not UDP, are later IP fragments, or are truncated before the end of the UDP header.
+    /// Other packets, later IP fragments, and packets that are truncated within their headers.
     pub ignored_packet_count: u64,
     /// Whether a capture file ends inside a packet record.
     pub is_truncated: bool,
@@ -137,18 +140,29 @@ type LinkKey = (SocketAddr, SocketAddr);
 impl Report {
     /// Audits `capture`.
     pub fn new(mut capture: Capture, options: &AuditOptions) -> Self {
-        let iter_bursts = || capture.links.values().flatten();
+        let mut streams = BTreeMap::new();
+        for (link, segments) in std::mem::take(&mut capture.streams) {
+            let is_public = options.public_addresses.contains(&link.0) || options.public_addresses.contains(&link.1);
+            if is_public && segments.iter().any(|(_, segment)| !segment.is_syn) {
+                capture.packet_count += segments.len() as u64;
+                streams.insert(link, list_new_bytes(segments));
+            } else {
+                capture.ignored_packet_count += segments.len() as u64;
+            }
+        }
+        let iter_bursts = || capture.links.values().chain(streams.values()).flatten();
         let start = iter_bursts().map(|burst| burst.start).reduce(f64::min).unwrap_or(0.0);
         let end = iter_bursts().map(|burst| burst.end).fold(start, f64::max);
-        for bursts in capture.links.values_mut() {
+        for bursts in capture.links.values_mut().chain(streams.values_mut()) {
             // Several files, or several CPUs in one file, can record a link out of order.
             bursts.sort_by(|left, right| left.start.total_cmp(&right.start));
             bursts.dedup_by(|later, earlier| earlier.try_merge(later));
             bursts.iter_mut().for_each(|burst| (burst.start, burst.end) = (burst.start - start, burst.end - start));
         }
-        let mut links = check_links(&capture.links, options);
+        let (streams, stream_admissions) = check_links(&streams, true, &BTreeMap::new(), options);
+        let (mut links, _) = check_links(&capture.links, false, &stream_admissions, options);
         check_senders(&mut links);
-        let links: Vec<_> = links.into_values().collect();
+        let links: Vec<_> = links.into_values().chain(streams.into_values()).collect();
         let measured_verdicts =
             || links.iter().map(|link| link.verdict).filter(|&verdict| verdict != Verdict::Inconclusive);
         let inconclusive_link_count = (links.len() - measured_verdicts().count()) as u64;
@@ -181,7 +195,16 @@ impl Report {
     }
 }
 
-fn check_links(links: &BTreeMap<LinkKey, Vec<Burst>>, options: &AuditOptions) -> BTreeMap<LinkKey, LinkReport> {
+/// For each link from a frontend, the end of its first admission.
+type AdmissionTimes = BTreeMap<LinkKey, f64>;
+
+/// A client's hellos on UDP have the pace of its stream, so `stream_admissions` also end the admission of a UDP link.
+fn check_links(
+    links: &BTreeMap<LinkKey, Vec<Burst>>,
+    is_stream: bool,
+    stream_admissions: &AdmissionTimes,
+    options: &AuditOptions,
+) -> (BTreeMap<LinkKey, LinkReport>, AdmissionTimes) {
     let is_public = |address| options.public_addresses.contains(&address);
     let get_name = |address: SocketAddr| options.names.get(&address).cloned().unwrap_or_else(|| address.to_string());
     let mut reports = BTreeMap::new();
@@ -189,20 +212,26 @@ fn check_links(links: &BTreeMap<LinkKey, Vec<Burst>>, options: &AuditOptions) ->
     // Replies come first, because they show when a client was admitted.
     let (reply_links, other_links): (Vec<_>, Vec<_>) = links.iter().partition(|((source, _), _)| is_public(*source));
     for (&(source, destination), bursts) in reply_links.into_iter().chain(other_links) {
-        let admission_time = admission_times.get(&(destination, source)).copied().flatten();
+        let [first, last] = [0, u16::MAX].map(|port| (destination, SocketAddr::new(source.ip(), port)));
+        let stream_time = stream_admissions.range(first..=last).map(|(_, &time)| time).reduce(f64::min);
+        let admission_time = admission_times.get(&(destination, source)).copied().or(stream_time);
         let admission_burst_count = admission_time.map_or(0, |end| bursts.partition_point(|burst| burst.start <= end));
         let mut report = LinkReport {
             source: get_name(source),
             destination: get_name(destination),
             is_client_link: is_public(source) || is_public(destination),
+            is_stream,
             admission_burst_count: admission_burst_count as u64,
             ..LinkReport::default()
         };
         let admission_time = report.check_ticks(&bursts[admission_burst_count..], is_public(source), options.is_strict);
-        admission_times.insert((source, destination), admission_time);
+        admission_times.extend(admission_time.map(|time| ((source, destination), time)));
+        if is_stream {
+            report.per_tick.datagram_count = report.per_tick.datagram_count.min(1);
+        }
         reports.insert((source, destination), report);
     }
-    reports
+    (reports, admission_times)
 }
 
 fn check_senders(links: &mut BTreeMap<LinkKey, LinkReport>) {

@@ -42,7 +42,8 @@ impl Display for Report {
             write!(formatter, "{:width$} {:width$} {:9.1}", link.source, link.destination, link.tick_ms)?;
             write!(formatter, " {:9} {:9}", link.per_tick.datagram_count, link.per_tick.byte_count)?;
             write!(formatter, " {:7} {:7} {:7}", link.tick_count, link.missing_tick_count, link.delayed_tick_count)?;
-            writeln!(formatter, " {:4}  {}", link.cut_tick_count, link.verdict)?;
+            let transport = if link.is_stream { "stream: " } else { "" };
+            writeln!(formatter, " {:4}  {transport}{}", link.cut_tick_count, link.verdict)?;
             for violation in link.violations.iter().take(PRINTED_VIOLATIONS_PER_LINK) {
                 writeln!(formatter, "    at {:.3} s: {}", violation.time, violation.kind)?;
             }

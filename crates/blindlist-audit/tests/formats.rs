@@ -65,6 +65,44 @@ fn audit_file(file: &[u8]) -> Result<Report, AuditError> {
     Ok(Report::new(capture, &AuditOptions::default()))
 }
 
+/// Audits a stream that starts with a large handshake, splits and repeats segments, and has one tick of `tenth_size` bytes.
+fn audit_stream(tenth_size: usize, options: &AuditOptions) -> Report {
+    let (mut file, mut sequence) = (create_file(false, 101, 100, &[]), u32::MAX - 9000);
+    let mut add_segment = |tick: u32, sequence: u32, size: usize| {
+        let (builder, mut frame) =
+            (PacketBuilder::ipv4([10, 0, 0, 1], [10, 0, 0, 2], 64).tcp(7000, 1, sequence, 1), Vec::new());
+        if size == 0 { builder.syn() } else { builder }.write(&mut frame, &vec![0; size]).unwrap();
+        file.extend(encode_words(&[1_800_000_000, tick * 40_000, 40, frame.len() as u32]));
+        file.extend(&frame[..40]);
+    };
+    add_segment(0, sequence - 1, 0);
+    for (tick, size) in (0..).zip([vec![5000, 150], vec![2188; 9], vec![tenth_size], vec![2188; 10]].concat()) {
+        let first_size = 1 + 5 * tick;
+        add_segment(tick, sequence, first_size as usize);
+        add_segment(tick, sequence.wrapping_add(first_size), size - first_size as usize);
+        add_segment(tick + tick % 2, sequence, size);
+        sequence = sequence.wrapping_add(size as u32);
+    }
+    let mut capture = Capture::default();
+    capture.read_packets(&file[..]).unwrap();
+    Report::new(capture, options)
+}
+
+#[test]
+fn stream_of_a_public_address_is_judged_by_its_new_bytes() {
+    let options = AuditOptions { public_addresses: [([10, 0, 0, 1], 7000).into()].into(), ..AuditOptions::default() };
+    let report = audit_stream(2188, &options);
+    let expected = Volume { datagram_count: 1, byte_count: 2188 };
+    assert_eq!(
+        (report.verdict, report.links[0].per_tick, report.links[0].tick_count),
+        (Verdict::Constant, expected, 20)
+    );
+    for size in [2187, 2189, 2 * 2188] {
+        assert_eq!(audit_stream(size, &options).verdict, Verdict::Violated, "size={size}");
+    }
+    assert!(audit_stream(2188, &AuditOptions::default()).links.is_empty());
+}
+
 #[test]
 fn every_format_gives_the_same_ticks() {
     for (is_pcapng, is_ipv6) in [(false, false), (false, true), (true, false), (true, true)] {

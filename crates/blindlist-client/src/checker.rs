@@ -50,6 +50,8 @@ pub struct ClientOptions {
     pub disable_links: bool,
     /// The UDP address of a [`Client`](crate::Client). The default is a free port, and a new one on each network.
     pub bind_address: Option<SocketAddr>,
+    /// `http://[USER:PASSWORD@]HOST:PORT`, for the streams that replace blocked UDP. The default is the system's proxy.
+    pub proxy: Option<String>,
 }
 
 impl Default for ClientOptions {
@@ -64,6 +66,7 @@ impl Default for ClientOptions {
             fetcher: None,
             disable_links: false,
             bind_address: None,
+            proxy: None,
         }
     }
 }
@@ -81,6 +84,8 @@ pub struct ClientStatus {
     pub list_age_seconds: Option<u64>,
     /// Whether every frontend of the client's groups has admitted it and is responding.
     pub is_connected: bool,
+    /// The frontends that the client reaches by a stream, because UDP is not answered.
+    pub stream_count: usize,
     /// The lookups that wait for a slot.
     pub queued_lookups: usize,
     /// The most lookups that may wait.

@@ -44,6 +44,10 @@ impl DirectoryTracker {
         Arc::clone(&self.confirmed)
     }
 
+    pub fn get_confirmed(&self) -> &Directory {
+        &self.confirmed
+    }
+
     /// Keeps `directory` if it is newer. It must be one that all clients get.
     pub fn add_confirmed(&mut self, directory: Arc<Directory>, link: &mut OperatorLink) {
         if directory.serial > self.confirmed.serial {

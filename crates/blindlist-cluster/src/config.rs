@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 pub use blindlist_api::config::{AgentFile, CanarySection, read_toml, resolve_path};
 pub(crate) use blindlist_api::config::{read_text, report_invalid_file};
-use blindlist_protocol::{NodeConfig, NodeSecret, WorkerLayout};
+use blindlist_protocol::{NodeConfig, NodeSecret, Role, WorkerLayout};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -38,6 +38,10 @@ pub struct NodeFile {
     pub data_directory: PathBuf,
     /// Replaces the IP address of every UDP socket, for example with `0.0.0.0` behind NAT.
     pub bind_ip: Option<IpAddr>,
+    /// Replaces `bind_ip` for a frontend's UDP and TCP sockets for clients. `::` serves IPv4 and IPv6.
+    pub public_bind_ip: Option<IpAddr>,
+    /// The certificate chain and private key of a frontend's streams, as PEM. The default is a self-signed one.
+    pub certificate_file: Option<PathBuf>,
     /// The management HTTP endpoint. The default is a free loopback port.
     pub management_address: Option<SocketAddr>,
     /// For fault tests: the node discards all datagrams while this file exists.
@@ -93,6 +97,20 @@ pub struct LoadedNode {
     pub secret: NodeSecret,
 }
 
+impl LoadedNode {
+    /// Returns the addresses that the node binds, by socket index.
+    pub fn get_bind_addresses(&self) -> Result<Vec<SocketAddr>, ClusterError> {
+        let mut addresses = self.config.get_addresses()?;
+        addresses.iter_mut().for_each(|address| address.set_ip(self.file.bind_ip.unwrap_or(address.ip())));
+        if let (Role::Frontend, [_, public], Some(ip)) =
+            (self.config.node.role, &mut addresses[..], self.file.public_bind_ip)
+        {
+            public.set_ip(ip);
+        }
+        Ok(addresses)
+    }
+}
+
 impl NodeFile {
     /// Reads the file at `path` and resolves its paths.
     pub fn read(path: &Path) -> Result<Self, ClusterError> {
@@ -103,6 +121,7 @@ impl NodeFile {
             &mut file.topology_file,
             &mut file.directory_file,
             &mut file.peer_directory_file,
+            &mut file.certificate_file,
             &mut file.partition_file,
         ];
         paths.extend(optional_paths.into_iter().flatten());

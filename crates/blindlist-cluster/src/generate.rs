@@ -11,6 +11,7 @@ use blindlist_table::Change;
 
 use crate::config::{AgentFile, NodeFile, PublisherSection, WorkerSection, write_secret_toml, write_toml};
 use crate::layout::{ClusterFile, FORMAT_VERSION, Layout, ProcessEntry};
+use crate::placement::collect_endpoints;
 use crate::ports::find_free_ports;
 use crate::site::RootKey;
 use crate::{ClusterError, Host, Placement, ProcessName};
@@ -127,9 +128,15 @@ pub(crate) fn write_configuration(
 ) -> Result<ClusterFile, ClusterError> {
     let mut plan = AddressPlan::new(spec, options)?;
     let creation_time = read_clock().unix_seconds;
-    let deployment = Deployment::generate(spec, creation_time + KEY_VALIDITY_SECONDS, &mut OsRandom, |node, _| {
+    let mut deployment = Deployment::generate(spec, creation_time + KEY_VALIDITY_SECONDS, &mut OsRandom, |node, _| {
         plan.allocate_address(node.into())
     })?;
+    for operator in Operator::BOTH {
+        let index = operator.index();
+        let endpoints = collect_endpoints(operator, &deployment.topologies[index], |node| plan.get_host(node.into()))?;
+        let directory = deployment.directories[index].get_unverified().clone();
+        deployment.directories[index] = directory.sign_with_endpoints(endpoints, &deployment.root_secrets[index]);
+    }
     write_shared_files(layout, &deployment)?;
     write_toml(&layout.get_public_file("spec"), spec)?;
     let mut processes = Vec::new();
@@ -188,7 +195,6 @@ fn create_node_file(node: NodeId, entry: &ProcessEntry, spec: &DeploymentSpec, p
         peer_directory_file: (node.party.operator().filter(|_| node.role == Role::Frontend))
             .map(|operator| paths.get_public_file(&format!("{}-directory", operator.other()))),
         data_directory: paths.get_data_directory(name),
-        bind_ip: plan.get_host(name).and_then(|host| host.bind_ip),
         management_address: Some(entry.management_address),
         partition_file: Some(paths.get_run_file(name, "partitioned")),
         worker: (node.role == Role::Worker).then(|| plan.get_worker_section(name)),
@@ -198,6 +204,7 @@ fn create_node_file(node: NodeId, entry: &ProcessEntry, spec: &DeploymentSpec, p
             filter_directory: spec.generation.prefilter_bits.map(|_| paths.get_filter_directory()),
             ..PublisherSection::default()
         }),
+        ..plan.get_host(name).map(|host| host.create_node_defaults(node)).unwrap_or_default()
     }
 }
 

@@ -1,10 +1,13 @@
 //! The assignment of processes to hosts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
 
+use blindlist_protocol::{Cell, Endpoint, FrontendAddresses, NodeId, Operator, Role, Topology};
 use serde::{Deserialize, Serialize};
 
+use crate::config::NodeFile;
 use crate::{ClusterError, ProcessName};
 
 /// The contents of a placement file.
@@ -26,10 +29,52 @@ pub struct Host {
     pub address: Option<IpAddr>,
     /// Replaces `address` as the address that sockets are bound to.
     pub bind_ip: Option<IpAddr>,
+    /// Further [`Endpoint`]s of each frontend on the host. `{port}` stands for its public port and `{node}` for its name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub endpoints: Vec<String>,
+    /// The `certificate_file` of each frontend on the host, as an absolute path.
+    pub certificate_file: Option<PathBuf>,
     /// The scan threads of each worker on this host.
     pub worker_threads: Option<std::num::NonZeroUsize>,
     /// Process names. The index may be `*` or an inclusive range: `a-store-*`, `a-worker-{0..7}`.
     pub processes: Vec<String>,
+}
+
+impl Host {
+    /// Returns a file for `node` with only the fields that the host decides.
+    pub(crate) fn create_node_defaults(&self, node: NodeId) -> NodeFile {
+        let is_frontend = node.role == Role::Frontend;
+        NodeFile {
+            bind_ip: self.bind_ip,
+            public_bind_ip: (is_frontend && !self.endpoints.is_empty()).then_some(Ipv6Addr::UNSPECIFIED.into()),
+            certificate_file: self.certificate_file.clone().filter(|_| is_frontend),
+            ..NodeFile::default()
+        }
+    }
+}
+
+/// Returns the endpoints of the frontends of `topology` whose host has any, by public address.
+pub(crate) fn collect_endpoints<'a>(
+    operator: Operator,
+    topology: &Topology,
+    get_host: impl Fn(NodeId) -> Option<&'a Host>,
+) -> Result<BTreeMap<SocketAddr, Vec<Endpoint>>, ClusterError> {
+    let mut endpoints = BTreeMap::<_, Vec<_>>::new();
+    for (index, FrontendAddresses { public, .. }) in topology.cells.iter().flat_map(Cell::iter_frontends) {
+        let node = NodeId::new(operator, Role::Frontend, index);
+        let templates = get_host(node).map_or(&[][..], |host| &host.endpoints);
+        if templates.len() > Endpoint::MAX_COUNT {
+            let (count, limit) = (templates.len(), Endpoint::MAX_COUNT);
+            return Err(ClusterError::InvalidRequest(format!(
+                "{node} has {count} endpoints; expected at most {limit}"
+            )));
+        }
+        for template in templates {
+            let text = template.replace("{port}", &public.port().to_string()).replace("{node}", &node.to_string());
+            endpoints.entry(public).or_default().push(Endpoint::try_from(text)?);
+        }
+    }
+    Ok(endpoints)
 }
 
 impl Placement {

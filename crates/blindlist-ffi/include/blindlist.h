@@ -189,6 +189,8 @@ typedef struct {
   // Opens no link, for a device that cannot send in every tick. Every check then ends with
   // `BLINDLIST_REFUSAL_LINKS_DISABLED`, and `is_suspected` is its only result. See `blindlist_update_prefilter`.
   bool disable_links;
+  // `http://[USER:PASSWORD@]HOST:PORT`, for the streams that replace blocked UDP. The default is the system's proxy.
+  const char *proxy;
 } BlindlistOptions;
 
 // Text that is not NUL-terminated. In an event it is UTF-8.

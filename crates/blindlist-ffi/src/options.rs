@@ -31,6 +31,8 @@ pub struct BlindlistOptions {
     /// Opens no link, for a device that cannot send in every tick. Every check then ends with
     /// `BLINDLIST_REFUSAL_LINKS_DISABLED`, and `is_suspected` is its only result. See `blindlist_update_prefilter`.
     pub disable_links: bool,
+    /// `http://[USER:PASSWORD@]HOST:PORT`, for the streams that replace blocked UDP. The default is the system's proxy.
+    pub proxy: *const c_char,
 }
 
 /// The values of `struct_size` in every release.
@@ -64,6 +66,9 @@ pub(crate) unsafe fn convert_options(options: &BlindlistOptions) -> Result<Clien
     unsafe {
         if !options.state_directory.is_null() {
             converted.state_directory = Some(copy_path("options.state_directory", options.state_directory)?);
+        }
+        if !options.proxy.is_null() {
+            converted.proxy = Some(copy_text("options.proxy", options.proxy)?);
         }
         if options.filter_source_count > 0 {
             for &source in borrow_slice("options.filter_sources", options.filter_sources, options.filter_source_count)?

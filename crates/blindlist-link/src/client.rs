@@ -190,7 +190,7 @@ impl ClientLink {
         self.is_probe_unanswered =
             self.is_probing || self.has_standby_probe && self.channel.is_some() && self.incarnation != 0;
         if (needs_handshake || self.is_probe_unanswered) && self.hello.is_none() {
-            self.hello = Some(self.create_hello(random));
+            self.hello = Some(self.create_hello(self.route, random));
         }
         let hello = self.hello.as_mut().map(|hello| {
             hello.response_budget = RESPONSES_PER_TICK;
@@ -210,16 +210,24 @@ impl ClientLink {
         }
     }
 
-    fn create_hello(&self, random: &mut dyn Random) -> Box<Hello> {
+    /// Returns the datagrams of a tick whose hello has a random route. Any server answers it, and no link takes the reply.
+    pub fn create_unrelated_hello(&self, random: &mut dyn Random) -> Vec<u8> {
+        let (hello, mut buffer) =
+            (self.create_hello(random.next_u64() as u32, random), vec![0; self.shape.get_total_size()]);
+        write_unsealed(
+            &mut buffer,
+            self.shape.datagram_size,
+            0,
+            Trailer { kind: TrailerKind::ClientHello, bytes: &hello.trailer },
+        );
+        buffer
+    }
+
+    fn create_hello(&self, route: u32, random: &mut dyn Random) -> Box<Hello> {
         let ephemeral = Ephemeral::generate(random);
         let mut trailer = [0; HELLO_SIZE];
-        Handshake {
-            prologue: &self.prologue,
-            identity: None,
-            ephemeral: &ephemeral,
-            payload: &self.route.to_le_bytes(),
-        }
-        .write_hello(&mut trailer[COOKIE_SIZE..]);
+        Handshake { prologue: &self.prologue, identity: None, ephemeral: &ephemeral, payload: &route.to_le_bytes() }
+            .write_hello(&mut trailer[COOKIE_SIZE..]);
         Box::new(Hello { ephemeral, trailer, response_budget: 0, response_parts: Default::default() })
     }
 

@@ -150,6 +150,11 @@ pub fn get_route(datagram: &[u8]) -> Option<u32> {
     Header::parse(datagram).map(|header| header.connection_id)
 }
 
+/// Returns whether `datagram` belongs to no session, like the reply to a hello.
+pub fn is_unsealed(datagram: &[u8]) -> bool {
+    Header::parse(datagram).is_some_and(|header| !header.is_sealed)
+}
+
 /// Compares two addresses, treating an IPv4-mapped IPv6 address as its IPv4 address.
 pub(crate) fn is_same_address(left: SocketAddr, right: SocketAddr) -> bool {
     left.port() == right.port() && left.ip().to_canonical() == right.ip().to_canonical()

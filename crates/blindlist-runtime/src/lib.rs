@@ -24,6 +24,8 @@ mod random;
 pub mod simulation;
 #[cfg(feature = "system")]
 mod socket_driver;
+#[cfg(feature = "system")]
+mod stream;
 #[cfg(feature = "server")]
 mod thread_executor;
 mod time;
@@ -38,11 +40,13 @@ pub use {
     clock::read_clock,
     driver_state::{DriverCounters, MAX_DATAGRAM_SIZE, PartitionSwitch},
     priority::{lower_thread_priority, pin_thread_to_next_cpu, raise_thread_priority},
-    socket_driver::{DriverWaker, SocketDriver, Wakeup},
+    socket_driver::{DriverWaker, SocketDriver, Wakeup, find_local_address},
+    stream::{ClientStream, HttpProxy},
 };
 #[cfg(feature = "server")]
 pub use {
     driver::Driver,
     file_disk::FileDisk,
+    stream::{StreamLimits, StreamNode},
     thread_executor::{Priority, ThreadExecutor, count_cpus},
 };

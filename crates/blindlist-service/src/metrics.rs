@@ -53,6 +53,7 @@ const DEFINITIONS: &[Definition] = &[
     ("list_age_seconds", Gauge, "/details/issue_time", Age, "The time since that version was issued"),
     ("delegation_expiry_timestamp_seconds", Gauge, "/details/delegation_not_after", Number, "When the node's delegation expires"),
     ("directory_expiry_timestamp_seconds", Gauge, "/details/directory/not_after", Number, "When the served directory expires"),
+    ("streams", Gauge, "/details/stream_count", Number, "The open streams, which replace blocked UDP"),
     ("directory_serial", Gauge, "/details/directory/serial", Number, "The serial of the served directory"),
     ("spare_shards", Gauge, "/details/spare_shard_count", Number, "Usable workers beyond those that the full load needs"),
     ("excluded_workers", Gauge, "/details/excluded_workers", Length, "Workers that are left out for wrong data"),

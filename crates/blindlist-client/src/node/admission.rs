@@ -87,7 +87,8 @@ impl ClientNode {
         if !has_session && join_time >= HANDSHAKE_TIMEOUT && reason != JoinReason::Recovery {
             // The backoff counts from the last request, so that no gap after the timeout has the join pace.
             self.schedule_retry(now, Time(now.0.saturating_sub(JOIN_INTERVAL.as_nanos() as u64)));
-        } else if is_joined && reason != JoinReason::Start {
+        } else if is_joined && (reason != JoinReason::Start || self.stream_count > 0) {
+            // Few clients need streams, and they have waited for UDP already.
             (self.mode, self.schedule) = (Mode::Querying, Schedule::new(now + request_interval, request_interval));
         } else if is_joined || now >= timeout {
             self.set_mode(Mode::Querying, now, request_interval);

@@ -75,6 +75,7 @@ impl ClientNode {
         queue.set_global_refusal(now, global_refusal);
         queue.expire_checks(now);
         *status = ClientStatus {
+            stream_count: self.stream_count,
             is_connected: self.links.iter().all(OperatorLink::is_connected),
             served_version: self.versions.get_newest_common_number(),
             filter_version: self.versions.get_filter_number(),

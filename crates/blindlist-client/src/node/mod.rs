@@ -62,18 +62,20 @@ pub struct ClientNode {
     executor: Arc<dyn Executor>,
     /// The clock of the executor's jobs. Without one they use the time of their submission.
     pub(crate) read_clock: Option<fn() -> Now>,
+    /// See [`ClientStatus::stream_count`](crate::ClientStatus::stream_count).
+    pub(crate) stream_count: usize,
     /// Whether an exchange with the queue has left work for the executor.
     has_filter_work: bool,
     /// See [`ClientOptions::route`].
     fixed_route: Option<u32>,
     random: Box<dyn Random>,
-    links: [OperatorLink; 2],
+    pub(crate) links: [OperatorLink; 2],
     versions: VersionTracker,
     slots: SlotTracker,
     fetcher: Fetcher,
     /// Whether `fetcher` waits for an object that exists, rather than for the next prefilter update.
     is_fetch_urgent: bool,
-    directories: [DirectoryTracker; 2],
+    pub(crate) directories: [DirectoryTracker; 2],
     mode: Mode,
     step: Step,
     schedule: Schedule,
@@ -158,6 +160,7 @@ impl ClientNode {
         let mut node = Self {
             executor,
             read_clock: None,
+            stream_count: 0,
             has_filter_work: false,
             fixed_route: options.route,
             filter_deadline: Time(0),
@@ -274,6 +277,15 @@ impl ClientNode {
                 .map(|version| self.slots.prepare_keys(self.sequence, send_time, version, &lookups, &mut *self.random));
             Step::Sending { send_times, keys }
         };
+    }
+
+    /// Returns the address of each frontend that gets the requests.
+    pub(crate) fn iter_frontends(&self) -> impl Iterator<Item = (Operator, SocketAddr)> {
+        self.links.iter().flat_map(|link| link.iter_addresses().map(|address| (link.operator, address)))
+    }
+
+    pub(crate) fn expects_response(&self) -> bool {
+        self.get_intent() != Intent::Release
     }
 
     fn get_intent(&self) -> Intent {

@@ -278,9 +278,23 @@ impl OperatorLink {
         self.members[member_index].unanswered_since.is_none()
     }
 
+    /// Returns the newest request that the member at `address` has acknowledged.
+    pub fn get_acknowledged_sequence(&self, address: SocketAddr) -> Option<u32> {
+        Some(self.members[self.find_member(address)?].status.as_ref()?.acknowledged_sequence)
+    }
+
+    pub fn iter_addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.members.iter().map(|member| member.link.get_address())
+    }
+
+    /// Returns a request with a hello that has nothing to do with the sessions.
+    pub fn create_probe(&self, random: &mut dyn Random) -> Vec<u8> {
+        self.members[0].link.create_unrelated_hello(random)
+    }
+
     /// Returns the index of the member at `address`.
     pub fn find_member(&self, address: SocketAddr) -> Option<usize> {
-        self.members.iter().position(|member| member.link.get_address() == address)
+        self.iter_addresses().position(|other| other == address)
     }
 
     /// Passes a datagram to the session with a member and returns its frames.

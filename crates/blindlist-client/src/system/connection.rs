@@ -15,6 +15,7 @@ use super::StartError;
 use super::filter_threads::{LoaderTask, WorkerExecutor, spawn_worker};
 use super::generation_store::GenerationStore;
 use super::snapshot_file::TemporaryStore;
+use super::transport::{TransportNode, select_proxy};
 use crate::shared::{Notifier, Shared};
 use crate::store::ClientStore;
 use crate::{Checker, ClientNode, ClientOptions, ClientStatus, Fetcher};
@@ -49,6 +50,7 @@ impl Connection {
     ) -> Result<Self, StartError> {
         let (bind_address, filter_sources) = (options.bind_address, options.filter_sources.clone());
         let fetcher = options.fetcher.clone();
+        let proxy = select_proxy(options.proxy.as_deref())?;
         let client_store: Arc<dyn ClientStore> = match store.clone() {
             Some(store) => store,
             None => Arc::new(TemporaryStore),
@@ -64,10 +66,7 @@ impl Connection {
         let (mut node, _) =
             ClientNode::with_store(config, options, client_store, executor.clone(), Box::new(OsRandom), read_clock())?;
         node.read_clock = Some(read_clock);
-        let groups = config.directories.iter().flat_map(|directory| &directory.get_unverified().groups);
-        let frontends: Vec<_> = groups.flat_map(|group| &group.frontends).copied().collect();
-        let bind_address = bind_address.unwrap_or_else(|| get_wildcard_address(&frontends));
-        let driver = SocketDriver::bind(bind_address, frontends[0], daemon.counters, daemon.partition)?;
+        let driver = bind_driver(config, bind_address, &daemon)?;
 
         let shared = Arc::clone(&node.shared);
         let waker = driver.get_waker();
@@ -78,7 +77,12 @@ impl Connection {
         let mut connection = Self { config: config.clone(), filter_sources, shared, store, threads };
         let has_new_network = Arc::default();
         let has_loader = connection.start_loader(fetcher, Arc::clone(&has_new_network))?;
-        let link = LinkTask { node, driver, has_loader, has_new_network };
+        let link = LinkTask {
+            transport: TransportNode::new(node, proxy, daemon.partition),
+            driver,
+            has_loader,
+            has_new_network,
+        };
         connection.threads.push(thread::Builder::new().name("blindlist-link".into()).spawn(move || {
             if daemon.has_realtime_priority {
                 raise_thread_priority();
@@ -147,7 +151,7 @@ impl Drop for Connection {
 
 /// What the link thread owns.
 struct LinkTask {
-    node: ClientNode,
+    transport: TransportNode,
     driver: SocketDriver,
     has_loader: bool,
     has_new_network: Arc<AtomicBool>,
@@ -155,19 +159,24 @@ struct LinkTask {
 
 impl LinkTask {
     fn run(mut self) -> io::Result<()> {
-        let shared = Arc::clone(&self.node.shared);
+        let shared = Arc::clone(&self.transport.node.shared);
         self.expect_filter();
         while !shared.is_stopped() {
-            let was_unstarted = self.node.is_unstarted();
-            let wakeup = self.driver.run_once(&mut self.node)?;
+            self.transport.update_paths(&self.driver);
+            let was_unstarted = self.transport.node.is_unstarted();
+            let wakeup = self.driver.run_once(&mut self.transport)?;
             let has_change =
                 shared.has_network_change.swap(false, Ordering::Relaxed) || wakeup == Wakeup::NetworkChanged;
             if has_change {
-                self.node.handle_network_change(read_clock().time);
-            } else if wakeup == Wakeup::Requested {
-                self.node.request_exchange(read_clock().time);
+                self.transport.node.handle_network_change(read_clock().time);
+            } else {
+                self.transport.receive_datagrams();
             }
-            if self.node.is_unstarted() && (has_change || !was_unstarted) {
+            if wakeup == Wakeup::Requested {
+                self.transport.node.request_exchange(read_clock().time);
+            }
+            if self.transport.node.is_unstarted() && (has_change || !was_unstarted) {
+                self.transport.reset_paths();
                 // Links on the previous port are better than none.
                 self.driver.change_port().unwrap_or_else(|error| tracing::warn!("cannot change the port: {error}"));
                 self.expect_filter();
@@ -180,16 +189,24 @@ impl LinkTask {
 
     fn expect_filter(&mut self) {
         if self.has_loader {
-            self.node.expect_filter(read_clock().time);
+            self.transport.node.expect_filter(read_clock().time);
         }
     }
 }
 
-/// Returns the wildcard address of the family that reaches all `frontends`. Not every machine has IPv6.
-fn get_wildcard_address(frontends: &[SocketAddr]) -> SocketAddr {
-    if frontends.iter().all(SocketAddr::is_ipv4) {
-        (Ipv4Addr::UNSPECIFIED, 0).into()
-    } else {
-        (Ipv6Addr::UNSPECIFIED, 0).into()
+/// Binds `address`, or else a free port: of both address families if `config` may need IPv6 and the device has it.
+fn bind_driver(config: &ClientConfig, address: Option<SocketAddr>, daemon: &DaemonState) -> io::Result<SocketDriver> {
+    let directories = config.directories.each_ref().map(|directory| directory.get_unverified());
+    let peer = directories[0].groups[0].frontends[0];
+    let bind = |address| SocketDriver::bind(address, peer, Arc::clone(&daemon.counters), daemon.partition.clone());
+    let bind_ipv4 = || bind((Ipv4Addr::UNSPECIFIED, 0).into());
+    let may_need_ipv6 = directories.iter().any(|directory| {
+        directory.endpoints.is_some()
+            || directory.groups.iter().flat_map(|group| &group.frontends).any(SocketAddr::is_ipv6)
+    });
+    match address {
+        Some(address) => bind(address),
+        None if may_need_ipv6 => bind((Ipv6Addr::UNSPECIFIED, 0).into()).or_else(|_| bind_ipv4()),
+        None => bind_ipv4(),
     }
 }

@@ -101,13 +101,12 @@ impl Site {
             peer_directory_file: (node.party.operator().filter(|_| node.role == Role::Frontend))
                 .map(|operator| site.get_directory_file(operator.other().into())),
             data_directory: relocate_path(&root.join("data")),
-            bind_ip: host.bind_ip,
             management_address: Some(plan.get_management_address(node)),
             worker: (node.role == Role::Worker).then(|| WorkerSection { threads, ..plan.file.worker.clone() }),
             publisher: (node.role == Role::Publisher)
                 .then(|| self.create_publisher_section(plan, &root))
                 .transpose()?,
-            ..NodeFile::default()
+            ..host.create_node_defaults(node)
         })
     }
 }

@@ -13,6 +13,7 @@ use super::node_keys::KeyRequest;
 use super::{Site, SitePlan};
 use crate::ClusterError;
 use crate::config::{read_secret_toml, read_toml, replace_toml, report_invalid_file, write_secret_toml, write_toml};
+use crate::placement::collect_endpoints;
 
 /// The contents of a root key file.
 #[derive(Debug, Serialize, Deserialize)]
@@ -78,7 +79,12 @@ impl Site {
     /// Signs a directory of the cells that are not drained, with the serial after that of the present file.
     pub fn sign_directory(&self, key: &RootKey, plan: &SitePlan, not_after: u64) -> Result<Directory, ClusterError> {
         let report_invalid = |message: &str| ClusterError::InvalidRequest(message.into());
-        let mut topology = plan.create_topology().ok_or_else(|| report_invalid("the publisher has no directory"))?;
+        let (operator, mut topology) = plan
+            .file
+            .party
+            .operator()
+            .zip(plan.create_topology())
+            .ok_or_else(|| report_invalid("the publisher has no directory"))?;
         topology.validate(&plan.spec.generation)?;
         topology.cells.retain(|cell| !plan.file.drained_cells.contains(&cell.index));
         if topology.cells.is_empty() {
@@ -89,7 +95,11 @@ impl Site {
         let serial = previous.map_or(0, |signed| signed.get_unverified().serial).checked_add(1);
         let serial = serial.ok_or_else(|| report_invalid_file(&path, "no serial is higher"))?;
         let directory = topology.create_directory(Trust::new(&plan.anchors)?.generation_digest(), serial, not_after);
-        replace_toml(&path, &Signed::sign(directory.clone(), key.get_secret(&plan.anchors.roots, plan.file.party)?))?;
+        let endpoints = collect_endpoints(operator, &topology, |node| Some(plan.get_host(node)))?;
+        replace_toml(
+            &path,
+            &directory.clone().sign_with_endpoints(endpoints, key.get_secret(&plan.anchors.roots, plan.file.party)?),
+        )?;
         Ok(directory)
     }
 

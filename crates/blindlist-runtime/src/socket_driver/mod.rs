@@ -13,13 +13,15 @@ use std::time::Duration;
 use mio::{Events, Poll, Token, Waker};
 
 use self::network_monitor::NetworkMonitor;
+pub use self::network_monitor::find_local_address;
 use self::socket::ClientSocket;
 use self::timer::Timer;
 use crate::clock::read_time;
-use crate::{DriverCounters, MAX_DATAGRAM_SIZE, Node, PartitionSwitch, Time, read_clock};
+use crate::{ClientStream, DriverCounters, MAX_DATAGRAM_SIZE, Node, PartitionSwitch, Time, read_clock};
 
 const SOCKET_TOKEN: Token = Token(0);
 const WAKER_TOKEN: Token = Token(1);
+const STREAM_TOKEN: Token = Token(4);
 /// How long a due timeout waits for queued datagrams. It is also the most that a flood delays a deadline.
 const DRAIN_ALLOWANCE: Duration = Duration::from_micros(500);
 /// A thread that was descheduled has a longer queue, so it drains for as long as it was late, up to this limit.
@@ -96,6 +98,11 @@ impl SocketDriver {
     /// Returns the handle that interrupts the wait of this driver.
     pub fn get_waker(&self) -> DriverWaker {
         self.waker.clone()
+    }
+
+    /// Makes [`run_once`](Self::run_once) return whenever `stream` can make progress.
+    pub fn register_stream(&self, stream: &mut ClientStream) -> io::Result<()> {
+        stream.register(self.poll.registry(), STREAM_TOKEN)
     }
 
     /// Moves to a new port, unless the address given to [`bind`](Self::bind) names one.

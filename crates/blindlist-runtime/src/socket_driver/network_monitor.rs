@@ -16,7 +16,7 @@ const MIN_SUSPEND_TIME: Duration = Duration::from_secs(2);
 
 pub(super) struct NetworkMonitor {
     peer: SocketAddr,
-    /// `None` while there is no route to `peer`.
+    /// `None` while there is no route.
     local_address: Option<IpAddr>,
     /// The last check by the clock that includes suspend, and by `Instant`, which does so only on Windows.
     check_times: (Time, Instant),
@@ -33,7 +33,7 @@ impl NetworkMonitor {
             #[cfg(target_os = "linux")]
             netlink: subscribe_to_changes(registry).ok(),
             peer,
-            local_address: find_local_address(peer),
+            local_address: find_device_address(peer),
             check_times: (read_time(), Instant::now()),
             is_notified: false,
         }
@@ -56,13 +56,20 @@ impl NetworkMonitor {
         }
         self.check_times = (time, Instant::now());
         let was_suspended = time - previous_time > self.check_times.1 - previous_instant + MIN_SUSPEND_TIME;
-        let previous_address = std::mem::replace(&mut self.local_address, find_local_address(self.peer));
+        let previous_address = std::mem::replace(&mut self.local_address, find_device_address(self.peer));
         was_suspended || self.local_address.is_some() && self.local_address != previous_address
     }
 }
 
-/// Returns the source address of datagrams to `peer`, without sending one.
-fn find_local_address(peer: SocketAddr) -> Option<IpAddr> {
+/// A device without a route to `peer` may reach its frontends in the other address family.
+fn find_device_address(peer: SocketAddr) -> Option<IpAddr> {
+    let documentation_addresses = [IpAddr::from([192, 0, 2, 1]), IpAddr::from([0x2001, 0xdb8, 0, 0, 0, 0, 0, 1])];
+    find_local_address(peer)
+        .or_else(|| find_local_address((documentation_addresses[usize::from(peer.is_ipv4())], 9).into()))
+}
+
+/// Returns the source address of datagrams to `peer`, or `None` without a route. It sends nothing.
+pub fn find_local_address(peer: SocketAddr) -> Option<IpAddr> {
     let wildcard: IpAddr = if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     let socket = UdpSocket::bind((wildcard, 0)).ok()?;
     socket.connect(peer).and_then(|()| socket.local_addr()).ok().map(|address| address.ip())

@@ -69,6 +69,9 @@ pub struct Frontend {
 }
 
 impl Frontend {
+    /// The socket of the client links.
+    pub const PUBLIC_SOCKET: SocketIndex = PUBLIC_SOCKET;
+
     /// Starts a frontend. It stores nothing on disk.
     pub fn new(config: &NodeConfig, secret: NodeSecret, resources: Resources, now: Now) -> Result<Self, StartError> {
         let trust = Arc::new(config.validate(Role::Frontend, &secret, now.unix_seconds)?);

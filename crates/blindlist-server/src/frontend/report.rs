@@ -57,6 +57,9 @@ pub struct FrontendReport {
     pub directory: DirectorySummary,
     /// The admitted clients.
     pub lease_count: usize,
+    /// The open connections of clients without UDP. The process around the state machine sets it.
+    #[serde(default)]
+    pub stream_count: usize,
     /// Those of `lease_count` that send slots and present the ticket of their lease, counted once a second, or ten times per tick.
     pub confirmed_lease_count: usize,
     /// The lowest of `versions` that one of those clients uses.
@@ -100,6 +103,7 @@ impl Frontend {
             versions: self.versions.list_versions(now.time).validities.into_iter().map(ServedVersion::from).collect(),
             issue_time: self.versions.get_issue_time(now.time),
             directory: self.directory.0,
+            stream_count: 0,
             lease_count: self.clients.leases.count_leases(),
             confirmed_lease_count: self.clients.confirmed_leases.lease_count,
             oldest_used_version: self.clients.confirmed_leases.oldest_version.map(u64::from),

@@ -75,10 +75,9 @@ impl NodeProcess {
     /// Validates the configuration, and then takes the sockets and the data directory.
     fn open(arguments: NodeArguments, role: Role) -> Result<(Self, Resources)> {
         let mut loaded = NodeFile::load(&arguments.config)?;
-        let LoadedNode { file, config, secret } = &mut loaded;
-        let trust = config.validate(role, secret, read_clock().unix_seconds)?;
-        let mut addresses = config.get_addresses()?;
-        addresses.iter_mut().for_each(|address| address.set_ip(file.bind_ip.unwrap_or(address.ip())));
+        let trust = loaded.config.validate(role, &loaded.secret, read_clock().unix_seconds)?;
+        let addresses = loaded.get_bind_addresses()?;
+        let LoadedNode { file, config, .. } = &mut loaded;
         let service = Service::new(config.node.into(), &addresses, file.partition_file.clone())?;
         if let Some(data_directory) = arguments.data_directory {
             file.data_directory = data_directory;

@@ -2,10 +2,14 @@
 
 use std::num::NonZeroUsize;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use blindlist_cluster::config::NodeFile;
 use blindlist_cluster::management::Health;
+use blindlist_protocol::messages::client::ClientLayout;
 use blindlist_protocol::{NodeConfig, Role};
-use blindlist_runtime::{Now, count_cpus, lower_thread_priority, pin_thread_to_next_cpu, read_clock};
+use blindlist_runtime::{
+    Now, StreamLimits, StreamNode, count_cpus, lower_thread_priority, pin_thread_to_next_cpu, read_clock,
+};
 use blindlist_scan::Scanner;
 use blindlist_server::{Frontend, FrontendReport, Store, StoreStatus, Worker, WorkerOptions, WorkerReport};
 
@@ -71,14 +75,36 @@ impl ManagedNode for Worker {
 pub fn run_frontend(arguments: NodeArguments) -> Result<()> {
     let (process, resources) = NodeProcess::open(arguments, Role::Frontend)?;
     let frontend = Frontend::new(&process.loaded.config, process.loaded.secret.clone(), resources, read_clock())?;
-    process.run(frontend)
+    let (generation, settings) = (process.trust.generation(), &process.loaded.config.get_topology()?.settings);
+    let requests_per_second = 1000_usize.div_ceil(generation.request_interval_ms as usize);
+    let limits = StreamLimits {
+        // A few percent of networks block UDP.
+        max_connections: 4096 + settings.leases_per_group as usize / 8,
+        // A client joins at four requests per second, and TCP may deliver those of several seconds at once.
+        bytes_per_second: 8 * requests_per_second * ClientLayout::new(generation)?.request_shape.get_total_size(),
+        idle_timeout: generation.get_lease_timeout(),
+    };
+    let socket = (Frontend::PUBLIC_SOCKET, process.loaded.get_bind_addresses()?[Frontend::PUBLIC_SOCKET]);
+    let (certificate, (_, partition)) = (load_certificate(&process.loaded.file)?, process.service.get_driver_state());
+    let node = StreamNode::start(frontend, socket, certificate.as_bytes(), limits, partition)?;
+    process.run(node)
 }
 
-impl ManagedNode for Frontend {
+/// The default is self-signed. Clients accept any certificate, but a proxy that inspects TLS may not.
+fn load_certificate(file: &NodeFile) -> Result<String> {
+    if let Some(path) = &file.certificate_file {
+        return std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read certificate_file {}", path.display()));
+    }
+    let generated = rcgen::generate_simple_self_signed(["blindlist.invalid".to_owned()])?;
+    Ok(generated.cert.pem() + &generated.signing_key.serialize_pem())
+}
+
+impl ManagedNode for StreamNode<Frontend> {
     type Status = FrontendReport;
 
     fn create_snapshot(&self, now: Now) -> FrontendReport {
-        self.get_status(now)
+        FrontendReport { stream_count: self.count_connections(), ..self.node.get_status(now) }
     }
 
     fn get_health(status: &FrontendReport) -> Health {
@@ -87,7 +113,7 @@ impl ManagedNode for Frontend {
     }
 
     fn apply_config(&mut self, config: &NodeConfig, now: Now) -> Result<()> {
-        Ok(self.reload(config, now)?)
+        Ok(self.node.reload(config, now)?)
     }
 }
 

@@ -1,0 +1,95 @@
+//! Name resolution and connection setup, which block and so run on threads of their own.
+
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use blindlist_protocol::Endpoint;
+use blindlist_runtime::{ClientStream, DriverWaker, HttpProxy, find_local_address, lower_thread_priority};
+use percent_encoding::percent_decode_str;
+use ureq::{Proxy, ProxyProtocol};
+
+use crate::shared::{lock, try_lock};
+
+/// The time between the starts of two endpoints of one frontend, as in RFC 8305.
+const ENDPOINT_DELAY: Duration = Duration::from_millis(250);
+
+struct Progress<T> {
+    unfinished_count: usize,
+    first_success: Option<T>,
+}
+
+/// Tries several endpoints side by side. Dropping it cancels those that have not started.
+pub(super) struct Attempt<T>(Arc<Mutex<Progress<T>>>);
+
+impl<T: Send + 'static> Attempt<T> {
+    pub fn start(
+        endpoints: Vec<Endpoint>,
+        waker: &DriverWaker,
+        open: impl Fn(&Endpoint) -> io::Result<T> + Clone + Send + 'static,
+    ) -> Self {
+        let progress = Arc::new(Mutex::new(Progress { unfinished_count: endpoints.len(), first_success: None }));
+        for (index, endpoint) in (0..).zip(endpoints) {
+            let (handle, waker, open) = (Arc::downgrade(&progress), waker.clone(), open.clone());
+            let run = move || {
+                lower_thread_priority();
+                thread::sleep(ENDPOINT_DELAY * index);
+                handle.upgrade()?;
+                let success =
+                    open(&endpoint).inspect_err(|error| tracing::debug!("cannot reach {endpoint}: {error}")).ok();
+                let progress = handle.upgrade()?;
+                let mut progress = lock(&progress);
+                progress.unfinished_count -= 1;
+                progress.first_success = progress.first_success.take().or(success);
+                drop(progress);
+                waker.wake_driver();
+                Some(())
+            };
+            if thread::Builder::new().name("blindlist-connect".into()).spawn(run).is_err() {
+                lock(&progress).unfinished_count -= 1;
+            }
+        }
+        Self(progress)
+    }
+
+    /// Returns the first success of the attempt in `slot`. Empties `slot` then, or when all endpoints have failed.
+    pub fn take_success(slot: &mut Option<Self>) -> Option<T> {
+        let mut progress = try_lock(&slot.as_ref()?.0)?;
+        let success = progress.first_success.take();
+        let is_finished = success.is_some() || progress.unfinished_count == 0;
+        drop(progress);
+        slot.take_if(|_| is_finished);
+        success
+    }
+}
+
+/// Returns the first address of `endpoint` to which the device has a route.
+pub(super) fn resolve_endpoint(endpoint: &Endpoint) -> io::Result<SocketAddr> {
+    let mut addresses = endpoint.format_authority().to_socket_addrs()?;
+    Ok(addresses.find(|&address| find_local_address(address).is_some()).ok_or(ErrorKind::NetworkUnreachable)?)
+}
+
+/// Returns the proxy at `url`, or else the system's if that is an HTTP proxy.
+pub(in crate::system) fn select_proxy(url: Option<&str>) -> io::Result<Option<Proxy>> {
+    let proxy = url.map_or_else(Proxy::try_from_env, |url| Proxy::new(url).ok());
+    match proxy.filter(|proxy| proxy.protocol() == ProxyProtocol::Http) {
+        None if url.is_some() => Err(io::Error::other("proxy must have the form http://[USER:PASSWORD@]HOST:PORT")),
+        proxy => Ok(proxy),
+    }
+}
+
+pub(super) fn connect_stream(endpoint: &Endpoint, proxy: Option<&Proxy>) -> io::Result<ClientStream> {
+    let authority = endpoint.format_authority();
+    let uri = format!("https://{authority}/").parse().map_err(io::Error::other)?;
+    let proxy = proxy.filter(|proxy| !proxy.is_no_proxy(&uri)).map(|proxy| HttpProxy {
+        authority: format!("{}:{}", proxy.host(), proxy.port()),
+        authorization: proxy.username().map(|user| {
+            let credentials = format!("{user}:{}", proxy.password().unwrap_or_default());
+            format!("Basic {}", BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(&credentials))))
+        }),
+    });
+    ClientStream::connect(&authority, proxy.as_ref())
+}

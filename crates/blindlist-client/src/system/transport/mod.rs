@@ -1,0 +1,121 @@
+//! The choice between UDP and streams. It follows from time and from received datagrams, never from a lookup.
+//!
+//! The node names each frontend by its address in the directory, whichever endpoint carries its datagrams.
+
+mod attempt;
+mod path;
+mod reachability;
+
+use std::net::SocketAddr;
+
+use blindlist_runtime::{Node, Now, PartitionSwitch, SocketDriver, SocketIndex, Time, Transmit, read_clock};
+
+pub(super) use self::attempt::select_proxy;
+use self::path::{Path, PathContext};
+use self::reachability::Reachability;
+use crate::ClientNode;
+
+/// A [`ClientNode`] and the path to each of its frontends.
+pub(super) struct TransportNode {
+    pub node: ClientNode,
+    paths: Vec<Path>,
+    reachability: Reachability,
+    proxy: Option<ureq::Proxy>,
+    partition: PartitionSwitch,
+}
+
+impl TransportNode {
+    pub fn new(node: ClientNode, proxy: Option<ureq::Proxy>, partition: PartitionSwitch) -> Self {
+        let reachability = Reachability::new(node.shared.trust.generation().deadline());
+        Self { node, paths: Vec::new(), reachability, proxy, partition }
+    }
+
+    /// Closes the streams and forgets what was known about the previous network.
+    pub fn reset_paths(&mut self) {
+        self.paths.clear();
+        self.reachability = Reachability::new(self.node.shared.trust.generation().deadline());
+    }
+
+    /// Delivers what the streams have received.
+    pub fn receive_datagrams(&mut self) {
+        for path in &mut self.paths {
+            let address = path.address;
+            path.receive_datagrams(|mut datagram| self.node.handle_datagram(read_clock(), 0, address, &mut datagram));
+        }
+    }
+
+    /// Follows the node's frontends, and opens and closes streams. Call it after each step of `driver`.
+    pub fn update_paths(&mut self, driver: &SocketDriver) {
+        let (now, node) = (read_clock().time, &self.node);
+        self.reachability.check_timeouts(now);
+        self.paths.retain(|path| node.iter_frontends().any(|frontend| frontend == (path.operator, path.address)));
+        let context = PathContext { now, node, driver, proxy: self.proxy.as_ref() };
+        for (operator, address) in node.iter_frontends() {
+            if self.paths.iter().all(|path| (path.operator, path.address) != (operator, address)) {
+                self.paths.push(Path::new(&context, operator, address));
+            }
+        }
+        for path in &mut self.paths {
+            path.update_endpoints(&context, &self.reachability, self.partition.is_partitioned());
+            if path.has_stream() {
+                self.reachability.record_stream(path.operator, now);
+            }
+        }
+        self.node.stream_count = self.paths.iter().filter(|path| path.has_stream()).count();
+    }
+}
+
+impl Node for TransportNode {
+    fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
+        let Some(path) = self.paths.iter().find(|path| path.udp_address == source) else { return };
+        let get_sequence =
+            |node: &ClientNode| node.links[path.operator.index()].get_acknowledged_sequence(path.address);
+        let previous_sequence = get_sequence(&self.node);
+        self.node.handle_datagram(now, socket, path.address, datagram);
+        // A frontend that no longer hears the client still responds until the lease ends.
+        if blindlist_link::is_unsealed(datagram) || get_sequence(&self.node) != previous_sequence {
+            self.reachability.record_udp_response(path.operator, now.time);
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Now, udp: &mut dyn Transmit) {
+        if now.time >= self.node.get_next_deadline() {
+            let (paths, reachability, expects_response) =
+                (&mut self.paths, &mut self.reachability, self.node.expects_response());
+            self.node.handle_timeout(now, &mut Router { now: now.time, udp, paths, reachability, expects_response });
+            self.paths.iter_mut().for_each(Path::flush_stream);
+        }
+    }
+
+    fn get_next_deadline(&self) -> Time {
+        let deadlines = self.paths.iter().map(|path| path.get_attempt_time(&self.reachability));
+        deadlines.fold(self.node.get_next_deadline().min(self.reachability.get_next_deadline()), Time::min)
+    }
+}
+
+struct Router<'a> {
+    now: Time,
+    udp: &'a mut dyn Transmit,
+    paths: &'a mut [Path],
+    reachability: &'a mut Reachability,
+    expects_response: bool,
+}
+
+impl Transmit for Router<'_> {
+    fn allocate_datagrams(
+        &mut self,
+        socket: SocketIndex,
+        destination: SocketAddr,
+        size: usize,
+        count: usize,
+    ) -> &mut [u8] {
+        let Some(path) = self.paths.iter_mut().find(|path| path.address == destination) else {
+            return self.udp.allocate_datagrams(socket, destination, size, count);
+        };
+        if self.expects_response {
+            self.reachability.record_request(path.operator, self.now);
+        }
+        let udp_buffer = self.udp.allocate_datagrams(socket, path.udp_address, size, count);
+        path.select_buffer(self.now, self.reachability, udp_buffer, size)
+    }
+}

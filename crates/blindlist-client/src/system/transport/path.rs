@@ -1,0 +1,144 @@
+//! The endpoints in use for one frontend.
+
+use std::net::SocketAddr;
+
+use blindlist_protocol::{Endpoint, Operator, Transport};
+use blindlist_runtime::{ClientStream, OsRandom, SocketDriver, Time, find_local_address};
+
+use super::attempt::{Attempt, connect_stream, resolve_endpoint};
+use super::reachability::{RESPONSE_TIMEOUT, Reachability};
+use crate::ClientNode;
+
+pub(super) struct PathContext<'a> {
+    pub now: Time,
+    pub node: &'a ClientNode,
+    pub driver: &'a SocketDriver,
+    pub proxy: Option<&'a ureq::Proxy>,
+}
+
+struct OpenStream {
+    stream: ClientStream,
+    /// A hello of no session, which takes the place of each request on UDP. Its reply shows that UDP works again.
+    udp_probe: Vec<u8>,
+    /// The request that the node is writing, and the size of its datagrams.
+    request: Option<(Vec<u8>, usize)>,
+    /// When the oldest request since the last received datagram was sent.
+    unanswered_since: Option<Time>,
+}
+
+pub(super) struct Path {
+    pub operator: Operator,
+    /// The frontend's address in its group.
+    pub address: SocketAddr,
+    pub udp_address: SocketAddr,
+    udp_attempt: Option<Attempt<SocketAddr>>,
+    stream: Option<Box<OpenStream>>,
+    stream_attempt: Option<Attempt<ClientStream>>,
+    attempt_time: Time,
+}
+
+impl Path {
+    pub fn new(context: &PathContext<'_>, operator: Operator, address: SocketAddr) -> Self {
+        let endpoints = list_endpoints(context.node, operator, address, Transport::Udp);
+        let udp_attempt = (!endpoints.is_empty() && find_local_address(address).is_none())
+            .then(|| Attempt::start(endpoints, &context.driver.get_waker(), resolve_endpoint));
+        Self {
+            operator,
+            address,
+            udp_address: address,
+            udp_attempt,
+            stream: None,
+            stream_attempt: None,
+            attempt_time: Time::MAX,
+        }
+    }
+
+    pub fn has_stream(&self) -> bool {
+        self.stream.is_some()
+    }
+
+    /// Returns when to connect a stream.
+    pub fn get_attempt_time(&self, reachability: &Reachability) -> Time {
+        let is_needed =
+            reachability.is_blocked(self.operator) && self.stream.is_none() && self.stream_attempt.is_none();
+        if is_needed { self.attempt_time } else { Time::MAX }
+    }
+
+    /// Collects finished attempts, closes a stream that has timed out, and starts an attempt that is due.
+    pub fn update_endpoints(&mut self, context: &PathContext<'_>, reachability: &Reachability, is_partitioned: bool) {
+        let &PathContext { now, node, driver, proxy } = context;
+        let generation = node.shared.trust.generation();
+        self.udp_address = Attempt::take_success(&mut self.udp_attempt).unwrap_or(self.udp_address);
+        if let Some(mut stream) = Attempt::take_success(&mut self.stream_attempt)
+            && reachability.is_blocked(self.operator)
+            && driver.register_stream(&mut stream).is_ok()
+        {
+            tracing::info!("UDP to {} is not answered; using a stream", self.address);
+            let udp_probe = node.links[self.operator.index()].create_probe(&mut OsRandom);
+            self.stream = Some(Box::new(OpenStream { stream, udp_probe, request: None, unanswered_since: None }));
+        }
+        // A new connection is faster than TCP's backoff, and delivers no old request.
+        let timeout = 2 * (generation.deadline() + RESPONSE_TIMEOUT);
+        self.stream.take_if(|open| is_partitioned || open.unanswered_since.is_some_and(|since| now - since > timeout));
+        if now < self.get_attempt_time(reachability) {
+            return;
+        }
+        // Until a stream has worked, only an unanswered request starts an attempt. So UDP comes first after an outage.
+        let retry_time = now + RESPONSE_TIMEOUT.max(generation.request_interval() / 4);
+        self.attempt_time = if reachability.has_used_stream(self.operator) { retry_time } else { Time::MAX };
+        if !is_partitioned {
+            let proxy = proxy.cloned();
+            let open = move |endpoint: &Endpoint| connect_stream(endpoint, proxy.as_ref());
+            self.stream_attempt = Some(Attempt::start(self.list_stream_endpoints(node), &driver.get_waker(), open));
+        }
+    }
+
+    /// A frontend without a stream endpoint has one at each of its UDP addresses.
+    fn list_stream_endpoints(&self, node: &ClientNode) -> Vec<Endpoint> {
+        let mut endpoints = list_endpoints(node, self.operator, self.address, Transport::Stream);
+        if endpoints.is_empty() {
+            endpoints.push(Endpoint::from_address(Transport::Stream, self.address));
+            let others = list_endpoints(node, self.operator, self.address, Transport::Udp);
+            endpoints.extend(others.into_iter().map(|endpoint| Endpoint { transport: Transport::Stream, ..endpoint }));
+        }
+        endpoints
+    }
+
+    /// Returns where the node writes its request: `udp_buffer`, or the stream's while `udp_buffer` gets the probe.
+    pub fn select_buffer<'a>(
+        &'a mut self,
+        now: Time,
+        reachability: &Reachability,
+        udp_buffer: &'a mut [u8],
+        datagram_size: usize,
+    ) -> &'a mut [u8] {
+        self.stream.take_if(|_| !reachability.is_blocked(self.operator));
+        self.attempt_time = self.attempt_time.min(now + RESPONSE_TIMEOUT);
+        let Some(open) = &mut self.stream else { return udp_buffer };
+        udp_buffer.copy_from_slice(&open.udp_probe);
+        open.unanswered_since.get_or_insert(now);
+        &mut open.request.insert((vec![0; udp_buffer.len()], datagram_size)).0
+    }
+
+    /// Sends the request that the node has written for the stream.
+    pub fn flush_stream(&mut self) {
+        self.stream.take_if(|open| {
+            open.request.take().is_some_and(|(datagrams, size)| open.stream.send_tick(&datagrams, size).is_err())
+        });
+    }
+
+    pub fn receive_datagrams(&mut self, mut deliver: impl FnMut(Vec<u8>)) {
+        self.stream.take_if(|open| {
+            let result = open.stream.receive_datagrams(|datagram| {
+                open.unanswered_since = None;
+                deliver(datagram);
+            });
+            result.is_err()
+        });
+    }
+}
+
+fn list_endpoints(node: &ClientNode, operator: Operator, address: SocketAddr, transport: Transport) -> Vec<Endpoint> {
+    let endpoints = node.directories[operator.index()].get_confirmed().get_endpoints(address);
+    endpoints.iter().filter(|endpoint| endpoint.transport == transport).cloned().collect()
+}
