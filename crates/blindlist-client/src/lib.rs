@@ -46,6 +46,7 @@ mod store;
 mod system;
 #[cfg(test)]
 mod test_deployment;
+mod version_hold;
 mod versions;
 mod view;
 mod without_links;

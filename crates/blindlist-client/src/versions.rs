@@ -17,6 +17,7 @@ use crate::VerifiedFilterFile;
 use crate::listings::Listings;
 use crate::operator_link::OperatorLink;
 use crate::queue::FreshVersion;
+use crate::version_hold::VersionHold;
 
 /// How long a version that only some responding frontends list waits for the others, whose redundancy it would lose.
 const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -40,6 +41,9 @@ pub(crate) struct VersionTracker {
     common_range: Option<(u64, u64)>,
     /// When `current` last changed.
     switch_time: Time,
+    hold: VersionHold,
+    /// Whether `current` stays for now. Neither a prefilter file nor a newer version is taken then.
+    is_held: bool,
     /// The current version and the ones before it, which slots in flight may name.
     chosen: BTreeMap<u64, VersionId>,
     /// Whether the current version has moved to a number that is not higher, after a restore from a backup.
@@ -58,12 +62,16 @@ pub(crate) struct VersionTracker {
     pub filter_updates: Vec<VerifiedFilterFile>,
 }
 
+fn is_silent(link: &OperatorLink) -> bool {
+    link.iter_statuses().next().is_none()
+}
+
 fn is_served(listings: &[Listings; 2], version: VersionId, now: Time) -> bool {
     listings.iter().all(|listings| listings.is_served(version, now))
 }
 
 /// Returns whether `version` cannot belong to the history of `served`, although its number is not lower.
-fn is_rival(version: &SavedVersion, served: &SavedVersion) -> bool {
+fn is_conflicting_version(version: &SavedVersion, served: &SavedVersion) -> bool {
     served.manifest().replaces(version.manifest())
         || version.id().number == served.id().number && version.id() != served.id()
 }
@@ -81,6 +89,8 @@ impl VersionTracker {
             previous_validity: (None, Time(0)),
             common_range: None,
             switch_time: Time(0),
+            hold: VersionHold::default(),
+            is_held: false,
             chosen: BTreeMap::new(),
             has_history_change: false,
             filter_version: None,
@@ -155,6 +165,7 @@ impl VersionTracker {
     /// Records the versions of a status that answers the request sent at `request_time`.
     pub fn handle_listing(&mut self, operator: Operator, request_time: Time, status: &ResponseStatus) {
         self.listings[operator.index()].record_validities(self.trust.generation(), request_time, status);
+        self.hold.record_status(operator, request_time);
     }
 
     pub fn add_filter_files(&mut self, files: impl Iterator<Item = VerifiedFilterFile>) {
@@ -190,6 +201,12 @@ impl VersionTracker {
         if self.get_filter_validity().is_none_or(|(_, expiry)| now >= expiry) {
             self.min_filter_number = self.get_current_number();
         }
+        let generation = self.trust.generation();
+        self.is_held = self.hold.is_active(generation, now)
+            && self.is_current_served()
+            && (generation.prefilter_bits.is_none() || self.is_filter_current())
+            && !links.iter().any(is_silent)
+            && self.get_fresh_version().valid_until - now > generation.freshness() / 2;
         self.advance_filter(now);
         if let Some(version) = self.get_filter_id().filter(|version| version.number >= self.min_filter_number) {
             self.filter_expiry = self.filter_expiry.max(self.get_version_expiry(version));
@@ -204,7 +221,7 @@ impl VersionTracker {
         let mut usable = served.filter(|(version, _)| self.may_move_to(version, now));
         let on_filter = usable.clone().find(|(version, _)| Some(version.id()) == self.get_filter_id());
         let choice = on_filter.or_else(|| usable.rfind(|&(_, ready_time)| now >= ready_time || !is_current_served));
-        if let Some(version) = choice.map(|(version, _)| Arc::clone(version)) {
+        if let Some(version) = choice.filter(|_| !self.is_held).map(|(version, _)| Arc::clone(version)) {
             self.set_current(version, now);
         }
     }
@@ -229,13 +246,16 @@ impl VersionTracker {
             self.has_history_change = true;
             self.chosen.clear();
         }
-        self.filter_version.take_if(|filter| is_rival(filter, &version) || has_history_change && filter.id() != id);
+        self.filter_version
+            .take_if(|filter| is_conflicting_version(filter, &version) || has_history_change && filter.id() != id);
         self.chosen.insert(id.number, id);
         if self.chosen.len() > MAX_LISTED_VERSIONS {
             self.chosen.pop_first();
         }
-        if self.current.replace(version).is_none_or(|previous| previous.id() != id) {
+        let previous = self.current.replace(version).map(|previous| previous.id());
+        if previous != Some(id) {
             self.switch_time = now;
+            previous.inspect(|_| self.hold.record_change(self.trust.generation(), now));
         }
     }
 
@@ -308,8 +328,11 @@ impl VersionTracker {
         // Versions may follow each other faster than the lane carries their deltas.
         let newest_number = self.common.keys().next_back().copied().unwrap_or(0);
         let is_lagging = |number: u64| number < self.get_current_number().max(newest_number.saturating_sub(1));
+        // The lanes start a delta only after the previous one, so their delays would add up.
+        let is_late = self.find_filter_successor().is_some_and(|number| self.common[&number] < self.switch_time);
         self.trust.generation().prefilter_bits.is_some()
-            && (self.get_filter_number().is_none_or(is_lagging) || is_stuck)
+            && !self.is_held
+            && (self.get_filter_number().is_none_or(is_lagging) || is_stuck || is_late)
     }
 
     fn get_filter_id(&self) -> Option<VersionId> {
@@ -344,7 +367,6 @@ impl VersionTracker {
 
     fn update_common(&mut self, now: Time, links: &[OperatorLink; 2]) {
         let is_listed = |versions: &[ListedVersion], number| versions.iter().any(|version| version.number == number);
-        let is_silent = |link: &OperatorLink| link.iter_statuses().next().is_none();
         // During one operator's outage the client moves on to the newest version that it listed, which it will serve
         // afterwards. New links start with both silent, so no listing outlives a change of network.
         let has_outage = is_silent(&links[0]) != is_silent(&links[1]);
@@ -375,10 +397,10 @@ impl VersionTracker {
         // Statuses leave out versions, so a file that is below a served version may itself lead to none.
         let has_file = |number| self.early_files.iter().any(|file| file.get_version_number() == number);
         let ready = self.common.iter().rfind(|&(&number, &ready_time)| now >= ready_time && has_file(number));
-        let ready = ready.map_or(0, |(&number, _)| number);
+        let ready = ready.filter(|_| !self.is_held).map_or(0, |(&number, _)| number);
         let is_usable = self.get_filter_validity().is_some_and(|(_, expiry)| now < expiry);
         if let Some(current) = self.current.as_ref().filter(|current| is_served(&self.listings, current.id(), now)) {
-            self.early_files.retain(|file| !is_rival(&file.version, current));
+            self.early_files.retain(|file| !is_conflicting_version(&file.version, current));
         }
         self.early_files.sort_by_key(VerifiedFilterFile::get_version_number);
         for file in std::mem::take(&mut self.early_files) {

@@ -14,6 +14,10 @@ use crate::table::{Table, TableError, get_subtable_rows};
 /// A delta with more than one entry per this many rows is written to a new table instead of producing a diff. With
 /// cuckoo moves, a diff then stays below about half of the table.
 const MIN_ROWS_PER_DIFF_ENTRY: usize = 4;
+/// A table with at least this many rows, or about a million records, takes [`BULK_ENTRY_COUNT`] entries as a diff anyway.
+/// Workers need much longer for a new table of that size, and have room for only one beside the table in use.
+const MIN_BULK_ROW_COUNT: usize = 1 << 18;
+const BULK_ENTRY_COUNT: usize = 320_000;
 
 /// The change of one row.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -131,7 +135,9 @@ impl Table {
         let record_count = self.record_count + delta.counts().added - delta.counts().removed;
         self.check_record_count(record_count)?;
         let old_roots = self.roots();
-        let undo = if *seed == self.seed && delta.len() <= self.rows.len() / MIN_ROWS_PER_DIFF_ENTRY {
+        let bulk_count =
+            if self.rows.len() >= MIN_BULK_ROW_COUNT && self.record_count > 0 { BULK_ENTRY_COUNT } else { 0 };
+        let undo = if *seed == self.seed && delta.len() <= bulk_count.max(self.rows.len() / MIN_ROWS_PER_DIFF_ENTRY) {
             self.patch_in_place(delta, &edits)?
         } else {
             let successor = self.build_successor(delta, &edits, seed)?;

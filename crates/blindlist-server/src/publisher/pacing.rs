@@ -7,9 +7,11 @@ use blindlist_protocol::messages::replication::CreationAges;
 use blindlist_protocol::{Generation, MAX_LIVE_VERSIONS, VersionId};
 use blindlist_runtime::Time;
 
-/// The client ticks for which a version stays live after its successor was saved. A client sees the successor within one
-/// tick, and then takes a small delta from its lanes or several from the static files.
-const FOLLOW_TICKS: u32 = 4;
+/// The client ticks for which a version stays live after its successor was saved. A client may keep it for four, so that
+/// its checks finish or its lanes carry the delta, and then takes the static files.
+const FOLLOW_TICKS: u32 = 5;
+/// The oldest live versions, over which the wait for [`FOLLOW_TICKS`] is spread. The others may follow each other at once.
+const PACED_VERSION_COUNT: u32 = 4;
 
 /// An age that was `initial_age` at `time`.
 #[derive(Clone, Copy)]
@@ -19,7 +21,7 @@ struct SaveTime {
 }
 
 pub(super) struct VersionPacer {
-    client_tick: Duration,
+    follow_time: Duration,
     /// The newest saved versions, by number.
     save_times: BTreeMap<u64, SaveTime>,
     /// The newest versions that this process has created, each with a time before it signed their manifest.
@@ -31,7 +33,7 @@ pub(super) struct VersionPacer {
 impl VersionPacer {
     pub fn new(generation: &Generation) -> Self {
         Self {
-            client_tick: generation.request_interval(),
+            follow_time: generation.request_interval() * FOLLOW_TICKS,
             save_times: BTreeMap::new(),
             creation_times: VecDeque::new(),
             replacement_number: None,
@@ -66,11 +68,11 @@ impl VersionPacer {
 
     /// Returns whether the version that the successor of `saved` retires has been superseded for [`FOLLOW_TICKS`].
     ///
-    /// Each younger version needs one tick less, so that a burst is followed by waits of one tick instead of a long one.
+    /// Each younger version needs a part of that, so that a burst is followed by short waits instead of a long one.
     pub fn allows_successor(&self, saved: u64, now: Time) -> bool {
-        (1..=FOLLOW_TICKS).all(|tick_count| {
-            let distance = MAX_LIVE_VERSIONS as u64 - 2 - u64::from(FOLLOW_TICKS - tick_count);
-            self.get_age(saved.saturating_sub(distance), now) >= self.client_tick * tick_count
+        (1..=PACED_VERSION_COUNT).all(|part_count| {
+            let distance = MAX_LIVE_VERSIONS as u64 - 2 - u64::from(PACED_VERSION_COUNT - part_count);
+            self.get_age(saved.saturating_sub(distance), now) >= self.follow_time * part_count / PACED_VERSION_COUNT
         })
     }
 
@@ -79,8 +81,7 @@ impl VersionPacer {
     /// A pool's worker holds two tables, so it drops the one before the previous replacement.
     pub fn admit_replacement(&mut self, number: u64, now: Time) -> bool {
         let previous = self.replacement_number.filter(|&previous| previous < number);
-        let is_admitted =
-            previous.is_none_or(|previous| self.get_age(previous, now) >= self.client_tick * FOLLOW_TICKS);
+        let is_admitted = previous.is_none_or(|previous| self.get_age(previous, now) >= self.follow_time);
         if is_admitted && number > 1 {
             self.replacement_number = Some(number);
         }
@@ -109,19 +110,19 @@ mod tests {
 
     #[test]
     fn four_versions_at_once_and_one_in_every_tick_do_not_wait() {
-        assert_eq!(list_save_seconds(&[2; 6]), [2, 4, 6, 8, 32, 62]);
-        let gaps = [[30; 20].as_slice(), &[2; 3]].concat();
-        assert_eq!(list_save_seconds(&gaps).last(), Some(&606));
+        assert_eq!(list_save_seconds(&[2; 6]), [2, 4, 6, 8, 40, 77]);
+        let gaps = [[30; 20].as_slice(), &[2; 2]].concat();
+        assert_eq!(list_save_seconds(&gaps).last(), Some(&604));
     }
 
     #[test]
-    fn every_version_stays_live_for_four_ticks_and_none_waits_over_one() {
+    fn every_version_stays_live_for_150_s_and_none_waits_over_38_s() {
         let mut random = SeededRandom::new(1);
         for max_gap in [1, 5, 20, 60] {
             let gaps: Vec<_> = (0..500).map(|_| random.next_below(max_gap)).collect();
             let seconds = list_save_seconds(&gaps);
-            assert!(seconds.windows(MAX_LIVE_VERSIONS).all(|window| window[MAX_LIVE_VERSIONS - 1] - window[0] >= 120));
-            assert!(seconds.windows(2).zip(&gaps[1..]).all(|(pair, &gap)| pair[1] - pair[0] <= gap.max(30)));
+            assert!(seconds.windows(MAX_LIVE_VERSIONS).all(|window| window[MAX_LIVE_VERSIONS - 1] - window[0] >= 150));
+            assert!(seconds.windows(2).zip(&gaps[1..]).all(|(pair, &gap)| pair[1] - pair[0] <= gap.max(38)));
         }
     }
 }

@@ -100,6 +100,38 @@ fn update_of_any_size_reaches_clients_within_five_minutes() {
     }
 }
 
+/// Returns the longest time until all clients use a version, if one with a delta of 2.3 KB follows at each interval.
+fn measure_adoption_seconds(interval_seconds: usize, version_count: usize, seed: u64) -> usize {
+    let (mut fleet, mut longest) = (Fleet::start(400_000, seed), 0);
+    for second in 0..interval_seconds * (version_count - 1) + 155 {
+        if second % interval_seconds == 0 && fleet.count_versions() <= version_count {
+            fleet.publish_additions(500);
+        }
+        fleet.run_one_second();
+        let numbers = (0..CLIENT_COUNT).map(|index| fleet.cluster.get_client_status(index).version.unwrap() as usize);
+        if let Some(oldest) = numbers.min().filter(|&oldest| oldest < fleet.count_versions()) {
+            longest = longest.max(second + 1 - (oldest - 1) * interval_seconds);
+        }
+    }
+    println!("a version every {interval_seconds} s: {longest} s");
+    longest
+}
+
+#[test]
+fn frequent_versions_reach_every_client_within_150_s() {
+    for (interval_seconds, version_count) in [(30, 12), (100, 5)] {
+        assert!(measure_adoption_seconds(interval_seconds, version_count, 24) <= 150);
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_adoption_at_each_interval() {
+    for interval_seconds in [22, 30, 45, 60, 80, 100, 110, 118, 130, 300] {
+        assert!(measure_adoption_seconds(interval_seconds, 12, 25) <= 150);
+    }
+}
+
 #[test]
 fn prefilter_stays_usable_when_versions_outpace_the_lane() {
     for change_count in [900, 1000] {

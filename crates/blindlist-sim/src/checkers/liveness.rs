@@ -5,23 +5,17 @@ use blindlist_protocol::Role;
 use blindlist_runtime::Time;
 use blindlist_runtime::simulation::HostId;
 
-use super::Ledger;
 use crate::Cluster;
 use crate::workload::PendingCheck;
 
 /// Fails if `check` was submitted at or after `strict_since`, from when no refusal is expected.
 pub(crate) fn check_no_refusal(
     cluster: &Cluster,
-    ledger: &Ledger,
     strict_since: Option<Time>,
     check: &PendingCheck,
     reason: Refusal,
 ) -> Result<(), String> {
-    // Each version restarts a check. Three may leave no run of four lookups within the ten slots of a check's timeout.
-    let is_starved = reason == Refusal::Timeout
-        && cluster.generation().slots_per_request == 1
-        && check.filter_number.is_some_and(|number| number + 3 <= ledger.get_newest_number());
-    if strict_since.is_some_and(|start| check.submit_time >= start) && !is_starved {
+    if strict_since.is_some_and(|start| check.submit_time >= start) {
         let age = cluster.get_time() - check.submit_time;
         return Err(format!("{} refused {} after {age:?}: {reason}", cluster.get_name(check.client), check.url));
     }

@@ -1,0 +1,53 @@
+//! When a client keeps its version although a newer one is served.
+//!
+//! A check restarts at every change of version, so frequent versions would never let one with several lookups finish.
+//! The hold depends on time and on received messages only, never on whether a check is waiting.
+
+use std::time::Duration;
+
+use blindlist_protocol::{Generation, Operator};
+use blindlist_runtime::Time;
+
+/// Any ten consecutive requests, which is the timeout of a check, have a run of this many slots on one version.
+const RUN_SLOT_COUNT: u32 = 4;
+
+#[derive(Default)]
+pub(crate) struct VersionHold {
+    /// For each operator, when the newest request that it has answered was sent.
+    answered_times: [Time; 2],
+    /// When the last whole run ended, and when the version last changed.
+    change_times: Option<(Time, Time)>,
+}
+
+/// Returns the time from the first request of a run to its last.
+fn get_run_time(generation: &Generation) -> Duration {
+    generation.request_interval() * (RUN_SLOT_COUNT.div_ceil(generation.slots_per_request.into()) - 1)
+}
+
+impl VersionHold {
+    pub fn record_status(&mut self, operator: Operator, request_time: Time) {
+        let time = &mut self.answered_times[operator.index()];
+        *time = request_time.max(*time);
+    }
+
+    pub fn record_change(&mut self, generation: &Generation, now: Time) {
+        let previous = self.change_times.filter(|&(_, time)| !self.is_run_complete(generation, time, now));
+        self.change_times = Some((previous.map_or(now, |(run_end, _)| run_end), now));
+    }
+
+    /// Returns whether the version should stay. It may change freely in the tick after a whole run.
+    pub fn is_active(&self, generation: &Generation, now: Time) -> bool {
+        self.change_times.is_some_and(|(run_end, change_time)| {
+            now - run_end > generation.request_interval() * 3 / 2 && !self.is_run_complete(generation, change_time, now)
+        })
+    }
+
+    /// A run ends with the statuses for its last request, so that the client moves on to the newest version in them.
+    fn is_run_complete(&self, generation: &Generation, start: Time, now: Time) -> bool {
+        // A request just after the change may find the checks still waiting for the new prefilter.
+        let (run_time, start) = (get_run_time(generation), start + generation.request_interval() / 8);
+        run_time.is_zero()
+            || self.answered_times.iter().all(|&time| time - start > run_time)
+            || now - start > run_time + generation.request_interval() + generation.deadline()
+    }
+}
