@@ -13,7 +13,7 @@ pub(crate) const MAX_SILENT_TICKS: u32 = 3;
 
 /// Links to the three stores, at peer indices `0..STORE_COUNT`, and then to the cell's nodes of the opposite role.
 pub(crate) struct OperatorLinks {
-    pub links: PeerLinks,
+    pub peers: PeerLinks,
     /// The tick of the links to the stores.
     pub control_schedule: Schedule,
     /// The tick of the links between frontends and workers.
@@ -57,14 +57,14 @@ impl OperatorLinks {
         }
         let coalescing_interval = (spread / 8).max(batch_interval / 50);
         let (identity, authorizer) = (secret.create_identity(), Arc::new(trust.clone()));
-        let links = PeerLinks::new(config.node.into(), identity, trust.get_prologue(), authorizer, random, 0, peers);
-        Ok(Self { links, control_schedule, batch_schedule, batch_timers, coalescing_interval })
+        let peers = PeerLinks::new(config.node.into(), identity, trust.get_prologue(), authorizer, random, 0, peers);
+        Ok(Self { peers, control_schedule, batch_schedule, batch_timers, coalescing_interval })
     }
 
     /// Adopts the peer addresses of `config`.
     pub fn update_addresses(&mut self, config: &NodeConfig) -> Result<(), ConfigError> {
         for (peer_index, (_, address)) in list_peers(config)?.into_iter().enumerate() {
-            self.links.set_address(peer_index, address);
+            self.peers.set_address(peer_index, address);
         }
         Ok(())
     }
@@ -77,7 +77,7 @@ impl OperatorLinks {
     /// Returns how many stores were heard within the last ten control ticks.
     pub fn count_responsive_stores(&self, now: Now) -> usize {
         let timeout = 10 * self.control_schedule.get_interval();
-        (0..STORE_COUNT).filter(|&index| self.links.get_silence(index, now) < timeout).count()
+        (0..STORE_COUNT).filter(|&index| self.peers.get_silence(index, now) < timeout).count()
     }
 }
 

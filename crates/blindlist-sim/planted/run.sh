@@ -53,8 +53,8 @@ check_planted_bug check-never-expires blindlist-client/src/node/exchange.rs \
     'queue.expire_checks(now);' '' \
     too_few_workers 'promise: Overload'
 check_planted_bug silence-towards-dead-peer blindlist-server/src/worker/mod.rs \
-    'self.links.links.send_tick(now, store_index,' \
-    'if self.links.links.get_silence(store_index, now).as_secs() == 5 { continue; } self.links.links.send_tick(now, store_index,' \
+    'self.links.peers.send_tick(now, store_index,' \
+    'if self.links.peers.get_silence(store_index, now).as_secs() == 5 { continue; } self.links.peers.send_tick(now, store_index,' \
     one_dead_store 'promise: ConstantTraffic'
 check_planted_bug response-after-removal blindlist-server/src/frontend/mod.rs \
     'for id in self.clients.remove_silent_sessions(now.time) {' \
@@ -127,7 +127,7 @@ check_planted_bug repetition-adds-datagrams blindlist-server/src/frontend/mod.rs
     'let repeated_count = self.workers.get_repeated_key_count();
      self.workers.dispatch_keys(now.time, batch, |address| self.clients.is_answer_awaited(address));
      if self.workers.get_repeated_key_count() > repeated_count {
-         self.links.links.send_tick(now, STORE_COUNT, output, |_| ());
+         self.links.peers.send_tick(now, STORE_COUNT, output, |_| ());
      }' \
     repeated_keys_change_no_link 'promise: ConstantTraffic'
 

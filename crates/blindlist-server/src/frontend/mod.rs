@@ -182,7 +182,7 @@ impl Frontend {
             }
             (None, FreshnessGrant::KIND) => {
                 let grant = FreshnessGrant::decode_frame(body).ok()?;
-                if grant.request.incarnation == self.links.links.local_incarnation() {
+                if grant.request.incarnation == self.links.peers.local_incarnation() {
                     self.versions.handle_grant(now, peer_index, &grant);
                 }
             }
@@ -205,7 +205,7 @@ impl Frontend {
 
     fn send_keys(&mut self, now: Now, output: &mut dyn Transmit) {
         while let Some(worker_index) = self.links.batch_timers.poll_link(now.time) {
-            self.links.links.send_tick(now, STORE_COUNT + worker_index, output, |writer| {
+            self.links.peers.send_tick(now, STORE_COUNT + worker_index, output, |writer| {
                 self.workers.write_keys(now.time, worker_index, writer);
             });
         }
@@ -216,7 +216,7 @@ impl Node for Frontend {
     fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
         if socket == PUBLIC_SOCKET {
             self.handle_client_datagram(now, source, datagram);
-        } else if let Some((peer_index, frames)) = self.links.links.handle_datagram(now, source, datagram) {
+        } else if let Some((peer_index, frames)) = self.links.peers.handle_datagram(now, source, datagram) {
             for (kind, body) in frames {
                 let result = self.handle_peer_frame(now.time, peer_index, kind, body);
                 self.counters.malformed_frames += u64::from(result.is_none());
@@ -237,9 +237,9 @@ impl Node for Frontend {
         self.pacer.send_due_datagrams(now.time, output);
         if self.links.control_schedule.poll_tick(now.time).is_some() {
             self.versions.advance_rollouts(now, &self.workers.health);
-            let request = FreshnessRequest { incarnation: self.links.links.local_incarnation(), send_time: now.time.0 };
+            let request = FreshnessRequest { incarnation: self.links.peers.local_incarnation(), send_time: now.time.0 };
             for store_index in 0..STORE_COUNT {
-                self.links.links.send_tick(now, store_index, output, |writer| {
+                self.links.peers.send_tick(now, store_index, output, |writer| {
                     request.write_frame(writer);
                     self.versions.describe_use(now.time).write_frame(writer);
                     self.versions.write_request(writer, store_index);

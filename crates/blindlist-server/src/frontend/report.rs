@@ -119,7 +119,7 @@ impl Frontend {
             responsive_store_count: self.links.count_responsive_stores(now),
             counters: self.counters,
             skipped_tick_count: self.links.batch_schedule.get_skipped_tick_count(),
-            links: *self.links.links.get_counters(),
+            links: *self.links.peers.get_counters(),
             client_links: *self.listener.get_counters(),
         }
     }

@@ -47,7 +47,7 @@ impl FilterFiles {
         {
             let (disk, writer) = (Arc::clone(&self.disk), Arc::clone(&self.writer));
             self.activity = update.map_or(PipelineState::Idle(now), |(versions, filter)| {
-                let task = replica.jobs.spawn_disk(move |_| {
+                let task = replica.jobs().spawn_disk(move |_| {
                     writer.lock().unwrap_or_else(PoisonError::into_inner).write_versions(&versions, &filter)?;
                     write_legacy_files(&*disk, &versions, &filter)
                 });
@@ -58,7 +58,7 @@ impl FilterFiles {
             match task.take_result() {
                 Some(Ok(())) => (self.written_version, self.activity) = (*number, PipelineState::Idle(now)),
                 Some(Err(error)) => {
-                    replica.jobs.report_disk_error(&error);
+                    replica.jobs_mut().report_disk_error(&error);
                     self.activity = PipelineState::Idle(now + RETRY_DELAY);
                 }
                 None => {}
@@ -69,17 +69,21 @@ impl FilterFiles {
         }
     }
 
+    /// Returns whether the files of an earlier version keep it from starting on those of the version `saved`.
+    pub fn is_behind(&self, saved: u64) -> bool {
+        matches!(self.activity, PipelineState::Copying(number, _) | PipelineState::Writing(number, _) if number < saved)
+    }
+
     fn start_copying(&mut self, replica: &Replica) {
-        let pipeline = &replica.pipeline;
-        if pipeline.saved <= self.written_version || pipeline.staged.is_some() || !pipeline.is_idle() {
+        let saved = replica.get_saved_number();
+        if saved <= self.written_version || replica.get_staged_id().is_some() || !replica.is_idle() {
             return;
         }
-        let first = (self.written_version + 1).max(pipeline.saved.saturating_sub(RECENT_VERSION_COUNT));
-        let entries = replica.history().iter_entries(first..=pipeline.saved);
+        let first = (self.written_version + 1).max(saved.saturating_sub(RECENT_VERSION_COUNT));
+        let entries = replica.history().iter_entries(first..=saved);
         let versions: Vec<_> = entries.map(|entry| Arc::clone(&entry.certified)).collect();
-        let list = pipeline.list.clone();
-        let job = move || copy_update(list.lock_list().as_ref()?, versions);
-        self.activity = PipelineState::Copying(pipeline.saved, replica.jobs.spawn_compute(job));
+        let task = replica.spawn_list_job(move |list| copy_update(list.as_ref()?, versions));
+        self.activity = PipelineState::Copying(saved, task);
     }
 }
 

@@ -20,10 +20,9 @@ impl Publisher {
 
     /// The list must have every version that is known to be saved.
     pub(super) fn start_queries(&mut self) {
-        let (has_saved_version, geometry) = (self.replica.pipeline.saved > 0, self.replica.trust.geometry());
+        let (has_saved_version, geometry) = (self.replica.get_saved_number() > 0, self.replica.trust().geometry());
         for query in self.queries.drain(..) {
-            let list = self.replica.pipeline.list.clone();
-            self.replica.jobs.spawn_compute(move || match list.lock_list().as_ref().filter(|_| has_saved_version) {
+            self.replica.spawn_list_job(move |list| match list.as_ref().filter(|_| has_saved_version) {
                 Some(list) => query(list.table(), list.get_staged_change(), list.get_base_metadata()),
                 None => query(&Table::new(geometry, Seed::default()), None, &Metadata::default()),
             });

@@ -32,7 +32,7 @@ use blindlist_protocol::{
     CertifiedManifest, ConfigError, Delegated, Manifest, NodeConfig, NodeId, NodeSecret, Operator, Receipt,
     Replication, Role, Trust, VersionId, decode,
 };
-use blindlist_runtime::{Now, Time, Transmit};
+use blindlist_runtime::{Now, Task, Time, Transmit};
 
 use self::agreement::{StoredVersions, View};
 use self::archive::Archive;
@@ -43,9 +43,10 @@ pub use self::export::{
 pub use self::files::HistoryError;
 use self::history::History;
 use self::jobs::Jobs;
+use self::list::{List, ListSummary};
 use self::objects::ObjectCache;
 use self::peers::Peers;
-use self::pipeline::Pipeline;
+use self::pipeline::{Pipeline, Staging, StagingError};
 use self::plan::Planner;
 use self::quota::{LargeObjectQuota, classify_large_object};
 pub use self::seed::SEED_FILE_NAME;
@@ -65,11 +66,11 @@ fn get_retention_seconds(node: NodeId, replication: &Replication) -> u64 {
 
 pub(crate) struct Replica {
     config: NodeConfig,
-    pub trust: Arc<Trust>,
-    pub jobs: Jobs,
-    pub peers: Peers,
-    pub pipeline: Pipeline,
-    pub max_version_age: Duration,
+    trust: Arc<Trust>,
+    jobs: Jobs,
+    peers: Peers,
+    pipeline: Pipeline,
+    max_version_age: Duration,
     archive: Archive,
     downloads: Downloads,
     objects: ObjectCache<HistoryObject, ReadFailure>,
@@ -133,6 +134,78 @@ impl Replica {
         (self.pipeline.saved, self.pipeline.staged, self.pipeline.summary) = (loaded.saved, staged, loaded.summary);
         self.archive.history = loaded.history;
         ballot
+    }
+
+    pub fn trust(&self) -> &Arc<Trust> {
+        &self.trust
+    }
+
+    pub fn jobs(&self) -> &Jobs {
+        &self.jobs
+    }
+
+    pub fn jobs_mut(&mut self) -> &mut Jobs {
+        &mut self.jobs
+    }
+
+    pub fn peers(&self) -> &Peers {
+        &self.peers
+    }
+
+    pub fn summary(&self) -> &ListSummary {
+        &self.pipeline.summary
+    }
+
+    pub fn max_version_age(&self) -> Duration {
+        self.max_version_age
+    }
+
+    /// Returns the number of the newest version that is certified, durable and in the list, or 0.
+    pub fn get_saved_number(&self) -> u64 {
+        self.pipeline.saved
+    }
+
+    pub fn get_staged_id(&self) -> Option<VersionId> {
+        self.pipeline.get_staged_id()
+    }
+
+    /// Returns the newest `count` saved versions, in ascending order.
+    pub fn iter_newest_entries(&self, count: usize) -> impl Iterator<Item = &history::Entry> {
+        self.history().iter_entries((self.pipeline.saved + 1).saturating_sub(count as u64)..=self.pipeline.saved)
+    }
+
+    /// Returns whether no version is being applied, written or loaded again.
+    pub fn is_idle(&self) -> bool {
+        self.pipeline.is_idle()
+    }
+
+    /// Returns why a corrupt list cannot be repaired in this process.
+    pub fn get_exit_reason(&self) -> Option<String> {
+        self.pipeline.exit_reason.clone()
+    }
+
+    pub fn spawn_list_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&mut Option<List>) -> T + Send + 'static,
+    ) -> Task<T> {
+        let list = self.pipeline.list.clone();
+        self.jobs.spawn_compute(move || job(&mut list.lock_list()))
+    }
+
+    /// Discards the staged version, runs `stage` on the list, and writes the version that it has staged, if any.
+    pub fn start_staging(
+        &mut self,
+        stage: impl FnOnce(&mut Option<List>) -> Result<Option<Staging>, StagingError> + Send + 'static,
+    ) {
+        self.pipeline.start_staging(&self.jobs, stage);
+    }
+
+    /// Checks the staged version again if a store rejects it, and returns once if it has been withdrawn as invalid.
+    pub fn poll_withdrawal(&mut self) -> bool {
+        if self.get_staged_id().is_some_and(|staged| self.peers.has_rejection(staged)) {
+            self.pipeline.dispute_staged();
+        }
+        std::mem::take(&mut self.pipeline.has_withdrawn_staged)
     }
 
     pub fn history(&self) -> &History {

@@ -166,7 +166,7 @@ impl Pipeline {
     fn start_reload(&mut self, jobs: &Jobs) {
         let (disk, trust, list, saved) = (jobs.get_disk(), Arc::clone(&self.trust), self.list.clone(), self.saved);
         let staged = self.staged.as_ref().map(|staged| (staged.id, staged.file.kind));
-        let task = jobs.spawn_compute(move || reload_list(&*disk, &trust, &list, saved, staged));
+        let task = jobs.spawn_compute(move || reload_list(&*disk, &trust, &mut list.lock_list(), saved, staged));
         (self.state, self.needs_reload) = (PipelineState::Reloading(task), false);
     }
 

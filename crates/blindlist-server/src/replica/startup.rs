@@ -9,7 +9,7 @@ use super::history::History;
 use super::list::{List, ListSummary, RECENT_VERSION_COUNT};
 use super::load::Loader;
 use super::peers::get_proposal;
-use super::pipeline::{SharedList, Staged};
+use super::pipeline::Staged;
 use super::seed::{SEED_FILE_NAME, SeedProof, unpack_seed_file};
 use super::transfer::ReadFailure;
 
@@ -22,18 +22,18 @@ pub(crate) struct Loaded {
     pub damaged_files: Vec<ReadFailure>,
 }
 
-/// Rebuilds the newest saved version in `shared`, and stages the version of `ballot` if its file is usable.
+/// Rebuilds the newest saved version in `output`, and stages the version of `ballot` if its file is usable.
 ///
 /// Imports the seed file if there is neither.
 pub(crate) fn load_directory(
     disk: &dyn Disk,
     trust: &Trust,
     now: Now,
-    shared: &SharedList,
+    output: &mut Option<List>,
     ballot: Option<Delegated<Ballot>>,
 ) -> Result<Loaded, String> {
     let describe_error = |error: HistoryError| format!("cannot use the data directory: {error}");
-    let loaded = load_files(disk, trust, shared, ballot).map_err(describe_error)?;
+    let loaded = load_files(disk, trust, output, ballot).map_err(describe_error)?;
     if loaded.saved > 0 || loaded.staged.is_some() {
         return Ok(loaded);
     }
@@ -43,39 +43,38 @@ pub(crate) fn load_directory(
         Some(SeedProof::Proposed(ballot)) => Some(*ballot),
         Some(SeedProof::Saved(_)) => None,
     };
-    let mut seeded = load_files(disk, trust, shared, ballot).map_err(describe_error)?;
+    let mut seeded = load_files(disk, trust, output, ballot).map_err(describe_error)?;
     match seeded.damaged_files.pop() {
         Some((_, error)) if seeded.saved == 0 && seeded.staged.is_none() => Err(describe_seed_error(error)),
         _ => Ok(seeded),
     }
 }
 
-/// Replaces the list in `shared` by the version `saved` from the files, and stages `staged` if its file is valid.
+/// Replaces `list` by the version `saved` from the files, and stages `staged` if its file is valid.
 ///
 /// Returns the summary, and whether it has staged that version.
 pub(super) fn reload_list(
     disk: &dyn Disk,
     trust: &Trust,
-    shared: &SharedList,
+    list: &mut Option<List>,
     saved: u64,
     staged: Option<(VersionId, FileKind)>,
 ) -> Result<(ListSummary, bool), String> {
     let mut loader = Loader::open(disk, trust).map_err(|error| format!("cannot load the list again: {error}"))?;
-    let mut list = shared.lock_list();
     // The memory need not hold two lists.
     *list = None;
     if saved > 0 {
         let rebuilt = loader.rebuild_list(Some(saved), RECENT_VERSION_COUNT);
         *list = Some(rebuilt.ok_or(format!("cannot load version {saved} again from its files; a restart fetches it"))?);
     }
-    let is_staged = staged.and_then(|(version, kind)| loader.stage_version(&mut list, version, kind)).is_some();
+    let is_staged = staged.and_then(|(version, kind)| loader.stage_version(list, version, kind)).is_some();
     Ok((list.as_ref().map(List::summarize).unwrap_or_default(), is_staged))
 }
 
 fn load_files(
     disk: &dyn Disk,
     trust: &Trust,
-    shared: &SharedList,
+    output: &mut Option<List>,
     ballot: Option<Delegated<Ballot>>,
 ) -> Result<Loaded, HistoryError> {
     let mut loader = Loader::open(disk, trust)?;
@@ -88,6 +87,6 @@ fn load_files(
         Some((Staged { id, signed, file: FileName::new(id, kind), file_size }, ballot))
     });
     let summary = list.as_ref().map(List::summarize).unwrap_or_default();
-    *shared.lock_list() = list;
+    *output = list;
     Ok(Loaded { history: loader.history, saved, staged, summary, damaged_files: loader.damaged_files })
 }

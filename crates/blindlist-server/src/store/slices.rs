@@ -57,20 +57,15 @@ impl SliceServer {
             }
             _ => return None,
         };
-        cache.request_object(&replica.jobs, now, link_index, key)
+        cache.request_object(replica.jobs(), now, link_index, key)
     }
 
     pub fn advance_builds(&mut self, replica: &Replica, now: Time) {
         for cache in [&mut self.patches, &mut self.slices] {
-            cache.advance_builds(&replica.jobs, now, |(name, worker_index)| {
-                let (list, specs) =
-                    (replica.pipeline.list.clone(), list_slice_specs(self.coding, self.assignment, worker_index));
-                Some(replica.jobs.spawn_compute(move || {
-                    list.lock_list()
-                        .as_ref()
-                        .and_then(|list| encode_object(list, &specs, name))
-                        .map(create_object)
-                        .ok_or(())
+            cache.advance_builds(replica.jobs(), now, |(name, worker_index)| {
+                let specs = list_slice_specs(self.coding, self.assignment, worker_index);
+                Some(replica.spawn_list_job(move |list| {
+                    list.as_ref().and_then(|list| encode_object(list, &specs, name)).map(create_object).ok_or(())
                 }))
             });
         }

@@ -61,14 +61,14 @@ impl Staging {
         slices: &SliceServer,
     ) -> bool {
         self.wait.take_if(|wait| Some(wait.version) != staged);
-        let get_ancestor = |age: u64| replica.history().get_id(replica.pipeline.saved.checked_sub(age)?);
+        let get_ancestor = |age: u64| replica.history().get_id(replica.get_saved_number().checked_sub(age)?);
         let (Some(staged), Some(parent)) = (staged, get_ancestor(0)) else { return true };
         let wait = self.wait.get_or_insert_with(|| {
-            let transfer_time = slices.estimate_transfer_time(&cells.settings, &replica.pipeline.summary);
+            let transfer_time = slices.estimate_transfer_time(&cells.settings, replica.summary());
             let deadline = now.time + MIN_STAGING_TIMEOUT + transfer_time * STAGING_TIMEOUT_FACTOR;
             self.rollout_deadline = self.rollout_deadline.max(deadline);
-            let is_large = transfer_time > replica.trust.generation().freshness() / LARGE_UPDATE_DIVISOR;
-            let replaces_table = replica.pipeline.summary.staged_row_count.is_none();
+            let is_large = transfer_time > replica.trust().generation().freshness() / LARGE_UPDATE_DIVISOR;
+            let replaces_table = replica.summary().staged_row_count.is_none();
             Wait {
                 version: staged,
                 is_large,

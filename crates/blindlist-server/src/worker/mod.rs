@@ -3,6 +3,7 @@
 mod assignments;
 mod batch;
 mod evaluator;
+mod held_versions;
 mod load;
 mod maintenance;
 mod queue;
@@ -139,7 +140,7 @@ impl Worker {
             keys: self.evaluator.counters,
             skipped_tick_count: self.links.batch_schedule.get_skipped_tick_count(),
             malformed_frame_count: self.malformed_frame_count,
-            links: *self.links.links.get_counters(),
+            links: *self.links.peers.get_counters(),
         }
     }
 
@@ -187,8 +188,8 @@ impl Worker {
             let (peer_index, answers) =
                 (STORE_COUNT + frontend_index, self.evaluator.take_answers(now.time, frontend_index));
             // A frontend whose keys do not arrive would otherwise keep sending them here.
-            status.speed = if self.links.links.get_silence(peer_index, now) > timeout { 0 } else { weight };
-            self.links.links.send_tick(now, peer_index, output, |writer| {
+            status.speed = if self.links.peers.get_silence(peer_index, now) > timeout { 0 } else { weight };
+            self.links.peers.send_tick(now, peer_index, output, |writer| {
                 status.write_frame(writer);
                 answers.for_each(|answer| self.layout.write_answer(writer, answer.destination.address, &answer.bytes));
             });
@@ -198,7 +199,7 @@ impl Worker {
 
 impl Node for Worker {
     fn handle_datagram(&mut self, now: Now, _socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
-        let Some((peer_index, frames)) = self.links.links.handle_datagram(now, source, datagram) else { return };
+        let Some((peer_index, frames)) = self.links.peers.handle_datagram(now, source, datagram) else { return };
         for (kind, body) in frames {
             if self.handle_frame(now.time, peer_index, kind, body).is_none() {
                 self.malformed_frame_count += 1;
@@ -217,7 +218,7 @@ impl Node for Worker {
             self.slices.advance_transfers(now.time);
             let status = self.create_status_frame();
             for store_index in 0..STORE_COUNT {
-                self.links.links.send_tick(now, store_index, output, |writer| {
+                self.links.peers.send_tick(now, store_index, output, |writer| {
                     status.write_frame(writer);
                     self.slices.write_request(writer, store_index);
                 });

@@ -1,6 +1,5 @@
-//! The versions that a worker holds, and how it obtains the ones that the stores assign.
+//! How a worker obtains the versions that the stores assign.
 
-use std::cmp::Reverse;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,22 +7,17 @@ use std::time::Duration;
 use blindlist_link::{FrameWriter, UnverifiedObject};
 use blindlist_protocol::messages::control::SliceAssignment;
 use blindlist_protocol::messages::{Fetcher, ObjectName};
-use blindlist_protocol::{MAX_LIVE_VERSIONS, MIN_LIVE_VERSIONS, OperatorSettings, Trust, VersionId, VersionKey};
+use blindlist_protocol::{OperatorSettings, Trust, VersionId, VersionKey};
 use blindlist_runtime::{Executor, Task, Time};
 use blindlist_scan::{Slice, SliceSpec};
 
 use super::assignments::Assignments;
-use super::maintenance::{Corruption, Maintenance, list_tables};
-use super::table::{Table, TableError, VersionLabel, VersionSlices};
+use super::held_versions::{HeldVersions, drop_in_job};
+use super::maintenance::{Corruption, Maintenance};
+use super::table::{TableError, VersionLabel, VersionSlices};
 use super::table_files::{LoadResult, TableFiles};
 use crate::SliceObject;
 
-/// The live versions and one that is being staged.
-const MAX_HELD_VERSIONS: usize = MAX_LIVE_VERSIONS + 1;
-/// The tables in the memory of a pool's worker, counting the one that it downloads.
-const MAX_POOL_TABLE_COUNT: usize = 2;
-/// The same for a worker of a coded cell, whose table is one slice.
-const MAX_CODED_TABLE_COUNT: usize = MIN_LIVE_VERSIONS + 1;
 /// Bounds the size of a download. It is more versions than a store keeps patches for.
 const MAX_PATCH_COUNT: usize = 64;
 /// The control ticks after which a silent store's assignment, or a download without chunks, is given up.
@@ -36,7 +30,7 @@ struct PartialTable {
 }
 
 /// What a downloaded object has yielded.
-enum Built {
+enum BuildResult {
     Slice(Box<VersionLabel>, Box<Slice>),
     Version(Arc<VersionSlices>),
     Invalid(ObjectName, TableError),
@@ -55,19 +49,17 @@ pub(super) struct SliceSet {
     lane_bytes: usize,
     timeout: Duration,
     rollout_timeout: Duration,
-    max_table_count: usize,
     /// The last control tick in which the newest saved version was held. It is `None` until the process has also held
     /// every older live version that a store can supply, which clients may still use.
     up_to_date_time: Option<Time>,
-    /// In ascending order of ID.
-    held: Vec<Arc<VersionSlices>>,
+    held: HeldVersions,
     partial: Option<PartialTable>,
     assignments: Assignments,
     /// It has the lanes whenever it has a target, so that a new version never waits for a whole slice.
     patch_transfer: Transfer,
     slice_transfer: Transfer,
     load_task: Option<Task<LoadResult>>,
-    build_task: Option<Task<Built>>,
+    build_task: Option<Task<BuildResult>>,
     pub maintenance: Maintenance,
     pub table_mismatch_count: u64,
 }
@@ -90,17 +82,12 @@ impl SliceSet {
         let position = (worker_index + 1) as f64 / settings.get_worker_count() as f64;
         Self {
             maintenance: Maintenance::new(files, Arc::clone(&executor), position, now),
+            held: HeldVersions::new(Arc::clone(&executor), settings.get_assignment()),
             executor,
             lane_bytes: settings.worker_lane_bytes,
             timeout: TIMEOUT_TICKS * settings.control_interval(),
             rollout_timeout: settings.get_rollout_timeout(trust.generation()),
-            max_table_count: if settings.get_assignment().is_pool() {
-                MAX_POOL_TABLE_COUNT
-            } else {
-                MAX_CODED_TABLE_COUNT
-            },
             up_to_date_time: None,
-            held: Vec::new(),
             partial: None,
             assignments: Assignments::default(),
             patch_transfer: Transfer::default(),
@@ -112,15 +99,15 @@ impl SliceSet {
     }
 
     pub fn find_version(&self, key: VersionKey) -> Option<&Arc<VersionSlices>> {
-        self.held.iter().find(|held| held.id.get_key() == key)
+        self.held.as_slice().iter().find(|held| held.id.get_key() == key)
     }
 
     pub fn get_held_keys(&self) -> Vec<VersionKey> {
-        self.held.iter().map(|held| held.id.get_key()).collect()
+        self.held.as_slice().iter().map(|held| held.id.get_key()).collect()
     }
 
     pub fn get_held_numbers(&self) -> Vec<u64> {
-        self.held.iter().map(|held| held.id.number).collect()
+        self.held.as_slice().iter().map(|held| held.id.number).collect()
     }
 
     pub fn get_missing_size(&self) -> u64 {
@@ -129,7 +116,7 @@ impl SliceSet {
 
     /// Returns whether the newest saved version is held, or is so new that the frontends still wait for this worker.
     pub fn is_caught_up(&self, now: Time) -> bool {
-        let has_live_version = || self.assignments.get_live_versions().iter().any(|&id| self.is_held(id));
+        let has_live_version = || self.assignments.get_live_versions().iter().any(|&id| self.held.contains(id));
         self.up_to_date_time
             .is_some_and(|time| self.is_newest_held() || now - time <= self.rollout_timeout && has_live_version())
     }
@@ -165,13 +152,13 @@ impl SliceSet {
         }
         let (live, assigned) = (self.assignments.get_live_versions(), self.assignments.get_assigned_versions());
         let is_obtainable = |&target: &VersionId| {
-            !self.is_held(target)
+            !self.held.contains(target)
                 && (self.select_patches(target).is_some() || self.can_download_table(target, &assigned))
         };
         if self.is_newest_held() && (self.up_to_date_time.is_some() || !live.iter().any(is_obtainable)) {
             self.up_to_date_time = Some(now);
         }
-        self.retire_versions(&assigned);
+        self.held.retire_versions(&assigned, self.is_newest_held());
         if self.build_task.is_none() {
             let complete = self.patch_transfer.fetcher.take_complete();
             match complete.or_else(|| self.slice_transfer.fetcher.take_complete()) {
@@ -179,71 +166,28 @@ impl SliceSet {
                 None => self.select_downloads(now, &assigned),
             }
         }
-        let newest = live.into_iter().find_map(|id| self.find_held(id)).cloned();
-        self.maintenance.start_job(now, &self.held, newest.as_deref());
-    }
-
-    fn find_held(&self, id: VersionId) -> Option<&Arc<VersionSlices>> {
-        self.held.iter().find(|held| held.id == id)
-    }
-
-    fn is_held(&self, id: VersionId) -> bool {
-        self.find_held(id).is_some()
+        let newest = live.into_iter().find_map(|id| self.held.find_version(id)).cloned();
+        self.maintenance.start_job(now, self.held.as_slice(), newest.as_deref());
     }
 
     fn is_newest_held(&self) -> bool {
-        self.assignments.get_live_versions().first().is_some_and(|&newest| self.is_held(newest))
-    }
-
-    /// Drops `value` in a job, because unmapping a slice takes milliseconds that the sending thread cannot spare.
-    fn drop_value(&self, value: impl Send + 'static) {
-        self.executor.submit_job(Box::new(move || drop(value)));
-    }
-
-    fn drop_table(&mut self, table: Arc<Table>) {
-        let versions: Vec<_> = self.held.extract_if(.., |version| version.has_table(&table)).collect();
-        self.drop_value((versions, table));
-    }
-
-    /// Drops unassigned versions once the newest saved one is held, or when the set is over its limit.
-    fn retire_versions(&mut self, assigned: &[VersionId]) {
-        // A version newer than every assignment stays: the stores that are heard may lag behind the others.
-        let retire_below = if self.is_newest_held() { assigned[0].number } else { 0 };
-        let mut index = 0;
-        while index < self.held.len() {
-            let id = self.held[index].id;
-            if !assigned.contains(&id) && (id.number <= retire_below || self.held.len() > MAX_HELD_VERSIONS) {
-                let retired = self.held.remove(index);
-                self.drop_value(retired);
-            } else {
-                index += 1;
-            }
-        }
+        self.assignments.get_live_versions().first().is_some_and(|&newest| self.held.contains(newest))
     }
 
     /// Returns the patches to `target` from the nearest held version for which a store has them.
     fn select_patches(&self, target: VersionId) -> Option<ObjectName> {
-        let bases = self.held.iter().map(|held| held.id).filter(|&base| self.assignments.has_patches(base, target));
+        let bases =
+            self.held.as_slice().iter().map(|held| held.id).filter(|&base| self.assignments.has_patches(base, target));
         Some(ObjectName::SlicePatches { base: bases.min_by_key(|base| base.number.abs_diff(target.number))?, target })
     }
 
-    /// Returns the index in `assigned` of the most urgent version of `table`.
-    fn get_urgency(&self, table: &Arc<Table>, assigned: &[VersionId]) -> usize {
-        let is_in_table = |&id: &VersionId| self.find_held(id).is_some_and(|version| version.has_table(table));
-        assigned.iter().position(is_in_table).unwrap_or(assigned.len())
-    }
-
-    /// Returns whether a store has the slices of `target`, and the tables of more urgent versions leave room for them.
     fn can_download_table(&self, target: VersionId, assigned: &[VersionId]) -> bool {
-        let urgency = assigned.iter().position(|&id| id == target).unwrap_or(assigned.len());
-        let tables = list_tables(&self.held);
-        let kept_count = tables.iter().filter(|table| self.get_urgency(table, assigned) < urgency).count();
-        self.assignments.has_slices(target) && kept_count < self.max_table_count
+        self.assignments.has_slices(target) && self.held.has_room_for_table(target, assigned)
     }
 
     /// A download that progresses is finished even if its version retires, since it is a base for patches.
     fn select_downloads(&mut self, now: Time, assigned: &[VersionId]) {
-        let missing: Vec<_> = assigned.iter().copied().filter(|&id| !self.is_held(id)).collect();
+        let missing: Vec<_> = assigned.iter().copied().filter(|&id| !self.held.contains(id)).collect();
         let is_stalled = |transfer: &Transfer| now - transfer.last_progress > self.timeout;
         let is_slice_stalled = is_stalled(&self.slice_transfer) || self.slice_transfer.fetcher.get_missing_size() == 0;
         if self.patch_transfer.fetcher.get_name().is_none() || is_stalled(&self.patch_transfer) {
@@ -263,10 +207,10 @@ impl SliceSet {
             .as_ref()
             .is_some_and(|partial| assigned.is_empty() || target.is_some_and(|target| is_useful(partial, target)));
         if !is_kept && let Some(abandoned) = self.partial.take() {
-            self.drop_value(abandoned);
+            drop_in_job(&*self.executor, abandoned);
         }
         if let Some(version) = target.filter(|_| !is_kept) {
-            self.make_room_for_table(assigned);
+            self.held.evict_table(assigned);
             self.partial = Some(PartialTable { version, slices: Vec::new() });
         }
         let name = self
@@ -274,14 +218,6 @@ impl SliceSet {
             .as_ref()
             .map(|partial| ObjectName::Slice { version: partial.version, index: partial.slices.len() });
         self.set_target(now, false, name);
-    }
-
-    /// Drops the least urgent tables, and the oldest among equals.
-    fn make_room_for_table(&mut self, assigned: &[VersionId]) {
-        let mut tables = list_tables(&self.held);
-        tables.sort_by_key(|table| Reverse(self.get_urgency(table, assigned)));
-        let excess_count = (tables.len() + 1).saturating_sub(self.max_table_count);
-        tables.into_iter().take(excess_count).for_each(|table| self.drop_table(table));
     }
 
     fn set_target(&mut self, now: Time, is_patch: bool, name: Option<ObjectName>) {
@@ -292,19 +228,19 @@ impl SliceSet {
             let previous = mem::replace(transfer, Transfer { fetcher: Fetcher::default(), last_progress: now });
             transfer.fetcher.set_target(name.map(|name| (name, max_size)));
             if previous.fetcher.get_missing_size() > 0 {
-                self.drop_value(previous);
+                drop_in_job(&*self.executor, previous);
             }
         }
     }
 
     fn start_build(&mut self, name: ObjectName, object: UnverifiedObject) {
         self.build_task = match name {
-            ObjectName::SlicePatches { base, target } => self.find_held(base).cloned().map(|base| {
+            ObjectName::SlicePatches { base, target } => self.held.find_version(base).cloned().map(|base| {
                 Task::spawn(&*self.executor, move || {
-                    build_from_object(object, target, |object| base.derive_version(object).map(Built::Version))
+                    build_from_object(object, target, |object| base.derive_version(object).map(BuildResult::Version))
                         .unwrap_or_else(|error| match base.table.verify_all_leaves() {
-                            Ok(()) => Built::Invalid(name, error),
-                            Err(error) => Built::Corrupt(Corruption { table: Arc::clone(&base.table), error }),
+                            Ok(()) => BuildResult::Invalid(name, error),
+                            Err(error) => BuildResult::Corrupt(Corruption { table: Arc::clone(&base.table), error }),
                         })
                 })
             }),
@@ -313,9 +249,9 @@ impl SliceSet {
                 Some(Task::spawn(&*self.executor, move || {
                     let result = build_from_object(object, version, |object| {
                         let slice = format.read_slice(index, &object)?;
-                        Ok(Built::Slice(Box::new(VersionLabel::new(object.manifest)), Box::new(slice)))
+                        Ok(BuildResult::Slice(Box::new(VersionLabel::new(object.manifest)), Box::new(slice)))
                     });
-                    result.unwrap_or_else(|error| Built::Invalid(name, error))
+                    result.unwrap_or_else(|error| BuildResult::Invalid(name, error))
                 }))
             }
             _ => None,
@@ -329,25 +265,25 @@ impl SliceSet {
         if let Some(LoadResult { table, error }) = Task::take_finished(&mut self.load_task) {
             error.inspect(|error| self.maintenance.report_disk_error("read", error));
             self.maintenance.stored = table.as_ref().map(|&(_, stored)| stored);
-            table.into_iter().for_each(|(version, _)| self.insert_version(version));
+            table.into_iter().for_each(|(version, _)| self.held.insert_version(version));
         }
         match Task::take_finished(&mut self.build_task) {
-            Some(Built::Slice(label, slice)) => self.add_slice(*label, *slice),
-            Some(Built::Version(version)) => {
+            Some(BuildResult::Slice(label, slice)) => self.add_slice(*label, *slice),
+            Some(BuildResult::Version(version)) => {
                 self.patch_transfer.fetcher.set_target(None);
                 // The table may have been dropped while the job ran.
-                if self.held.iter().any(|held| held.has_table(&version.table)) {
-                    self.insert_version(version);
+                if self.held.has_table(&version.table) {
+                    self.held.insert_version(version);
                 } else {
-                    self.drop_value(version);
+                    drop_in_job(&*self.executor, version);
                 }
             }
-            Some(Built::Invalid(name, error)) => {
+            Some(BuildResult::Invalid(name, error)) => {
                 tracing::warn!("the download of {name:?} is invalid and is repeated: {error}");
                 let is_slice = matches!(name, ObjectName::Slice { .. });
                 if is_slice { &mut self.slice_transfer } else { &mut self.patch_transfer }.fetcher.restart();
             }
-            Some(Built::Corrupt(corruption)) => {
+            Some(BuildResult::Corrupt(corruption)) => {
                 self.patch_transfer.fetcher.set_target(None);
                 self.handle_corruption(corruption);
             }
@@ -364,31 +300,21 @@ impl SliceSet {
         let partial = self.partial.as_mut().expect("the partial table is not replaced while its slice is built");
         partial.slices.push(slice);
         if let Some(complete) = self.partial.take_if(|partial| partial.slices.len() == format.specs.len()) {
-            self.insert_version(VersionSlices::create_table(format.clone(), label, complete.slices));
+            self.held.insert_version(VersionSlices::create_table(format.clone(), label, complete.slices));
         }
     }
 
     /// Stops serving the table. The files are tried before the stores, unless another table is in memory.
     fn handle_corruption(&mut self, Corruption { table, error }: Corruption) {
-        if !self.held.iter().any(|version| version.has_table(&table)) {
-            return self.drop_value(table);
+        if !self.held.has_table(&table) {
+            return drop_in_job(&*self.executor, table);
         }
         tracing::error!("the table in memory is corrupt; its versions are withdrawn until it is loaded again: {error}");
         (self.table_mismatch_count, self.up_to_date_time) = (self.table_mismatch_count + 1, None);
-        self.drop_table(table);
-        if self.held.is_empty() {
+        self.held.drop_table(table);
+        if self.held.as_slice().is_empty() {
             let files = self.maintenance.files.clone();
             self.load_task = Some(Task::spawn(&*self.executor, move || files.load_table()));
-        }
-    }
-
-    fn insert_version(&mut self, version: Arc<VersionSlices>) {
-        match self.held.binary_search_by_key(&version.id, |held| held.id) {
-            Ok(_) => self.drop_value(version),
-            Err(index) => {
-                tracing::info!(version = version.id.number, "holding the version");
-                self.held.insert(index, version);
-            }
         }
     }
 }
@@ -397,8 +323,8 @@ impl SliceSet {
 fn build_from_object(
     object: UnverifiedObject,
     version: VersionId,
-    build: impl FnOnce(SliceObject<'_>) -> Result<Built, TableError>,
-) -> Result<Built, TableError> {
+    build: impl FnOnce(SliceObject<'_>) -> Result<BuildResult, TableError>,
+) -> Result<BuildResult, TableError> {
     let bytes = object.verify().map_err(|_| TableError::Malformed)?;
     let object = SliceObject::decode(&bytes).filter(|object| object.manifest.compute_id() == version);
     build(object.ok_or(TableError::Malformed)?)
