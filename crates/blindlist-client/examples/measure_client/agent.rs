@@ -10,10 +10,8 @@ use std::time::{Duration, Instant};
 
 use blindlist_client::{CallerId, CheckResult, CheckUpdate, Client, ClientOptions, read_clock};
 use blindlist_protocol::{DeploymentSpec, FilterPointer, Profile};
-use blindlist_table::*;
-use blindlist_url::hash_expression;
 
-use crate::frontend::MockService;
+use crate::publisher::MockPublisher;
 use crate::{Result, read_cpu_time, wait_until};
 
 /// Additions only, which give the largest deltas. The last nearly fills the toggled members, which slows a restart most.
@@ -97,10 +95,6 @@ fn is_filter_current(directory: &Path, number: u64) -> bool {
     event.is_ok_and(|event| event.contains("not_listed") && event.contains(&format!(r#""version":{number}"#)))
 }
 
-fn create_record(index: u64) -> Record {
-    Record::new(hash_expression(&format!("{index}.test/")), ThreatType::Malware, "").expect("the detail fits")
-}
-
 /// Times starts of the agent without a served version or static files, until it suspects a listed URL.
 fn measure_restarts(binary: &str, directory: &Path) -> Result {
     fs::rename(directory.join("files"), directory.join("hidden"))?;
@@ -121,49 +115,32 @@ pub fn measure_agent(max_records: u64, tick_ms: u32, binary: &str) -> Result {
     let mut spec = DeploymentSpec::with_load(Profile::Fleet, max_records, tick_ms, 2, 2)?;
     // As in the profile, so that a shorter tick sends the same deltas through the lane.
     spec.generation.freshness_ms = 20 * tick_ms;
-    let mut service = MockService::start(&spec)?;
     let (root, tick) = (tempfile::tempdir()?, Duration::from_millis(tick_ms.into()));
     let (directory, files) = (root.path(), root.path().join("files"));
-    let mut writer = service.create_writer(&files)?;
     let wait_for_version = |number| wait_until(20 * tick, || is_filter_current(directory, number));
-    let mut indices = 0..max_records;
-    let base_count = max_records.saturating_sub(CHANGE_COUNTS.iter().sum()) as usize;
-    let mut table =
-        Table::build(Geometry::new(max_records)?, [0; 32], indices.by_ref().take(base_count).map(create_record))?;
-    let format = spec.generation.get_prefilter_format().ok_or("the profile has no prefilter")?;
-    let mut state = PrefilterState::from_table(format, &table, &PopularSites::default())?;
-    let version = service.sign_version(Some(state.filter().digest()), &[]);
-    writer.write_versions(&[(version.clone().into(), None)], state.filter())?;
-    service.list_version(version, Vec::new(), 0);
+    let base_count = max_records.saturating_sub(CHANGE_COUNTS.iter().sum());
+    let mut publisher = MockPublisher::start(&spec, base_count, std::net::Ipv4Addr::LOCALHOST, directory)?;
+    publisher.publish_version(0, 0)?;
 
-    let config = service.deployment.get_client_config();
+    let config = publisher.service.deployment.get_client_config();
     let (state_directory, filter_sources) = (Some(directory.join("state")), vec![files.display().to_string()]);
     let client = Client::start(&config, ClientOptions { state_directory, filter_sources, ..ClientOptions::default() })?;
-    fs::write(directory.join("client.toml"), toml::to_string(&config)?)?;
     let settings = "client_file = 'client.toml'\napi_socket = 'api.sock'\nfilter_source = 'files'";
     fs::write(directory.join("agent.toml"), settings)?;
     let agent = Agent::start(binary, directory)?;
     agent.measure_phase("start-up", &client, tick)?;
     agent.measure_phase("idle", &client, 2 * tick)?;
-    for (parent_number, change_count) in (1..).zip(CHANGE_COUNTS) {
-        let changes = indices.by_ref().take(change_count as usize).map(|index| Change::Upsert(create_record(index)));
-        let (delta, _) = table.compute_delta(changes.collect::<Vec<_>>(), false)?;
-        let delta = state.apply_delta(&table.apply_delta(&delta, &[0; 32])?, &table, None)?.delta().encode();
-        let version = service.sign_version(Some(state.filter().digest()), &delta);
-        writer.write_versions(&[(version.clone().into(), Some(delta.clone()))], state.filter())?;
-        service.list_version(version, delta, 1);
+    for change_count in CHANGE_COUNTS {
+        let number = publisher.publish_version(change_count, 0)?;
         agent.measure_phase(&format!("{change_count} changes"), &client, 5 * tick)?;
-        wait_for_version(parent_number + 1)?;
+        wait_for_version(number)?;
     }
     drop(agent);
-    service.list_no_version();
+    publisher.service.list_no_version();
     measure_restarts(binary, directory)?;
 
     // The stored version has retired and no delta follows it, as after a long time offline.
     fs::remove_file(files.join(FilterPointer::NAME))?;
-    service.sign_version(Some(state.filter().digest()), &[]);
-    let version = service.sign_version(Some(state.filter().digest()), &[]);
-    writer.write_versions(&[(version.clone().into(), None)], state.filter())?;
-    service.list_version(version, Vec::new(), 0);
+    publisher.publish_version(0, 0)?;
     Agent::start(binary, directory)?.measure_phase("snapshot reload", &client, 2 * tick)
 }

@@ -1,9 +1,9 @@
-//! Mock frontends on loopback that serve an empty table of any geometry.
+//! Mock frontends that serve an empty table of any geometry.
 //!
 //! Both shares of every answer are zero, which verifies against the zero roots of an empty table. The client's work
 //! does not depend on the contents of an answer, so it is the same as with a full table.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, RwLock};
@@ -32,10 +32,10 @@ pub struct MockService {
 }
 
 impl MockService {
-    pub fn start(spec: &DeploymentSpec) -> Result<Self> {
+    pub fn start(spec: &DeploymentSpec, ip: Ipv4Addr) -> Result<Self> {
         let mut drivers = Vec::new();
         let deployment = Deployment::generate(spec, u64::MAX, &mut OsRandom, |node, _| {
-            let driver = Driver::bind(&[SocketAddr::from(([127, 0, 0, 1], 0))]).expect("a loopback port is free");
+            let driver = Driver::bind(&[SocketAddr::from((ip, 0))]).expect("ip is a local address");
             let address = driver.local_addresses()[0];
             drivers.extend((node.role == Role::Frontend).then_some((node, driver)));
             address
@@ -45,7 +45,7 @@ impl MockService {
         for (node, mut driver) in drivers {
             let identity = deployment.secrets[&node].create_identity();
             let limits = ListenerLimits {
-                max_sessions: 16,
+                max_sessions: 8192,
                 handshakes_per_second: 1000,
                 client_interval: Duration::from_secs(30),
             };
@@ -64,14 +64,14 @@ impl MockService {
     }
 
     /// Signs the next version. `filter` is the prefilter's digest, and `delta` its encoded difference.
-    pub fn sign_version(&mut self, filter: Option<[u8; 32]>, delta: &[u8]) -> CertifiedManifest {
+    pub fn sign_version(&mut self, filter: Option<[u8; 32]>, delta: &[u8], issue_time: u64) -> CertifiedManifest {
         let zero = Digest::default();
         let manifest = Manifest {
             generation: self.trust.generation_digest(),
             number: self.newest.number + 1,
             epoch: u64::MAX,
             parent: self.newest,
-            issue_time: read_clock().unix_seconds,
+            issue_time,
             seed: zero,
             roots: [zero; 2],
             record_count: self.trust.generation().max_records,

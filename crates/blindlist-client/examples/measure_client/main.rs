@@ -4,12 +4,15 @@
 //! measure_client bytes RECORDS                    link bytes of profile `fleet`, by tick and lane size
 //! measure_client cpu RECORDS SLOTS_PER_TICK       CPU time per slot in profile `reference`
 //! measure_client agent RECORDS TICK_MS BINARY     memory, CPU share and wake-ups of `BINARY agent` in profile `fleet`
+//! measure_client serve MAX_RECORDS RECORDS IP DIRECTORY    the service of `experiments/downloads`
 //! ```
 
 mod agent;
 mod frontend;
+mod publisher;
 
 use std::fs;
+use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use blindlist_client::{Client, ClientOptions, read_clock};
@@ -30,10 +33,12 @@ fn main() -> Result {
         ["bytes", records] => print_link_bytes(records.parse()?),
         ["cpu", records, slots_per_tick] => measure_cpu(records.parse()?, slots_per_tick.parse()?),
         ["agent", records, tick_ms, binary] => agent::measure_agent(records.parse()?, tick_ms.parse()?, binary),
-        _ => {
-            Err("usage: measure_client bytes RECORDS | cpu RECORDS SLOTS_PER_TICK | agent RECORDS TICK_MS BINARY"
-                .into())
+        ["serve", max_records, records, ip, directory] => {
+            publisher::serve_versions(max_records.parse()?, records.parse()?, ip.parse()?, directory.as_ref())
         }
+        _ => Err("usage: measure_client bytes RECORDS | cpu RECORDS SLOTS_PER_TICK | agent RECORDS TICK_MS BINARY \
+ | serve MAX_RECORDS RECORDS IP DIRECTORY"
+            .into()),
     }
 }
 
@@ -60,9 +65,11 @@ fn print_link_bytes(max_records: u64) -> Result {
 }
 
 fn measure_cpu(max_records: u64, slots_per_tick: u32) -> Result {
-    let mut service =
-        MockService::start(&DeploymentSpec::with_load(Profile::Reference, max_records, 200, 1, slots_per_tick)?)?;
-    let version = service.sign_version(None, &[]);
+    let mut service = MockService::start(
+        &DeploymentSpec::with_load(Profile::Reference, max_records, 200, 1, slots_per_tick)?,
+        Ipv4Addr::LOCALHOST,
+    )?;
+    let version = service.sign_version(None, &[], read_clock().unix_seconds);
     service.list_version(version, Vec::new(), 0);
     let client = Client::start(&service.deployment.get_client_config(), ClientOptions::default())?;
     let count_slots = || {
