@@ -9,6 +9,7 @@ Needs root, nginx, openssl and iproute2:
 
 import argparse
 import collections
+import json
 import shutil
 import tempfile
 import time
@@ -136,16 +137,30 @@ def measure_late_failures(testbed: Testbed) -> None:
 
 
 def measure_simultaneous_wake(testbed: Testbed, client_count: int = 1000) -> None:
-    """Starts agents together that have each missed twelve hours in their own state directory."""
-    version = create_state(testbed, 300, 144)
-    names = [f"agent-{index}" for index in range(client_count)]
-    for name in names:
-        shutil.copytree(testbed.root / "stored", testbed.root / name)
-    agents = [testbed.start_agent(name, has_delay=False) for name in names]
-    for agent in agents:
-        agent.wait_for_version(version)
-    seconds, requests = time.monotonic() - agents[0].start_time, testbed.take_requests()
-    print(f"{client_count} agents current within {seconds:.1f} s, {describe_requests(requests)}")
+    """Compares `plan` with agents that start together in their own state directories. Use a smaller list.
+
+    Each of four wakes follows 149 versions, which vary the offset within every aligned range.
+    """
+    change_count, missed_count, wake_count = 100, 149, 4
+    testbed.start_service((256 + wake_count * missed_count) * change_count)
+    version = testbed.publish_versions(256, change_count, wake_count * missed_count * VERSION_INTERVAL)
+    testbed.start_nginx()
+    for remaining_count in reversed(range(wake_count + 1)):
+        agents = [testbed.start_agent(f"agent-{index}", has_delay=False) for index in range(client_count)]
+        for agent in agents:
+            agent.wait_for_version(version)
+        seconds = time.monotonic() - agents[0].start_time
+        for agent in agents:
+            agent.stop_process()
+        print(f"{client_count} agents current within {seconds:.1f} s, {describe_requests(testbed.take_requests())}")
+        if remaining_count > 0:
+            age_seconds = (remaining_count - 1) * missed_count * VERSION_INTERVAL
+            version = testbed.publish_versions(missed_count, change_count, age_seconds)
+    command = (
+        f"{testbed.build_directory}/blindlist plan --json --scan-rate 1 --records {testbed.max_records}"
+        f" --changes-per-version {change_count} --sleep-hours {missed_count * VERSION_INTERVAL / 3600}"
+    )
+    print(json.loads(run_command(command))["mirrors"])
 
 
 SCENARIOS = {

@@ -52,8 +52,8 @@ class Request:
     range_header: str
 
 
-def run_command(command: str) -> None:
-    subprocess.run(command.split(), check=True, capture_output=True)
+def run_command(command: str) -> bytes:
+    return subprocess.run(command.split(), check=True, capture_output=True).stdout
 
 
 def wait_until(condition: Callable[[], object], timeout: float, interval: float = 0.02) -> None:
@@ -70,6 +70,8 @@ class Agent:
 
     def is_current(self, version: int) -> bool:
         """Returns whether a new unlisted URL is answered at once, and so by a prefilter, from `version` or later."""
+        if self.process.poll() is not None:
+            raise RuntimeError((self.socket_path.parent / "agents.log").read_text())
         with contextlib.suppress(OSError, ValueError), socket.socket(socket.AF_UNIX) as stream:
             stream.settimeout(0.1)
             stream.connect(str(self.socket_path))

@@ -1,6 +1,6 @@
 // Private blocklist lookups. See docs/browser.md.
 //
-// Functions may be called from any thread. The library never calls back into the program.
+// Functions may be called from any thread. The library calls only the functions of a BlindlistFetcher.
 // An output parameter is written only if the function returns BLINDLIST_CODE_OK.
 
 #ifndef BLINDLIST_H

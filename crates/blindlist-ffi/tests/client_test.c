@@ -12,14 +12,7 @@
 #include <poll.h>
 #endif
 
-#define EXPECT(condition)                                                                                  \
-  do {                                                                                                     \
-    if (!(condition)) {                                                                                    \
-      fprintf(stderr, "line %d: expected %s; last error: %s\n", __LINE__, #condition,                      \
-              blindlist_get_last_error());                                                                 \
-      exit(1);                                                                                             \
-    }                                                                                                      \
-  } while (0)
+#include "expect.h"
 
 static const char *const LISTED_URL = "https://www.phishing.test/login?user=1";
 static const char *const UNLISTED_URL = "https://unlisted.test/";

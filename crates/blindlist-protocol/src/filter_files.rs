@@ -12,7 +12,9 @@ use crate::{
 pub const SNAPSHOT_CHUNK_COUNT: u64 = 64;
 
 /// A merged delta ends at each multiple of each of these version counts, and covers that many versions.
-pub const MERGED_DELTA_SPANS: [u64; 4] = [4, 16, 64, 256];
+pub const MERGED_DELTA_SPANS: [u64; 4] = [4, 16, 64, MAX_DELTA_SPAN];
+/// The versions in the longest merged delta. Each multiple of it has a snapshot.
+pub const MAX_DELTA_SPAN: u64 = 256;
 
 /// The start of the BLAKE3 digest of a file or a chunk.
 pub type FileDigest = ByteArray<16>;
@@ -171,6 +173,12 @@ impl FilterPointer {
     pub const MAX_RANGE_COUNT: usize = 192;
     /// An upper bound of the size of the file.
     pub const MAX_SIZE: u64 = 24 << 10;
+
+    /// Returns the issue time of `version`.
+    pub fn get_issue_time(&self) -> u64 {
+        let snapshot_time = self.snapshots.last().map_or(0, |entry| entry.issue_time);
+        self.ranges.last().map_or(snapshot_time, |range| range.issue_time)
+    }
 
     /// Returns every delta that a route from or to one of the versions `numbers` can need.
     ///

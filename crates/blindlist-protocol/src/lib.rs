@@ -27,8 +27,8 @@ pub use directory::{Directory, DirectoryEndpoints, DirectoryGroup, DirectoryId};
 pub use encoding::{ByteArray, DecodeError, Digest, decode, decode_prefix, encode, encode_into};
 pub use endpoint::{Endpoint, EndpointHost, Transport};
 pub use filter_files::{
-    DeltaEntry, FileDigest, FileId, FilterFile, FilterFileKind, FilterPointer, MERGED_DELTA_SPANS, RangeEntry,
-    SNAPSHOT_CHUNK_COUNT, ShortVersionId, SnapshotChunks, SnapshotEntry,
+    DeltaEntry, FileDigest, FileId, FilterFile, FilterFileKind, FilterPointer, MAX_DELTA_SPAN, MERGED_DELTA_SPANS,
+    RangeEntry, SNAPSHOT_CHUNK_COUNT, ShortVersionId, SnapshotChunks, SnapshotEntry,
 };
 pub use generation::{CLIENT_DATAGRAM_SIZE, Generation};
 pub use keys::{Delegation, NodeSecret, PublicKey, SecretKey};

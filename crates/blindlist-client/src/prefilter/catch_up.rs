@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use blindlist_protocol::{DeltaEntry, FilterFile, FilterPointer, SnapshotEntry, VersionId};
+use blindlist_protocol::{
+    DeltaEntry, FilterFile, FilterPointer, MAX_DELTA_SPAN, MAX_LIVE_VERSIONS, SnapshotEntry, VersionId,
+};
 use blindlist_runtime::{Now, Time};
 use blindlist_table::PrefilterDelta;
 
@@ -12,6 +14,8 @@ use super::{DownloadError, DownloadFault, VersionedFilter};
 
 /// How long sources may answer without a delta that their pointer names before a snapshot replaces it.
 const MISSING_DELTA_TIMEOUT: Duration = Duration::from_secs(600);
+/// Without a served version to compare it with, a pointer is old from this age.
+const MAX_POINTER_AGE_SECONDS: u64 = 3600;
 /// One step holds no further delta in memory beyond this many bytes.
 const MAX_STEP_BYTES: u64 = 12 << 20;
 /// A snapshot, which can resume and needs no memory, replaces deltas above half its size and above this.
@@ -28,6 +32,7 @@ pub(super) struct Need {
     /// Whether the links may learn `served_number` soon. Deltas are then fetched, but not applied: they could lead
     /// past the served version.
     pub is_listing_expected: bool,
+    pub has_links: bool,
 }
 
 enum StepPlan {
@@ -73,7 +78,7 @@ impl CatchUp {
         now: Now,
     ) -> Result<StepOutcome, DownloadError> {
         let pointer = self.pointer.take().map_or_else(|| download.fetch_pointer(now), Ok)?;
-        let target = pointer.version.number.min(need.served_number.unwrap_or(u64::MAX));
+        let target = select_target(&pointer, need, now);
         let plan = self.plan_step(download, need, &pointer, target, now).and_then(|plan| {
             if let Some(StepPlan::Deltas(_, batch)) = &plan {
                 download.fetch_deltas(batch.iter().map(|delta| (delta.get_name(), delta.file)).collect())?;
@@ -112,7 +117,13 @@ impl CatchUp {
         target: u64,
         now: Now,
     ) -> Result<Option<StepPlan>, DownloadError> {
-        if let Some(filter) = need.filter.as_ref().filter(|filter| filter.get_number() > target) {
+        // A later issue time under a lower number shows a restore from a backup. With links the operators show it.
+        let is_lost = |filter: &VersionedFilter| {
+            !need.has_links
+                && filter.get_number() > pointer.version.number
+                && filter.version.manifest().issue_time < pointer.get_issue_time()
+        };
+        if let Some(filter) = need.filter.as_ref().filter(|filter| filter.get_number() > target && !is_lost(filter)) {
             return Ok(Some(StepPlan::Keep(filter.clone())));
         }
         let mut starts: Vec<_> = self.newest.iter().chain(&need.filter).collect();
@@ -157,6 +168,19 @@ impl CatchUp {
         if error.is_answer() {
             self.missing_since.get_or_insert(now.time);
         }
+    }
+}
+
+/// Returns the version to catch up to.
+///
+/// By replaying an old pointer a mirror could leave one client at a version of its own, which the client's next
+/// requests would show on any network. So an old pointer leads only to the start of one of the longest ranges.
+fn select_target(pointer: &FilterPointer, need: &Need, now: Now) -> u64 {
+    let number = pointer.version.number;
+    match need.served_number {
+        Some(served) if served <= number + MAX_LIVE_VERSIONS as u64 => number.min(served),
+        None if now.unix_seconds <= pointer.get_issue_time().saturating_add(MAX_POINTER_AGE_SECONDS) => number,
+        _ => number / MAX_DELTA_SPAN * MAX_DELTA_SPAN,
     }
 }
 

@@ -29,7 +29,7 @@ pub(super) struct Progress {
     indices: FileCache,
     /// After a stall the link may be too slow for parallel requests.
     has_stalled: bool,
-    /// Whether the last request for the snapshot yielded no chunk, so that the next asks for only one.
+    /// Whether the last request for the snapshot cost bytes but yielded no chunk, so that the next asks for only one.
     is_probing: bool,
     /// Whether the last range request was answered with the whole file.
     is_range_ignored: bool,
@@ -162,7 +162,8 @@ impl Download<'_> {
             Ok::<_, DownloadError>(())
         });
         self.progress.is_range_ignored = requested_size < size && reader.is_whole_file();
-        self.progress.is_probing = partial.chunk_count == stored.len() && !self.progress.is_range_ignored;
+        self.progress.is_probing =
+            partial.chunk_count == stored.len() && reader.get_received_size() > 0 && !self.progress.is_range_ignored;
         let (received_size, response_size) =
             (reader.get_received_size(), if reader.is_whole_file() { size } else { requested_size });
         let is_abandoned =

@@ -194,7 +194,13 @@ impl FilterLoader {
             now.unix_seconds.saturating_sub(filter.version.manifest().issue_time) > freshness_seconds
         });
         let follows_pointer = served_number.is_none() && now.time >= self.poll_time && (is_stale || !self.has_links);
-        let need = Need { filter: filter.cloned(), served_number, served_id, is_listing_expected: false };
+        let need = Need {
+            filter: filter.cloned(),
+            served_number,
+            served_id,
+            is_listing_expected: false,
+            has_links: self.has_links,
+        };
         (need, status.needs_filter_file || follows_pointer)
     }
 

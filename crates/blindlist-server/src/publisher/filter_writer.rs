@@ -5,8 +5,9 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use blindlist_protocol::{
-    CertifiedManifest, Delegated, DeltaEntry, FileId, FilterFile, FilterFileKind, FilterPointer, MERGED_DELTA_SPANS,
-    NodeSecret, RangeEntry, SNAPSHOT_CHUNK_COUNT, ShortVersionId, SnapshotChunks, SnapshotEntry, Trust, decode, encode,
+    CertifiedManifest, Delegated, DeltaEntry, FileId, FilterFile, FilterFileKind, FilterPointer, MAX_DELTA_SPAN,
+    MERGED_DELTA_SPANS, NodeSecret, RangeEntry, SNAPSHOT_CHUNK_COUNT, ShortVersionId, SnapshotChunks, SnapshotEntry,
+    Trust, decode, encode,
 };
 use blindlist_runtime::Disk;
 use blindlist_table::{Prefilter, PrefilterDelta};
@@ -15,8 +16,6 @@ const DAY_SECONDS: u64 = 24 * 3600;
 const DELTA_RETENTION_SECONDS: u64 = 14 * DAY_SECONDS;
 /// How long a snapshot stays after its successor was issued. 48 MB take a day at 4.5 kbit/s.
 const SNAPSHOT_RETENTION_SECONDS: u64 = DAY_SECONDS;
-/// The start of every merged delta can be rebuilt from a snapshot, since one is written at each multiple of this.
-const SNAPSHOT_INTERVAL: u64 = MERGED_DELTA_SPANS[MERGED_DELTA_SPANS.len() - 1];
 /// A snapshot is also written when the deltas since the last one exceed an eighth of it by this many bytes.
 const MIN_SNAPSHOT_SAVING: u64 = 64 << 10;
 
@@ -190,7 +189,7 @@ fn needs_snapshot(pointer: &FilterPointer, names: &[String]) -> bool {
     pointer.snapshots.last().is_none_or(|last| {
         let mut later_ranges = pointer.ranges.iter().filter(|range| range.delta.parent.number >= last.version.number);
         let delta_size: u64 = later_ranges.clone().map(|range| range.delta.file.size).sum();
-        last.version.number / SNAPSHOT_INTERVAL < pointer.version.number / SNAPSHOT_INTERVAL
+        last.version.number / MAX_DELTA_SPAN < pointer.version.number / MAX_DELTA_SPAN
             || delta_size > last.file.size / 8 + MIN_SNAPSHOT_SAVING
             || later_ranges.any(|range| !names.contains(&range.delta.get_name()))
     })

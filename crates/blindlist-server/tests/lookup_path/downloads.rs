@@ -23,6 +23,7 @@ fn wake_at_version(newest_number: usize) -> (Cluster, Arc<TestMirror>) {
     cluster.install_snapshot(0);
     cluster.world.run_for(35 * SECOND);
     cluster.world.suspend_host(cluster.clients[0].0);
+    cluster.history.borrow_mut().issue_time = cluster.world.read_clock(cluster.clients[0].0).unix_seconds;
     publish_empty_versions(&cluster, newest_number - 2);
     cluster.world.run_for(700 * SECOND);
     cluster.world.resume_host(cluster.clients[0].0);
@@ -139,6 +140,15 @@ fn loader_moves_past_mirrors_that_are_down_or_behind() {
     });
     assert_eq!(run_loader(&mut cluster, &mut mirror.create_loader(&["dead", "lagging", "a"], 0), 5), Some(21));
     assert!(mirror.count_requests("dead.test") <= 3 && mirror.count_requests("snapshot") == 0);
+}
+
+#[test]
+fn replayed_pointer_leaves_no_client_at_a_version_of_its_own() {
+    for (replayed_number, expected) in [(37, 2), (259, 256)] {
+        let ((mut cluster, _), (_, replaying)) = (wake_at_version(280), wake_at_version(replayed_number));
+        assert_eq!(run_loader(&mut cluster, &mut replaying.create_loader(&["a"], 0), 10), Some(expected));
+        assert_eq!(cluster.get_client_status(0).download_fault, Some(DownloadFault::Outdated));
+    }
 }
 
 #[test]

@@ -54,6 +54,8 @@ impl Fleet {
             Change::Upsert(Record::new(hash, ThreatType::Malware, "").unwrap())
         };
         self.cluster.history.borrow_mut().filter_changes = (0..change_count).map(create_change).collect();
+        self.cluster.history.borrow_mut().issue_time =
+            self.cluster.world.read_clock(self.cluster.clients[0].0).unix_seconds;
         self.cluster.publish_version();
         self.mirror.copy_files(&self.cluster, self.count_versions());
         self.download_size = 0;

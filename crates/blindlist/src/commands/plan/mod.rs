@@ -1,6 +1,7 @@
 //! `plan`: the machines, topology and bandwidth for a number of online clients.
 
 mod layout;
+mod mirrors;
 mod report;
 mod traffic;
 
@@ -14,6 +15,7 @@ use blindlist_runtime::count_cpus;
 use blindlist_table::MAX_RECORDS;
 
 use self::layout::{CellDesign, Hardware, Layout};
+use self::mirrors::MirrorArguments;
 use self::report::Report;
 use super::spec::{ProfileArgument, WorkerArguments};
 use crate::capacity::measure_scan_rate;
@@ -58,6 +60,8 @@ pub struct Arguments {
     /// The megabytes per second that one machine may send; the default is 80% of 10 Gbit/s
     #[arg(long, value_name = "MB_PER_S", default_value = "1000")]
     send_rate: NonZeroU32,
+    #[command(flatten)]
+    mirrors: MirrorArguments,
     /// Write spec.toml and placement.toml for `cluster generate` to this directory
     #[arg(long, value_name = "DIR")]
     output: Option<PathBuf>,
@@ -84,6 +88,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let utilization = arguments.utilization;
     ensure!(utilization > 0.0 && utilization <= 1.0, "--utilization is {utilization}; expected above 0 and at most 1");
     let spec = arguments.create_spec()?;
+    let mirrors = arguments.mirrors.estimate_load(&spec.generation, arguments.clients.get())?;
     let designs = CellDesign::list_designs(spec.clone(), arguments.profile.into(), arguments.workers.get_layout())?;
     let scan_rate = match arguments.scan_rate {
         Some(terabytes) => terabytes * 1e12,
@@ -98,7 +103,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Hardware { cpu_count, scan_rate, utilization, send_rate: f64::from(arguments.send_rate.get()) * 1e6 };
     let layout =
         Layout::choose(&designs, arguments.clients.get(), hardware, arguments.machines.map(NonZeroUsize::get))?;
-    let report = Report::new(&layout)?;
+    let report = Report::new(&layout, mirrors)?;
     if let Some(directory) = &arguments.output {
         let files =
             [("spec.toml", toml::to_string(&layout.spec)?), ("placement.toml", toml::to_string(&report.placement)?)];

@@ -11,6 +11,7 @@ use blindlist_table::RECORD_SIZE;
 use serde::Serialize;
 
 use super::layout::Layout;
+use super::mirrors::MirrorLoad;
 use super::traffic::compute_byte_rate;
 use crate::cost_model::{RECOVERY_SOURCE_COUNT, SATURATION_UTILIZATION, WORKER_MEMORY_FACTOR, get_client_slot_rate};
 
@@ -53,12 +54,13 @@ pub struct Report {
     store_recovery_seconds: f64,
     /// On the links to both operators.
     client_bytes_per_day: f64,
+    mirrors: Option<MirrorLoad>,
     spec: DeploymentSpec,
     pub placement: Placement,
 }
 
 impl Report {
-    pub fn new(layout: &Layout) -> Result<Self> {
+    pub fn new(layout: &Layout, mirrors: Option<MirrorLoad>) -> Result<Self> {
         let DeploymentSpec { generation, settings, .. } = &layout.spec;
         let coding = create_coding(generation.validate()?, settings)?;
         let traffic = &layout.traffic;
@@ -108,6 +110,7 @@ impl Report {
                 * f64::from(generation.frontends_per_client)
                 * (traffic.client_to_frontend + traffic.frontend_to_client)
                 * SECONDS_PER_DAY,
+            mirrors,
             spec: layout.spec.clone(),
             placement: layout.create_placement(),
         })
@@ -173,7 +176,7 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let rows = self.describe_capacity().into_iter().chain(self.describe_topology()).chain(self.describe_traffic());
-        for (label, text) in rows {
+        for (label, text) in rows.chain(self.mirrors.iter().flat_map(MirrorLoad::describe_load)) {
             writeln!(formatter, "{label:<24}{text}")?;
         }
         write!(formatter, "\nplacement of operator a; that of b is the same")?;

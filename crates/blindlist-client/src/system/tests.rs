@@ -1,0 +1,357 @@
+//! Real web servers that misbehave, and state directories that the client has not written.
+
+use std::fs::{self, File, Permissions};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use blindlist_protocol::*;
+use blindlist_runtime::{FileDisk, InlineExecutor, Now, SeededRandom, read_clock};
+use blindlist_server::FilterWriter;
+use blindlist_table::{Location, PopularSites, PrefilterState, Record, Table, ThreatType};
+use blindlist_url::hash_expression;
+
+use super::generation_store::list_entries;
+use super::snapshot_file::FileOutput;
+use super::state_directory::StateDirectory;
+use crate::prefilter::VersionedFilter;
+use crate::store::{ClientStore, SnapshotOutput};
+use crate::*;
+
+const RECORD_COUNT: u64 = 5000;
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A generation whose operators never answer, and its static files.
+struct Fixture {
+    config: ClientConfig,
+    trust: Arc<Trust>,
+    root: tempfile::TempDir,
+    _sockets: Vec<UdpSocket>,
+}
+
+fn compute_hash(index: u64) -> [u8; 32] {
+    hash_expression(&format!("{index}.test/"))
+}
+
+impl Fixture {
+    /// All generations have the same roots.
+    fn new(generation_number: u32) -> Self {
+        let (mut spec, mut sockets) =
+            (DeploymentSpec::with_load(Profile::Fleet, 7000, 30_000, 1, 1).unwrap(), Vec::new());
+        spec.generation.number = generation_number;
+        let allocate_address = |_, _| {
+            sockets.push(UdpSocket::bind("127.0.0.1:0").unwrap());
+            sockets[sockets.len() - 1].local_addr().unwrap()
+        };
+        let deployment = Deployment::generate(&spec, u64::MAX, &mut SeededRandom::new(0), allocate_address).unwrap();
+        let (trust, root) = (Arc::new(Trust::new(&deployment.trust).unwrap()), tempfile::tempdir().unwrap());
+        let records = (0..RECORD_COUNT).map(|index| Record::new(compute_hash(index), ThreatType::Malware, "").unwrap());
+        let table = Table::build(trust.geometry(), [0; 32], records).unwrap();
+        let format = spec.generation.get_prefilter_format().unwrap();
+        let state = PrefilterState::from_table(format, &table, &PopularSites::default()).unwrap();
+        let (zero, filter) = (Digest::default(), ByteArray(state.filter().digest()));
+        let manifest = Manifest {
+            generation: trust.generation_digest(),
+            number: 1,
+            epoch: 0,
+            parent: VersionId::default(),
+            issue_time: 0,
+            seed: zero,
+            roots: [zero; 2],
+            record_count: RECORD_COUNT,
+            delta: zero,
+            filter: Some(FilterDigests { filter, delta: zero, delta_size: 0, popular_sites: zero }),
+        };
+        let (receipt, publisher) = (
+            Receipt { version: manifest.compute_id(), incarnation: 0 },
+            &deployment.secrets[&NodeId::new_publisher(0)],
+        );
+        let stores = Operator::BOTH.map(|operator| [0, 1].map(|index| NodeId::new(operator, Role::Store, index)));
+        let certificate =
+            stores.map(|nodes| nodes.map(|node| Delegated::sign(receipt.clone(), &deployment.secrets[&node])));
+        let version = CertifiedManifest { manifest: Delegated::sign(manifest, publisher), certificate };
+        let disk = Arc::new(FileDisk::open(root.path().join("files")).unwrap());
+        FilterWriter::new(disk, Arc::clone(&trust), publisher.clone())
+            .write_versions(&[(version.into(), None)], state.filter())
+            .unwrap();
+        Self { config: deployment.get_client_config(), trust, root, _sockets: sockets }
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    fn get_source(&self, name: &str) -> String {
+        self.get_path(name).display().to_string()
+    }
+
+    /// Downloads the prefilter, and saves it in the directory `state`.
+    fn download_filter(&self, sources: Vec<String>) -> Result<VersionedFilter, DownloadFault> {
+        let store = Arc::new(StateDirectory::open(&self.get_path("state")).open_first_store(&self.trust));
+        let (options, create_random) = (ClientOptions::default(), || Box::new(SeededRandom::new(0)));
+        let (_node, checker) = ClientNode::with_store(
+            &self.config,
+            options,
+            store.clone(),
+            Arc::new(InlineExecutor),
+            create_random(),
+            Now::default(),
+        )
+        .unwrap();
+        let mut loader = FilterLoader::new(sources, Arc::new(SystemFetcher::default()), create_random());
+        let filter =
+            loader.fetch_filter(&checker, Now::default()).map_err(|error| error.fault)?.get_snapshot().unwrap();
+        store.save_filter(&filter).unwrap();
+        Ok(filter)
+    }
+
+    fn start_client(&self, state_directory: PathBuf, source: String) -> Client {
+        let options = ClientOptions {
+            state_directory: Some(state_directory),
+            filter_sources: vec![source],
+            ..ClientOptions::default()
+        };
+        Client::start(&self.config, options).unwrap()
+    }
+
+    /// Returns the URL of a server that calls `send_snapshot` with the file and the requested offset.
+    fn start_server(
+        &self,
+        send_snapshot: impl Fn(&mut TcpStream, &[u8], Option<usize>) + Send + Sync + 'static,
+    ) -> String {
+        let (listener, directory) = (TcpListener::bind("127.0.0.1:0").unwrap(), self.get_path("files"));
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                let header: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+                let Some(name) = header.first().and_then(|line| line.split(['/', ' ']).nth(2)) else { continue };
+                let offset =
+                    header.iter().find_map(|line| line.strip_prefix("range: bytes=")?.split_once('-')?.0.parse().ok());
+                match fs::read(directory.join(name)).unwrap() {
+                    contents if name.ends_with("snapshot") => send_snapshot(&mut stream, &contents, offset),
+                    contents => send_response(&mut stream, "200 OK", &contents, contents.len()),
+                }
+            }
+        });
+        url
+    }
+
+    /// Returns the URL of a server that stalls within a whole snapshot, and its reports of stalls and disconnections.
+    fn start_stalling_server(&self) -> (String, mpsc::Receiver<&'static str>) {
+        let (sender, events) = mpsc::channel();
+        let url = self.start_server(move |stream, contents, offset| match offset {
+            Some(offset) => send_response(stream, "206 Partial Content", &contents[offset..], contents.len() - offset),
+            None => {
+                send_response(stream, "200 OK", &contents[..contents.len() / 2], contents.len());
+                let _ = (sender.send("stalled"), stream.read(&mut [0]), sender.send("closed"));
+            }
+        });
+        (url, events)
+    }
+}
+
+fn send_response(stream: &mut TcpStream, status: &str, body: &[u8], size: usize) {
+    let header = format!("HTTP/1.1 {status}\r\nConnection: close\r\nContent-Length: {size}\r\n\r\n");
+    let _ = stream.write_all(&[header.as_bytes(), body].concat());
+}
+
+fn find_entry(directory: &Path, name_part: &str) -> PathBuf {
+    list_entries(directory).find(|path| path.file_name().unwrap().to_string_lossy().contains(name_part)).unwrap()
+}
+
+#[track_caller]
+fn wait_until(condition: impl Fn() -> bool) {
+    let deadline = read_clock().time + TIMEOUT;
+    while !condition() {
+        assert!(read_clock().time < deadline, "the condition is false after {TIMEOUT:?}");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+fn is_suspected(client: &Client, url: &str) -> bool {
+    let (sender, events) = mpsc::channel();
+    client.checker().submit_check(read_clock(), CallerId(0), 0, url.as_bytes(), &sender);
+    client.checker().cancel_check(read_clock(), CallerId(0), 0);
+    events.try_recv().is_ok_and(|event| event.update == CheckUpdate::Suspected)
+}
+
+#[test]
+fn mirror_that_stalls_within_the_body_is_left_for_the_next_one() {
+    let fixture = Fixture::new(1);
+    let (url, events) = fixture.start_stalling_server();
+    fixture.download_filter(vec![url, fixture.get_source("files")]).unwrap();
+    assert_eq!([(); 2].map(|()| events.recv_timeout(TIMEOUT).unwrap()), ["stalled", "closed"]);
+}
+
+#[test]
+fn change_of_network_or_stop_ends_a_stalled_download_which_then_resumes() {
+    for is_stopped in [false, true] {
+        let fixture = Fixture::new(1);
+        let ((url, events), state) = (fixture.start_stalling_server(), fixture.get_path("state"));
+        let mut client = fixture.start_client(state.clone(), url.clone());
+        assert_eq!(events.recv_timeout(TIMEOUT), Ok("stalled"));
+        wait_until(|| find_entry(&find_entry(&state, "generation"), "partial").metadata().unwrap().len() > 0);
+        if is_stopped {
+            let shared = Arc::downgrade(&client.checker().get_shared());
+            drop(client);
+            assert_eq!(shared.strong_count(), 0, "a thread has outlived its client");
+            client = fixture.start_client(state, url);
+        } else {
+            client.checker().notify_network_change();
+        }
+        wait_until(|| {
+            assert_eq!(client.checker().get_status(read_clock()).download_fault, None);
+            is_suspected(&client, "7.test")
+        });
+        assert_eq!(Vec::from_iter(events.try_iter()), ["closed"]);
+    }
+}
+
+#[test]
+fn download_continues_at_a_mirror_that_stores_compressed_files() {
+    let fixture = Fixture::new(1);
+    let failing =
+        fixture.start_server(|stream, contents, _| send_response(stream, "200 OK", &contents[..9000], contents.len()));
+    let compressing = fixture.start_server(|stream, contents, offset| {
+        let (mut body, status) = (Vec::new(), offset.map_or(200, |_| 206));
+        flate2::read::GzEncoder::new(contents, flate2::Compression::fast()).read_to_end(&mut body).unwrap();
+        let body = &body[offset.unwrap_or(0)..];
+        send_response(stream, &format!("{status} OK\r\nContent-Encoding: gzip"), body, body.len());
+    });
+    assert_eq!(fixture.download_filter(vec![failing]).err(), Some(DownloadFault::Unreachable));
+    fixture.download_filter(vec![compressing]).unwrap();
+}
+
+#[test]
+fn snapshot_that_is_changed_or_truncated_after_the_load_proves_no_absence() {
+    let fixture = Fixture::new(1);
+    let filter = fixture.download_filter(vec![fixture.get_source("files")]).unwrap();
+    let path = find_entry(&find_entry(&fixture.get_path("state"), "generation"), "snapshot");
+    let (contents, file) = (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
+    let count_locations = |location| {
+        (0..RECORD_COUNT).filter(|&index| filter.contents.filter.locate(&compute_hash(index)) == location).count()
+    };
+    assert!(count_locations(None) == 0 && filter.contents.filter.scrub_snapshot(0).is_ok());
+    let offset = contents.len() - 32;
+    file.write_all_at(&[&contents[offset + 8..][..8], &contents[offset..][..8]].concat(), offset as u64).unwrap();
+    for size in [contents.len(), 4096, 0] {
+        file.set_len(size as u64).unwrap();
+        assert!(count_locations(Some(Location::Absent)) == 0 && count_locations(None) > 0, "size={size}");
+        assert!(filter.contents.filter.scrub_snapshot(0).is_err(), "size={size}");
+    }
+}
+
+#[test]
+fn download_follows_no_link_in_a_world_writable_state_directory() {
+    for case in ["partial", "hard link", "log", "lock", "generation"] {
+        let fixture = Fixture::new(1);
+        let (state, outside) = (fixture.get_path("state"), tempfile::tempdir().unwrap());
+        let (generation, other_file) =
+            (StateDirectory::open(&state).open_store(&fixture.trust).path, outside.path().join("notes"));
+        fs::write(&other_file, "unchanged").unwrap();
+        [&state, &generation]
+            .into_iter()
+            .for_each(|path| fs::set_permissions(path, Permissions::from_mode(0o777)).unwrap());
+        let snapshot = fs::read(find_entry(&fixture.get_path("files"), "snapshot")).unwrap();
+        let partial = generation.join(format!("{}.partial", FileId::compute(&snapshot).digest));
+        let lock = state.join("blindlist.lock");
+        let result = match case {
+            "partial" => symlink(&other_file, partial),
+            "hard link" => fs::hard_link(&other_file, partial),
+            "log" => symlink(&other_file, generation.join("filter.log")),
+            "lock" => fs::remove_file(&lock).and_then(|()| symlink(outside.path().join("created"), lock)),
+            _ => fs::remove_dir(&generation).and_then(|()| symlink(outside.path(), &generation)),
+        };
+        result.unwrap();
+        fixture.download_filter(vec![fixture.get_source("files")]).unwrap();
+        assert_eq!(
+            (list_entries(outside.path()).count(), fs::read(other_file).unwrap()),
+            (1, b"unchanged".into()),
+            "{case}"
+        );
+        assert_eq!(
+            [state, generation].map(|path| path.metadata().unwrap().permissions().mode() & 0o777),
+            [0o775, 0o700]
+        );
+    }
+}
+
+#[test]
+fn client_starts_and_reports_the_cause_if_it_cannot_write_its_state_directory() {
+    let fixture = Fixture::new(1);
+    fixture.download_filter(vec![fixture.get_source("files")]).unwrap();
+    let _owner = StateDirectory::open(&fixture.get_path("state"));
+    let list_files = || {
+        Vec::from_iter(
+            list_entries(&find_entry(&fixture.get_path("state"), "generation"))
+                .map(|path| (fs::read(&path).unwrap(), path)),
+        )
+    };
+    let expected_files = list_files();
+    for (state, source, expected) in
+        [("state", "missing", StorageFault::Locked), ("files/filter.pointer/state", "files", StorageFault::ReadOnly)]
+    {
+        let client = fixture.start_client(fixture.get_path(state), fixture.get_source(source));
+        wait_until(|| is_suspected(&client, "7.test"));
+        assert_eq!(client.checker().get_status(read_clock()).storage_fault, Some(expected));
+    }
+    assert!(list_files() == expected_files, "a client without the lock has changed the directory");
+}
+
+#[test]
+fn snapshot_continues_in_memory_when_a_write_fails() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, "stored part").unwrap();
+    let mut output =
+        Box::new(FileOutput::File { file: File::open(&file).unwrap(), partial_path: None, final_path: None });
+    output.read_exact(&mut [0; 7]).and_then(|()| output.write_all(b"and written")).unwrap();
+    let mut contents = [0; 18];
+    output.finish_snapshot(18).storage.read_bytes(0, &mut contents).unwrap();
+    assert_eq!(&contents, b"stored and written");
+}
+
+#[test]
+fn prefilter_of_the_previous_generation_suspects_until_the_new_one_is_stored() {
+    let (old, new) = (Fixture::new(1), Fixture::new(2));
+    old.download_filter(vec![old.get_source("files")]).unwrap();
+    let old_directory = find_entry(&old.get_path("state"), "generation");
+    let start_client = || {
+        let client = new.start_client(old.get_path("state"), new.get_source("later"));
+        wait_until(|| client.checker().get_status(read_clock()).download_fault == Some(DownloadFault::Missing));
+        assert!(is_suspected(&client, "7.test") && client.checker().get_status(read_clock()).filter_version.is_none());
+        client
+    };
+    drop(start_client());
+    let client = start_client();
+    fs::rename(new.get_path("files"), new.get_path("later")).unwrap();
+    wait_until(|| {
+        assert!(is_suspected(&client, "7.test"));
+        !old_directory.exists()
+    });
+}
+
+#[test]
+fn state_directory_of_release_0_2_0_opens() {
+    let (fixture, root) =
+        (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/state-0.2.0"), tempfile::tempdir().unwrap());
+    let state = root.path().join("state");
+    assert!(std::process::Command::new("cp").arg("-r").args([&fixture, &state]).status().unwrap().success());
+    let config: ClientConfig = toml::from_slice(&fs::read(state.join("client.toml")).unwrap()).unwrap();
+    let trust = Trust::new(&config.trust).unwrap();
+    for _ in 0..2 {
+        let store = StateDirectory::open(&state).open_first_store(&trust);
+        let filter = store.load_filter(&trust).unwrap();
+        // The second site is in the log, and not in the snapshot.
+        let is_matched = |site| filter.contents.filter.locate(&hash_expression(site)).unwrap() != Location::Absent;
+        assert_eq!(["listed-3.example/", "added.example/", "unlisted.example/"].map(is_matched), [true, true, false]);
+        assert_eq!(
+            (filter.version.manifest().generation, store.save_filter(&filter)),
+            (trust.generation_digest(), Ok(()))
+        );
+    }
+}
