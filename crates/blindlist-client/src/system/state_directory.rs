@@ -1,6 +1,6 @@
 //! The directory that a client keeps between runs. Whatever its condition, the client starts.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
@@ -88,7 +88,7 @@ fn prepare_directory(path: &Path, cleared_mode: u32) -> Result<(), StorageFault>
         let is_private = || {
             mode == directory.mode()
                 || mode & STICKY_BIT != 0
-                || fs::set_permissions(path, fs::Permissions::from_mode(mode)).is_ok()
+                || std::fs::set_permissions(path, std::fs::Permissions::from_mode(mode)).is_ok()
         };
         if ![own_file.uid(), 0].contains(&directory.uid()) || !is_private() {
             return Err(StorageFault::Insecure);
