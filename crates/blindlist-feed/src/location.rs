@@ -181,6 +181,12 @@ pub(crate) fn get_site(url: &CanonicalUrl) -> &str {
     psl::domain_str(url.host()).filter(|_| !url.has_ip_host()).unwrap_or(url.host())
 }
 
+/// Returns whether the host of `url` is an address or has a delegated or reserved suffix, as `invoice.doc` has not.
+pub(crate) fn has_known_suffix(url: &CanonicalUrl) -> bool {
+    let is_known = |suffix: psl::Suffix<'_>| suffix.is_known() || matches!(suffix.as_bytes(), b"example" | b"test");
+    url.has_ip_host() || psl::suffix(url.host().as_bytes()).is_some_and(is_known)
+}
+
 /// Returns whether an entry for `url` would list every site under a public suffix.
 pub(crate) fn covers_public_suffix(url: &CanonicalUrl) -> bool {
     if url.has_ip_host() || url.path_and_query() != "/" {

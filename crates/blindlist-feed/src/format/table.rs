@@ -12,7 +12,7 @@ use self::row::{RowError, is_path};
 use self::vocabulary::{Keyword, is_location_type};
 pub(super) use self::vocabulary::{Role, Verdict};
 use crate::error::{quote_name, quote_names};
-use crate::location::parse_url;
+use crate::location::{has_known_suffix, parse_url};
 use crate::settings::SettingHint;
 use crate::{ColumnName, FeedFormat, FeedSettings, RefusalReason, SkipReason};
 
@@ -165,7 +165,14 @@ impl Layout {
             SkipReason::UnnamedPath => {
                 ("has URLs on the hosts of another column".into(), SettingHint::new("url_column", name, ""))
             }
-            _ => ("and another column name different sites".into(), SettingHint::new("url_column", name, "")),
+            _ => {
+                // A `link` is often a reference, and a `hostname` the reverse name of an address.
+                let is_secondary = |column: &Column| matches!(Keyword::new(&column.name).as_str(), "link" | "hostname");
+                let columns = self.columns.iter().filter(|column| column.role.is_location());
+                let column = columns.min_by_key(|column| (is_secondary(column), column.role));
+                let hint = SettingHint::new("url_column", column.map_or(name, |column| &column.name), "");
+                ("and another column name different sites, of which only one may be the threat".into(), hint)
+            }
         };
         Err(sample.create_refusal(format!("column {} {cause}", quote_name(name)), Some(hint)))
     }
@@ -184,8 +191,10 @@ impl Sample<'_> {
 
     /// Returns the first column whose values are mostly locations, or a later one with `url` in its name.
     fn suggest_url_column(&self) -> Option<&str> {
-        let has_locations =
-            |name: &&str| 2 * self.get_values(name).flat_map(parse_url).count() > self.get_values(name).count();
+        let has_locations = |name: &&str| {
+            2 * self.get_values(name).flat_map(parse_url).filter(has_known_suffix).count()
+                > self.get_values(name).count()
+        };
         self.names.iter().copied().filter(has_locations).min_by_key(|name| !Keyword::new(name).as_str().contains("url"))
     }
 

@@ -66,7 +66,8 @@ fn record_lists_its_narrowest_location() {
 #[test]
 fn ambiguous_table_is_refused_with_a_setting_that_imports_it() {
     for (names, rows, setting, expected) in [
-        ("domain,url", "a.test,https://report.test/1", r#"url_column = "domain""#, "a.test/"),
+        ("domain,url", "bank.test,https://a.test/1", r#"url_column = "url""#, "a.test/1"),
+        ("domain,ip", "a.test,192.0.2.1", r#"url_column = "domain""#, "a.test/"),
         ("ip,link", "192.0.2.1,https://report.test/1", r#"url_column = "ip""#, "192.0.2.1/"),
         ("ip,hostname", "192.0.2.1,reverse.test", r#"url_column = "ip""#, "192.0.2.1/"),
         ("uri,url", "a.test/x,b.test/yz", r#"url_column = "uri""#, "a.test/x"),

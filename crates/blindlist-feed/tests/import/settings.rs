@@ -48,6 +48,7 @@ fn missing_or_mismatched_settings_refuse_the_file() {
         ("192.0.2.1 9\n192.0.2.2 10\n", "", "--url-column 1"),
         ("192.0.2.1 scanner\n", "", "--url-column 1"),
         ("[block]\na.test\n[Whitelist]\nb.test\n", "", "line 3 starts a section"),
+        ("hash,notes\n0a1b,invoice.doc\n", "", "--url-column COLUMN"),
         ("a.test\n", "format = 'json'", "is not JSON"),
         ("<html>\na.test\n", "format = 'plain'", "HTML"),
     ] {

@@ -1,6 +1,7 @@
 //! Turns one CSV record or JSON object into an entry.
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 
 use blindlist_url::CanonicalUrl;
@@ -143,30 +144,30 @@ impl Layout {
         // MISP writes `host|port` and `domain|ip`.
         let is_pair = role == Role::Indicator && !value.contains('/');
         let location = if is_pair { value.split('|').next().unwrap_or(value) } else { value };
+        let url = LazyCell::new(|| parse_url(location));
         for &(other_role, name, other) in locations().filter(|(_, _, other)| *other != value) {
             let Ok(other) = parse_url(other) else { continue };
             let is_hosting_address =
                 other.has_ip_host() && other_role >= Role::Host && matches!(role, Role::Url | Role::Indicator);
-            if !is_hosting_address && !is_covered(&parse_url(location)?, &other) {
+            if !is_hosting_address && url.as_ref().is_ok_and(|url| !is_covered(url, &other)) {
                 return Err(RowError { reason: SkipReason::ConflictingFields, column: Some(name) });
             }
         }
         let (path, query) = (row.get_value(Role::Path), row.get_value(Role::Query));
-        let has_path = || location.trim_end_matches('/').rsplit("://").next().is_some_and(|text| text.contains('/'));
+        let host = location.trim_end_matches('/');
+        let has_path = LazyCell::new(|| host.split("://").any(|text| text.contains('/')));
         let has_query = !query.is_empty() && self.columns.iter().any(|column| column.role == Role::Path);
-        if (has_query || !path.is_empty()) && !has_path() {
-            let (host, path) = (location.trim_end_matches('/'), path.trim_start_matches('/'));
+        if (has_query || !path.is_empty()) && !*has_path {
+            let path = path.trim_start_matches('/');
             let separator = if query.is_empty() || query.starts_with('?') { "" } else { "?" };
             return Ok(format!("{host}/{path}{separator}{query}").into());
         }
         let is_narrower = |value: &str| {
-            let Ok((url, host)) = parse_url(value).and_then(|url| Ok((url, parse_url(location)?))) else {
-                return false;
-            };
-            url.path_and_query() != "/" && is_covered(&url, &host)
+            let is_on_host = |other: CanonicalUrl| url.as_ref().is_ok_and(|url| is_covered(&other, url));
+            parse_url(value).is_ok_and(|other| other.path_and_query() != "/" && is_on_host(other))
         };
         let unnamed_path = candidates.iter().find(|&&(other_role, _, value)| {
-            (other_role == Role::Unknown && role > Role::Link && !is_typed && value.len() > 1 && !has_path())
+            (other_role == Role::Unknown && role > Role::Link && !is_typed && value.len() > 1 && !*has_path)
                 && (is_path(value) || (!self.has_stated_url_column() && is_narrower(value)))
         });
         match unnamed_path {
