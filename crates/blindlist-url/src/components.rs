@@ -34,7 +34,8 @@ pub(crate) struct Components<'a> {
 
 impl<'a> Components<'a> {
     pub fn split(url: &'a [u8]) -> Result<Self, NoAuthority> {
-        let (url, _fragment) = split_before(url, |byte| byte == b'#');
+        // `contains` compares a word at a time, and most URLs have no fragment.
+        let url = if url.contains(&b'#') { split_before(url, |byte| byte == b'#').0 } else { url };
         let (scheme, remainder) = split_scheme(url)?;
         let (authority, path_and_query) = split_before(remainder, is_authority_terminator);
         let (user_information, host_and_port) = match authority.iter().rposition(|&byte| byte == b'@') {
@@ -103,8 +104,10 @@ fn is_scheme_in(scheme: &[u8], names: &[&str]) -> bool {
 
 /// Splits `url` at the colon that ends a prefix with the syntax of a scheme.
 fn split_at_colon(url: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (scheme, remainder) = split_before(url, |byte| !byte.is_ascii_alphanumeric() && !b"+-.".contains(&byte));
-    Some((scheme, remainder.strip_prefix(b":")?)).filter(|_| scheme.first().is_some_and(u8::is_ascii_alphabetic))
+    let (scheme, remainder) = split_before(url, |byte| byte == b':');
+    let remainder = remainder.strip_prefix(b":")?;
+    let is_scheme_byte = |byte: &u8| byte.is_ascii_alphanumeric() || b"+-.".contains(byte);
+    (scheme.first()?.is_ascii_alphabetic() && scheme.iter().all(is_scheme_byte)).then_some((scheme, remainder))
 }
 
 /// Returns the scheme of the innermost URL and the text from the start of its authority.
