@@ -51,6 +51,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [The pool of whole-table workers](worker-pool.md)
 - [A fleet client's bytes](client-bytes.md)
 - [Returning from an outage](outage-recovery.md)
+- [What survives a change of network](link-identity.md)
+- [A second transport](stream-transport.md)
 - [The client's CPU time and memory](client-cpu.md)
 - [Keeping demand away from the sending thread](client-queue.md)
 - [Consulting the prefilter before the queue](prefilter-of-any-age.md)

@@ -38,3 +38,23 @@ misses. It was not built, because the index would have to be allocated before th
 
 In the million-session run the longest listener call took 55 ms. The longest client call, which grows no table, took
 64 ms, so preemption is the likely cause. The slot table has been preallocated since, and the run was not repeated.
+
+## Measurements of release 0.2.0
+
+`cargo run --release -p blindlist-link --example link_benchmark [SESSION_COUNT [OBJECT_BYTES]]`, on one virtual CPU of
+a shared AMD EPYC (Zen 5) machine, without sockets or credential signatures. Datagrams have 1,200 bytes.
+
+| | 4,096 sessions, 200 MB object (3 runs) | 1,000,000 sessions, 4.5 GB object (1 run) |
+|---|---|---|
+| Listener: open, sessions in scattered order | 0.62-0.70 µs | 1.08 µs |
+| Listener: seal, directly after the open | 0.53-0.56 µs | 0.54 µs |
+| Listener: handshake | 58-76 µs | 87 µs |
+| Listener: resident memory per session | 537-564 bytes, fixed costs included | 278 bytes |
+| Client: handshake | 64-84 µs | 96 µs |
+| Server link: copy lane data and seal | 0.37-0.45 µs | 0.43 µs |
+| Server link: open | 0.30-0.35 µs | 0.34 µs |
+| Store a chunk, page faults included | 0.73-0.91 µs | 2.9 µs |
+| Ticks at 200,000 lane bytes | 1,003 | 22,503 |
+
+The example `reconnection_benchmark` sends the hellos of 700,000 clients in 30 s. On that machine, while busy, the link
+thread spent 5.8 to 8.5 s on them in three runs; none got a cookie in two runs, and 6% in the third.

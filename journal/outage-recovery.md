@@ -79,3 +79,19 @@ No run had a wrong answer. A slot counts in the tick in which it ends, and a los
 That is one tick earlier than with paired slots, and one tick before the check requires it. The likely reason is that the manifest without
 its certificate arrives sooner. A client needs two ticks to notice silence here, because the timeout of two deadlines (6 s) exceeds the tick.
 A shorter one should save a tick, and was not built, since the requirement holds without it.
+
+## The first tick
+
+After a short outage a client lost one request, sent a probe with the next and was served in the third. After a long one it had left its group and its ticket.
+
+| Option | Result |
+|---|---|
+| Repeat the request after the handshake | Not built: one more datagram because another process failed |
+| Slots in the hello, under the frontend's static key | Not built: no forward secrecy for the keys, and a response of four times the size to an unvalidated address |
+| A probe in every request | Chosen. Its room was reserved already. It saves a tick after an outage shorter than one, and at a NAT |
+| One member stays while the other tries other groups | Chosen. Of 300 clients, one moved in an outage of 100 s |
+| Without a valid ticket, slots to one member | Chosen, so that outages of over 8 minutes do not double the scan for a tick. Its own gain is unmeasured |
+| Retries that grow by an eighth from 5 s, not a quarter from 15 s, and the first slot at once | Chosen. After 60 s without a network a client was ready in 4.4 s, with a slot 3 s later; before, 23 to 62 s |
+
+With 300 simulated clients at the 30 s tick, every client had a slot on time within two ticks and a deadline after outages of 1, 15, 45, 100 and 520 s.
+When one of three groups stayed down, 2 of its 115 clients needed a third tick.

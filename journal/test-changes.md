@@ -79,3 +79,12 @@ The new session now keeps the old one's phase in that case.
 | One import exited with 1 and no message | Not reproduced in 3,000 runs and 356 variants. Both paths of the example that exit with 1 print first |
 | With a standby publisher, one dead store and one restart refuse lookups | Kept. The restarted store cannot tell this from an old disk beside a fenced leader, and `fenced_leader_does_not_renew…` has that state. The standby could vouch that it never led, but only while it has run since before the leader's epoch; that rule is neither built nor model-checked |
 | A feed that is cut within a line adds that line's prefix until it recovers | Kept at first, then [held](feed-state.md#truncated-lines) where the feed's last complete file shows the truncation |
+
+## The client's links
+
+| Change | Why |
+|---|---|
+| The request checker allows the second member's request within the send window of the stagger, not 1 µs, and within 40 ms while joining, not 0 | **Wider**: each request has its own delay. `stagger-follows-lookup` still shifts it by nanoseconds and is caught |
+| It expects retries to grow by an eighth and to stay at the tick, and one shorter gap when a handshake ends them | Follows the new backoff. The limit of 100 requests in 600 s stays, and the waits fell from 5, 27 and 125 s to 4, 9 and 32 s |
+| `client_that_returns_from_a_full_group…` waits two timeouts for paired slots too | They probe now |
+| `lane_requests_on_a_new_network…` expects ranges that end at a multiple of the lane, not equal ones | The frontends are asked in random order. It also checks now that no old version is named |

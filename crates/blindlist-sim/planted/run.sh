@@ -100,7 +100,7 @@ check_planted_bug priority-follows-lookup blindlist-client/src/slots.rs \
     send_the_same_located_requests 'promise: Privacy'
 check_planted_bug stagger-follows-lookup blindlist-client/src/node/mod.rs \
     'self.step = Step::Sending { send_times, keys };' \
-    'send_times[2] += Duration::from_nanos(lock(&self.shared.state).queue.count_queued_lookups().min(99) as u64);
+    'send_times[2] += Duration::from_nanos(crate::shared::lock(&self.shared.state).queue.count_queued_lookups().min(99) as u64);
      self.step = Step::Sending { send_times, keys };' \
     send_the_same_located_requests 'promise: Privacy'
 check_planted_bug unverified-subtable blindlist-table/src/proof.rs \

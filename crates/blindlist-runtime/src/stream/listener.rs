@@ -32,8 +32,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const HANDSHAKE_BYTES: usize = 16 << 10;
 /// The new connections per second of one IPv4 address or IPv6 /56, and its open ones once half of all are taken.
 const ADDRESS_SHARE: usize = 256;
-/// The connections that are accepted between two rounds of sends.
-const MAX_ACCEPT_COUNT: usize = 64;
+/// The connections that are accepted between two rounds of events. Each handshake takes most of a millisecond.
+const MAX_ACCEPT_COUNT: usize = 8;
 const MAX_QUEUED_DATAGRAMS: usize = 1 << 16;
 
 /// What the clients of a stream listener may use.
