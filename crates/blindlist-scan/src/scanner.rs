@@ -13,6 +13,8 @@ use crate::{Overlay, Slice};
 
 /// Every block but the last is a multiple of this many keys, which fill the widest register tile.
 const BLOCK_KEY_MULTIPLE: usize = 2 * CHUNK_KEY_COUNT;
+/// The same with wide rows, where two levels of Strassen's algorithm cut the keys into four parts.
+const WIDE_BLOCK_KEY_MULTIPLE: usize = 4 * BLOCK_KEY_MULTIPLE;
 
 thread_local! {
     /// The kernels' working memory. Keeping it avoids page faults and cache misses at the start of every scan.
@@ -101,17 +103,21 @@ impl Scanner {
             return;
         }
         let thread_count = self.thread_count();
-        let block_key_count =
-            choose_block_key_count(chunks.len() * CHUNK_KEY_COUNT, kernel.get_max_block_key_count(slice.layout()));
+        let block_length = choose_block_key_count(chunks.len() * CHUNK_KEY_COUNT, kernel, slice) / CHUNK_KEY_COUNT;
+        let thread_leaf_count =
+            slice.spec().leaves().len() / thread_count.div_ceil(chunks.len().div_ceil(block_length));
         let blocks: Vec<(KeyBlock, LeafQueue)> = chunks
-            .chunks(block_key_count / CHUNK_KEY_COUNT)
-            .map(|chunks| (KeyBlock { slice, chunks }, LeafQueue::new(slice.spec().leaves(), thread_count)))
+            .chunks(block_length)
+            .map(|chunks| {
+                (KeyBlock { slice, chunks, thread_leaf_count }, LeafQueue::new(slice.spec().leaves(), thread_count))
+            })
             .collect();
 
         // A thread starts on a block of its own, then takes leaves from the blocks that are unfinished. When it
         // returns, every remaining leaf belongs to a thread that is running, as `run_job` requires.
         let run_thread = |thread_index: usize| {
-            let (earlier, later) = blocks.split_at(thread_index * blocks.len() / thread_count);
+            let (earlier, later) =
+                blocks.split_at((2 * thread_index + 1) * chunks.len() / (2 * thread_count) / block_length);
             for (block, queue) in later.iter().chain(earlier) {
                 if let Some(mut leaves) = queue.join(thread_index) {
                     SCRATCH.with_borrow_mut(|scratch| kernel.scan_block(block, &mut leaves, scratch));
@@ -125,9 +131,11 @@ impl Scanner {
     }
 }
 
-/// Returns the size of the fewest blocks of about equal size that have at most `max_count` keys.
-fn choose_block_key_count(key_count: usize, max_count: usize) -> usize {
-    key_count.div_ceil(key_count.div_ceil(max_count)).next_multiple_of(BLOCK_KEY_MULTIPLE)
+/// Returns the size of the fewest blocks of about equal size that `kernel` accepts.
+fn choose_block_key_count(key_count: usize, kernel: &dyn Kernel, slice: &Slice) -> usize {
+    let block_count = key_count.div_ceil(kernel.get_max_block_key_count(slice.layout()));
+    let multiple = if slice.layout().is_wide() { WIDE_BLOCK_KEY_MULTIPLE } else { BLOCK_KEY_MULTIPLE };
+    key_count.div_ceil(block_count).next_multiple_of(multiple)
 }
 
 #[cfg(all(test, target_arch = "x86_64"))]

@@ -51,7 +51,9 @@ fn xor_into(target: &mut [u8], source: &[u8]) {
 
 /// An encoded slice with random contents, which exercises every bit that a table could set.
 fn draw_slice(random: &mut ChaCha8Rng, spec: &SliceSpec) -> Vec<u8> {
-    let mut encoded = encode_slice(&Table::new(spec.coding().geometry(), [0; 32]), spec);
+    // The header of a patch differs only in its magic.
+    let mut encoded = [b"BLSL", &encode_slice_patch(&TableDiff::default(), spec)[4..HEADER_SIZE]].concat();
+    encoded.resize(spec.encoded_size(), 0);
     random.fill_bytes(&mut encoded[HEADER_SIZE..]);
     encoded
 }
@@ -309,6 +311,33 @@ proptest! {
         let too_few = draw_subset(&mut random, all_shards, coding.data_shard_count() - 1) | !all_shards;
         prop_assert_eq!(decoder.decode(&correct_answers, too_few, &mut vec![0; expected.len()]), Err(DecodeError::TooFewShards));
     }
+}
+
+/// Covers partial tiles, an odd number of panels, padded key vectors, overlays, and working memory of earlier scans.
+#[test]
+fn two_strassen_levels_match_the_reference() {
+    for (leaf_count, data_shard_count, key_count, thread_count) in
+        [(19, 1, 1536, 1), (18, 3, 1470, 1), (33, 4, 3000, 2)]
+    {
+        let geometry = Geometry::new(leaf_count * RECORDS_PER_LEAF).unwrap();
+        let spec = Coding::new(geometry, data_shard_count, 0, 1).unwrap().get_slice_spec(0);
+        check_backends(leaf_count, spec, key_count, thread_count);
+        if data_shard_count == 3 {
+            check_runs(leaf_count, spec, &[(570, vec![]), (950, vec![200])], thread_count);
+        }
+    }
+}
+
+/// The levels above a leaf are multiplied for 512 leaves at a time.
+#[test]
+fn upper_levels_of_many_wide_leaves_match_the_reference() {
+    let geometry = Geometry::new(523 * RECORDS_PER_LEAF).unwrap();
+    let spec = Coding::new(geometry, 4, 0, 1).unwrap().get_slice_spec(0);
+    let (mut random, prg) = (ChaCha8Rng::seed_from_u64(1), Prg::derive(&[0; 32]));
+    let (encoded, key) = (draw_slice(&mut random, &spec), draw_bytes(&mut random, get_key_size(geometry.row_count())));
+    let slice = Slice::load(Backend::detect(), spec, &encoded).unwrap();
+    let expected = compute_reference_answer(&spec, &encoded, &prg, &key);
+    assert!(scan_keys(&Scanner::new(1, || {}), &slice, &prg, &key) == expected);
 }
 
 /// Covers more threads than leaves, more blocks than threads, and blocks with unequal numbers of threads.

@@ -44,6 +44,9 @@ pub(crate) struct KeyChunk<'a> {
 pub(crate) struct KeyBlock<'a, 'b> {
     pub slice: &'a Slice,
     pub chunks: &'a [KeyChunk<'b>],
+    /// The number of leaves that each of the block's threads can expect.
+    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "the portable kernel has no plan"))]
+    pub thread_leaf_count: usize,
 }
 
 impl<'a> KeyBlock<'a, '_> {

@@ -18,7 +18,10 @@ const TOP_GROUP_COUNT: usize = LEAF_GROUP_COUNT >> TOP_LEVEL;
 
 #[derive(Clone, Copy)]
 enum Source<'a> {
+    /// The first [`count_inner_columns`] of the top segment.
     Top(&'a Slice, &'a Segment),
+    /// Its other columns, whose rows are equal within a leaf. A group has one row of each of 8 leaves.
+    Ancestors(&'a Slice, &'a Segment),
     Overlay(&'a Band),
 }
 
@@ -26,7 +29,7 @@ impl Source<'_> {
     /// Returns the most groups that a key vector collects, the padding to an even number included.
     fn get_capacity(self, tile_leaf_count: usize) -> usize {
         let leaf_group_count = match self {
-            Self::Top(..) => TOP_GROUP_COUNT,
+            Self::Top(..) | Self::Ancestors(..) => TOP_GROUP_COUNT,
             Self::Overlay(band) => band.max_leaf_group_count,
         };
         MIN_PRODUCT_GROUP_COUNT + tile_leaf_count * leaf_group_count
@@ -35,29 +38,61 @@ impl Source<'_> {
     /// Returns the columns in an answer. Those of the last stripe that lie beyond them are zero.
     fn answer_columns(self) -> Range<usize> {
         match self {
-            Self::Top(_, segment) => segment.answer_offset..segment.answer_offset + segment.width,
+            Self::Top(slice, segment) => {
+                segment.answer_offset..segment.answer_offset + count_inner_columns(slice, segment)
+            }
+            Self::Ancestors(slice, segment) => {
+                segment.answer_offset + count_inner_columns(slice, segment)..segment.answer_offset + segment.width
+            }
             Self::Overlay(band) => band.answer_offset..band.answer_offset + band.stored_width(),
         }
     }
 
-    /// Appends each group of `leaf` in one `stripe` to `groups`.
+    /// Appends the groups of `leaves` in one `stripe` to `groups`.
     #[inline(always)]
-    fn copy_stripe(self, leaf: usize, stripe: usize, groups: &mut Vec<[Word; STRIPE_WIDTH]>) {
+    fn copy_stripe(self, leaves: &[usize], stripe: usize, groups: &mut Vec<[Word; STRIPE_WIDTH]>) {
         match self {
             Self::Top(slice, segment) => {
-                let width = STRIPE_WIDTH.min(segment.width - stripe * STRIPE_WIDTH);
-                let words = &slice.get_leaf(leaf)[segment.get_word_index(0, stripe * STRIPE_WIDTH)..];
-                for words in words[..TOP_GROUP_COUNT * width].chunks(width) {
-                    groups.push(std::array::from_fn(|column| words.get(column).copied().unwrap_or_default()));
+                for &leaf in leaves {
+                    for group in 0..TOP_GROUP_COUNT {
+                        groups.push(read_group(slice.get_leaf(leaf), segment, group, stripe * STRIPE_WIDTH));
+                    }
+                }
+            }
+            Self::Ancestors(slice, segment) => {
+                let column = count_inner_columns(slice, segment) + stripe * STRIPE_WIDTH;
+                for leaves in leaves.chunks(GROUP_ROW_COUNT) {
+                    let mut group = [0; STRIPE_WIDTH];
+                    for (row, &leaf) in leaves.iter().enumerate() {
+                        let mask = slice.backend().word_format().pack_byte(row, u8::MAX);
+                        for (sum, word) in group.iter_mut().zip(read_group(slice.get_leaf(leaf), segment, 0, column)) {
+                            *sum |= u64::from_le_bytes(word) & mask;
+                        }
+                    }
+                    groups.push(group.map(u64::to_le_bytes));
                 }
             }
             Self::Overlay(band) => {
-                groups.extend(
-                    band.get_words(leaf).as_chunks().0.chunks_exact(band.stripe_count).map(|group| group[stripe]),
-                );
+                for &leaf in leaves {
+                    let words = band.get_words(leaf).as_chunks().0;
+                    groups.extend(words.chunks_exact(band.stripe_count).map(|group| group[stripe]));
+                }
             }
         }
     }
+}
+
+/// Returns the columns of the top `segment`, in whole stripes, that have the levels below the root of a leaf.
+fn count_inner_columns(slice: &Slice, segment: &Segment) -> usize {
+    let level_count = segment.row_count().ilog2() as usize;
+    (level_count * slice.spec().coding().get_width(TOP_LEVEL)).next_multiple_of(STRIPE_WIDTH).min(segment.width)
+}
+
+/// Returns `group` of the stripe at `column`, padded with zeros.
+#[inline(always)]
+fn read_group(leaf: &[Word], segment: &Segment, group: usize, column: usize) -> [Word; STRIPE_WIDTH] {
+    let words = &leaf[segment.get_word_index(group, column)..][..STRIPE_WIDTH.min(segment.width - column)];
+    words.try_into().unwrap_or_else(|_| std::array::from_fn(|index| words.get(index).copied().unwrap_or_default()))
 }
 
 /// The state of all band products of one block of keys.
@@ -65,6 +100,8 @@ pub(super) struct BandProducts<'a, S: Simd> {
     products: Vec<BandProduct<'a, S>>,
     /// Operand `8 * target + source` moves bit `source` of a selection byte to bit `target`, and clears the others.
     bit_moves: Vec<S::Operand>,
+    /// Operand `target` puts the parity of a selection byte in bit `target`, and clears the others.
+    parities: Vec<S::Operand>,
     stripe_groups: Vec<[Word; STRIPE_WIDTH]>,
     operand_buffer: Vec<S::Operand>,
 }
@@ -76,8 +113,8 @@ struct BandProduct<'a, S: Simd> {
     /// `[key vector][group][digit]`, with room for `capacity` groups.
     selections: &'a mut [S::Vector],
     capacity: usize,
-    /// For each key vector, the number of groups in `selections`. They are equal between tiles.
-    group_counts: Vec<usize>,
+    /// For each key vector, the number of rows in `selections`. They are equal between tiles.
+    row_counts: Vec<usize>,
     /// The leaves of these groups.
     leaves: Vec<usize>,
 }
@@ -92,10 +129,11 @@ pub(super) struct BandList<'a> {
 impl<'a> BandList<'a> {
     /// `vector_overlays` has an element for each key vector, and a tile has at most `tile_leaf_count` leaves.
     pub fn new(slice: &'a Slice, vector_overlays: &[Option<&'a Overlay>], tile_leaf_count: usize) -> Self {
-        let top = Source::Top(slice, &slice.layout().segments[TOP_LEVEL as usize]);
+        let top = &slice.layout().segments[TOP_LEVEL as usize];
         let (mut sources, mut vectors) = (Vec::new(), 0..0);
         if slice.layout().is_wide() {
-            sources.push((top, 0..vector_overlays.len()));
+            let top_sources = [Source::Top(slice, top), Source::Ancestors(slice, top)];
+            sources.extend(top_sources.map(|source| (source, 0..vector_overlays.len())));
         }
         for run in
             vector_overlays.chunk_by(|first, second| first.map(std::ptr::from_ref) == second.map(std::ptr::from_ref))
@@ -126,7 +164,7 @@ impl<'a, S: Simd> BandProducts<'a, S> {
                 source,
                 selections,
                 capacity,
-                group_counts: vec![0; vectors.len()],
+                row_counts: vec![0; vectors.len()],
                 vectors,
                 leaves: Vec::new(),
             }
@@ -134,7 +172,11 @@ impl<'a, S: Simd> BandProducts<'a, S> {
         let format = list.slice.backend().word_format();
         let words: [Word; 64] =
             std::array::from_fn(|index| format.pack_byte(index % 8, 1 << (index / 8)).to_le_bytes());
+        let parities: [Word; 8] = std::array::from_fn(|target| {
+            (0..GROUP_ROW_COUNT).map(|row| format.pack_byte(row, 1 << target)).sum::<u64>().to_le_bytes()
+        });
         Self {
+            parities: simd.prepare_operands(&parities, &mut Vec::new()).to_vec(),
             products: list.sources.into_iter().map(create_product).collect(),
             bit_moves: simd.prepare_operands(&words, &mut Vec::new()).to_vec(),
             stripe_groups: Vec::new(),
@@ -155,8 +197,11 @@ impl<'a, S: Simd> BandProducts<'a, S> {
         let get_level = |level: u32| if level == 0 { selection } else { &folded[S::SELECTION_LENGTH >> level..] };
         for product in self.products.iter_mut().filter(|product| product.vectors.contains(&vector)) {
             let Source::Overlay(band) = product.source else {
-                let target = product.append_groups(vector, TOP_GROUP_COUNT);
-                target.copy_from_slice(&get_level(TOP_LEVEL)[..TOP_GROUP_COUNT * S::DIGIT_COUNT]);
+                let top = &get_level(TOP_LEVEL)[..TOP_GROUP_COUNT * S::DIGIT_COUNT];
+                match product.source {
+                    Source::Ancestors(..) => product.append_parity(simd, vector, top, &self.parities),
+                    _ => product.append_groups(vector, TOP_GROUP_COUNT).copy_from_slice(top),
+                }
                 continue;
             };
             let (source, groups) = (get_level(band.level), band.get_rows(leaf));
@@ -179,7 +224,7 @@ impl<'a, S: Simd> BandProducts<'a, S> {
     /// Ends a tile, after every key vector has collected its `leaves` in this order.
     pub fn add_leaves(&mut self, simd: S, leaves: &[usize], sums: &mut Sums<S>) {
         self.products.iter_mut().for_each(|product| product.leaves.extend(leaves));
-        self.multiply_bands(simd, MIN_PRODUCT_GROUP_COUNT, sums);
+        self.multiply_bands(simd, MIN_PRODUCT_GROUP_COUNT * GROUP_ROW_COUNT, sums);
     }
 
     /// Ends the scan.
@@ -187,17 +232,15 @@ impl<'a, S: Simd> BandProducts<'a, S> {
         self.multiply_bands(simd, 1, sums);
     }
 
-    fn multiply_bands(&mut self, simd: S, min_group_count: usize, sums: &mut Sums<S>) {
-        for product in self.products.iter_mut().filter(|product| product.group_counts[0] >= min_group_count) {
+    fn multiply_bands(&mut self, simd: S, min_row_count: usize, sums: &mut Sums<S>) {
+        for product in self.products.iter_mut().filter(|product| product.row_counts[0] >= min_row_count) {
             simd.run(
                 #[inline(always)]
                 || {
                     for (stripe, column) in product.source.answer_columns().step_by(STRIPE_WIDTH).enumerate() {
                         let groups = &mut self.stripe_groups;
                         groups.clear();
-                        for &leaf in &product.leaves {
-                            product.source.copy_stripe(leaf, stripe, groups);
-                        }
+                        product.source.copy_stripe(&product.leaves, stripe, groups);
                         groups.resize(groups.len().next_multiple_of(2), Default::default());
                         let operands = simd.prepare_operands(groups.as_flattened(), &mut self.operand_buffer);
                         for vector in product.vectors.clone().step_by(TILE_VECTOR_COUNT) {
@@ -210,7 +253,7 @@ impl<'a, S: Simd> BandProducts<'a, S> {
                     }
                 },
             );
-            product.group_counts.fill(0);
+            product.row_counts.fill(0);
             product.leaves.clear();
         }
     }
@@ -221,9 +264,25 @@ impl<S: Simd> BandProduct<'_, S> {
     #[inline(always)]
     fn append_groups(&mut self, vector: usize, group_count: usize) -> &mut [S::Vector] {
         let index = vector - self.vectors.start;
-        let first_group = index * self.capacity + self.group_counts[index];
-        self.group_counts[index] += group_count;
+        let first_group = index * self.capacity + self.row_counts[index] / GROUP_ROW_COUNT;
+        self.row_counts[index] += group_count * GROUP_ROW_COUNT;
         &mut self.selections[first_group * S::DIGIT_COUNT..][..group_count * S::DIGIT_COUNT]
+    }
+
+    /// Appends one row for key vector `vector`, whose selection bit is the XOR of all bits of `top`.
+    #[inline(always)]
+    fn append_parity(&mut self, simd: S, vector: usize, top: &[S::Vector], parities: &[S::Operand]) {
+        let index = vector - self.vectors.start;
+        let (group, row) = (self.row_counts[index] / GROUP_ROW_COUNT, self.row_counts[index] % GROUP_ROW_COUNT);
+        self.row_counts[index] += 1;
+        let mut bytes = simd.zero();
+        for (position, &digits) in top.iter().enumerate() {
+            bytes = simd.xor(bytes, simd.multiply(digits, &parities[row], position % S::DIGIT_COUNT));
+        }
+        let targets = &mut self.selections[(index * self.capacity + group) * S::DIGIT_COUNT..][..S::DIGIT_COUNT];
+        for (digit, target) in targets.iter_mut().enumerate() {
+            *target = simd.xor(if row == 0 { simd.zero() } else { *target }, simd.get_digit(bytes, digit));
+        }
     }
 
     #[inline(always)]
@@ -240,13 +299,16 @@ impl<S: Simd> BandProduct<'_, S> {
         for (index, selection) in (first_vector - self.vectors.start..).zip(&mut selections) {
             *selection = &self.selections[index * stride..][..group_count * S::DIGIT_COUNT];
         }
+        let odd_vector = first_vector | (VECTORS - 1);
+        sums.convert_basis(simd, odd_vector, column / STRIPE_WIDTH);
         // The sums of the next call follow these in the row product's columns, which most bands have.
-        let sums = sums.get_stripes_mut::<VECTORS>(first_vector, column);
+        let stripes = sums.get_stripes_mut::<VECTORS>(first_vector, column);
         let prefetch = Prefetch::new_spread(
-            sums[VECTORS - 1].as_ptr_range().end.cast(),
-            VECTORS * size_of_val(sums[0]),
+            stripes[VECTORS - 1].as_ptr_range().end.cast(),
+            VECTORS * size_of_val(stripes[0]),
             group_count,
         );
-        Multiplication { selections, operands, sums }.compute_stripe::<STRIPE_WIDTH>(simd, prefetch);
+        Multiplication { selections, operands, sums: stripes }.compute_stripe::<STRIPE_WIDTH>(simd, prefetch);
+        sums.convert_basis(simd, odd_vector, column / STRIPE_WIDTH);
     }
 }

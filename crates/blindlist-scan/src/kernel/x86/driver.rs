@@ -2,11 +2,12 @@
 
 use super::bands::{BandList, BandProducts};
 use super::expand::KeyVector;
+use super::outer::OuterLevel;
 use super::plan::Plan;
 use super::prefetch::Prefetch;
-use super::rows::RowProduct;
+use super::rows::{RowProduct, Tile};
 use super::selections::Selections;
-use super::sums::Sums;
+use super::sums::{Sums, convert_to_answers};
 use super::tail::Tail;
 use super::workspace::allocate_vectors;
 use super::{Simd, TILE_VECTOR_COUNT};
@@ -16,8 +17,8 @@ use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH, TOP_LEVEL, Word};
 
 /// Words between the one that is multiplied and the one that is prefetched, when a leaf is read as a stream.
 const STREAM_PREFETCH_DISTANCE: usize = 512;
-/// With wide rows and GFNI, the selections of this many keys stay in the L2 cache, and their sums in the L3 cache.
-const MAX_WIDE_BLOCK_KEY_COUNT: usize = 1280;
+/// The fewest keys for two levels of Strassen's algorithm. With GFNI, more keys are no faster and need more cache.
+const MAX_WIDE_BLOCK_KEY_COUNT: usize = 1536;
 /// Lookup tables are built once for each block, and the slower product leaves time to read selections from the L3 cache.
 const MAX_LOOKUP_BLOCK_KEY_COUNT: usize = 3072;
 
@@ -32,10 +33,12 @@ impl<S: Simd> Kernel for S {
                     if tile_leaves.is_empty() {
                         break;
                     }
-                    let words: Vec<&[Word]> = tile_leaves.iter().map(|&leaf| block.slice.get_leaf(leaf)).collect();
-                    scan.expand_tile(&tile_leaves, &words);
-                    scan.bands.add_leaves(*self, &tile_leaves, &mut scan.sums);
-                    scan.multiply_rows(&words);
+                    for tile_leaves in tile_leaves.chunks(1 << tile_leaves.len().ilog2()) {
+                        let words: Vec<&[Word]> = tile_leaves.iter().map(|&leaf| block.slice.get_leaf(leaf)).collect();
+                        scan.expand_tile(tile_leaves, &words);
+                        scan.bands.add_leaves(*self, tile_leaves, &mut scan.sums);
+                        scan.multiply_rows(&words);
+                    }
                 }
                 scan.write_answers(block);
             },
@@ -62,6 +65,7 @@ struct BlockScan<'a, S: Simd> {
     folded: &'a mut [S::Vector],
     sums: Sums<'a, S>,
     rows: RowProduct<'a, S>,
+    outer: Option<OuterLevel<'a, S>>,
     bands: BandProducts<'a, S>,
     /// The operands of each leaf's tail, for backends that convert them.
     operand_buffers: Vec<Vec<S::Operand>>,
@@ -75,7 +79,7 @@ impl<'a, S: Simd> BlockScan<'a, S> {
         let vector_keys: Vec<_> =
             chunk_keys.iter().flat_map(|(chunk, keys)| keys.chunks(S::KEY_COUNT).map(|keys| (*chunk, keys))).collect();
         let vector_overlays: Vec<_> = vector_keys.iter().map(|(chunk, _)| chunk.overlay).collect();
-        let plan = Plan::new::<S>(vector_keys.len(), layout);
+        let plan = Plan::new::<S>(vector_keys.len(), block.thread_leaf_count, layout);
         let key_length = KeyVector::<S>::get_storage_length(block.level_count());
         let band_list = BandList::new(block.slice, &vector_overlays, plan.tile_leaf_count);
         let lengths = [
@@ -83,10 +87,11 @@ impl<'a, S: Simd> BlockScan<'a, S> {
             Selections::<S>::get_storage_length(plan),
             TILE_VECTOR_COUNT * S::SELECTION_LENGTH,
             Sums::<S>::get_storage_length(plan, block.answer_size()),
-            RowProduct::<S>::STORAGE_LENGTH,
+            RowProduct::<S>::get_storage_length(plan.get_inner_plan()),
+            OuterLevel::<S>::get_storage_length(plan),
             band_list.get_storage_length::<S>(),
         ];
-        let [key_storage, selections, folded, sums, row_storage, band_storage] =
+        let [key_storage, selections, folded, sums, row_storage, outer_storage, band_storage] =
             allocate_vectors::<S, _>(scratch, lengths);
         let key_vectors = vector_keys.iter().zip(key_storage.chunks_mut(key_length));
         Self {
@@ -96,10 +101,11 @@ impl<'a, S: Simd> BlockScan<'a, S> {
             key_vectors: key_vectors
                 .map(|((chunk, keys), storage)| KeyVector::new(simd, chunk.prg, block.level_count(), keys, storage))
                 .collect(),
-            selections: Selections::new(plan, selections),
+            selections: Selections::new(simd, plan, vector_keys.len(), selections),
             folded,
             sums: Sums::new(simd, plan, block.answer_size(), sums),
-            rows: RowProduct::new(plan, row_storage),
+            rows: RowProduct::new(plan.get_inner_plan(), row_storage),
+            outer: if plan.has_outer_level { Some(OuterLevel::new(simd, plan, outer_storage)) } else { None },
             bands: BandProducts::new(simd, band_list, band_storage),
             operand_buffers: vec![Vec::new(); plan.tile_leaf_count],
         }
@@ -140,7 +146,11 @@ impl<'a, S: Simd> BlockScan<'a, S> {
                     key_vectors.iter_mut().zip(self.folded.chunks_mut(S::SELECTION_LENGTH)).enumerate()
                 {
                     let selection = &mut selections[index * stride..];
-                    keys.expand_leaf(simd, leaf, selection, folded);
+                    // It has also evicted the sums of the Merkle levels.
+                    let [sums] = self.sums.get_tails_mut(first_vector + index);
+                    let prefetch =
+                        (first_column > 0 && position == 0).then(|| Prefetch::new_stream(sums.as_ptr().cast()));
+                    keys.expand_leaf(simd, leaf, selection, folded, prefetch);
                     self.bands.collect_selection(simd, first_vector + index, leaf, selection, folded);
                 }
                 let (first_folded, second_folded) = self.folded.split_at(S::SELECTION_LENGTH);
@@ -153,7 +163,7 @@ impl<'a, S: Simd> BlockScan<'a, S> {
                     tail.multiply(simd, [first], [first_folded], self.sums.get_tails_mut(first_vector), &mut prefetch);
                 }
             }
-            if pass < plan.pair_count {
+            if pass < plan.pair_count && !plan.has_outer_level {
                 self.selections.sum_pair(simd, pass, leaves.len());
             }
         }
@@ -161,11 +171,16 @@ impl<'a, S: Simd> BlockScan<'a, S> {
 
     #[inline(always)]
     fn multiply_rows(&mut self, leaves: &[&[Word]]) {
-        let (simd, rows) = (self.simd, &mut self.rows);
-        if self.plan.column_count() > 0 {
+        let (simd, tile) = (self.simd, Tile::new(self.plan, leaves));
+        if let Some(outer) = &mut self.outer {
             simd.run(
                 #[inline(always)]
-                || rows.add_tile(simd, leaves, &self.selections, self.sums.stripes),
+                || outer.add_tile(simd, &tile, &mut self.selections, &mut self.rows),
+            );
+        } else if self.plan.column_count() > 0 {
+            simd.run(
+                #[inline(always)]
+                || self.rows.add_tile(simd, &tile, &self.selections, self.sums.stripes),
             );
         }
     }
@@ -174,6 +189,10 @@ impl<'a, S: Simd> BlockScan<'a, S> {
     fn write_answers(mut self, block: &KeyBlock) {
         let (simd, column_count) = (self.simd, self.sums.column_count());
         self.bands.add_remainder(simd, &mut self.sums);
+        match self.outer {
+            Some(outer) => outer.add_to_answers(simd, self.sums.stripes),
+            None => convert_to_answers(simd, self.plan, self.sums.stripes),
+        }
         // Transposing into a private buffer keeps the scattered accesses away from the shared cache lines and the lock.
         let mut answers = vec![0; CHUNK_KEY_COUNT * column_count];
         let mut vectors = 0..0;

@@ -4,8 +4,12 @@ use std::arch::x86_64::*;
 
 use blindlist_dpf::{KeyView, LEAF_BLOCK_COUNT, Prg};
 
+use super::prefetch::{CACHE_LINE_SIZE, Prefetch};
 use super::{Blocks, Simd, build_array, get_block_index, transpose_bytes};
 use crate::kernel::get_path_steps;
+
+/// The vectors that an expansion can prefetch: the sums of five Merkle levels.
+const PREFETCH_VECTOR_COUNT: usize = 160;
 
 type RoundKeys = [__m128i; 11];
 
@@ -77,14 +81,21 @@ impl<'a, S: Simd> KeyVector<'a, S> {
     }
 
     /// Writes the selection of the rows of `leaf` to `selection`, and those of its Merkle levels to `folded`, where a
-    /// level of `n` vectors starts at index `n`.
+    /// level of `n` vectors starts at index `n`. Meanwhile it fetches [`PREFETCH_VECTOR_COUNT`] vectors.
     #[inline(always)]
-    pub fn expand_leaf(&mut self, simd: S, leaf: usize, selection: &mut [S::Vector], folded: &mut [S::Vector]) {
+    pub fn expand_leaf(
+        &mut self,
+        simd: S,
+        leaf: usize,
+        selection: &mut [S::Vector],
+        folded: &mut [S::Vector],
+        prefetch: Option<Prefetch>,
+    ) {
         simd.run(
             #[inline(always)]
             || {
                 self.descend_to_leaf(simd, leaf);
-                self.expand_seeds(simd, selection, folded);
+                self.expand_seeds(simd, selection, folded, prefetch);
                 // The levels that are shorter than a block.
                 for length in [8, 4, 2].map(|group_count| group_count * S::DIGIT_COUNT) {
                     for index in length..2 * length {
@@ -130,7 +141,13 @@ impl<'a, S: Simd> KeyVector<'a, S> {
     }
 
     #[inline(always)]
-    fn expand_seeds(&self, simd: S, selection: &mut [S::Vector], folded: &mut [S::Vector]) {
+    fn expand_seeds(
+        &self,
+        simd: S,
+        selection: &mut [S::Vector],
+        folded: &mut [S::Vector],
+        mut prefetch: Option<Prefetch>,
+    ) {
         let level_count = self.path.len() - 1;
         let seeds = &self.path[level_count];
         let masks = build_array!(16, |index| simd.get_control_mask(seeds[index]));
@@ -139,6 +156,10 @@ impl<'a, S: Simd> KeyVector<'a, S> {
         let seeds = &build_array!(16, |index| simd.xor(seeds[index], last_key));
         let (selection, folded) = (&mut selection[..S::SELECTION_LENGTH], &mut folded[..S::SELECTION_LENGTH]);
         for (block, corrections) in self.corrections[level_count..][..LEAF_BLOCK_COUNT].iter().enumerate() {
+            if let Some(prefetch) = &mut prefetch {
+                prefetch
+                    .fetch_lines(PREFETCH_VECTOR_COUNT / LEAF_BLOCK_COUNT * size_of::<S::Vector>() / CACHE_LINE_SIZE);
+            }
             let tweak = simd.xor(simd.broadcast_block(to_block(2 * block as u128)), last_key);
             // Otherwise the compiler hoists these 32 loads out of the loop, and spills the round keys to make room.
             let (seeds, masks) = std::hint::black_box((seeds, &masks));

@@ -6,6 +6,7 @@ mod bands;
 mod driver;
 mod expand;
 mod multiply;
+mod outer;
 mod plan;
 mod prefetch;
 mod rows;
@@ -20,7 +21,7 @@ use std::arch::x86_64::__m128i;
 pub(crate) use avx2::{Avx2, Avx2Gfni, Avx2Vaes};
 pub(crate) use avx512::Avx512Gfni;
 
-use crate::layout::{LEAF_GROUP_COUNT, Word};
+use crate::layout::{LEAF_GROUP_COUNT, STRIPE_WIDTH, Word};
 
 /// Key vectors whose sums the innermost loop keeps in registers.
 const TILE_VECTOR_COUNT: usize = 2;
@@ -72,6 +73,12 @@ trait Simd: Copy + Sync {
     #[inline(always)]
     fn get_digit(self, bytes: Self::Vector, _digit: usize) -> Self::Vector {
         bytes
+    }
+
+    /// Returns the number of vectors that hold `group_count` groups of a stripe.
+    #[inline(always)]
+    fn get_stripe_length(group_count: usize) -> usize {
+        group_count * size_of::<[Word; STRIPE_WIDTH]>() / size_of::<Self::Vector>()
     }
 
     /// Returns vector `index` of `words`, which need not be aligned.

@@ -43,7 +43,7 @@ impl<'a, S: Simd, const TERMS: usize> Sum<'a, S, TERMS> {
     }
 
     #[inline(always)]
-    fn write_target(self, simd: S) {
+    pub fn write_target(self, simd: S) {
         for (chunk, targets) in self.target.as_chunks_mut::<SUM_CHUNK_LENGTH>().0.iter_mut().enumerate() {
             let word_count = size_of_val(targets) / size_of::<Word>();
             let mut terms = self.terms;
@@ -54,20 +54,6 @@ impl<'a, S: Simd, const TERMS: usize> Sum<'a, S, TERMS> {
                 *target = add_terms(simd, terms, index);
             }
         }
-    }
-}
-
-/// Assigns the XOR of 1 or 2 terms to `target`.
-#[inline(always)]
-pub(super) fn write_sum<'a, S: Simd>(
-    simd: S,
-    term_count: usize,
-    get_term: impl Fn(usize) -> &'a [Word],
-    target: &'a mut [S::Vector],
-) {
-    match term_count {
-        1 => Sum::<S, 1>::new(get_term, target).write_target(simd),
-        _ => Sum::<S, 2>::new(get_term, target).write_target(simd),
     }
 }
 
@@ -128,41 +114,18 @@ impl<S: Simd, const VECTORS: usize> Multiplication<'_, S, VECTORS> {
     }
 }
 
-/// As [`Multiplication`], for a product that has several destinations.
+/// As [`Multiplication`], for a product that stays in registers.
 pub(super) struct Factors<'a, S: Simd, const VECTORS: usize> {
     pub selections: [&'a [S::Vector]; VECTORS],
     pub operands: &'a [S::Operand],
 }
 
 impl<S: Simd, const VECTORS: usize> Factors<'_, S, VECTORS> {
-    /// Multiplies a whole stripe, and calls `add_products` for each [`Simd::TILE_WIDTH`] columns, with the first of them.
-    ///
-    /// Also computes `sum`, which has as many words as the stripe. With AVX-512 that is one vector for each group, and
-    /// the sum runs in the same loop, on the execution ports that the multiplication leaves idle. With AVX2 no port is idle.
-    #[inline(always)]
-    pub fn multiply_with_sum<const TERMS: usize>(
-        self,
-        simd: S,
-        prefetch: Prefetch,
-        sum: Sum<S, TERMS>,
-        mut add_products: impl FnMut(usize, &[[S::Vector; STRIPE_WIDTH]; VECTORS]),
-    ) {
-        let mut registers = [[simd.zero(); STRIPE_WIDTH]; VECTORS];
-        if S::TILE_WIDTH == STRIPE_WIDTH {
-            self.run_loop::<STRIPE_WIDTH, 0, STRIPE_WIDTH, TERMS>(simd, Some(prefetch), sum, &mut registers);
-            add_products(0, &registers);
-        } else {
-            self.run_loop::<STRIPE_WIDTH, 0, HALF_WIDTH, 0>(simd, Some(prefetch), Sum::empty(), &mut registers);
-            add_products(0, &registers);
-            self.run_loop::<STRIPE_WIDTH, HALF_WIDTH, STRIPE_WIDTH, 0>(simd, None, Sum::empty(), &mut registers);
-            add_products(HALF_WIDTH, &registers);
-            sum.write_target(simd);
-        }
-    }
-
     /// Adds the product of the columns `START..END` of a stripe of `WIDTH` columns to `registers`.
+    ///
+    /// Also computes `sum`, which has one vector for each group, on the execution ports that GFNI leaves idle.
     #[inline(always)]
-    fn run_loop<const WIDTH: usize, const START: usize, const END: usize, const TERMS: usize>(
+    pub fn run_loop<const WIDTH: usize, const START: usize, const END: usize, const TERMS: usize>(
         &self,
         simd: S,
         prefetch: Option<Prefetch>,

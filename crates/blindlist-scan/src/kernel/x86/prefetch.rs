@@ -2,7 +2,10 @@
 
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 
-const CACHE_LINE_SIZE: usize = 64;
+pub(super) const CACHE_LINE_SIZE: usize = 64;
+
+/// A start address and a size.
+pub(super) type Region = (*const u8, usize);
 
 /// Memory that the innermost loop fetches: `stride` bytes, at most a cache line, for each group.
 #[derive(Clone, Copy)]
@@ -37,6 +40,14 @@ impl Prefetch {
         2 * self.stride <= CACHE_LINE_SIZE
     }
 
+    /// Fetches the next `line_count` cache lines of a stream.
+    #[inline(always)]
+    pub fn fetch_lines(&mut self, line_count: usize) {
+        for _ in 0..line_count / 2 {
+            self.fetch_pair(2);
+        }
+    }
+
     /// Fetches the part of the next two groups as `line_count` cache lines: 2, or 1 if it is sparse.
     #[inline(always)]
     pub fn fetch_pair(&mut self, line_count: usize) {
@@ -48,47 +59,42 @@ impl Prefetch {
 }
 
 /// Regions of memory that are fetched one after another during a known number of calls of the innermost loop.
-#[derive(Default)]
-pub(super) struct PrefetchQueue {
-    /// Each with the number of calls that it has left. The current one is last.
-    regions: Vec<(Prefetch, usize)>,
+pub(super) struct PrefetchQueue<'a> {
+    regions: &'a [Region],
+    /// The bytes of the first region that have been fetched.
+    offset: usize,
+    stride: usize,
     group_count: usize,
 }
 
-impl PrefetchQueue {
-    /// Divides `call_count` calls of `group_count` groups among `regions`, which are start addresses and sizes. If the
-    /// calls are too few, the last regions are left out.
+impl<'a> PrefetchQueue<'a> {
+    /// Divides `call_count` calls of `group_count` groups among `regions`. If the calls are too few, the last regions
+    /// are left out.
     #[inline(always)]
-    pub fn schedule_regions(&mut self, regions: &[(*const u8, usize)], mut call_count: usize, group_count: usize) {
-        let mut remaining_size: usize = regions.iter().map(|(_, size)| size).sum();
-        self.group_count = group_count;
-        self.regions.clear();
-        for &(address, size) in regions {
-            let own_count =
-                (call_count * size).div_ceil(remaining_size).max(size.div_ceil(group_count * CACHE_LINE_SIZE));
-            self.regions.push((Prefetch::new_spread(address, size, own_count * group_count), own_count));
-            (call_count, remaining_size) = (call_count.saturating_sub(own_count), remaining_size - size);
-        }
-        self.regions.reverse();
+    pub fn new(regions: &'a [Region], call_count: usize, group_count: usize) -> Self {
+        let size: usize = regions.iter().map(|(_, size)| size).sum();
+        // With a power of two, a region of stripes ends together with a call.
+        let stride = size.div_ceil(call_count * group_count).next_power_of_two().min(CACHE_LINE_SIZE);
+        Self { regions, offset: 0, stride, group_count }
     }
 
     /// Returns the part of the next call.
     #[inline(always)]
     pub fn take_call(&mut self) -> Prefetch {
-        let Some((region, call_count)) = self.regions.last_mut() else {
+        let Some((&(address, size), later_regions)) = self.regions.split_first() else {
             return Prefetch { address: std::ptr::from_ref(self).cast(), stride: 0 };
         };
-        let prefetch = region.take_groups(self.group_count);
-        *call_count -= 1;
-        if *call_count == 0 {
-            self.regions.pop();
+        let prefetch = Prefetch { address: address.wrapping_add(self.offset), stride: self.stride };
+        self.offset += self.stride * self.group_count;
+        if self.offset >= size {
+            (self.regions, self.offset) = (later_regions, 0);
         }
         prefetch
     }
 }
 
 #[inline(always)]
-fn prefetch_line(address: *const u8) {
+pub(super) fn prefetch_line(address: *const u8) {
     // SAFETY: SSE is part of x86-64, and a prefetch of any address has no effect on the program.
     unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) };
 }

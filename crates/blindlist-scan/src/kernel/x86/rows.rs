@@ -3,223 +3,297 @@
 //! A tile is multiplied panel by panel. A panel is a few stripes, which are read from memory once and serve all
 //! products while they are in the L2 cache. Table sums are formed on the fly; they are never stored with the slice.
 
-use super::multiply::{Factors, Sum, write_sum};
+use super::multiply::{Factors, Sum};
 use super::plan::Plan;
-use super::prefetch::PrefetchQueue;
+use super::prefetch::{PrefetchQueue, Region};
 use super::selections::{SelectionOperand, Selections};
-use super::strassen::{PRODUCTS, Part};
+use super::strassen::{CHAINS, PRODUCT_COUNT, Part, Product, TABLE_BUFFER_COUNT, TableOperand};
 use super::sums::StripeSums;
-use super::{Simd, TILE_VECTOR_COUNT};
+use super::{Simd, TILE_VECTOR_COUNT, build_array};
 use crate::layout::{LEAF_GROUP_COUNT, STRIPE_WIDTH, Word};
 
 /// Words in one stripe of a leaf's rows.
 const STRIPE_WORD_COUNT: usize = LEAF_GROUP_COUNT * STRIPE_WIDTH;
 
-/// The multiplication of one selection operand by one stripe of a panel, or by a sum of stripes.
-struct Step {
-    source: Source,
-    /// The part of the groups, and the stripe within the panel.
-    table_terms: Vec<Part>,
-    /// The sums that the product of the first selection is added to, as indices within the panel.
-    outputs: Vec<usize>,
-}
-
-#[derive(Clone, Copy)]
-enum Source {
-    Strassen { product: usize },
-    Plain { group_part: usize },
-}
-
-/// The steps of each panel, for one block of keys.
+/// The row product of one block of keys.
 pub(super) struct RowProduct<'a, S: Simd> {
     plan: Plan,
-    steps: Vec<Step>,
-    /// The table sums of the current and the next step.
-    table_buffers: [&'a mut [S::Vector]; 2],
-    operand_buffer: Vec<S::Operand>,
+    /// `[stripe of a part][buffer]`.
+    table_sums: &'a mut [S::Vector],
+    /// One for each product of a chain.
+    operand_buffers: [Vec<S::Operand>; 2],
 }
 
 impl<'a, S: Simd> RowProduct<'a, S> {
-    /// The length of the `storage` of [`RowProduct::new`].
-    pub const STORAGE_LENGTH: usize = 2 * STRIPE_WORD_COUNT * size_of::<Word>() / size_of::<S::Vector>();
+    /// Returns the length of the `storage` of [`RowProduct::new`].
+    pub fn get_storage_length(plan: Plan) -> usize {
+        let group_count = plan.get_part_group_count(plan.tile_leaf_count);
+        plan.panel_stripe_count / 2 * TABLE_BUFFER_COUNT * S::get_stripe_length(group_count)
+    }
 
     pub fn new(plan: Plan, storage: &'a mut [S::Vector]) -> Self {
-        let mut steps = Vec::new();
-        let get_output = |vector: usize, stripe: usize| stripe * plan.vector_count() + vector;
-        let part_stripe_count = if plan.pair_count > 0 { plan.panel_stripe_count / 2 } else { 0 };
-        for (index, product) in PRODUCTS.iter().enumerate() {
-            for offset in 0..part_stripe_count {
-                let get_stripe = |stripe_part: usize| stripe_part * part_stripe_count + offset;
-                steps.push(Step {
-                    source: Source::Strassen { product: index },
-                    table_terms: product.table_parts.iter().map(|&(groups, part)| (groups, get_stripe(part))).collect(),
-                    outputs: product
-                        .output_parts
-                        .iter()
-                        .map(|&(keys, part)| get_output(keys, get_stripe(part)))
-                        .collect(),
-                });
-            }
-        }
-        for group_part in (0..plan.group_part_count()).filter(|_| plan.plain_vector_count > 0) {
-            steps.extend((0..plan.panel_stripe_count).map(|stripe| Step {
-                source: Source::Plain { group_part },
-                table_terms: vec![(group_part, stripe)],
-                outputs: vec![get_output(2 * plan.pair_count, stripe)],
-            }));
-        }
-        let (first_buffer, second_buffer) = storage.split_at_mut(Self::STORAGE_LENGTH / 2);
-        Self { plan, steps, table_buffers: [first_buffer, second_buffer], operand_buffer: Vec::new() }
+        Self { plan, table_sums: storage, operand_buffers: Default::default() }
     }
 
-    /// Adds the product of `selections` and the rows of `leaves` to `sums`, which is `[stripe][key vector]`.
+    /// Adds the product of `selections` and `tile` to `sums`, which is `[stripe][key vector]`.
     #[inline(always)]
-    pub fn add_tile(&mut self, simd: S, leaves: &[&[Word]], selections: &Selections<S>, sums: &mut [StripeSums<S>]) {
-        let plan = self.plan;
-        let tile = Tile { plan, leaves, group_count: plan.get_part_group_count(leaves.len()) };
-        let table_length = tile.group_count * size_of::<[Word; STRIPE_WIDTH]>() / size_of::<S::Vector>();
-        let call_count = self.steps.iter().map(|step| step.count_selections(plan).div_ceil(TILE_VECTOR_COUNT)).sum();
-        let first_step = &self.steps[0];
-        let get_term = |term| tile.get_term(0, first_step, term);
-        write_sum(simd, first_step.table_terms.len(), get_term, &mut self.table_buffers[0][..table_length]);
-        let panel_length = sums.len() / plan.panel_count;
-        let (mut regions, mut prefetches) = (Vec::new(), PrefetchQueue::default());
-        for panel in 0..plan.panel_count {
-            let next_sums = &sums[(panel + 1) % plan.panel_count * panel_length..][..panel_length];
-            tile.list_next_panel(panel, &mut regions);
+    pub fn add_tile(&mut self, simd: S, tile: &Tile, selections: &Selections<S>, sums: &mut [StripeSums<S>]) {
+        let Plan { panel_count, panel_stripe_count, .. } = self.plan;
+        let (panel_length, mut regions) = (sums.len() / panel_count, Vec::new());
+        for index in 0..panel_count {
+            let next_index = (index + 1) % panel_count;
+            let next_sums = &sums[next_index * panel_length..][..panel_length];
+            regions.clear();
+            tile.list_regions(&tile.get_panel(0, next_index * panel_stripe_count), next_index == 0, &mut regions);
             regions.push((next_sums.as_ptr().cast(), size_of_val(next_sums)));
-            prefetches.schedule_regions(&regions, call_count, tile.group_count);
-            for (index, step) in self.steps.iter().enumerate() {
-                let [table_sum, next_table_sum] = &mut self.table_buffers;
-                let words =
-                    if step.table_terms.len() == 1 { tile.get_term(panel, step, 0) } else { S::as_words(table_sum) };
-                let (selections, output_stride) = match step.source {
-                    Source::Strassen { product } => (selections.get_sums(product), 2),
-                    Source::Plain { group_part } => (selections.get_plain(group_part * tile.group_count), 1),
-                };
-                let mut calls = StepCalls {
-                    selections,
-                    remaining_count: step.count_selections(plan),
-                    operands: simd
-                        .prepare_operands(&words[..tile.group_count * STRIPE_WIDTH], &mut self.operand_buffer),
-                    outputs: &step.outputs,
-                    output_offset: panel * panel_length,
-                    output_stride,
-                    sums,
-                    prefetches: &mut prefetches,
-                };
-                // The first call also forms the table sum of the next step.
-                let (next_panel, next_step) = match self.steps.get(index + 1) {
-                    Some(next_step) => (panel, next_step),
-                    None => ((panel + 1).min(plan.panel_count - 1), first_step),
-                };
-                if next_step.table_terms.len() == 2 {
-                    let get_term = |term| tile.get_term(next_panel, next_step, term);
-                    calls.multiply_next(simd, Sum::<S, 2>::new(get_term, &mut next_table_sum[..table_length]));
-                }
-                while calls.remaining_count > 0 {
-                    calls.multiply_next(simd, Sum::empty());
-                }
-                self.table_buffers.swap(0, 1);
-            }
+            let (panel, sums) = (tile.get_panel(0, index * panel_stripe_count), &mut sums[index * panel_length..]);
+            self.add_panel(simd, &panel, selections, sums, &regions, None);
         }
     }
-}
 
-impl Step {
+    /// As [`RowProduct::add_tile`] for one panel. Meanwhile it prefetches `regions`, and forms `next_panel`.
     #[inline(always)]
-    fn count_selections(&self, plan: Plan) -> usize {
-        match self.source {
-            Source::Strassen { .. } => plan.pair_count,
-            Source::Plain { .. } => plan.plain_vector_count,
+    pub fn add_panel<'b>(
+        &mut self,
+        simd: S,
+        panel: &Panel,
+        selections: &Selections<S>,
+        sums: &'b mut [StripeSums<S>],
+        regions: &'b [Region],
+        next_panel: Option<PanelSum<'b, S>>,
+    ) {
+        let plan = self.plan;
+        let part_stripe_count = if plan.pair_count > 0 { plan.panel_stripe_count / 2 } else { 0 };
+        let plain_step_count =
+            if plan.plain_vector_count > 0 { plan.group_part_count() * plan.panel_stripe_count } else { 0 };
+        let call_count = PRODUCT_COUNT * part_stripe_count * plan.pair_count.div_ceil(TILE_VECTOR_COUNT)
+            + plain_step_count * plan.plain_vector_count.div_ceil(TILE_VECTOR_COUNT);
+        let mut target =
+            Target { sums, prefetches: PrefetchQueue::new(regions, call_count, panel.group_count), next_panel };
+        // With constant chains, the compiler resolves their operands.
+        build_array!(4, |index| for stripe in 0..part_stripe_count {
+            self.add_chain(simd, CHAINS[index], panel, stripe, selections, &mut target);
+        });
+        for step in 0..plain_step_count {
+            let (group_part, stripe) = (step / plan.panel_stripe_count, step % plan.panel_stripe_count);
+            let product = StripeProduct {
+                selections: selections.get_plain(group_part * panel.group_count),
+                operands: simd.prepare_operands(panel.get_words(group_part, stripe), &mut self.operand_buffers[0]),
+                first_output: stripe * plan.vector_count() + 2 * plan.pair_count,
+                output_stride: 1,
+                table_sum: None,
+            };
+            target.add_products(simd, &mut [Some(product), None], plan.plain_vector_count);
         }
+        while let Some(sum) = target.take_panel_sum() {
+            sum.write_target(simd);
+        }
+    }
+
+    /// Multiplies all pairs of key vectors by `stripe` of both parts of `panel`.
+    #[inline(always)]
+    fn add_chain(
+        &mut self,
+        simd: S,
+        chain: &[Product],
+        panel: &Panel,
+        stripe: usize,
+        selections: &Selections<S>,
+        target: &mut Target<S>,
+    ) {
+        let plan = self.plan;
+        let get_stripe = |stripe_part: usize| stripe + stripe_part * plan.panel_stripe_count / 2;
+        let length = S::get_stripe_length(panel.group_count);
+        let mut buffers = &mut self.table_sums[stripe * TABLE_BUFFER_COUNT * length..];
+        let (mut old_sums, mut new_sums) = ([&[][..]; TABLE_BUFFER_COUNT], [None, None]);
+        build_array!([0 1 2], |index| {
+            let buffer = buffers.split_off_mut(..length).expect("the storage has every buffer");
+            let is_target = |product: &Product| matches!(product.table_sum, Some((buffer, _)) if buffer == index);
+            match chain {
+                [first, ..] if is_target(first) => new_sums[0] = Some(buffer),
+                [_, second] if is_target(second) => new_sums[1] = Some(buffer),
+                _ => old_sums[index] = S::as_words(buffer),
+            }
+        });
+        let get_words = |operand| match operand {
+            TableOperand::Part((group_part, stripe_part)) => panel.get_words(group_part, get_stripe(stripe_part)),
+            TableOperand::Buffer(index) => old_sums[index],
+        };
+        let mut operand_buffers = self.operand_buffers.iter_mut();
+        let mut products = build_array!([0 1], |index| if let Some((product, buffer)) = chain.get(index).zip(operand_buffers.next()) {
+            let (key_part, stripe_part): Part = product.output;
+            let table_sum = product.table_sum.zip(new_sums[index].take());
+            Some(StripeProduct {
+                selections: selections.get_sums(product.selection),
+                operands: simd.prepare_operands(get_words(product.table), buffer),
+                first_output: get_stripe(stripe_part) * plan.vector_count() + key_part,
+                output_stride: 2,
+                table_sum: table_sum.map(|((_, terms), buffer)| Sum::new(|term| get_words(terms[term]), buffer)),
+            })
+        } else { None });
+        target.add_products(simd, &mut products, plan.pair_count);
     }
 }
 
 /// The leaves that are multiplied together.
-struct Tile<'a> {
+pub(super) struct Tile<'a> {
     plan: Plan,
-    /// The words of each leaf. There are at most `plan.tile_leaf_count`.
+    /// The words of each leaf. Their number is a power of two up to `plan.tile_leaf_count`.
     leaves: &'a [&'a [Word]],
     /// Groups in each part.
-    group_count: usize,
+    pub group_count: usize,
+}
+
+/// Consecutive stripes of one or two parts of the groups.
+pub(super) struct Panel<'a> {
+    /// The words of each part from its first stripe on.
+    pub parts: [&'a [Word]; 2],
+    pub stripe_stride: usize,
+    pub group_count: usize,
+}
+
+/// The sum of two panels, of which the first `index` stripes are formed.
+pub(super) struct PanelSum<'a, S: Simd> {
+    pub terms: [Panel<'a>; 2],
+    /// The other stripes: `[stripe][part of the groups][group]`.
+    pub target: &'a mut [S::Vector],
+    pub index: usize,
 }
 
 impl<'a> Tile<'a> {
-    /// Replaces `regions` with the address and size of the words that follow `panel`, in each leaf.
     #[inline(always)]
-    fn list_next_panel(&self, panel: usize, regions: &mut Vec<(*const u8, usize)>) {
-        let word_count = self.plan.panel_width() * LEAF_GROUP_COUNT;
-        // The next tile usually has the next leaves.
-        let is_last = panel + 1 == self.plan.panel_count;
-        let offset = if is_last { self.leaves.len() * self.leaves[0].len() } else { (panel + 1) * word_count };
-        regions.clear();
-        regions.extend(
-            self.leaves.iter().map(|leaf| (leaf.as_ptr().wrapping_add(offset).cast(), word_count * size_of::<Word>())),
-        );
+    pub fn new(plan: Plan, leaves: &'a [&'a [Word]]) -> Self {
+        Self { plan, leaves, group_count: plan.get_part_group_count(leaves.len()) }
     }
 
-    /// Returns the words of a leaf from the start of table term `index` of `step` on.
+    /// Returns the panel of `first_part` of the groups and of the next part, from `stripe` on.
     #[inline(always)]
-    fn get_term(&self, panel: usize, step: &Step, index: usize) -> &'a [Word] {
-        let (group_part, stripe) = step.table_terms[index];
-        let (group, column) = (group_part * self.group_count, panel * self.plan.panel_width() + stripe * STRIPE_WIDTH);
-        &self.leaves[group / LEAF_GROUP_COUNT][column * LEAF_GROUP_COUNT + group % LEAF_GROUP_COUNT * STRIPE_WIDTH..]
+    pub fn get_panel(&self, first_part: usize, stripe: usize) -> Panel<'a> {
+        let parts = build_array!([0 1], |index| {
+            let group = (first_part + index) * self.group_count;
+            let start = stripe * STRIPE_WORD_COUNT + group % LEAF_GROUP_COUNT * STRIPE_WIDTH;
+            self.leaves.get(group / LEAF_GROUP_COUNT).map_or(&[][..], |leaf| &leaf[start..])
+        });
+        Panel { parts, stripe_stride: STRIPE_WORD_COUNT, group_count: self.group_count }
+    }
+
+    /// Appends the memory of `panel` to `regions`, in this tile or in the next, which usually has the next leaves.
+    #[inline(always)]
+    pub fn list_regions(&self, panel: &Panel, is_next_tile: bool, regions: &mut Vec<Region>) {
+        let offset = if is_next_tile { self.leaves.len() * self.leaves[0].len() } else { 0 };
+        let size = self.plan.panel_stripe_count * STRIPE_WORD_COUNT * size_of::<Word>();
+        let leaf_count = (2 * self.group_count).div_ceil(LEAF_GROUP_COUNT).min(self.leaves.len());
+        for part in &panel.parts[..leaf_count] {
+            regions.push((part.as_ptr().wrapping_add(offset).cast(), size));
+        }
     }
 }
 
-/// The calls of the innermost loop that a step has not made yet. Each takes up to [`TILE_VECTOR_COUNT`] selections.
-struct StepCalls<'a, S: Simd> {
+impl<'a> Panel<'a> {
+    #[inline(always)]
+    pub fn get_words(&self, part: usize, stripe: usize) -> &'a [Word] {
+        &self.parts[part][stripe * self.stripe_stride..][..self.group_count * STRIPE_WIDTH]
+    }
+}
+
+/// The product of many selections and one stripe, or one sum of stripes.
+struct StripeProduct<'a, S: Simd> {
     selections: SelectionOperand<'a, S>,
-    remaining_count: usize,
     operands: &'a [S::Operand],
-    outputs: &'a [usize],
-    /// Added to each of `outputs`. It advances by `output_stride` for each selection.
-    output_offset: usize,
+    /// The index of the sums of the first selection, and the distance to those of the next.
+    first_output: usize,
     output_stride: usize,
-    sums: &'a mut [StripeSums<S>],
-    prefetches: &'a mut PrefetchQueue,
+    /// A table sum that has not been formed yet.
+    table_sum: Option<Sum<'a, S, 2>>,
 }
 
-impl<S: Simd> StepCalls<'_, S> {
+/// One or two products. The second continues in the registers of the first.
+type Chain<'a, S> = [Option<StripeProduct<'a, S>>; 2];
+
+/// What the innermost loop writes and prefetches.
+struct Target<'a, S: Simd> {
+    sums: &'a mut [StripeSums<S>],
+    prefetches: PrefetchQueue<'a>,
+    next_panel: Option<PanelSum<'a, S>>,
+}
+
+impl<'a, S: Simd> Target<'a, S> {
+    /// Returns the sum for the next stripe of the next panel.
     #[inline(always)]
-    fn multiply_next<const TERMS: usize>(&mut self, simd: S, sum: Sum<S, TERMS>) {
-        if self.remaining_count >= TILE_VECTOR_COUNT {
-            self.multiply_vectors::<TILE_VECTOR_COUNT, TERMS>(simd, sum);
-        } else {
-            self.multiply_vectors::<1, TERMS>(simd, sum);
-        }
+    fn take_panel_sum(&mut self) -> Option<Sum<'a, S, 2>> {
+        let PanelSum { terms, target, index } = self.next_panel.as_mut()?;
+        let target = target.split_off_mut(..S::get_stripe_length(terms[0].group_count))?;
+        let index = std::mem::replace(index, *index + 1);
+        Some(Sum::new(|term| terms[term].get_words(index % 2, index / 2), target))
     }
 
     #[inline(always)]
-    fn multiply_vectors<const VECTORS: usize, const TERMS: usize>(&mut self, simd: S, sum: Sum<S, TERMS>) {
-        let SelectionOperand { vectors, stride } = self.selections;
-        let length = self.operands.len() / STRIPE_WIDTH * S::DIGIT_COUNT;
-        let mut selections: [&[S::Vector]; VECTORS] = [&[]; _];
-        for (index, selection) in selections.iter_mut().enumerate() {
-            *selection = &vectors[index * stride..][..length];
-        }
-        let prefetch = self.prefetches.take_call();
-        Factors { selections, operands: self.operands }.multiply_with_sum(
-            simd,
-            prefetch,
-            sum,
+    fn add_products(&mut self, simd: S, chain: &mut Chain<S>, selection_count: usize) {
+        simd.run(
             #[inline(always)]
-            |first_column, products| {
-                for &output in self.outputs {
-                    for (index, products) in products.iter().enumerate() {
-                        let sums = &mut self.sums[output + self.output_offset + index * self.output_stride];
-                        for (sum, &product) in
-                            sums[first_column..][..S::TILE_WIDTH].iter_mut().zip(&products[first_column..])
-                        {
-                            *sum = simd.xor(*sum, product);
-                        }
+            || {
+                let mut first = 0;
+                while first + TILE_VECTOR_COUNT <= selection_count {
+                    self.multiply_vectors::<TILE_VECTOR_COUNT>(simd, chain, first);
+                    first += TILE_VECTOR_COUNT;
+                }
+                if first < selection_count {
+                    self.multiply_vectors::<1>(simd, chain, first);
+                }
+                for product in chain.iter_mut().flatten() {
+                    if let Some(sum) = product.table_sum.take() {
+                        sum.write_target(simd);
                     }
                 }
             },
         );
-        self.selections.vectors = vectors.get(VECTORS * stride..).unwrap_or_default();
-        self.remaining_count -= VECTORS;
-        self.output_offset += VECTORS * self.output_stride;
+    }
+
+    #[inline(always)]
+    fn multiply_vectors<const VECTORS: usize>(&mut self, simd: S, chain: &mut Chain<S>, first: usize) {
+        if S::TILE_WIDTH == STRIPE_WIDTH {
+            self.multiply_columns::<VECTORS, 0, STRIPE_WIDTH>(simd, chain, first);
+        } else {
+            self.multiply_columns::<VECTORS, 0, 4>(simd, chain, first);
+            self.multiply_columns::<VECTORS, 4, STRIPE_WIDTH>(simd, chain, first);
+        }
+    }
+
+    /// Multiplies `VECTORS` selections from index `first` on by the columns `START..END`.
+    #[inline(always)]
+    fn multiply_columns<const VECTORS: usize, const START: usize, const END: usize>(
+        &mut self,
+        simd: S,
+        chain: &mut Chain<S>,
+        first: usize,
+    ) {
+        let mut registers = [[simd.zero(); STRIPE_WIDTH]; VECTORS];
+        for product in chain {
+            let Some(product) = product else { break };
+            let SelectionOperand { vectors, stride } = product.selections;
+            let length = product.operands.len() / STRIPE_WIDTH * S::DIGIT_COUNT;
+            let mut selections: [&[S::Vector]; VECTORS] = [&[]; _];
+            for (index, selection) in selections.iter_mut().enumerate() {
+                *selection = &vectors[(first + index) * stride..][..length];
+            }
+            let factors = Factors { selections, operands: product.operands };
+            let prefetch = if START == 0 { Some(self.prefetches.take_call()) } else { None };
+            // With AVX2 no execution port is idle, so the table sum has a loop of its own.
+            let sum = match product.table_sum {
+                _ if S::TILE_WIDTH < STRIPE_WIDTH => None,
+                Some(_) => product.table_sum.take(),
+                None => self.take_panel_sum(),
+            };
+            match sum {
+                Some(sum) => factors.run_loop::<STRIPE_WIDTH, START, END, 2>(simd, prefetch, sum, &mut registers),
+                None => factors.run_loop::<STRIPE_WIDTH, START, END, 0>(simd, prefetch, Sum::empty(), &mut registers),
+            }
+            for (index, registers) in registers.iter().enumerate() {
+                let sums = &mut self.sums[product.first_output + (first + index) * product.output_stride];
+                for column in START..END {
+                    sums[column] = simd.xor(sums[column], registers[column]);
+                }
+            }
+        }
     }
 }
