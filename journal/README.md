@@ -35,6 +35,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Prefilter encoding](prefilter-encoding.md)
 - [A prefilter that names the sub-table](prefilter-located.md)
 - [Feed import](feed-import.md)
+- [Stating a feed's columns instead of guessing them](feed-tables.md)
 - [Where the state of the feeds lives](feed-state.md)
 - [URLs as Chromium reads them, and text that is not a URL](url-parsing.md)
 

@@ -66,6 +66,15 @@ a session that still gets responses, and the next response follows the last by o
 hold it back. That needs a `reply_timeout_ms` whose remainder modulo the tick exceeds half a tick. No default profile and no seed has one; `fleet` with a 4 s tick does.
 The new session now keeps the old one's phase in that case.
 
+## Feed settings (awaiting a second reader)
+
+| Change | Reason |
+|---|---|
+| `record_lists_its_narrowest_location`: four ambiguous records moved to `ambiguous_table_is_refused_with_a_setting_that_imports_it` | Still refused; the printed setting must now import them too. The case `url,URL` became `uri,url`, since a setting ignores case |
+| `plain_text_reports_line_and_reason`: three lines with columns report `InvalidUrl` | They are still skipped. Columns are no longer detected per line |
+| `empty_update_must_be_explicit`: `allow_empty` also accepts an empty list | `feeds accept` needs it. Without the option it is still refused |
+| `other_text_has_a_defect`: `https://a.test/x,https://b.test/` became `https://a.test/,https://b.test/` and its form without a scheme | **Narrower**: a browser opens such a URL, as image proxies write it |
+
 ## What was left of the faults
 
 | Case | Decision |

@@ -59,6 +59,8 @@ fn line_whose_first_column_is_listed_is_never_not_listed() {
     let cases = [
         ("https://a.example/login,phishing", "invalid_url"),
         ("https://a.example/other,phishing", "not_listed"),
+        ("https://a.example/w_100,https://c.example/x.png", "not_listed"),
+        ("https://a.example/other,https://b.example/", "invalid_url"),
         (" https://a.example/login # note", "invalid_url"),
         ("https://a.example/x;y,1|2 3", "invalid_url"),
         ("https://a.example/x,y", "listed"),
