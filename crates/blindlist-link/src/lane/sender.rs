@@ -1,7 +1,8 @@
 //! The sending end of a lane.
 
-use std::collections::VecDeque;
 use std::ops::Range;
+
+use smallvec::SmallVec;
 
 use super::Object;
 use super::message::{CHUNK_OVERHEAD, ChunkHeader, Variant, compute_name_tag, decode_request};
@@ -18,18 +19,15 @@ struct QueuedRange {
     remaining_ticks: u8,
 }
 
-#[derive(Default)]
 struct Transfer {
-    name: Vec<u8>,
-    ranges: VecDeque<QueuedRange>,
+    name: SmallVec<[u8; 16]>,
+    ranges: SmallVec<[QueuedRange; 1]>,
 }
 
-/// The unsent ranges that the other end of one link has requested.
+/// The unsent ranges that the other end of one link has requested. One range with a short name needs no allocation.
 #[derive(Default)]
 pub struct LaneSender {
-    transfers: Vec<Transfer>,
-    /// The buffers of a finished transfer, for the next one.
-    spare_transfer: Transfer,
+    transfers: SmallVec<[Transfer; 1]>,
 }
 
 impl LaneSender {
@@ -50,14 +48,14 @@ impl LaneSender {
         let Some((name, ranges)) = decode_request(body) else { return };
         let index = self.transfers.iter().position(|transfer| *transfer.name == *name).unwrap_or(self.transfers.len());
         if index == self.transfers.len() && index < MAX_OBJECT_COUNT {
-            name.clone_into(&mut self.transfers.push_mut(std::mem::take(&mut self.spare_transfer)).name);
+            self.transfers.push(Transfer { name: name.into(), ranges: SmallVec::new() });
         }
         let Some(transfer) = self.transfers.get_mut(index) else { return };
         for range in ranges {
             if transfer.ranges.len() == MAX_QUEUED_RANGES {
-                transfer.ranges.pop_front();
+                transfer.ranges.remove(0);
             }
-            transfer.ranges.push_back(QueuedRange { range, remaining_ticks: RANGE_LIFETIME_TICKS });
+            transfer.ranges.push(QueuedRange { range, remaining_ticks: RANGE_LIFETIME_TICKS });
         }
     }
 
@@ -81,9 +79,7 @@ impl LaneSender {
         }
         // Objects take turns at the front of the lane.
         self.transfers.rotate_left(1);
-        for transfer in self.transfers.extract_if(.., |transfer| transfer.ranges.is_empty()) {
-            self.spare_transfer = transfer;
-        }
+        self.transfers.retain(|transfer| !transfer.ranges.is_empty());
     }
 }
 
@@ -95,7 +91,7 @@ impl Transfer {
         let variant = Variant { checksum_prefix: [checksum[0], checksum[1], checksum[2], checksum[3]], stream_size };
         let name_tag = compute_name_tag(&self.name);
         while *datagram_index < writer.get_shape().datagram_count {
-            let Some(QueuedRange { range, .. }) = self.ranges.front_mut() else { return };
+            let Some(QueuedRange { range, .. }) = self.ranges.first_mut() else { return };
             let room = writer.get_free_size(*datagram_index).saturating_sub(CHUNK_OVERHEAD) as u64;
             if room == 0 {
                 *datagram_index += 1;
@@ -109,7 +105,7 @@ impl Transfer {
             copy_stream(ChunkHeader { name_tag, variant, offset }.encode(body), offset as usize, bytes, &checksum);
             range.start += size;
             if range.is_empty() {
-                self.ranges.pop_front();
+                self.ranges.remove(0);
             }
         }
     }

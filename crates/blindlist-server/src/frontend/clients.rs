@@ -212,7 +212,7 @@ impl ClientSet {
                 // A request that missed its batch would take the batch of this one, and so on for ever.
                 pending.requests.retain(|request| request.due_tick.is_some());
             }
-            let request = Request::new(sequence, self.slot_count, class != RateClass::Conforming, &mut self.buffers);
+            let request = Request::new(sequence, self.slot_count, class != RateClass::Conforming);
             pending.add_request(request, max_requests);
         }
         if pending.find_request(sequence).is_none() {
@@ -311,7 +311,7 @@ impl ClientSet {
         let Some(session) = &mut self.sessions[session_index as usize] else { return false };
         let is_due = self.replies.begin_response(session, tick);
         if let Some(pending) = session.pending.as_mut().filter(|_| is_due) {
-            pending.take_due_slots(tick, self.timing, workers, due_slots, &mut self.buffers);
+            pending.take_due_slots(tick, self.timing, workers, due_slots);
         }
         is_due
     }

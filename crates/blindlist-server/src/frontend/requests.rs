@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use blindlist_link::LaneSender;
 use blindlist_protocol::messages::batch::SlotAddress;
+use smallvec::SmallVec;
 
 use super::session::ReplyTiming;
 use super::workers::{SlotAnswers, SlotKeys, Workers};
@@ -29,15 +30,14 @@ pub(super) struct Request {
     /// Whether its slots have the lowest priority, so that they take only capacity that no other client needs.
     pub uses_spare_capacity: bool,
     /// `None` for a slot whose datagram has not arrived, or that has been answered.
-    pub slots: Vec<Option<Slot>>,
+    pub slots: SmallVec<[Option<Slot>; 1]>,
     /// The slots before this index have been answered.
     pub next_slot_index: usize,
 }
 
 impl Request {
-    pub fn new(sequence: u32, slot_count: usize, uses_spare_capacity: bool, buffers: &mut FreeBuffers) -> Self {
-        let mut slots = buffers.slot_lists.pop().unwrap_or_else(|| Vec::with_capacity(slot_count));
-        slots.resize_with(slot_count, || None);
+    pub fn new(sequence: u32, slot_count: usize, uses_spare_capacity: bool) -> Self {
+        let slots = std::iter::repeat_with(|| None).take(slot_count).collect();
         Self { sequence, due_tick: None, is_in_forward_queue: false, uses_spare_capacity, slots, next_slot_index: 0 }
     }
 }
@@ -54,7 +54,6 @@ pub(super) struct DueSlot {
 pub(super) struct FreeBuffers {
     #[expect(clippy::vec_box, reason = "a session takes over the allocation")]
     pub pending_requests: Vec<Box<PendingRequests>>,
-    slot_lists: Vec<Vec<Option<Slot>>>,
     answers: Vec<SlotAnswers>,
 }
 
@@ -70,11 +69,13 @@ impl FreeBuffers {
 }
 
 /// What a session has asked for and not yet received. With a long tick, most sessions have none.
+///
+/// One request with one slot is stored inline, since each pointer on the way to it is a cache miss.
 #[derive(Default)]
 pub(super) struct PendingRequests {
     pub lane: LaneSender,
     /// Oldest first.
-    pub requests: VecDeque<Request>,
+    pub requests: SmallVec<[Request; 1]>,
     /// The slots of requests that have reached only the other member so far, oldest first.
     adopted_slots: VecDeque<Slot>,
 }
@@ -97,9 +98,9 @@ impl PendingRequests {
     /// Adds `request`. Beyond `max_requests`, the oldest is dropped.
     pub fn add_request(&mut self, request: Request, max_requests: usize) {
         if self.requests.len() >= max_requests {
-            self.requests.pop_front();
+            self.requests.remove(0);
         }
-        self.requests.push_back(request);
+        self.requests.push(request);
     }
 
     /// Returns the answers of the slot at `address`, which belongs to this session's client.
@@ -158,15 +159,8 @@ impl PendingRequests {
     }
 
     /// Moves the slots that the response of `tick` answers to the empty `due_slots`. Adopted ones take the room that is left.
-    pub fn take_due_slots(
-        &mut self,
-        tick: u64,
-        timing: ReplyTiming,
-        workers: &Workers,
-        due_slots: &mut Vec<DueSlot>,
-        buffers: &mut FreeBuffers,
-    ) {
-        self.take_received_slots(tick, timing, workers, due_slots, buffers);
+    pub fn take_due_slots(&mut self, tick: u64, timing: ReplyTiming, workers: &Workers, due_slots: &mut Vec<DueSlot>) {
+        self.take_received_slots(tick, timing, workers, due_slots);
         for _ in 0..self.adopted_slots.len() {
             let Some(slot) = self.adopted_slots.pop_front() else { break };
             if due_slots.len() < timing.slot_count && workers.is_complete(&slot.answers) {
@@ -182,19 +176,12 @@ impl PendingRequests {
     ///
     /// A slot that cannot be decoded yet holds up its successors for as long as its timeout allows. The spare room in
     /// later responses drains that backlog, and requests that are past their timeout are dropped to bound it.
-    fn take_received_slots(
-        &mut self,
-        tick: u64,
-        timing: ReplyTiming,
-        workers: &Workers,
-        due_slots: &mut Vec<DueSlot>,
-        buffers: &mut FreeBuffers,
-    ) {
+    fn take_received_slots(&mut self, tick: u64, timing: ReplyTiming, workers: &Workers, due_slots: &mut Vec<DueSlot>) {
         let get_lateness = |request: Option<&Request>| tick.checked_sub(request?.due_tick?);
-        while get_lateness(self.requests.front()) > Some(timing.slack) && get_lateness(self.requests.get(1)).is_some() {
-            self.requests.pop_front();
+        while get_lateness(self.requests.first()) > Some(timing.slack) && get_lateness(self.requests.get(1)).is_some() {
+            self.requests.remove(0);
         }
-        while let Some(request @ &mut Request { due_tick: Some(due_tick), .. }) = self.requests.front_mut() {
+        while let Some(request @ &mut Request { due_tick: Some(due_tick), .. }) = self.requests.first_mut() {
             let can_wait = tick + timing.period <= due_tick + timing.slack;
             // After a move to an earlier phase, the last response before a request's timeout precedes its `due_tick`.
             let is_complete = |slot: &Slot| !slot.is_served || workers.is_complete(&slot.answers);
@@ -209,7 +196,7 @@ impl PendingRequests {
                 due_slots.extend(entry.take().map(|slot| DueSlot { due_tick: Some(due_tick), slot }));
                 request.next_slot_index += 1;
             }
-            buffers.slot_lists.extend(self.requests.pop_front().map(|request| request.slots));
+            self.requests.remove(0);
         }
     }
 }

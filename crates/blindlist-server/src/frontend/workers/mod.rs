@@ -10,6 +10,7 @@ use blindlist_protocol::messages::batch::{AnswerHeader, BatchLayout, KeyHeader, 
 use blindlist_protocol::messages::push_frame;
 use blindlist_protocol::{ConfigError, OperatorSettings, SecretKey, Trust};
 use blindlist_runtime::{Random, Time};
+use smallvec::SmallVec;
 
 use self::coded::CodedCell;
 pub(super) use self::health::{Coverage, WorkerHealth};
@@ -28,7 +29,7 @@ pub(super) struct SlotAnswers {
     /// One slice answer for each worker of a coded cell, or the parts of one share from a pool.
     bytes: Vec<u8>,
     /// For each partition of a coded cell, a bit for each shard that has answered. For a pool, a bit for each part.
-    present: Vec<u64>,
+    present: SmallVec<[u64; 2]>,
     /// When the answers first sufficed for a share.
     pub decodable_time: Option<Time>,
 }
