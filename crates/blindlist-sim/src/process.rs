@@ -16,7 +16,7 @@ use blindlist_scan::{Backend, Scanner};
 use blindlist_server::{Frontend, Publisher, Resources, StartError, Store, Worker, WorkerOptions};
 
 use crate::adversary::{FaultyWorker, Interception, ProxiedFrontend};
-use crate::observer::{ObservedFrontend, PublicLog, find_message, observe_frames};
+use crate::observer::{CleartextHeader, ObservedFrontend, PublicLog, find_message, observe_frames};
 use crate::planted::{RepeatingRandom, UnsyncedDisk};
 use crate::{Parameters, PlantedBug};
 
@@ -99,6 +99,7 @@ impl Environment {
             clock_lag: Duration::ZERO,
             last_time: context.now,
             refusal_time: None,
+            handshake_reply_time: None,
         };
         Ok(Process::Client(Box::new(client)))
     }
@@ -158,6 +159,8 @@ pub(crate) struct ClientProcess {
     last_time: Now,
     /// When a frontend last told the client that it is full, on the host's clock.
     pub refusal_time: Option<Time>,
+    /// When a frontend last answered a hello outside a session, on the same clock.
+    pub handshake_reply_time: Option<Time>,
 }
 
 impl ClientProcess {
@@ -180,6 +183,9 @@ impl ClientProcess {
 impl Node for ClientProcess {
     fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
         let client_now = self.read_clock(now);
+        if !CleartextHeader::read(datagram).is_sealed() {
+            self.handshake_reply_time = Some(now.time);
+        }
         let frames =
             observe_frames(datagram, |datagram| self.node.handle_datagram(client_now, socket, source, datagram));
         if frames

@@ -22,10 +22,11 @@ pub(crate) fn check_provisional_results(
             require(find_matches(ledger, url, *version)?.contains(found), "had a wrong first match")?;
             require(index + 1 == updates.len(), "had a provisional result after its first match")?;
         } else {
-            // A client uses its first download before its link thread reports it.
-            let known_numbers =
-                provisional.filter_number.map_or(1..=ledger.get_newest_number(), |number| number..=number);
-            let mut numbers = known_numbers.chain(check.filter_number);
+            // A status names no prefilter that the link thread has not accepted yet, or has given up.
+            let mut numbers = match check.filter_number.zip(provisional.filter_number) {
+                Some((first, last)) => first.min(last)..=first.max(last),
+                None => 1..=ledger.get_newest_number(),
+            };
             let has_match = |number| prefix_bits.is_some_and(|bits| has_prefix_match(ledger, url, number, bits));
             require(index == 0 && numbers.any(has_match), "was suspected without a match of its prefilter")?;
         }

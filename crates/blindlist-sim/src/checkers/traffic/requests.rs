@@ -38,6 +38,8 @@ struct RequestLink {
     join_start: Option<Time>,
     /// Whether the request of `previous` belonged to a session.
     was_sealed: bool,
+    /// The route in the last hello.
+    route: u32,
     /// The gap before `previous`, unless the client has started or paused since.
     previous_gap: Option<Duration>,
     /// Whether that gap was a retry's, and whether the client has returned from retries to the join pace before.
@@ -131,6 +133,8 @@ impl RequestChecker {
         let interval = generation.request_interval();
         let retry_range = link.find_retry_range(interval);
         link.was_sealed = send.header.is_sealed();
+        let has_new_route =
+            !link.was_sealed && std::mem::replace(&mut link.route, send.hello_route) != send.hello_route;
         let previous = link.previous.replace(tick).filter(|previous| previous.running_since == tick.running_since);
         let Some(previous) = previous else {
             link.start_joining(tick.time);
@@ -141,7 +145,10 @@ impl RequestChecker {
             && find_max_backoff_gap(cluster, send.host, previous).is_some_and(|max_gap| gap <= max_gap);
         // A client that wakes sends the request that is due at once, and may find only then that its lease has ended.
         let was_late = previous.time - previous.running_since <= interval.min(JOIN_INTERVAL) / 8;
-        if is_backoff || was_late {
+        // A client starts new links when frontends that have not restarted no longer know its sessions.
+        let reply_time = cluster.get_client(send.host).and_then(|client| client.handshake_reply_time);
+        let is_new_link = has_new_route && generation.has_long_tick() && reply_time > Some(previous.local_time);
+        if is_backoff || was_late || is_new_link {
             link.start_joining(tick.time);
             return self.counts.check_gap(gap, None);
         }
