@@ -142,8 +142,10 @@ def measure_simultaneous_wake(testbed: Testbed, client_count: int = 1000) -> Non
     Each of four wakes follows 149 versions, which vary the offset within every aligned range.
     """
     change_count, missed_count, wake_count = 100, 149, 4
+    # A stored version must look expired at the next start.
+    age_seconds = 3 * VERSION_INTERVAL
     testbed.start_service((256 + wake_count * missed_count) * change_count)
-    version = testbed.publish_versions(256, change_count, wake_count * missed_count * VERSION_INTERVAL)
+    version = testbed.publish_versions(256, change_count, age_seconds)
     testbed.start_nginx()
     for remaining_count in reversed(range(wake_count + 1)):
         agents = [testbed.start_agent(f"agent-{index}", has_delay=False) for index in range(client_count)]
@@ -154,7 +156,6 @@ def measure_simultaneous_wake(testbed: Testbed, client_count: int = 1000) -> Non
             agent.stop_process()
         print(f"{client_count} agents current within {seconds:.1f} s, {describe_requests(testbed.take_requests())}")
         if remaining_count > 0:
-            age_seconds = (remaining_count - 1) * missed_count * VERSION_INTERVAL
             version = testbed.publish_versions(missed_count, change_count, age_seconds)
     command = (
         f"{testbed.build_directory}/blindlist plan --json --scan-rate 1 --records {testbed.max_records}"

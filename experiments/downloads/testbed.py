@@ -21,7 +21,8 @@ TUNSETIFF, IFF_TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 CDN_PORT, FAULTY_PORT, NO_RANGE_PORT, GZIP_PORT = 14443, 14444, 14445, 14446
 
 NGINX_CONFIG = """
-daemon off; user root; worker_processes 2; worker_rlimit_nofile 20000; pid {root}/nginx.pid; error_log {root}/error.log;
+daemon off; user root; worker_processes 8; worker_priority -19; worker_rlimit_nofile 20000;
+pid {root}/nginx.pid; error_log {root}/error.log;
 events {{ worker_connections 16000; }}
 http {{
   log_format requests '$msec $server_port $status $body_bytes_sent $uri $http_range';

@@ -1,5 +1,6 @@
 //! The `blindlist` command line. `docs/commands.md` describes every command.
 
+mod allocator;
 mod capacity;
 mod commands;
 mod cost_model;
@@ -13,10 +14,6 @@ use std::io;
 use std::process::ExitCode;
 
 use clap::Parser;
-
-/// With the system's allocator, a frontend spends a fifth of its time in it (journal/frontend-cpu.md).
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The exit code of a usage error or a failure. clap uses the same, and `check` reserves 1 and 3 for results.
 const ERROR_EXIT_CODE: u8 = 2;
@@ -34,6 +31,10 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    // The parser's allocations would already fill several of mimalloc's huge pages.
+    if std::env::args_os().nth(1).is_some_and(|command| command == "agent") {
+        allocator::use_system_allocator();
+    }
     let arguments = Arguments::parse();
     blindlist_service::start_logging();
     let is_supervised = matches!(arguments.command, commands::Command::Node(_));

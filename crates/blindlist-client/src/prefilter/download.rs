@@ -101,26 +101,24 @@ impl Download<'_> {
         if !files.is_empty() && !self.budget.allows_deltas() {
             return Err(self.create_budget_error());
         }
-        let (mut files, mut running) = (files.into_iter(), VecDeque::new());
+        let (mut files, mut running, mut result) = (files.into_iter(), VecDeque::new(), Ok(()));
         let max_count = if self.progress.has_stalled { 1 } else { MAX_PARALLEL_REQUESTS };
         loop {
-            let new_files = files.by_ref().take(max_count - running.len());
+            // After a failure no request starts, and the running ones complete for the next attempt.
+            let new_files = files.by_ref().take(if result.is_ok() { max_count - running.len() } else { 0 });
             running.extend(new_files.map(|(name, file)| (file, self.start_request(&name, file.size, None))));
-            let Some((file, reader)) = running.front() else { return Ok(()) };
-            match self.read_verified_bytes(reader, *file) {
-                Ok(contents) => get_cache(self.progress).insert(*file, contents),
+            let Some((file, reader)) = running.pop_front() else { return result };
+            // Only one response may wait for the stall timeout.
+            let has_stalled = result.as_ref().is_err_and(|error: &DownloadError| error.fault == DownloadFault::Stalled);
+            match (!has_stalled || reader.has_ended()).then(|| self.read_verified_bytes(&reader, file)).transpose() {
+                Ok(Some(contents)) => drop(get_cache(self.progress).insert(file, contents)),
+                Ok(None) => self.budget.charge_bytes(reader.get_received_size()),
                 Err(error) => {
-                    // After a stall little is in flight. Otherwise a response that has begun may arrive in full.
+                    self.budget.charge_bytes(reader.get_received_size());
                     self.progress.has_stalled |= error.fault == DownloadFault::Stalled;
-                    for (index, (file, reader)) in running.iter().enumerate() {
-                        let size = reader.get_received_size();
-                        let is_in_flight = index > 0 && size > 0 && error.fault != DownloadFault::Stalled;
-                        self.budget.charge_bytes(if is_in_flight { file.size } else { size });
-                    }
-                    return Err(error);
+                    result = if error.fault == DownloadFault::Stalled { Err(error) } else { result.and(Err(error)) };
                 }
-            };
-            running.pop_front();
+            }
         }
     }
 
