@@ -71,6 +71,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 ## Tools
 
 - [Long inputs through each interface](browser-batches.md)
+- [Safe Browsing callers, timeouts and threat types](safe-browsing-callers.md)
+- [The protection state, silent operators and the mode without links](protection-state.md)
 - [The extension's transport and its warning page](browser-extension.md)
 - [Moving an agent to a second generation](operations-generations.md)
 - [One site directory per party, and a manual that is its own test](operations-sites.md)

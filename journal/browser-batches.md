@@ -15,6 +15,8 @@ libraries were the worst: they had no usable way to check a long input.
 
 ## `threatMatches:find`
 
+This was the endpoint of 0.2.0; [its successor](safe-browsing-callers.md) shares the pacing of `check_urls`.
+
 The endpoint is a client of the agent's own socket. That reuses the stream's pacing and makes each request a new caller
 with an empty cache. The cost is a connection and its threads for each request: with a prefilter, one URL took 6-8 ms
 from Node's `fetch` against 0.3-3.7 ms on an open socket, on two busy cores. One shared caller would be faster for

@@ -44,6 +44,21 @@ final verdict would leave a phishing page in front for a whole tick, and `histor
 an unconfirmed warning about a submission opens in its own tab. Links keep the replacing warning, which stops the page's
 scripts. `webRequest` does not tell a GET form from a link.
 
+## False matches
+
+Replacing a suspected link's page was wrong too. In `fleet` a false match showed a red page for 28 to 59 s and then sent a second GET, which spent
+single-use links and doubled downloads.
+
+| Option | False match | Listed site |
+|---|---|---|
+| Replace the page, and reopen it on a click | No repetition without the user, but the first response is lost and the link is spent | Its scripts stop at once |
+| Cover it with a separate tab (built) | One request; the page appears as it loaded | Its scripts run behind the tab until the record arrives, and a download can finish |
+
+To limit that cost, selecting the covered tab brings the cover back, and a download that proves to be listed is deleted. One tab serves all hops of a redirect.
+
+The wrong guess was that the caller's cache would end later covers. The next click has the site as its caller, whose cache is empty, and each version clears
+the cache. So a tab no longer covers an origin that had a false match. Whoever can serve a colliding page there could as well serve the attack from that unlisted URL.
+
 ## Long URLs
 
 A listed expression above 1 MiB closed the native port, so the relay truncates expressions. The warning page stored 100,000

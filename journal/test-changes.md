@@ -97,3 +97,12 @@ The new session now keeps the old one's phase in that case.
 | It expects retries to grow by an eighth and to stay at the tick, and one shorter gap when a handshake ends them | Follows the new backoff. The limit of 100 requests in 600 s stays, and the waits fell from 5, 27 and 125 s to 4, 9 and 32 s |
 | `client_that_returns_from_a_full_group…` waits two timeouts for paired slots too | They probe now |
 | `lane_requests_on_a_new_network…` expects ranges that end at a multiple of the lane, not equal ones | The frontends are asked in random order. It also checks now that no old version is named |
+
+## Browser interfaces
+
+| Change | Why |
+|---|---|
+| `queued_check_is_refused_within_three_seconds_of_the_expiry` stops an operator's stores and workers, not its frontends | Silent frontends now end the check long before the expiry. The limit is the same |
+| Safe Browsing: a filter by threat type hides no match | The previous expectation was the wrong answer |
+| A URL that an earlier request checked is refused for another API key or user, not for every request | The same caller now has a cache, which the test also asserts |
+| The extension's tests of suspected links expect a separate tab | They also count the requests now |

@@ -1,0 +1,38 @@
+# Safe Browsing callers, timeouts and threat types
+
+## Callers
+
+Each request was a new caller, so that no local user could time another's cache. With one slot in 30 s, every repetition of a listed URL took a tick.
+
+| Caller | Verdict |
+|---|---|
+| The TCP connection | Concurrent requests use several |
+| The API key | Not secret: it is often absent, or in a command line |
+| The socket's user and the key | Built |
+
+Reading `/proc/self/net/tcp` for the user took 15 to 17 ms of system time with three sockets, since it walks the whole hash table. A `sock_diag` request looks up one socket.
+It must be established: a closed one has user 0. If the kernel gives no answer, the request is a new caller.
+
+Profile `fleet`, a 30 s tick, 100,000 records, Google's Node client, both agents at the same time against one cluster:
+
+| | `302496a`, one run | Now, three runs |
+|---|---|---|
+| 16 concurrent requests for one listed URL | 10 answered; 6 failed after 300 s | All answered by one slot: 5.5, 30.0 and 30.0 s |
+| Two unlisted URLs meanwhile, median and maximum of 100 | 5 and 21 ms | 2 to 3, and 12 to 16 ms |
+| Three listed URLs in one request | 68 s | 503 at 50 s; the repetition ends at 90 s. These runs began just after a record, and so took three whole ticks |
+
+## A suspected URL and the caller's timeout
+
+| Option | Verdict |
+|---|---|
+| Report the prefilter's match as a threat | Wrong for one harmless link in 400,000, and whoever gets a colliding URL listed chooses which. The API has no provisional result |
+| Wait for the final result | The caller's own timeout ends the request, and says nothing about the URL |
+| 503 before that timeout, naming the URL, while the lookups continue | Built. A caller without a timeout must now repeat the request, or raise the limit |
+
+A version clears the cache, so a request with more listed URLs than a version has slots never succeeds. Requests no longer hold a thread. Of 100 simultaneous
+connections some failed without a response, since the endpoint keeps 64.
+
+## Threat types
+
+A record has one type, and merging keeps the highest: malware, phishing, unwanted, other. A filter by rank would be exact for the first three, but `other` passes every
+filter and any type can hide it, so adding a typed feed could make a URL safe. A set of types would change the cell format. So the filter now selects only the label.
