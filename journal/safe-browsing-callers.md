@@ -29,8 +29,9 @@ Profile `fleet`, a 30 s tick, 100,000 records, Google's Node client, both agents
 | Wait for the final result | The caller's own timeout ends the request, and says nothing about the URL |
 | 503 before that timeout, naming the URL, while the lookups continue | Built. A caller without a timeout must now repeat the request, or raise the limit |
 
+Google's Python client, with its timeout of 60 s and `num_retries=2`, got three listed URLs after 73 s.
 A version clears the cache, so a request with more listed URLs than a version has slots never succeeds. Requests no longer hold a thread. Of 100 simultaneous
-connections some failed without a response, since the endpoint keeps 64.
+connections about a third were evicted before they had sent their request, so a connection now keeps its entry for 500 ms.
 
 ## Threat types
 

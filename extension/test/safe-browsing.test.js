@@ -4,6 +4,9 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
 import { request } from "node:http";
+import { connect } from "node:net";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
 import { text } from "node:stream/consumers";
 import { after, before, describe, it } from "node:test";
 import { promisify } from "node:util";
@@ -278,6 +281,29 @@ describe("Safe Browsing API with one slot in each tick", () => {
     await waitUntil("two more slots are verified", isVerified, 90_000);
     assert.equal((await findMatches()).matches?.length, 2);
     await assert.rejects(findClusterMatches(cluster, urls, {}, { timeoutSeconds: -1 }), { status: 400 });
+  });
+
+  it("answers more simultaneous requests than it has connections", async () => {
+    const requests = Array.from({ length: 100 }, (_, index) => findClusterMatches(cluster, [`host${index}.test`]));
+    assert.deepEqual(await Promise.all(requests), Array(100).fill({}));
+  });
+
+  it("leaves callers to the agent's socket, whatever the number of API keys", async () => {
+    for (let index = 0; index < 70; index++) {
+      const caller = { key: `key-${index}`, timeoutSeconds: 0 };
+      await assert.rejects(findClusterMatches(cluster, ["markup.test"], {}, caller), { status: 503 });
+    }
+    const socket = connect(join(cluster.directory, "run/agent.sock"));
+    socket.write('{"id":1,"url":"markup.test"}\n{"id":2,"url":"unlisted.test"}\n');
+    const events = [];
+    for await (const line of createInterface(socket)) {
+      if (events.push(JSON.parse(line)) === 3) break;
+    }
+    socket.destroy();
+    assert.deepEqual(
+      events.slice(1).map(({ event, id }) => `${event} ${id}`),
+      ["suspected 1", "result 2"],
+    );
   });
 
   it("reports a missing prefilter as unavailable", async () => {

@@ -20,9 +20,9 @@ use super::connections::{Connection, ConnectionTable, RETRY_INTERVAL};
 /// Each has two descriptors: axum's, and a duplicate by which it is evicted.
 const MAX_CONNECTIONS: usize = 64;
 
-/// Serves `router` until the process exits.
-pub async fn serve_http(listener: TcpListener, router: Router) -> io::Result<()> {
-    let listener = BoundedListener { listener, table: ConnectionTable::new(MAX_CONNECTIONS, Duration::ZERO) };
+/// Serves `router` until the process exits. A new connection can evict one that has been idle for `min_idle_time`.
+pub async fn serve_http(listener: TcpListener, router: Router, min_idle_time: Duration) -> io::Result<()> {
+    let listener = BoundedListener { listener, table: ConnectionTable::new(MAX_CONNECTIONS, min_idle_time) };
     let router = router.layer(middleware::from_fn(track_request));
     axum::serve(listener, router.into_make_service_with_connect_info::<HttpConnection>()).await
 }

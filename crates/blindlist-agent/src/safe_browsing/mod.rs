@@ -34,6 +34,8 @@ const SEARCH_PATH: &str = "/v5/urls:search";
 
 const MAX_BODY_SIZE: usize = 2 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client that opens many connections at once needs this long to send the first request on each.
+const MIN_IDLE_TIME: Duration = Duration::from_millis(500);
 /// Above the 33 s of one lookup in `fleet`, and below the 60 s timeout of Google's Python client.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(50);
 /// In Google's APIs, the seconds within which the server must respond.
@@ -74,7 +76,7 @@ pub(super) fn serve_safe_browsing(
     spawn_thread("safe-browsing", move || {
         lower_thread_priority();
         // `serve_http` handles the errors of `accept` itself and never returns.
-        let _ = runtime.block_on(serve_http(listener, router));
+        let _ = runtime.block_on(serve_http(listener, router, MIN_IDLE_TIME));
     })
 }
 

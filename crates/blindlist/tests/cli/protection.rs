@@ -112,8 +112,11 @@ fn client_without_links_downloads_only_on_request() {
         CheckResult::Refused { reason: Refusal::LinksDisabled { filter_age: Some(_) }, suspected } => suspected,
         result => panic!("{result:?}"),
     };
-    let (client, (sender, changes)) = (Client::start(&config, options.clone()).unwrap(), mpsc::channel());
+    let first_options = ClientOptions { filter_sources: vec!["missing".into()], ..options.clone() };
+    let (client, (sender, changes)) = (Client::start(&config, first_options).unwrap(), mpsc::channel());
+    // The subscription must follow the client to its new configuration.
     client.checker().subscribe_to_protection(sender);
+    client.update_config(&config, Some(options.filter_sources.clone())).unwrap();
     let wait_for_update = || while changes.recv_timeout(TIMEOUT).unwrap() != Protection::Degraded(LinksDisabled) {};
     wait_for_update();
     fixture.write_file("update.txt", "added.example\n");
