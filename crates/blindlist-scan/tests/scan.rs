@@ -315,15 +315,26 @@ proptest! {
 
 /// Covers partial tiles, an odd number of panels, padded key vectors, overlays, and working memory of earlier scans.
 #[test]
-fn two_strassen_levels_match_the_reference() {
+fn two_strassen_levels_match_the_plain_product() {
+    let (mut random, prg) = (ChaCha8Rng::seed_from_u64(1), Prg::derive(&[0; 32]));
     for (leaf_count, data_shard_count, key_count, thread_count) in
         [(19, 1, 1536, 1), (18, 3, 1470, 1), (33, 4, 3000, 2)]
     {
         let geometry = Geometry::new(leaf_count * RECORDS_PER_LEAF).unwrap();
         let spec = Coding::new(geometry, data_shard_count, 0, 1).unwrap().get_slice_spec(0);
-        check_backends(leaf_count, spec, key_count, thread_count);
-        if data_shard_count == 3 {
-            check_runs(leaf_count, spec, &[(570, vec![]), (950, vec![200])], thread_count);
+        let (encoded, patch) = (draw_slice(&mut random, &spec), draw_patch(&mut random, &spec, 200));
+        let (scanner, key_size) = (Scanner::new(thread_count, || {}), get_key_size(geometry.row_count()));
+        let keys = draw_bytes(&mut random, key_count * key_size);
+        for backend in Backend::list_supported().into_iter().filter(|&backend| backend != Backend::Portable) {
+            let slice = Slice::load(backend, spec, &encoded).unwrap();
+            let (patched, overlay) =
+                (slice.with_patch(&patch).unwrap(), Overlay::new(backend, spec, &[&patch]).unwrap());
+            let expected: Vec<u8> =
+                keys.chunks(256 * key_size).flat_map(|keys| scan_keys(&scanner, &patched, &prg, keys)).collect();
+            let mut actual = vec![0; expected.len()];
+            let answers = actual.chunks_mut(spec.coding().slice_answer_size()).collect();
+            scanner.scan_runs(&slice, &mut [KeyRun { prg: &prg, overlay: Some(&overlay), keys: &keys, answers }]);
+            assert!(actual == expected, "backend={backend} key_count={key_count} {spec:?}");
         }
     }
 }
