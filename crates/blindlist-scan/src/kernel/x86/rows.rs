@@ -70,16 +70,29 @@ impl<'a, S: Simd> RowProduct<'a, S> {
             + plain_step_count * plan.plain_vector_count.div_ceil(TILE_VECTOR_COUNT);
         let mut target =
             Target { sums, prefetches: PrefetchQueue::new(regions, call_count, panel.group_count), next_panel };
-        // With constant chains, the compiler resolves their operands.
-        build_array!(4, |index| for stripe in 0..part_stripe_count {
-            self.add_chain(simd, CHAINS[index], panel, stripe, selections, &mut target);
-        });
+        if S::HAS_LARGE_OPERANDS {
+            // The lookup tables of two products exceed the L1 cache, so each runs alone and is added to all its outputs.
+            for chain in CHAINS {
+                for (index, product) in chain.chunks(1).enumerate() {
+                    let later_output = chain.get(index + 1).map(|later| later.output);
+                    for stripe in 0..part_stripe_count {
+                        self.add_chain(simd, (product, later_output), panel, stripe, selections, &mut target);
+                    }
+                }
+            }
+        } else {
+            // With constant chains, the compiler resolves their operands.
+            build_array!(4, |index| for stripe in 0..part_stripe_count {
+                self.add_chain(simd, (CHAINS[index], None), panel, stripe, selections, &mut target);
+            });
+        }
         for step in 0..plain_step_count {
             let (group_part, stripe) = (step / plan.panel_stripe_count, step % plan.panel_stripe_count);
             let product = StripeProduct {
                 selections: selections.get_plain(group_part * panel.group_count),
                 operands: simd.prepare_operands(panel.get_words(group_part, stripe), &mut self.operand_buffers[0]),
-                first_output: stripe * plan.vector_count() + 2 * plan.pair_count,
+                output: stripe * plan.vector_count() + 2 * plan.pair_count,
+                second_output: None,
                 output_stride: 1,
                 table_sum: None,
             };
@@ -95,7 +108,7 @@ impl<'a, S: Simd> RowProduct<'a, S> {
     fn add_chain(
         &mut self,
         simd: S,
-        chain: &[Product],
+        (chain, second_output): (&[Product], Option<Part>),
         panel: &Panel,
         stripe: usize,
         selections: &Selections<S>,
@@ -103,6 +116,7 @@ impl<'a, S: Simd> RowProduct<'a, S> {
     ) {
         let plan = self.plan;
         let get_stripe = |stripe_part: usize| stripe + stripe_part * plan.panel_stripe_count / 2;
+        let get_output = |(key_part, stripe_part): Part| get_stripe(stripe_part) * plan.vector_count() + key_part;
         let length = S::get_stripe_length(panel.group_count);
         let mut buffers = &mut self.table_sums[stripe * TABLE_BUFFER_COUNT * length..];
         let (mut old_sums, mut new_sums) = ([&[][..]; TABLE_BUFFER_COUNT], [None, None]);
@@ -121,12 +135,12 @@ impl<'a, S: Simd> RowProduct<'a, S> {
         };
         let mut operand_buffers = self.operand_buffers.iter_mut();
         let mut products = build_array!([0 1], |index| if let Some((product, buffer)) = chain.get(index).zip(operand_buffers.next()) {
-            let (key_part, stripe_part): Part = product.output;
+
             let table_sum = product.table_sum.zip(new_sums[index].take());
             Some(StripeProduct {
                 selections: selections.get_sums(product.selection),
                 operands: simd.prepare_operands(get_words(product.table), buffer),
-                first_output: get_stripe(stripe_part) * plan.vector_count() + key_part,
+                output: get_output(product.output), second_output: second_output.map(get_output),
                 output_stride: 2,
                 table_sum: table_sum.map(|((_, terms), buffer)| Sum::new(|term| get_words(terms[term]), buffer)),
             })
@@ -201,8 +215,10 @@ struct StripeProduct<'a, S: Simd> {
     selections: SelectionOperand<'a, S>,
     operands: &'a [S::Operand],
     /// The index of the sums of the first selection, and the distance to those of the next.
-    first_output: usize,
+    output: usize,
     output_stride: usize,
+    /// Other sums to which the product is added, if the operands are lookup tables.
+    second_output: Option<usize>,
     /// A table sum that has not been formed yet.
     table_sum: Option<Sum<'a, S, 2>>,
 }
@@ -288,12 +304,15 @@ impl<'a, S: Simd> Target<'a, S> {
                 Some(sum) => factors.run_loop::<STRIPE_WIDTH, START, END, 2>(simd, prefetch, sum, &mut registers),
                 None => factors.run_loop::<STRIPE_WIDTH, START, END, 0>(simd, prefetch, Sum::empty(), &mut registers),
             }
-            for (index, registers) in registers.iter().enumerate() {
-                let sums = &mut self.sums[product.first_output + (first + index) * product.output_stride];
-                for column in START..END {
-                    sums[column] = simd.xor(sums[column], registers[column]);
+            let outputs = [Some(product.output), product.second_output.filter(|_| S::HAS_LARGE_OPERANDS)];
+            build_array!([0 1], |position| if let Some(output) = outputs[position] {
+                for (index, registers) in registers.iter().enumerate() {
+                    let sums = &mut self.sums[output + (first + index) * product.output_stride];
+                    for column in START..END {
+                        sums[column] = simd.xor(sums[column], registers[column]);
+                    }
                 }
-            }
+            });
         }
     }
 }
