@@ -51,6 +51,7 @@ impl<N> StreamNode<N> {
     }
 }
 
+#[deny(clippy::missing_trait_methods, reason = "a default would hide the method of the wrapped node")]
 impl<N: Node> Node for StreamNode<N> {
     fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
         self.node.handle_datagram(now, socket, source, datagram);
@@ -87,6 +88,10 @@ impl<N: Node> Node for StreamNode<N> {
 
     fn get_next_deadline(&self) -> Time {
         self.node.get_next_deadline().min(self.poll_time)
+    }
+
+    fn get_coalescing_interval(&self) -> Duration {
+        self.node.get_coalescing_interval()
     }
 
     fn get_exit_reason(&self) -> Option<String> {
