@@ -47,6 +47,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [The UDP driver: batching, wake-ups and priorities](runtime-driver.md)
 - [Clients keep their own schedule, and frontends place them](schedules.md)
 - [Admission without agreement between frontends](admission.md)
+- [An admitted client can slow only itself](client-isolation.md)
 - [A group that responds but does not serve](failing-groups.md)
 - [A slot that survives the network](located-slots.md)
 - [The pool of whole-table workers](worker-pool.md)

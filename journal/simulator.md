@@ -131,3 +131,17 @@ they have caught up until they hear of the newer version.
 - **Seed 39758** kept backing off with a session, which had opened between the start of a tick and its send. The send now ends the backoff too.
 
 The range 0 to 99,999 had 8 failures at `2376563`, one (39758) at `3cc1512`, and none at `7321fed`.
+
+## Seeds with many and misbehaving clients
+
+With two correct clients, the seeds missed four of seven bugs that a review planted.
+
+| Bug | Why it was missed | What catches it, and the first seed |
+|---|---|---|
+| A dead worker's keys are never repeated | A check repeats a lost slot, so none was refused | A schedule in which every slot must be on time; 43 |
+| Keys go to workers without the version | The same, and no worker was cut off from its stores alone | That schedule; 43 |
+| Version tags are ignored | No operator listed another manifest under a saved number | That attack; 60 |
+| A provisional result is missing or wrong | They were skipped | Their checker; 2 to 11 |
+
+The seeds with one slot per tick found at once that a check with three lookups never ended if its client changed version every second tick (seed 152).
+A client now keeps a version for four slots. Seed 66 found a deferred move of the responses that lost a slot.

@@ -106,3 +106,20 @@ The new session now keeps the old one's phase in that case.
 | Safe Browsing: a filter by threat type hides no match | The previous expectation was the wrong answer |
 | A URL that an earlier request checked is refused for another API key or user, not for every request | The same caller now has a cache, which the test also asserts |
 | The extension's tests of suspected links expect a separate tab | They also count the requests now |
+
+## Admission and the simulator (awaiting a second reader)
+
+| Change | Why |
+|---|---|
+| The response checker lets a response move if its client's request is at most one deadline old, also when another response came between | **Wider** by that one gap. The response to a late request is still due when the next request moves the session back. The limit of half a tick stays |
+| It counts up to two unanswered requests, not one | A paced status may leave after the next request has arrived. Each status still needs its own request |
+| The request checker accepts the join pace with a new route after a handshake reply, at a tick over the deadline | **Wider.** A client starts new links when its sessions have expired at both operators (seed 300) |
+| The gap that ends a client's retries may be a tick and its send window, not exactly a tick | **Wider** by the window that every other gap has (seed 1450) |
+| Ticks of over 1 s have their own limit of 10% exempt gaps | These seeds are new, and a link's first of about 20 ticks is exempt. The others keep 2% |
+| A run ends 25 s after its final checks, or with their last result; busy and idle runs are compared until the earlier end | The check timeout at the 30 s tick is 300 s. Every final check must still be answered |
+| The queue's bound is checked only for clients with an unfinished check | It costs less with hundreds of clients. Lookups that outlive all their checks are noticed at the client's next check |
+| `prefilter_answers_at_once…` waits 33 s for a record, not 31 | A record takes up to a tick and the deadline, so the test depended on the client's random phase |
+| `second_member_adopts_the_ticket…` expects an index in each member's half, not the lowest and highest | Leases are offered at random |
+| `different_keys_at_the_two_members…` allows 60 answers, not 69 | Stricter |
+| The review's four flood tests omit their runs without a flood. One has one seed instead of six, and one 270 s at ten times the drift instead of 1,800 s | CPU time. The test of an inherited rate has 50 leases, so that random offers reuse them |
+| `serves_filter_files`, from `29c2bbb`: recovery needs no prefilter while a scenario has switched the static files off | A client cannot get a first prefilter without them. No random seed sets it; the scenarios that do test lookups without a current prefilter, or assert its version themselves |

@@ -41,7 +41,7 @@ check_planted_bug key-bit-follows-row blindlist-dpf/src/key.rs \
     'let offset = ' 'let first_root = first_root & !2 | u128::from(row & 1) << 1; let offset = ' \
     keys_and_their_evaluations 'promise: Privacy'
 check_planted_bug ignored-lease blindlist-client/src/view/mod.rs \
-    'now < self.filter_valid_until' 'now.0 > 0 && self.is_filter_current()' \
+    'now < self.filter_valid_until' 'now.0 > 0' \
     prefilter_of_an_isolated_client_expires 'promise: Freshness'
 check_planted_bug longer-lease-wins blindlist-client/src/versions.rs \
     'get_expiry(version)).min()' 'get_expiry(version)).max()' \
@@ -170,7 +170,7 @@ check_planted_bug second-key-for-one-slot blindlist-server/src/worker/evaluator.
     'seen_tags.get(&address.owner_tag)' 'seen_tags.get(&address.owner_tag).filter(|tag| **tag == address.key_tag)' \
     different_keys_at_the_two_members 'answered_count'
 check_planted_bug unlimited-reservations blindlist-server/src/frontend/phases.rs \
-    '(reserved_count as usize) < share' 'true || (reserved_count as usize) < share' \
+    '(count as usize) < share' '(count as usize) < 1000 * share' \
     each_misbehavior 'CrowdedBatches'
 check_planted_bug spare-answers-in-order blindlist-server/src/worker/evaluator.rs \
     'header.priority == KeyHeader::SPARE_PRIORITY' 'false' \

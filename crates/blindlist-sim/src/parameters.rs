@@ -126,7 +126,7 @@ impl Parameters {
         parameters
     }
 
-    /// Gives one seed in 16 the client links of profile `fleet`, half of those hundreds of clients, and one in four
+    /// Gives one seed in 16 the client links of profile `fleet`, half of those hundreds of clients, and one in six
     /// misbehaving sessions.
     pub(crate) fn draw_clients(&mut self, random: &mut dyn Random) {
         let is_fleet = random.next_below(16) == 0;

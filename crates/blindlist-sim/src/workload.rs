@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, Receiver, Sender};
 
-use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate};
+use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate, ClientStatus};
 use blindlist_runtime::simulation::{HostId, draw_bool};
 use blindlist_runtime::{Random, Time};
 use blindlist_url::hash_expression;
@@ -37,6 +37,8 @@ pub(crate) struct PendingCheck {
     local_submit_time: Time,
     /// The version of the client's prefilter at that time.
     pub filter_number: Option<u64>,
+    /// The version that the client answered from at that time.
+    pub version_number: Option<u64>,
     /// Whether the caller has checked a URL with a common expression before.
     pub may_be_cached: bool,
     pub provisional_updates: Vec<ProvisionalUpdate>,
@@ -112,7 +114,8 @@ impl Workload {
         self.check_count += 1;
         let now = process.read_clock(cluster.world.read_clock(client));
         let caller = CallerId(self.check_count % CALLER_COUNT as u64);
-        let filter_number = process.checker.get_status(now).filter_version;
+        let ClientStatus { filter_version: filter_number, version: version_number, .. } =
+            process.checker.get_status(now);
         let mut may_be_cached = false;
         for expression in list_url_expressions(&url) {
             may_be_cached |= !self.checked_expressions.insert((client, caller, expression));
@@ -124,6 +127,7 @@ impl Workload {
             submit_time: cluster.get_time(),
             local_submit_time: now.time,
             filter_number,
+            version_number,
             may_be_cached,
             provisional_updates: Vec::new(),
         };

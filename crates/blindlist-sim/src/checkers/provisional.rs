@@ -32,8 +32,11 @@ pub(crate) fn check_provisional_results(
         }
     }
     let is_listed = |number| find_matches(ledger, url, number).is_ok_and(|matches| !matches.is_empty());
-    // The caller's cache may prove that a later version no longer lists the URL.
-    let may_be_removed = |number| check.may_be_cached && !(number..=ledger.get_newest_number()).all(is_listed);
+    // The caller's cache may prove that the client's version does not list the URL.
+    let may_be_removed = |number| {
+        check.may_be_cached
+            && !(check.version_number.unwrap_or(number).min(number)..=ledger.get_newest_number()).all(is_listed)
+    };
     if check.filter_number.is_some_and(|number| is_listed(number) && !may_be_removed(number)) {
         let is_suspected =
             updates.first().is_some_and(|first| first.update == CheckUpdate::Suspected && first.is_immediate);

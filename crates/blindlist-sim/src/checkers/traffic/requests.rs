@@ -163,7 +163,7 @@ impl RequestChecker {
         if std::mem::take(&mut link.is_retrying) {
             // A completed handshake ends the retries, once, and shortens the gap in which it falls.
             (link.join_start, link.has_retried) = (Some(tick.time), true);
-            let longest = retry_range.map_or(interval, |range| *range.end());
+            let longest = *retry_range.unwrap_or(get_gap_range(interval)).end();
             return self.counts.check_gap(gap, Some(*get_gap_range(JOIN_INTERVAL).start()..=longest));
         }
         if get_gap_range(JOIN_INTERVAL).contains(&gap) && previous.time - join_start <= JOIN_TIMEOUT {
