@@ -62,3 +62,10 @@ Instructions for 100,000 synthetic entries under Cachegrind, relative to 0.2.0:
 
 Equal counts hid about 10% more CPU time for 16 million domains, mostly in the loops over a host's bytes; the last change addresses that.
 A JSON object with a 1 MB host and 100,000 other keys took over 30 s in 0.2.0, and takes 0.2 s.
+
+Seconds on an idle machine, 6 threads, three alternating runs:
+
+| | 16M domains | 4M URLs | 4M hosts | 4M Adblock | 2M JSONL | 2M URLhaus | 2M other CSV | 2M JSON |
+|---|---|---|---|---|---|---|---|---|
+| 0.2.0 | 4.24-4.62 | 1.23-1.47 | 1.24-1.67 | 1.12-1.25 | 0.81-0.97 | 1.81-1.99 | 1.10-1.17 | 4.32-4.95 |
+| `105f556` | 4.22-4.68 | 1.24-1.25 | 1.22-1.37 | 1.17-1.33 | 0.85-0.90 | 1.38-1.48 | 1.01-1.12 | 3.76-3.82 |
