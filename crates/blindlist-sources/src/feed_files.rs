@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use blindlist_feed::{FeedSettings, ImportOptions, RefusalReason, import_files};
@@ -58,7 +58,7 @@ pub struct FeedDirectory {
     path: Option<PathBuf>,
     options: ImportOptions,
     format_1_state: String,
-    pub(crate) debounce_interval: Duration,
+    debounce_interval: Duration,
 }
 
 impl FeedDirectory {
@@ -116,6 +116,13 @@ impl FeedDirectory {
     pub(crate) fn is_published_in_format_1(&self, file: &FeedFile) -> bool {
         let (inode, size, change_time) = file.identity;
         self.format_1_state.contains(&format!(", {inode}, {size}, {change_time:?})"))
+    }
+
+    /// Waits until the last write to `file`, which was listed at `listing_time`, is `debounce_interval` old.
+    pub(crate) fn debounce_file(&self, file: &FeedFile, listing_time: Instant) {
+        let age =
+            file.path.metadata().and_then(|metadata| metadata.modified()).ok().and_then(|time| time.elapsed().ok());
+        std::thread::sleep(self.debounce_interval.saturating_sub(age.unwrap_or_default().max(listing_time.elapsed())));
     }
 
     /// Parses `file`, unless it has changed since it was listed.

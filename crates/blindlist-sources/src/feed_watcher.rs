@@ -101,14 +101,14 @@ impl FeedWatcher {
         let feeds = self.editor.query_list(|sources| Ok(sources.catalog.feeds.clone()))?;
         let files =
             self.directory.list_files().map_err(|error| Failure::Refused(format!("feed_directory: {error}")))?;
-        let debounce_deadline = Instant::now() + self.directory.debounce_interval;
+        let listing_time = Instant::now();
         let missing_names = feeds.keys().filter(|name| !files.contains_key(*name));
         let mut faults: Faults = missing_names.map(|name| (name.clone(), MISSING_FAULT.to_owned())).collect();
         history.rejections.retain(|name, (rejected, _)| matches!(files.get(name), Some(Ok(file)) if file == rejected));
         let mut batch = FeedBatch::default();
         for (name, file) in files {
             let result = match file {
-                Ok(file) => self.add_file(&mut batch, &mut history, &name, &file, feeds.get(&name), debounce_deadline),
+                Ok(file) => self.add_file(&mut batch, &mut history, &name, &file, feeds.get(&name), listing_time),
                 Err(error) if error.kind() == ErrorKind::NotFound && feeds.contains_key(&name) => {
                     Err(MISSING_FAULT.into())
                 }
@@ -132,7 +132,7 @@ impl FeedWatcher {
         name: &str,
         file: &FeedFile,
         feed: Option<&FeedState>,
-        debounce_deadline: Instant,
+        listing_time: Instant,
     ) -> Result<(), String> {
         if feed.is_some_and(|feed| feed.file.fingerprint == self.directory.compute_fingerprint(file)) {
             history.current_feeds.insert(name.to_owned());
@@ -145,7 +145,7 @@ impl FeedWatcher {
             history.rejections.extend(is_permanent.then(|| (name.to_owned(), (file.clone(), fault.clone()))));
             fault
         };
-        std::thread::sleep(debounce_deadline.saturating_duration_since(Instant::now()));
+        self.directory.debounce_file(file, listing_time);
         let result = self.directory.import_file(file, feed.is_some_and(|feed| feed.get_accepted_count() == 0));
         let (parsed, changes) =
             result.map_err(|refusal| reject_file(format!("refused: {}", refusal.cause), refusal.is_permanent))?;
@@ -185,7 +185,7 @@ impl FeedWatcher {
         let mut batch = FeedBatch::default();
         match file.map_err(|error| refuse(error.to_string()))? {
             Some(file) => {
-                std::thread::sleep(self.directory.debounce_interval);
+                self.directory.debounce_file(&file, Instant::now());
                 let (version, changes) =
                     self.directory.import_file(&file, true).map_err(|refusal| refuse(refusal.cause))?;
                 batch.add_feed(name.to_owned(), FeedAction::Accept(version), &changes);

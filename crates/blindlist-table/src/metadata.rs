@@ -138,20 +138,27 @@ impl Metadata {
     /// Returns the changes that turn `previous` into this map. It reads only the shards that the two do not share.
     pub fn compute_changes(&self, previous: &Self) -> Vec<u8> {
         let is_changed = |&index: &usize| !std::ptr::eq(self.get_shard_bytes(index), previous.get_shard_bytes(index));
-        let mut changes = Vec::new();
-        for index in (0..METADATA_SHARD_COUNT).filter(is_changed) {
-            let mut old_entries = previous.iter_shard(index).peekable();
-            for (key, value) in self.iter_shard(index) {
-                while let Some((removed_key, _)) = old_entries.next_if(|(old_key, _)| *old_key < key) {
-                    write_metadata_entry(&mut changes, removed_key, &[]);
+        let indices: Vec<_> = (0..METADATA_SHARD_COUNT).filter(is_changed).collect();
+        let changed_size: usize = indices.iter().map(|&index| self.get_shard_bytes(index).len()).sum();
+        let shard_changes = parallel::map_indices(
+            indices.len(),
+            parallel::is_large(changed_size / size_of::<MetadataKey>()),
+            |position| {
+                let (index, mut changes) = (indices[position], Vec::new());
+                let mut old_entries = previous.iter_shard(index).peekable();
+                for (key, value) in self.iter_shard(index) {
+                    while let Some((removed_key, _)) = old_entries.next_if(|(old_key, _)| *old_key < key) {
+                        write_metadata_entry(&mut changes, removed_key, &[]);
+                    }
+                    if old_entries.next_if(|(old_key, _)| *old_key == key) != Some((key, value)) {
+                        write_metadata_entry(&mut changes, key, value);
+                    }
                 }
-                if old_entries.next_if(|(old_key, _)| *old_key == key) != Some((key, value)) {
-                    write_metadata_entry(&mut changes, key, value);
-                }
-            }
-            old_entries.for_each(|(removed_key, _)| write_metadata_entry(&mut changes, removed_key, &[]));
-        }
-        changes
+                old_entries.for_each(|(removed_key, _)| write_metadata_entry(&mut changes, removed_key, &[]));
+                changes
+            },
+        );
+        shard_changes.concat()
     }
 
     /// Returns the size of [`Metadata::encode`].
