@@ -37,6 +37,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Feed import](feed-import.md)
 - [Stating a feed's columns instead of guessing them](feed-tables.md)
 - [Where the state of the feeds lives](feed-state.md)
+- [One guard for the list, and one version for all waiting changes](list-guard.md)
 - [URLs as Chromium reads them, and text that is not a URL](url-parsing.md)
 
 ## Links and the lookup path

@@ -123,3 +123,14 @@ The new session now keeps the old one's phase in that case.
 | `different_keys_at_the_two_members…` allows 60 answers, not 69 | Stricter |
 | The review's four flood tests omit their runs without a flood. One has one seed instead of six, and one 270 s at ten times the drift instead of 1,800 s | CPU time. The test of an inherited rate has 50 leases, so that random offers reuse them |
 | `serves_filter_files`, from `29c2bbb`: recovery needs no prefilter while a scenario has switched the static files off | A client cannot get a first prefilter without them. No random seed sets it; the scenarios that do test lookups without a current prefilter, or assert its version themselves |
+
+## The guard of the list
+
+Changed by the author of the [guard](list-guard.md); no second reader has compared them yet.
+
+| Test | Change |
+|---|---|
+| `watched_feed_truncated_at_any_offset…` | Moved from a cluster to `blindlist-sources`, with nine samples instead of five, with and without `rolling_window`. It now also covers line ends |
+| `publish_refuses_a_list_truncated_within_any_line` | Moved likewise, with all samples, updates and dry runs, and without padding. **Wider** in one case that the old sample lacked: a last line that spells a listed entry may remove up to five others |
+| `feed_that_never_has_a_final_newline…` | A new unterminated line now waits for the next file, and `rolling_window` replaces the timer of one day |
+| `fall_is_measured_from_the_peak…`, `loss_must_exceed_both_limits` | Deleted with their rules. The model of the property test has the new rule, and also puts four operations into a version |

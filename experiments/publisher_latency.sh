@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times updates of 300,000 entries on a local cluster, and commands that start 3 s after each.
-# Usage: publisher-latency.sh BINARY [OPTION of `cluster up`]...
+# Usage: publisher_latency.sh BINARY [OPTION of `cluster up`]...
 set -euo pipefail
 binary=$(realpath "$1")
 shift

@@ -1,0 +1,50 @@
+# One guard for the list, and one version for all waiting changes
+
+## Problem
+
+Shrinkage had two rules and truncation two more. Those of `publish` ran in the command, so dry runs, updates and `replay` bypassed them, and one record
+replaced 1,000 with exit code 0. Those of the watcher held the removal of one of four entries, and most files of a rolling feed.
+
+## Rules that were rejected
+
+| Rule | Why not |
+|---|---|
+| Hold every unterminated new line | Three of the sample feeds have no final newline, as files from editors often do. Lists of up to 100 entries are exempt, unless the file may be a prefix of the saved list |
+| Accept any unterminated line whose entry is listed | `\|\|a.example` of `\|\|a.example^` is the same entry, and the cut would remove all later ones. A feed therefore still keeps its last entry and whether it was terminated |
+| A complete file passes at any size | `publish` of one JSON feed without `--update` would replace 16 million records. Completeness also says nothing about a mistaken rise |
+| One limit of a fifth | A cut at a line end removes 4,000 of 20,000 entries. A file that may be a prefix may lose only 100 |
+| A held line is confirmed when the file's digest changes | The test over all offsets found two cuts within one CSV field, which differ in the detail. The other lines must differ |
+| A file that ends in the previous last entry is whole | A reordered export can be cut there. In a feed with final newlines that holds only if it adds nothing |
+| A new encoding of the feed state | A publisher of 0.2.0 could not take over again. The layout stays, with two unused fields and one new key. Such a publisher reads details of over 32 bytes in the feed state as empty |
+
+## Real histories
+
+Files after which the list differs from the file, with no `feeds accept`, and the longest run of such files:
+`BLINDLIST_FEED_HISTORY=DIR cargo test -p blindlist-sources -- --ignored --nocapture`, with one file per commit in `DIR`.
+
+| Feed, and the GitHub repository that has its history | Files | No setting | `rolling_window` |
+|---|---|---|---|
+| abuse.ch ThreatFox, recent control servers as CSV, 337 to 5,633 lines (`navaneethkrishnan1-TW/threatfox-iocs`) | 91 | 80, 40 in a row | 1 |
+| ThreatFox addresses, never with a final newline (`elliotwutingfeng/ThreatFox-IOC-IPs`, newest commits) | 600 | 3, 1 in a row | the same |
+| OpenPhish (`openphish/public_feed`) | 12,237 | 2,561 in a row, after it went from 500 to 300 URLs | 0 |
+
+## Waiting
+
+Every command had a version of its own, and a query waited for the version that was being saved. Profile `small`, 1M of 2M records, release builds on
+32 vCPUs, three alternating runs of `experiments/publisher_latency.sh`. The later build shared the machine with clusters of the other two profiles.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Queries read the saved version through the staged one's row differences | `feeds which` behind 300,000 long records | 10.8-11.7 s | 0.02-0.06 s |
+| Operations apply to a draft, so that all waiting ones share a version | The last of three `allow` behind them | 16.8-17.5 s | 12.0-12.7 s |
+| A long detail is not repeated in the feed state | The same records from a feed, until saved | 25.6-27.0 s | 16.6-18.3 s |
+
+The draft has a cost: 300 changes beside 16 million entries take 0.25-0.29 s to plan instead of 0.10-0.11 s.
+
+The publisher's lane takes 10 s for such an update and 11.7 s for such a feed, and a file that was just written waits 2 s, so `fleet` at 15M records
+took up to 20.4 s. At a load average of about 100, `fleet` with 1M records took 23.4 s. An `allow` still waits for the version in flight.
+
+In `fleet` with 1M of 2M records, the second of two large updates took 97 s: each replaced the table, and workers have room for one replacement.
+Tables of that size now take such an update as a patch. Smaller ones still wait up to four ticks between replacements.
+
+The popular-site set is replicated whole, up to 32 MiB. An allowlisted URL therefore enters it only when its prefix collides, and that version is staged twice.
