@@ -154,21 +154,26 @@ impl Parameters {
         }
     }
 
-    /// Switches to the generation of profile `fleet` with `tick_ms` and a shorter freshness bound, on a pool.
+    /// Switches to the generation of profile `fleet` scaled to `tick_ms`, on a pool.
     fn use_fleet_links(&mut self, tick_ms: u32) {
         *self = Self { is_intercepted: self.is_intercepted, load: 2.0, ..Self::default() };
         self.use_pool(3, 1);
         let DeploymentSpec { generation, settings, .. } = &mut self.spec;
         let fleet = DeploymentSpec::with_load(Profile::Fleet, generation.max_records, tick_ms, 1, 1);
-        let freshness_ms = 20_000 + 6 * tick_ms;
         *generation = Generation {
-            freshness_ms,
-            publish_interval_ms: freshness_ms / 2,
+            freshness_ms: 20 * tick_ms,
+            publish_interval_ms: 10 * tick_ms,
             // As in the profile, three batches meet the deadline.
             deadline_ms: 3500,
             ..fleet.expect("the tick is valid").generation
         };
         (settings.batch_interval_ms, settings.reply_delay_ms, settings.reply_timeout_ms) = (250, 2250, 2250);
+    }
+
+    /// Lets versions expire within a run with a long tick. Checks with several lookups may then time out.
+    pub(crate) fn shorten_freshness(&mut self) {
+        let generation = &mut self.spec.generation;
+        generation.freshness_ms = generation.freshness_ms.min(20_000 + 6 * generation.request_interval_ms);
     }
 
     /// Returns the factor by which a long client tick stretches a fault schedule.

@@ -52,6 +52,9 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
     if schedule != Schedule::Malicious && random.next_below(if is_pool(&parameters) { 4 } else { 24 }) == 0 {
         schedule = Schedule::SingleWorker;
     }
+    if !schedule.is_tolerated() {
+        parameters.shorten_freshness();
+    }
     tracing::info!("{schedule:?} schedule with {parameters:?}");
     let slot_kind = parameters.spec.generation.get_slot_kind();
     let cell_kind = if is_pool(&parameters) { "pool" } else { "coded cell" };
