@@ -125,3 +125,16 @@ saturated machine and counted CPU time, as in [records-per-row.md](records-per-r
 
 Together they bring a 2.3 KB delta to the last of 8 simulated clients in 116 s. The lanes' limit falls from about 1,050 additions to 550, because
 each addition moves 1.2 to 1.4 other records.
+
+## One link behaviour
+
+Paired slots now also have the stagger, probes and split rekey responses. The lane count still follows the suite: it fixes which deltas a frontend puts into
+`FilterUpdate`, and a released client rejects an object above its own limit.
+
+Profile `reference` with 10,000 records, 16 clients and 1,000 lookups/s, alternately on one machine with a load average of 90 to 120. The new build was a
+development build, with all other changes of this release so far.
+
+| Build | Median, p99 and p99.9 of a lookup in ms, three runs | Slots on time, six runs |
+|---|---|---|
+| 0.2.0 | 130, 153, 157; 131, 150, 159; 130, 152, 159 | 100% |
+| New | 136, 158, 180; 134, 157, 166; 134, 157, 162 | 100% in four; 99.85% and 99.93%, cause not found |

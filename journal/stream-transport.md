@@ -16,3 +16,5 @@ reply counts now: a record arrived 2.8 s after the block.
 
 With a 5 s tick and UDP blocked under a running agent, a record took 5.9, 10.0 and 11.9 s. The client learns of the block from a lost request, and
 the next one is a tick later. After a start it took 4.5 to 5.0 s in ten runs, of which 1 s is the wait for UDP and 2.4 s the reply delay.
+
+The Windows build under Wine got a record by stream after 5.3 s in one run. Another run took 35 s in all, probably because the prefilter arrived after the first slot.

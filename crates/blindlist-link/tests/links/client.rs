@@ -255,6 +255,28 @@ fn probe_keeps_a_live_session_and_replaces_one_that_has_ended() {
 }
 
 #[test]
+fn standby_probe_costs_no_handshake_and_its_copy_ends_no_session() {
+    let mut connection = Connection::new(1);
+    connection.client.enable_standby_probe();
+    connection.run_ticks(9);
+    assert_eq!(connection.listener.get_counters().handshakes_computed, 1);
+    // The copy of a lost request arrives from another address, and the client gets the response to it.
+    connection.paths[0].faults.loss_percent = 100;
+    connection.run_ticks(1);
+    connection.paths[0].faults.loss_percent = 0;
+    let (session, copy) = (connection.session, connection.history[0].last().unwrap().clone());
+    connection.deliver_datagram(0, get_address(2), copy);
+    connection.assert_lossless(3);
+    assert_eq!((connection.session, connection.client.get_counters().handshakes_completed), (session, 2));
+    // This includes a rekey.
+    connection.assert_lossless(20);
+    (connection.listener, connection.session) = (create_listener(2, LIMITS), None);
+    connection.run_ticks(1);
+    assert!(!connection.client.is_replaced_without_restart());
+    connection.assert_lossless(3);
+}
+
+#[test]
 fn session_follows_port_change_of_newest_datagram_only() {
     let mut connection = Connection::new(1);
     connection.run_ticks(3);

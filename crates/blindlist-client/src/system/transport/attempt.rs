@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Once};
 use std::thread;
 use std::time::Duration;
 
@@ -91,5 +91,8 @@ pub(super) fn connect_stream(endpoint: &Endpoint, proxy: Option<&Proxy>) -> io::
             format!("Basic {}", BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(&credentials))))
         }),
     });
-    ClientStream::connect(&authority, proxy.as_ref())
+    ClientStream::connect(&authority, proxy.as_ref()).inspect_err(|error| {
+        static LOG_ONCE: Once = Once::new();
+        LOG_ONCE.call_once(|| tracing::warn!("UDP is not answered, and the stream to {endpoint} failed: {error}"));
+    })
 }
