@@ -26,8 +26,8 @@ const MEMBER_JOIN_TIME: Duration = Duration::from_secs(2);
 pub(super) enum Mode {
     /// Asks for leases at [`JOIN_INTERVAL`] until `timeout`.
     Joining { timeout: Time, reason: JoinReason },
-    /// Has had no answer by the given time, and asks ever more slowly, down to once per tick.
-    Retrying(Time),
+    /// Has had no session since `start`, and asks ever more slowly, down to once per tick. `timeout` is that of its join.
+    Retrying { start: Time, timeout: Time },
     /// Sends slots in every tick.
     Querying,
     /// One operator is full, so the next request releases the lease at the other.
@@ -72,8 +72,8 @@ impl ClientNode {
         let has_session = self.links.iter().any(OperatorLink::has_session);
         let (timeout, reason) = match self.mode {
             Mode::Joining { timeout, reason } => (timeout, reason),
-            Mode::Retrying(start) => {
-                self.schedule_retry(now, start);
+            Mode::Retrying { start, timeout } => {
+                self.schedule_retry(now, start, timeout);
                 return false;
             }
             _ => return false,
@@ -86,7 +86,7 @@ impl ClientNode {
             && self.versions.is_current_served();
         if !has_session && join_time >= HANDSHAKE_TIMEOUT && reason != JoinReason::Recovery {
             // The backoff counts from the last request, so that no gap after the timeout has the join pace.
-            self.schedule_retry(now, Time(now.0.saturating_sub(JOIN_INTERVAL.as_nanos() as u64)));
+            self.schedule_retry(now, Time(now.0.saturating_sub(JOIN_INTERVAL.as_nanos() as u64)), timeout);
         } else if is_joined && (reason != JoinReason::Start || self.stream_count > 0) {
             // Few clients need streams, and they have waited for UDP already.
             (self.mode, self.schedule) = (Mode::Querying, Schedule::new(now + request_interval, request_interval));
@@ -99,16 +99,20 @@ impl ClientNode {
     }
 
     /// Chooses the time of the tick after the current one, for a client that has been retrying since `start`.
-    fn schedule_retry(&mut self, now: Time, start: Time) {
+    fn schedule_retry(&mut self, now: Time, start: Time, timeout: Time) {
         let request_interval = self.shared.trust.generation().request_interval();
         let interval = (JOIN_INTERVAL + (now - start) / JOIN_BACKOFF_DIVISOR).min(request_interval);
-        (self.mode, self.schedule) = (Mode::Retrying(start), Schedule::new(now + interval, interval));
+        (self.mode, self.schedule) = (Mode::Retrying { start, timeout }, Schedule::new(now + interval, interval));
     }
 
     /// Joins at once if a handshake has ended the retries, or has shown that a NAT has changed the client's address.
     pub(super) fn check_new_sessions(&mut self, now: Time) {
-        if matches!(self.mode, Mode::Retrying(_)) && self.links.iter().any(OperatorLink::has_session) {
-            self.mode = Mode::Joining { timeout: now + JOIN_TIMEOUT, reason: JoinReason::Recovery };
+        if let Mode::Retrying { start, timeout } = self.mode
+            && self.links.iter().any(OperatorLink::has_session)
+        {
+            // The send window hides the first longer interval. A new timeout before the second would just prolong the join.
+            let timeout = if self.last_tick_time - start > 3 * JOIN_INTERVAL { now + JOIN_TIMEOUT } else { timeout };
+            self.mode = Mode::Joining { timeout, reason: JoinReason::Recovery };
             self.schedule = Schedule::new(now.max(self.last_tick_time + JOIN_INTERVAL), JOIN_INTERVAL);
         } else if self.mode == Mode::Querying && self.links.iter().all(OperatorLink::has_new_address) {
             self.handle_network_change(now);

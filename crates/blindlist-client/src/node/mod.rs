@@ -290,7 +290,7 @@ impl ClientNode {
 
     fn get_intent(&self) -> Intent {
         match self.mode {
-            Mode::Joining { .. } | Mode::Retrying(_) => Intent::Join,
+            Mode::Joining { .. } | Mode::Retrying { .. } => Intent::Join,
             Mode::Querying => Intent::Query,
             Mode::Releasing | Mode::Refused => Intent::Release,
         }
@@ -313,7 +313,7 @@ impl ClientNode {
     /// Sends the current request to the frontend with `source_index`.
     fn send_request(&mut self, now: Now, source_index: usize, keys: Option<&PreparedKeys>, output: &mut dyn Transmit) {
         let lane_bytes = match self.mode {
-            Mode::Joining { .. } | Mode::Retrying(_) => ClientLayout::JOIN_LANE_BYTES,
+            Mode::Joining { .. } | Mode::Retrying { .. } => ClientLayout::JOIN_LANE_BYTES,
             Mode::Querying => self.shared.trust.generation().client_lane_bytes as usize,
             Mode::Releasing | Mode::Refused => 0,
         };
