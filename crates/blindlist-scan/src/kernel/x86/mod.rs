@@ -3,6 +3,7 @@
 mod avx2;
 mod avx512;
 mod bands;
+mod chain;
 mod driver;
 mod expand;
 mod multiply;
@@ -14,6 +15,7 @@ mod selections;
 mod strassen;
 mod sums;
 mod tail;
+mod tile;
 mod workspace;
 
 use std::arch::x86_64::__m128i;

@@ -6,7 +6,7 @@ use crate::layout::{STRIPE_WIDTH, Word};
 
 /// The vectors of a [`Sum`] are a multiple of this many, which share the overhead of its loop.
 const SUM_CHUNK_LENGTH: usize = 16;
-const HALF_WIDTH: usize = STRIPE_WIDTH / 2;
+pub(super) const HALF_WIDTH: usize = STRIPE_WIDTH / 2;
 
 /// The operands of one call of the innermost loop.
 pub(super) struct Multiplication<'a, S: Simd, const VECTORS: usize> {

@@ -4,10 +4,11 @@
 //! holds the selection sums of only one. Each has its own accumulators, which are combined once, at the end of the scan.
 
 use super::plan::Plan;
-use super::rows::{Panel, PanelSum, RowProduct, Tile};
+use super::rows::RowProduct;
 use super::selections::Selections;
 use super::strassen::Part;
 use super::sums::{StripeSums, add_stripe, convert_to_answers};
+use super::tile::{Panel, PanelSum, Tile};
 use super::{Simd, build_array};
 use crate::layout::STRIPE_WIDTH;
 

@@ -3,17 +3,15 @@
 //! A tile is multiplied panel by panel. A panel is a few stripes, which are read from memory once and serve all
 //! products while they are in the L2 cache. Table sums are formed on the fly; they are never stored with the slice.
 
-use super::multiply::{Factors, Sum};
+use super::chain::{StripeProduct, Target};
+use super::multiply::Sum;
 use super::plan::Plan;
 use super::prefetch::{PrefetchQueue, Region};
-use super::selections::{SelectionOperand, Selections};
+use super::selections::Selections;
 use super::strassen::{CHAINS, PRODUCT_COUNT, Part, Product, TABLE_BUFFER_COUNT, TableOperand};
 use super::sums::StripeSums;
+use super::tile::{Panel, PanelSum, Tile};
 use super::{Simd, TILE_VECTOR_COUNT, build_array};
-use crate::layout::{LEAF_GROUP_COUNT, STRIPE_WIDTH, Word};
-
-/// Words in one stripe of a leaf's rows.
-const STRIPE_WORD_COUNT: usize = LEAF_GROUP_COUNT * STRIPE_WIDTH;
 
 /// The row product of one block of keys.
 pub(super) struct RowProduct<'a, S: Simd> {
@@ -134,185 +132,18 @@ impl<'a, S: Simd> RowProduct<'a, S> {
             TableOperand::Buffer(index) => old_sums[index],
         };
         let mut operand_buffers = self.operand_buffers.iter_mut();
-        let mut products = build_array!([0 1], |index| if let Some((product, buffer)) = chain.get(index).zip(operand_buffers.next()) {
-
-            let table_sum = product.table_sum.zip(new_sums[index].take());
-            Some(StripeProduct {
+        let mut products = build_array!([0 1], |index| match chain.get(index).zip(operand_buffers.next()) {
+            Some((product, buffer)) => Some(StripeProduct {
                 selections: selections.get_sums(product.selection),
                 operands: simd.prepare_operands(get_words(product.table), buffer),
-                output: get_output(product.output), second_output: second_output.map(get_output),
+                output: get_output(product.output),
                 output_stride: 2,
-                table_sum: table_sum.map(|((_, terms), buffer)| Sum::new(|term| get_words(terms[term]), buffer)),
-            })
-        } else { None });
-        target.add_products(simd, &mut products, plan.pair_count);
-    }
-}
-
-/// The leaves that are multiplied together.
-pub(super) struct Tile<'a> {
-    plan: Plan,
-    /// The words of each leaf. Their number is a power of two up to `plan.tile_leaf_count`.
-    leaves: &'a [&'a [Word]],
-    /// Groups in each part.
-    pub group_count: usize,
-}
-
-/// Consecutive stripes of one or two parts of the groups.
-pub(super) struct Panel<'a> {
-    /// The words of each part from its first stripe on.
-    pub parts: [&'a [Word]; 2],
-    pub stripe_stride: usize,
-    pub group_count: usize,
-}
-
-/// The sum of two panels, of which the first `index` stripes are formed.
-pub(super) struct PanelSum<'a, S: Simd> {
-    pub terms: [Panel<'a>; 2],
-    /// The other stripes: `[stripe][part of the groups][group]`.
-    pub target: &'a mut [S::Vector],
-    pub index: usize,
-}
-
-impl<'a> Tile<'a> {
-    #[inline(always)]
-    pub fn new(plan: Plan, leaves: &'a [&'a [Word]]) -> Self {
-        Self { plan, leaves, group_count: plan.get_part_group_count(leaves.len()) }
-    }
-
-    /// Returns the panel of `first_part` of the groups and of the next part, from `stripe` on.
-    #[inline(always)]
-    pub fn get_panel(&self, first_part: usize, stripe: usize) -> Panel<'a> {
-        let parts = build_array!([0 1], |index| {
-            let group = (first_part + index) * self.group_count;
-            let start = stripe * STRIPE_WORD_COUNT + group % LEAF_GROUP_COUNT * STRIPE_WIDTH;
-            self.leaves.get(group / LEAF_GROUP_COUNT).map_or(&[][..], |leaf| &leaf[start..])
+                second_output: second_output.map(get_output),
+                table_sum: (product.table_sum.zip(new_sums[index].take()))
+                    .map(|((_, terms), buffer)| Sum::new(|term| get_words(terms[term]), buffer)),
+            }),
+            None => None,
         });
-        Panel { parts, stripe_stride: STRIPE_WORD_COUNT, group_count: self.group_count }
-    }
-
-    /// Appends the memory of `panel` to `regions`, in this tile or in the next, which usually has the next leaves.
-    #[inline(always)]
-    pub fn list_regions(&self, panel: &Panel, is_next_tile: bool, regions: &mut Vec<Region>) {
-        let offset = if is_next_tile { self.leaves.len() * self.leaves[0].len() } else { 0 };
-        let size = self.plan.panel_stripe_count * STRIPE_WORD_COUNT * size_of::<Word>();
-        let leaf_count = (2 * self.group_count).div_ceil(LEAF_GROUP_COUNT).min(self.leaves.len());
-        for part in &panel.parts[..leaf_count] {
-            regions.push((part.as_ptr().wrapping_add(offset).cast(), size));
-        }
-    }
-}
-
-impl<'a> Panel<'a> {
-    #[inline(always)]
-    pub fn get_words(&self, part: usize, stripe: usize) -> &'a [Word] {
-        &self.parts[part][stripe * self.stripe_stride..][..self.group_count * STRIPE_WIDTH]
-    }
-}
-
-/// The product of many selections and one stripe, or one sum of stripes.
-struct StripeProduct<'a, S: Simd> {
-    selections: SelectionOperand<'a, S>,
-    operands: &'a [S::Operand],
-    /// The index of the sums of the first selection, and the distance to those of the next.
-    output: usize,
-    output_stride: usize,
-    /// Other sums to which the product is added, if the operands are lookup tables.
-    second_output: Option<usize>,
-    /// A table sum that has not been formed yet.
-    table_sum: Option<Sum<'a, S, 2>>,
-}
-
-/// One or two products. The second continues in the registers of the first.
-type Chain<'a, S> = [Option<StripeProduct<'a, S>>; 2];
-
-/// What the innermost loop writes and prefetches.
-struct Target<'a, S: Simd> {
-    sums: &'a mut [StripeSums<S>],
-    prefetches: PrefetchQueue<'a>,
-    next_panel: Option<PanelSum<'a, S>>,
-}
-
-impl<'a, S: Simd> Target<'a, S> {
-    /// Returns the sum for the next stripe of the next panel.
-    #[inline(always)]
-    fn take_panel_sum(&mut self) -> Option<Sum<'a, S, 2>> {
-        let PanelSum { terms, target, index } = self.next_panel.as_mut()?;
-        let target = target.split_off_mut(..S::get_stripe_length(terms[0].group_count))?;
-        let index = std::mem::replace(index, *index + 1);
-        Some(Sum::new(|term| terms[term].get_words(index % 2, index / 2), target))
-    }
-
-    #[inline(always)]
-    fn add_products(&mut self, simd: S, chain: &mut Chain<S>, selection_count: usize) {
-        simd.run(
-            #[inline(always)]
-            || {
-                let mut first = 0;
-                while first + TILE_VECTOR_COUNT <= selection_count {
-                    self.multiply_vectors::<TILE_VECTOR_COUNT>(simd, chain, first);
-                    first += TILE_VECTOR_COUNT;
-                }
-                if first < selection_count {
-                    self.multiply_vectors::<1>(simd, chain, first);
-                }
-                for product in chain.iter_mut().flatten() {
-                    if let Some(sum) = product.table_sum.take() {
-                        sum.write_target(simd);
-                    }
-                }
-            },
-        );
-    }
-
-    #[inline(always)]
-    fn multiply_vectors<const VECTORS: usize>(&mut self, simd: S, chain: &mut Chain<S>, first: usize) {
-        if S::TILE_WIDTH == STRIPE_WIDTH {
-            self.multiply_columns::<VECTORS, 0, STRIPE_WIDTH>(simd, chain, first);
-        } else {
-            self.multiply_columns::<VECTORS, 0, 4>(simd, chain, first);
-            self.multiply_columns::<VECTORS, 4, STRIPE_WIDTH>(simd, chain, first);
-        }
-    }
-
-    /// Multiplies `VECTORS` selections from index `first` on by the columns `START..END`.
-    #[inline(always)]
-    fn multiply_columns<const VECTORS: usize, const START: usize, const END: usize>(
-        &mut self,
-        simd: S,
-        chain: &mut Chain<S>,
-        first: usize,
-    ) {
-        let mut registers = [[simd.zero(); STRIPE_WIDTH]; VECTORS];
-        for product in chain {
-            let Some(product) = product else { break };
-            let SelectionOperand { vectors, stride } = product.selections;
-            let length = product.operands.len() / STRIPE_WIDTH * S::DIGIT_COUNT;
-            let mut selections: [&[S::Vector]; VECTORS] = [&[]; _];
-            for (index, selection) in selections.iter_mut().enumerate() {
-                *selection = &vectors[(first + index) * stride..][..length];
-            }
-            let factors = Factors { selections, operands: product.operands };
-            let prefetch = if START == 0 { Some(self.prefetches.take_call()) } else { None };
-            // With AVX2 no execution port is idle, so the table sum has a loop of its own.
-            let sum = match product.table_sum {
-                _ if S::TILE_WIDTH < STRIPE_WIDTH => None,
-                Some(_) => product.table_sum.take(),
-                None => self.take_panel_sum(),
-            };
-            match sum {
-                Some(sum) => factors.run_loop::<STRIPE_WIDTH, START, END, 2>(simd, prefetch, sum, &mut registers),
-                None => factors.run_loop::<STRIPE_WIDTH, START, END, 0>(simd, prefetch, Sum::empty(), &mut registers),
-            }
-            let outputs = [Some(product.output), product.second_output.filter(|_| S::HAS_LARGE_OPERANDS)];
-            build_array!([0 1], |position| if let Some(output) = outputs[position] {
-                for (index, registers) in registers.iter().enumerate() {
-                    let sums = &mut self.sums[output + (first + index) * product.output_stride];
-                    for column in START..END {
-                        sums[column] = simd.xor(sums[column], registers[column]);
-                    }
-                }
-            });
-        }
+        target.add_products(simd, &mut products, plan.pair_count);
     }
 }
