@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs 350,000 sessions on CPUs 0 to 7 against a loopback cluster on the other CPUs, of which it needs about 20.
+# Runs 350,000 sessions on CPUs 0 to 7 against a loopback cluster on the other CPUs, of which it needs about 24.
 # An update follows at 100 s, and a restart of operator A at 190 s. It prints the generator's figures for every 10 s.
 # Usage: generator_cost.sh BINARY NEW_OUTPUT_DIRECTORY
 set -euo pipefail
@@ -8,7 +8,7 @@ mkdir "$2"
 cd "$2"
 run_cluster() { taskset -c "8-$(($(nproc) - 1))" "$binary" cluster "$1" --dir cluster "${@:2}" >>cluster.log 2>&1; }
 trap 'run_cluster down' EXIT
-run_cluster up --profile fleet --synthetic 1000000 --clients 480000 --no-agent --worker-threads 2 \
+run_cluster up --profile fleet --synthetic 1000000 --clients 480000 --no-agent --worker-threads 4 \
     --set settings.groups_per_cell=4 --set settings.leases_per_group=120000
 taskset -c 0-7 "$binary" load --client-config cluster/public/client.toml --filter-source cluster/filters \
     --records 1000000 --clients 350000 --admission-rate 8000 --link-threads 6 --submit-threads 1 --rate 2000 \

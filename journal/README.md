@@ -5,6 +5,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 ## Measurements
 
 - [Baseline](baseline.md)
+- [Performance runs of releases 0.1.0 and 0.2.0](performance-runs.md)
 - [Scan kernel results](scan-results.md)
 - [Running the full list on many machines](fleet-runs.md)
 - [Loss and failing machines under 180,000 sessions](fault-runs.md)
@@ -24,6 +25,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Where the time goes on narrow rows](scan-narrow-rows.md)
 - [Using the execution ports that GFNI leaves idle](scan-overlap.md)
 - [One table for all versions](scan-overlays.md)
+- [A second level of Strassen's algorithm](scan-outer-level.md)
 - [Whole rows on all cores](scan-panels.md)
 - [The innermost loop of each backend](scan-register-tiles.md)
 - [Strassen's algorithm in the scan](scan-strassen.md)

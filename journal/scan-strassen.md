@@ -1,6 +1,6 @@
 # Strassen's algorithm in the scan
 
-[scan-panels](scan-panels.md) has since replaced this design with one level.
+[scan-panels](scan-panels.md) has since replaced this design with one level, and [scan-outer-level](scan-outer-level.md) has added a second.
 
 **Problem.** The innermost loop runs at 99.7% of the `gf2p8affineqb` issue limit, so only fewer multiplications can pass
 that limit. A worker's memory must stay near 4 slices, which rules out storing the table's sums (1.75 times the slice
