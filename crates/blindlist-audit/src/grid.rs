@@ -12,6 +12,10 @@ const MAX_SLEW: f64 = 0.01;
 const PHASE_SAMPLE_COUNT: usize = 7;
 /// A shift of the following ticks by this fraction of a tick is a restart of the schedule.
 const MIN_PHASE_CHANGE: f64 = 0.2;
+/// The ticks over which an offset is estimated, so that a few late ones do not move it.
+const OFFSET_WINDOW: usize = 32;
+/// A busy machine can delay one link's ticks behind another's by this many seconds.
+const MIN_OFFSET_CHANGE: f64 = 0.01;
 
 #[derive(Default)]
 pub(crate) struct Placement {
@@ -84,10 +88,31 @@ fn assign_positions(times: &[f64], interval: f64, phase_change_count: &mut u64) 
 
 /// Returns the due time nearest to the first of `times`, in the phase that the first few of them agree on best.
 fn estimate_due_time(times: &[f64], interval: f64) -> f64 {
-    let samples = &times[..times.len().min(PHASE_SAMPLE_COUNT)];
-    let sum_distances = |time: f64| samples.iter().map(|&other| get_phase_distance(time, other, interval)).sum::<f64>();
-    let medoid = samples.iter().copied().min_by(|&left, &right| sum_distances(left).total_cmp(&sum_distances(right)));
+    let medoid = find_phase_medoid(&times[..times.len().min(PHASE_SAMPLE_COUNT)], interval);
     medoid.map_or(0.0, |medoid| medoid - ((medoid - times[0]) / interval).round() * interval)
+}
+
+/// Returns the start of the first window of `times` whose offset from `reference_times` is not that of the first window.
+pub(crate) fn find_offset_change(times: &[f64], reference_times: &[f64], interval: f64) -> Option<f64> {
+    let compute_offset = |&time: &f64| {
+        let index = reference_times.partition_point(|&other| other <= time).checked_sub(1)?;
+        Some(time - reference_times[index]).filter(|&offset| offset < 2.0 * interval)
+    };
+    let mut windows = times.chunks_exact(OFFSET_WINDOW).filter_map(|window| {
+        let offsets: Vec<f64> = window.iter().map(compute_offset).collect::<Option<_>>()?;
+        Some((window[0], find_phase_medoid(&offsets, interval)?))
+    });
+    let (_, expected) = windows.next()?;
+    let changed =
+        windows.find(|&(_, offset)| get_phase_distance(offset, expected, interval) * interval > MIN_OFFSET_CHANGE);
+    changed.map(|(time, _)| time)
+}
+
+/// Returns the one of `times` whose phase is nearest to those of all others.
+fn find_phase_medoid(times: &[f64], interval: f64) -> Option<f64> {
+    let sum_distances = |time: f64| times.iter().map(|&other| get_phase_distance(time, other, interval)).sum::<f64>();
+    let distances = times.iter().map(|&time| (sum_distances(time), time));
+    distances.min_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, time)| time)
 }
 
 /// Returns the distance between the phases of two times, from 0 to 0.5 ticks.

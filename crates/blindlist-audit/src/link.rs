@@ -1,6 +1,6 @@
 //! The rules for one link.
 
-use crate::grid::assign_tick_indices;
+use crate::grid::{assign_tick_indices, find_offset_change};
 use crate::ticks::{Burst, MIN_TICK_COUNT, Ticks};
 use crate::{Interval, LinkReport, Verdict, Violation, ViolationKind};
 
@@ -41,7 +41,19 @@ impl LinkReport {
         if is_strict && placement.missing_count > 0 {
             self.add_violation(self.runs[0].end, ViolationKind::MissingTicks);
         }
-        self.check_irregular_bursts(&ticks, bursts, is_reply_link)
+        let admission_time = self.check_irregular_bursts(&ticks, bursts, is_reply_link);
+        self.tick_times = if self.is_client_link { Vec::new() } else { ticks.times };
+        admission_time
+    }
+
+    /// Reports a change of the offset of this link's `times` from `reference_times`. A restart may choose a new one.
+    pub(crate) fn check_offset(&mut self, times: &[f64], reference_times: &[f64]) {
+        for run in self.runs.clone() {
+            let range = times.partition_point(|&time| time < run.start)..times.partition_point(|&time| time <= run.end);
+            if let Some(time) = find_offset_change(&times[range], reference_times, self.tick_ms / 1000.0) {
+                self.add_violation(time, ViolationKind::ShiftedOffset);
+            }
+        }
     }
 
     fn check_irregular_bursts(&mut self, ticks: &Ticks, bursts: &[Burst], is_reply_link: bool) -> Option<f64> {

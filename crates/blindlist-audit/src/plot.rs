@@ -74,7 +74,7 @@ impl Canvas {
         for violation in links.iter().flat_map(|link| &link.violations) {
             let ratio = match violation.kind {
                 ViolationKind::ChangedVolume(actual) => actual.byte_count as f64 / volume.byte_count.max(1) as f64,
-                ViolationKind::SurplusTick | ViolationKind::UnsteadyRate => 2.0,
+                ViolationKind::SurplusTick | ViolationKind::UnsteadyRate | ViolationKind::ShiftedOffset => 2.0,
                 ViolationKind::SilentWhileRunning { .. } | ViolationKind::MissingTicks => 0.0,
             };
             let (x, y) = (self.to_x(violation.time), self.baseline - VALUE_HEIGHT * ratio.min(1.75));

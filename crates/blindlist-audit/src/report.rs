@@ -58,6 +58,8 @@ pub enum ViolationKind {
     SurplusTick,
     /// The ticks follow no single schedule.
     UnsteadyRate,
+    /// A server link moved within the tick, relative to another link of its running sender.
+    ShiftedOffset,
     /// The link was silent while its sender kept the schedule of another link.
     SilentWhileRunning {
         /// The duration of the silence.
@@ -106,6 +108,9 @@ pub struct LinkReport {
     pub admission_burst_count: u64,
     /// The periods in which no tick is missing.
     pub runs: Vec<Interval>,
+    /// The start of each complete tick of a server link.
+    #[serde(skip)]
+    pub(crate) tick_times: Vec<f64>,
     /// All violations, also those beyond the limit of `violations`.
     pub violation_count: u64,
     /// The first 1,000 violations.
@@ -162,6 +167,7 @@ impl Report {
         let (streams, stream_admissions) = check_links(&streams, true, &BTreeMap::new(), options);
         let (mut links, _) = check_links(&capture.links, false, &stream_admissions, options);
         check_senders(&mut links);
+        check_offsets(&mut links);
         let links: Vec<_> = links.into_values().chain(streams.into_values()).collect();
         let measured_verdicts =
             || links.iter().map(|link| link.verdict).filter(|&verdict| verdict != Verdict::Inconclusive);
@@ -245,6 +251,16 @@ fn check_senders(links: &mut BTreeMap<LinkKey, LinkReport>) {
         for (&tick_ms, runs) in &runs_by_sender[source] {
             link.check_silence(runs, tick_ms as f64);
         }
+    }
+}
+
+/// Compares each server link with the first one that has the same socket and tick.
+fn check_offsets(links: &mut BTreeMap<LinkKey, LinkReport>) {
+    let mut references = BTreeMap::new();
+    for ((source, _), link) in links.iter_mut().filter(|(_, link)| !link.tick_times.is_empty()) {
+        let times = std::mem::take(&mut link.tick_times);
+        let reference = references.entry((*source, link.tick_ms.round() as u64)).or_insert_with(|| times.clone());
+        link.check_offset(&times, reference);
     }
 }
 

@@ -24,6 +24,7 @@ impl Display for ViolationKind {
                 write!(formatter, "a burst of {} datagrams, {} bytes", volume.datagram_count, volume.byte_count)
             }
             Self::SurplusTick => write!(formatter, "a tick in addition to the schedule"),
+            Self::ShiftedOffset => write!(formatter, "the offset from another link of the sender changed"),
             Self::UnsteadyRate => write!(formatter, "the ticks follow no single schedule"),
             Self::SilentWhileRunning { seconds } => {
                 write!(formatter, "silent for {seconds:.3} s while the sender kept another link's schedule")

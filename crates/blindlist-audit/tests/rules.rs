@@ -209,3 +209,16 @@ fn missing_ticks_and_short_client_links_pass_only_within_their_limits() {
         assert_eq!(report.get_exit_code(), expected, "{report}");
     }
 }
+
+#[test]
+fn paced_links_are_constant_unless_an_offset_changes_while_their_sender_runs() {
+    let audit_pair = |first, second| audit_links(&[(1, 2, first), (1, 3, second)], &accept_gaps());
+    let mut random = SeededRandom::new(1);
+    let mut jittered = create_ticks(0..400, 0.95);
+    jittered.iter_mut().for_each(|burst| burst.0 += random.next_below(150) as f64 / 1000.0);
+    assert_eq!(audit_pair(create_ticks(0..400, 0.0), jittered).verdict, Verdict::Constant);
+    let restart_link = |before, after| [create_ticks(0..200, before), create_ticks(210..400, after)].concat();
+    assert_eq!(audit_pair(restart_link(0.0, 0.1), restart_link(0.0, 0.6)).verdict, Verdict::ConstantWithGaps);
+    let shifted = [create_ticks(0..200, 0.25), create_ticks(200..400, 0.55)].concat();
+    assert_eq!(get_first_violation(&audit_pair(create_ticks(0..400, 0.0), shifted)), ViolationKind::ShiftedOffset);
+}

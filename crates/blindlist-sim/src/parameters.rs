@@ -155,7 +155,7 @@ impl Parameters {
     }
 
     /// Switches to the generation of profile `fleet` scaled to `tick_ms`, on a pool.
-    fn use_fleet_links(&mut self, tick_ms: u32) {
+    pub fn use_fleet_links(&mut self, tick_ms: u32) {
         *self = Self { is_intercepted: self.is_intercepted, load: 2.0, ..Self::default() };
         self.use_pool(3, 1);
         let DeploymentSpec { generation, settings, .. } = &mut self.spec;

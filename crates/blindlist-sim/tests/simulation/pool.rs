@@ -2,7 +2,7 @@
 
 use blindlist_protocol::{Operator, Role};
 use blindlist_server::FrontendReport;
-use blindlist_sim::{DiskFault, Fault, HostFault, Simulation};
+use blindlist_sim::{DiskFault, Fault, HostFault, Parameters, Simulation};
 
 use crate::{SECOND, TestResult, crash_hosts, create_pool_parameters, start_with_updates, sum_slot_counters};
 
@@ -44,4 +44,24 @@ fn worker_with_random_answers_is_left_out_within_seconds_and_returns_when_healed
     simulation.finish()?;
     assert_eq!(sum_slot_counters(&simulation, |slots| slots.invalid), invalid_count);
     Ok(())
+}
+
+#[test]
+fn paced_responses_keep_their_schedule_and_deadline_through_a_pause_and_a_restart() -> TestResult {
+    let mut parameters = Parameters::default();
+    parameters.use_fleet_links(3000);
+    // 300 leases in each batch give its responses four offsets.
+    (parameters.client_count, parameters.spec.settings.leases_per_group) = (24, 9000);
+    let mut simulation = Simulation::start(3, parameters)?;
+    simulation.run_for(9 * SECOND)?;
+    let count_missed =
+        |simulation: &Simulation| sum_slot_counters(simulation, |slots| slots.late + slots.lost + slots.refused);
+    let expected = count_missed(&simulation);
+    let frontend = simulation.cluster().list_nodes(Operator::A, Role::Frontend)[0];
+    simulation.run_with_fault(Fault::Hosts(vec![frontend], HostFault::Pause), SECOND + SECOND / 30)?;
+    simulation.run_for(6 * SECOND)?;
+    simulation.run_with_fault(crash_hosts(&[frontend], DiskFault::Current), 2 * SECOND)?;
+    simulation.run_for(9 * SECOND)?;
+    assert_eq!(count_missed(&simulation), expected);
+    simulation.finish()
 }

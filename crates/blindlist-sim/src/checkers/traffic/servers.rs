@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use blindlist_link::Shape;
 use blindlist_protocol::{NodeId, Role, SocketPurpose};
+use blindlist_runtime::Time;
 use blindlist_runtime::simulation::HostId;
 
 use super::{TOLERANCE, Tick, TickCounts, check_shape, is_overdue};
@@ -23,6 +24,9 @@ pub(super) struct ServerChecker {
     links: BTreeMap<(SocketAddr, SocketAddr), ServerLink>,
     /// The first shape seen between each pair of roles.
     shapes: BTreeMap<(Role, Role), Shape>,
+    /// When each worker and frontend of a pool last sent on a link to the other role.
+    paced_send_times: BTreeMap<HostId, Time>,
+    is_pool: bool,
     pub counts: TickCounts,
 }
 
@@ -61,12 +65,26 @@ impl ServerChecker {
                 }
             }
         }
-        Self { links, shapes: BTreeMap::new(), counts: TickCounts::default() }
+        let is_pool = cluster.parameters().spec.settings.get_assignment().is_pool();
+        Self {
+            links,
+            shapes: BTreeMap::new(),
+            paced_send_times: BTreeMap::new(),
+            is_pool,
+            counts: TickCounts::default(),
+        }
     }
 
     pub fn check_send(&mut self, send: &SendRecord, tick: Tick) -> Result<(), String> {
         let link = self.links.get_mut(&(send.source, send.destination)).ok_or("the topology has no such link")?;
         check_shape(send.shape, *self.shapes.entry(link.roles).or_insert(send.shape))?;
+        let is_paced = self.is_pool && link.roles.0 != Role::Store && link.roles.1 != Role::Store;
+        if is_paced
+            && self.paced_send_times.insert(link.sender, tick.time) == Some(tick.time)
+            && tick.time - tick.running_since > TOLERANCE
+        {
+            return Err("the link shares its offset with another link of the sender".into());
+        }
         let Some(previous) =
             link.previous.replace(tick).filter(|previous| previous.running_since == tick.running_since)
         else {
