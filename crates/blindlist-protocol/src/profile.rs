@@ -210,8 +210,11 @@ impl DeploymentSpec {
         match profile {
             Profile::Small => self.set_recovery_targets(30, 120),
             Profile::Reference | Profile::Fleet => {
-                // A lane's rate is paid all the time, and a pool covers for a worker that refills a long list.
-                let pool_seconds = (self.generation.max_records * 900 / 16_000_000).clamp(10, 900);
+                // A lane's rate is paid all the time, and a pool covers for a worker that refills. A store's lanes to
+                // all workers stay within 18 MB/s, as long as that refills one in 15 minutes.
+                let worker_count = self.settings.pool_workers.clamp(10, 1024) as u64;
+                let pool_seconds =
+                    (self.generation.max_records.saturating_mul(90 * worker_count) / 16_000_000).clamp(10, 900);
                 self.set_recovery_targets(if self.settings.pool_workers > 0 { pool_seconds } else { 120 }, 900);
             }
         }

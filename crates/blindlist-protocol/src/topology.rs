@@ -81,6 +81,13 @@ impl OperatorSettings {
         Duration::from_millis(self.batch_interval_ms.into())
     }
 
+    /// Returns the time over which a frontend or worker spreads its links to the other role.
+    ///
+    /// An offset delays a slot by up to a tick, and a coded cell exists for the shortest wait.
+    pub fn get_pacing_interval(&self) -> Duration {
+        if self.get_assignment().is_pool() { self.batch_interval() } else { Duration::ZERO }
+    }
+
     /// Returns `control_interval_ms` as a duration.
     pub fn control_interval(&self) -> Duration {
         Duration::from_millis(self.control_interval_ms.into())

@@ -48,8 +48,7 @@ impl OperatorLinks {
         let [control_schedule, batch_schedule] = [control_interval, batch_interval]
             .map(|interval| Schedule::with_random_phase(now.time, interval, &mut *random));
         let mut batch_timers = LinkTimers::new(batch_interval);
-        // An offset delays a slot by up to a tick, and a coded cell exists for the shortest wait.
-        let spread = if settings.get_assignment().is_pool() { batch_interval } else { Duration::ZERO };
+        let spread = settings.get_pacing_interval();
         for index in 0..peers.len() - STORE_COUNT {
             // Each node starts with another peer. An even shift keeps the members of a group half a tick apart.
             let offset = compute_link_offset(index + 2 * config.node.index as usize, spread);

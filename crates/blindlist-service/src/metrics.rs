@@ -68,6 +68,7 @@ const DEFINITIONS: &[Definition] = &[
     ("over_rate_requests", Counter, "/details/over_rate_request_count", Number, "Requests beyond the rate of their session"),
     ("repeated_keys", Counter, "/details/repeated_key_count", Number, "Keys that went to a second worker of the pool"),
     ("worker_speed_slots_per_second", Gauge, "/details/speed", Number, "The slots per second that the worker estimates it can answer in time"),
+    ("worker_backlog_seconds", Gauge, "/details/backlog_ms", Divide(1e3), "The time that the scan needs for the keys that it has"),
     ("worker_keys", Counter, "/details/keys", Label("outcome"), "Real and dummy keys"),
     ("responsive_stores", Gauge, "/details/responsive_store_count", Number, "The operator's stores that were heard recently"),
     ("lane_backlog_bytes", Gauge, "/details/lane_backlog_bytes", Number, "The bytes that the lanes have yet to carry"),

@@ -122,6 +122,9 @@ check_planted_bug queued-lookup-keeps-location blindlist-client/src/queue/mod.rs
          }
      }' \
     lookups_find_records 'promise: ExactAnswers'
+check_planted_bug unpaced-links blindlist-server/src/operator_links.rs \
+    'settings.get_pacing_interval()' 'Duration::ZERO' \
+    repeated_keys_change_no_link 'shares its offset'
 check_planted_bug repetition-adds-datagrams blindlist-server/src/frontend/mod.rs \
     'self.workers.dispatch_keys(now.time, batch, |address| self.clients.is_answer_awaited(address));' \
     'let repeated_count = self.workers.get_repeated_key_count();

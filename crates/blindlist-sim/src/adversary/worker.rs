@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use blindlist_link::{PeerConfig, PeerLinks, Schedule};
+use blindlist_link::{LinkTimers, PeerConfig, PeerLinks, Schedule, compute_link_offset};
 use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader, SlotAddress};
 use blindlist_protocol::messages::control::{ControlShapes, SliceAssignment, WorkerStatus};
@@ -16,7 +16,7 @@ pub(crate) struct FaultyWorker {
     /// The stores, then the frontends.
     links: PeerLinks,
     control_schedule: Schedule,
-    batch_schedule: Schedule,
+    batch_timers: LinkTimers<usize>,
     status: WorkerStatus,
     /// The slots to answer in the next tick, for each frontend.
     pending_slots: Vec<Vec<SlotAddress>>,
@@ -51,6 +51,14 @@ impl FaultyWorker {
             interval,
         });
         let (identity, prologue) = (secret.create_identity(), trust.get_prologue());
+        let mut batch_timers = LinkTimers::new(settings.batch_interval());
+        for index in 0..cell.frontends.len() {
+            batch_timers.add_link(
+                index,
+                now.time + compute_link_offset(index, settings.get_pacing_interval()),
+                now.time,
+            );
+        }
         Ok(Self {
             links: PeerLinks::new(
                 config.node.into(),
@@ -62,7 +70,7 @@ impl FaultyWorker {
                 peers.collect(),
             ),
             control_schedule: Schedule::new(now.time, settings.control_interval()),
-            batch_schedule: Schedule::new(now.time, settings.batch_interval()),
+            batch_timers,
             status: WorkerStatus { held: Vec::new(), speed: 1000 },
             pending_slots: vec![Vec::new(); cell.frontends.len()],
             layout,
@@ -85,18 +93,16 @@ impl Node for FaultyWorker {
     }
 
     fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
-        if self.batch_schedule.poll_tick(now.time).is_some() {
-            for (index, slots) in self.pending_slots.iter_mut().enumerate() {
-                let slots = std::mem::take(slots);
-                self.links.send_tick(now, STORE_COUNT + index, output, |writer| {
-                    self.status.write_frame(writer);
-                    // Delayed batches can arrive together, and the excess is dropped.
-                    for &address in slots.iter().take(self.layout.slot_count) {
-                        self.random.fill_bytes(&mut self.answer);
-                        self.layout.write_answer(writer, address, &self.answer);
-                    }
-                });
-            }
+        while let Some(index) = self.batch_timers.poll_link(now.time) {
+            let slots = std::mem::take(&mut self.pending_slots[index]);
+            self.links.send_tick(now, STORE_COUNT + index, output, |writer| {
+                self.status.write_frame(writer);
+                // Delayed batches can arrive together, and the excess is dropped.
+                for &address in slots.iter().take(self.layout.slot_count) {
+                    self.random.fill_bytes(&mut self.answer);
+                    self.layout.write_answer(writer, address, &self.answer);
+                }
+            });
         }
         if self.control_schedule.poll_tick(now.time).is_some() {
             for index in 0..STORE_COUNT {
