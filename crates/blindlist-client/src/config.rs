@@ -24,6 +24,14 @@ impl VerifiedConfig {
         Self::with_trust(config, Trust::new(&config.trust)?.with_signature_cache())
     }
 
+    /// Leaves only the groups with `indices` in both directories, and returns whether each still has one.
+    pub fn retain_groups(&mut self, indices: &[u32]) -> bool {
+        self.directories.iter_mut().map(Arc::make_mut).all(|directory| {
+            directory.groups.retain(|group| indices.contains(&group.index));
+            !directory.groups.is_empty()
+        })
+    }
+
     fn with_trust(config: &ClientConfig, trust: Trust) -> Result<Self, ConfigError> {
         let layout = ClientLayout::new(trust.generation())?;
         // An expired directory still leads to frontends, which prove who they are and offer the current one.

@@ -56,6 +56,9 @@ pub struct RunOptions {
     /// Threads that submit checks [default: a quarter of the CPUs, at most 4]
     #[arg(long)]
     pub submit_threads: Option<NonZeroUsize>,
+    /// Use only the frontend groups with these indices, so that a machine has few peers [default: all]
+    #[arg(long, value_name = "INDICES", value_delimiter = ',')]
+    pub groups: Vec<u32>,
     /// Sessions started per second
     #[arg(long, default_value = "2000")]
     pub admission_rate: NonZeroU32,

@@ -46,7 +46,11 @@ impl SessionPool {
     /// Starts the threads for up to `session_count` sessions.
     pub fn new(config: &ClientConfig, session_count: usize, options: &RunOptions) -> Result<Self, LoadError> {
         let client_options = ClientOptions::default();
-        let (verified_config, address) = (VerifiedConfig::new_shared(config)?, get_bind_address(config));
+        let (mut verified_config, address) = (VerifiedConfig::new_shared(config)?, get_bind_address(config));
+        check_input(
+            options.groups.is_empty() || verified_config.retain_groups(&options.groups),
+            "--groups names no group of an operator's directory",
+        )?;
         let generation = config.trust.generation.get_unverified().clone();
         let filter_source = options.filter_source.clone().filter(|_| generation.prefilter_bits.is_some());
         check_input(
