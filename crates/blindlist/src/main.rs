@@ -1,6 +1,5 @@
 //! The `blindlist` command line. `docs/commands.md` describes every command.
 
-mod allocator;
 mod capacity;
 mod commands;
 mod cost_model;
@@ -31,10 +30,6 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    // The parser's allocations would already fill several of mimalloc's huge pages.
-    if std::env::args_os().nth(1).is_some_and(|command| command == "agent") {
-        allocator::use_system_allocator();
-    }
     let arguments = Arguments::parse();
     blindlist_service::start_logging();
     let is_supervised = matches!(arguments.command, commands::Command::Node(_));
