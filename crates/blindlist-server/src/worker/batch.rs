@@ -74,11 +74,12 @@ impl Batch {
     }
 
     /// Returns whether `query` fits `max_count` keys, to which the padding of each version's last vector counts.
-    pub fn has_room(&self, query: &Query, max_count: usize) -> bool {
+    ///
+    /// The most urgent query may start a vector beyond the limit, since other versions could refill theirs for ever.
+    pub fn has_room(&self, query: &Query, max_count: usize, is_most_urgent: bool) -> bool {
         let padded_count: usize = self.runs.iter().map(|run| run.queries.len().next_multiple_of(CHUNK_KEY_COUNT)).sum();
-        // The first vector of a version may exceed the limit, since the other versions could refill theirs for ever.
-        padded_count < max_count
-            || self.find_run(query).is_none_or(|index| !self.runs[index].queries.len().is_multiple_of(CHUNK_KEY_COUNT))
+        let has_padding = |index: usize| !self.runs[index].queries.len().is_multiple_of(CHUNK_KEY_COUNT);
+        padded_count < max_count || self.find_run(query).map_or(is_most_urgent, has_padding)
     }
 
     pub fn add_query(&mut self, query: Query, context: &ScanContext) {

@@ -105,17 +105,21 @@ impl Rotation {
     }
 
     fn fill_batch(&mut self, batch: &mut Batch, limits: AdmissionLimits) {
-        let mut free_count = limits.count_free_keys(batch.count_queries(), self.context.specs.len());
+        let free_count = limits.count_free_keys(batch.count_queries(), self.context.specs.len());
         let count_completions = |deadline: Time| {
             let queue_time = (deadline - limits.completion_time).saturating_sub(limits.queue_margin);
             free_count + (queue_time.as_secs_f64() * limits.queue_speed) as usize
         };
         let is_selected =
             select_queries(self.waiting.iter().map(|query| (get_deadline(query), query.priority)), count_completions);
+        let mut admitted_count = 0;
         for (query, is_selected) in std::mem::take(&mut self.waiting).into_iter().zip(is_selected) {
-            if is_selected && free_count > 0 && batch.has_room(&query, limits.max_active_count) {
+            if is_selected
+                && admitted_count < free_count
+                && batch.has_room(&query, limits.max_active_count, admitted_count == 0)
+            {
                 batch.add_query(query, &self.context);
-                free_count -= 1;
+                admitted_count += 1;
             } else {
                 self.waiting.push(query);
             }

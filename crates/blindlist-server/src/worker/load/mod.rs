@@ -22,8 +22,8 @@ const WEIGHT_AVERAGING_TIME: Duration = Duration::from_millis(300);
 /// A full rotation of a pool has the fewest blocks of keys that take this fraction of `reply_timeout`. More blocks are
 /// no faster per key, and would take time from the queue, which absorbs changes of the speed.
 const ROTATION_FRACTION: f64 = 0.2;
-/// A pool's worker has two batches if three quarters of a block for each take at most this fraction of `reply_timeout`.
-const MAX_OVERLAP_FRACTION: f64 = 0.45;
+/// A pool's worker has two batches if a block for each takes at most this fraction of `reply_timeout`.
+const MAX_OVERLAP_FRACTION: f64 = 0.55;
 /// The least limit of a worker in a coded cell, whose keys no other worker can take.
 const MIN_CODED_ACTIVE_LIMIT: usize = 512;
 /// A longer gap between two calls is a pause of the process, which says nothing about the speed afterwards.
@@ -170,10 +170,8 @@ impl LoadControl {
         };
         let count_keys = |fraction: f64| self.speed.estimate_key_count(self.reply_timeout.mul_f64(fraction));
         let count_block_keys = |fraction| count_keys(fraction).max(1).next_multiple_of(block_key_count);
-        // The kernel takes two vectors at a time.
-        let max_half_count = count_keys(MAX_OVERLAP_FRACTION / 2.0) / (2 * CHUNK_KEY_COUNT) * (2 * CHUNK_KEY_COUNT);
-        if 4 * max_half_count >= 3 * block_key_count {
-            return (2, count_block_keys(ROTATION_FRACTION / 2.0).min(max_half_count));
+        if count_keys(MAX_OVERLAP_FRACTION / 2.0) >= block_key_count {
+            return (2, count_block_keys(ROTATION_FRACTION / 2.0));
         }
         // A smaller batch than one vector would not end sooner.
         (1, count_block_keys(ROTATION_FRACTION).min(max_count).max(CHUNK_KEY_COUNT))

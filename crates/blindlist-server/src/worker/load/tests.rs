@@ -16,7 +16,7 @@ const FEEDBACK_DELAY_STEPS: usize = 10;
 const TIMEOUT: Duration = Duration::from_millis(2300);
 const MAX_ROTATION_SECONDS: f64 = 1.57;
 const SLICE_COUNT: usize = 4;
-const BLOCK_KEY_COUNT: usize = 1280;
+const BLOCK_KEY_COUNT: usize = 1536;
 
 struct ModelWorker {
     speed: f64,
