@@ -112,6 +112,6 @@ impl Node for FaultyWorker {
     }
 
     fn get_next_deadline(&self) -> Time {
-        self.control_schedule.get_next_deadline().min(self.batch_schedule.get_next_deadline())
+        self.control_schedule.get_next_deadline().min(self.batch_timers.get_next_deadline())
     }
 }
