@@ -147,10 +147,10 @@ fn check_pools(mut check: impl FnMut(&mut [ModelWorker], f64, &str)) {
 fn weights_settle_in_proportion_to_speed_and_shed_nothing_near_the_capacity() {
     check_pools(|workers, capacity, case| {
         let mut now = Time::default();
-        run_pool(workers, &mut now, 0.98 * capacity, 20);
-        assert_eq!(run_pool(workers, &mut now, 0.98 * capacity, 100), 0, "{case}");
+        run_pool(workers, &mut now, 0.99 * capacity, 20);
+        assert_eq!(run_pool(workers, &mut now, 0.99 * capacity, 100), 0, "{case}");
         let [slow, fast] = [0, 1].map(|index| workers[index].answered_count as f64 / workers[index].compute_capacity());
-        assert!((0.93..1.05).contains(&(slow / fast)), "{case}: ratio={}", slow / fast);
+        assert!((0.94..1.06).contains(&(slow / fast)), "{case}: ratio={}", slow / fast);
     });
 }
 
