@@ -144,4 +144,5 @@ With two correct clients, the seeds missed four of seven bugs that a review plan
 | A provisional result is missing or wrong | They were skipped | Their checker; 2 to 11 |
 
 The seeds with one slot per tick found at once that a check with three lookups never ended if its client changed version every second tick (seed 152).
-A client now keeps a version for four slots. Seed 66 found a deferred move of the responses that lost a slot.
+A client now keeps a version for four slots. Seed 66 found a deferred move of the responses that lost a slot, and seed 2112 that a frontend ignored
+the slots that overtook the header of a session's first request.

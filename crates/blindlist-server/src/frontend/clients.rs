@@ -196,13 +196,20 @@ impl ClientSet {
         version: Option<VersionKey>,
         keys: Vec<u8>,
     ) {
-        let lease_index = self.get_session(session_index).and_then(|session| session.phase.and(session.lease_index));
-        let holder = lease_index.and_then(|lease_index| self.leases.get_holder(lease_index));
-        let (Some(holder), Some(lease_index)) = (holder, lease_index) else { return };
         // The datagram with the request's header may be lost or late.
         let sequence = header.sequence.get();
+        let is_querying = |session: &&mut Session| {
+            session.phase.is_some()
+                || session.acknowledged_sequence.is_some_and(|newest| is_sequence_after(sequence, newest))
+        };
+        let lease_index = self.get_session(session_index).filter(is_querying).and_then(|session| session.lease_index);
+        let holder = lease_index.and_then(|lease_index| self.leases.get_holder(lease_index));
+        let (Some(holder), Some(lease_index)) = (holder, lease_index) else { return };
         self.begin_request(now, session_index, sequence);
-        let Some(session) = self.sessions[session_index as usize].as_mut() else { return };
+        let Some(session) = self.sessions[session_index as usize].as_mut().filter(|session| session.phase.is_some())
+        else {
+            return;
+        };
         session.version_number = version.and(NonZeroU64::new(header.version.get()));
         let max_requests = ((self.timing.delay + self.timing.slack) / self.timing.period) as usize + 4;
         let unopened = session.unopened_request.take_if(|unopened| unopened.0 == sequence);

@@ -149,6 +149,7 @@ impl Frontend {
                     SlotHeader::ref_from_prefix(body).ok().filter(|(_, keys)| keys.len() == keys_size)?;
                 let version = self.versions.use_version(now.time, header.version.get());
                 self.clients.handle_slot(now.time, id.index, header, version, self.workers.copy_keys(keys));
+                self.update_periodic_flag(id.index);
             }
             FRAME_LANE_REQUEST => self.clients.handle_lane_request(id.index, body),
             _ => return None,
@@ -163,10 +164,15 @@ impl Frontend {
             self.listener.close_session(predecessor);
         }
         let displaced_index = self.clients.handle_header(now, id.index, header);
-        for session_index in [Some(id.index), displaced_index].into_iter().flatten() {
-            if let Some(session) = self.clients.get_session(session_index) {
-                self.listener.set_periodic(session.id, session.phase.is_some());
-            }
+        [id.index]
+            .into_iter()
+            .chain(displaced_index)
+            .for_each(|session_index| self.update_periodic_flag(session_index));
+    }
+
+    fn update_periodic_flag(&mut self, session_index: u32) {
+        if let Some(session) = self.clients.get_session(session_index) {
+            self.listener.set_periodic(session.id, session.phase.is_some());
         }
     }
 

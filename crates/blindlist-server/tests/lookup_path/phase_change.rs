@@ -142,3 +142,15 @@ fn responses_stay_within_half_a_tick_of_their_time_when_a_client_replaces_its_se
     let range = TICK / 2 - SECOND / 10..=TICK * 3 / 2 + SECOND / 10;
     assert!(gaps.len() >= 27 && gaps.iter().all(|gap| range.contains(gap)), "gaps={gaps:?}");
 }
+
+/// The network reorders the datagrams of a request, of which only the first has its header.
+#[test]
+fn slots_that_arrive_before_the_header_of_the_first_request_are_answered() {
+    let mut spec = create_spec(Profile::Fleet, 4000, 400, 1);
+    spec.generation.slots_per_request = 8;
+    let mut cluster = Cluster::start(&spec, 5);
+    cluster.add_clients(20);
+    cluster.world.run_for(15 * SECOND);
+    assert_eq!(count_failed_slots(&cluster), 0);
+    assert!(cluster.sum_slot_counters(|slots| slots.on_time) >= 20 * 8);
+}

@@ -42,14 +42,15 @@ struct RequestLink {
     route: u32,
     /// The gap before `previous`, unless the client has started or paused since.
     previous_gap: Option<Duration>,
-    /// Whether that gap was a retry's, and whether the client has returned from retries to the join pace before.
-    is_retrying: bool,
+    /// The gaps in a row that may have been retries.
+    retry_count: u32,
+    /// Whether the client has returned from retries to the join pace before.
     has_retried: bool,
 }
 
 impl RequestLink {
     fn start_joining(&mut self, time: Time) {
-        (self.join_start, self.previous_gap, self.is_retrying, self.has_retried) = (Some(time), None, false, false);
+        (self.join_start, self.previous_gap, self.retry_count, self.has_retried) = (Some(time), None, 0, false);
     }
 
     /// Returns the range of the next gap if the client may be retrying. Its first gap after a pause has no predecessor.
@@ -157,10 +158,16 @@ impl RequestChecker {
         };
         link.previous_gap = Some(gap);
         if retry_range.as_ref().is_some_and(|range| range.contains(&gap)) {
-            (link.join_start, link.is_retrying) = (Some(tick.time), true);
+            (link.join_start, link.retry_count) = (Some(tick.time), link.retry_count + 1);
             return self.counts.check_gap(gap, retry_range);
         }
-        if std::mem::take(&mut link.is_retrying) {
+        let retry_count = std::mem::take(&mut link.retry_count);
+        if retry_count == 1 && get_gap_range(interval).contains(&gap) {
+            // The previous gap was the one between the two paces, and had a retry's length by chance.
+            link.join_start = None;
+            return self.counts.check_gap(gap, Some(get_gap_range(interval)));
+        }
+        if retry_count > 0 {
             // A completed handshake ends the retries, once, and shortens the gap in which it falls.
             (link.join_start, link.has_retried) = (Some(tick.time), true);
             let longest = *retry_range.unwrap_or(get_gap_range(interval)).end();
