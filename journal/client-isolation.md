@@ -66,10 +66,12 @@ every answer to both, in order. Such answers now go last, and an address that re
 
 100,000 sessions at the 30 s tick on the same busy machine. User and system time of both frontends of one operator over one tick, in three runs side by side.
 
-| Build | µs per slot | Bytes per session |
-|---|---|---|
-| The system's allocator | 45.7 to 50.0 | 900 to 930 |
-| mimalloc, and fewer wake-ups | 20.8 to 23.4 | 850 to 940 |
-| Those, with reused buffers and two hash-table lookups fewer | 19.6 to 22.7 | 810 to 950 |
+| Build | µs per slot | The same, 30 minutes later | Bytes per session |
+|---|---|---|---|
+| The system's allocator | 45.7 to 50.0 | | 900 to 930 |
+| mimalloc, and fewer wake-ups | 20.8 to 23.4 | 23.3 to 26.4 | 850 to 950 |
+| Those, with reused buffers and two hash-table lookups fewer | 19.6 to 22.7 | | 810 to 950 |
+| Those, with one request, slot and lane range stored inline | | 18.7 to 22.1 | 800 to 950 |
 
-Reuse gains only 5% once the allocator is fast. What remains is mostly cache misses, the kernel and cryptography.
+Reuse alone gains only 5% once the allocator is fast, because the six pointers from an answer to its slot were each a cache miss. Inline storage brings the gain to 19%.
+Its first runs took 37 to 42 µs: the stream listener's wrapper hid the frontend's coalescing interval, so that it woke eight times as often.

@@ -175,9 +175,6 @@ check_planted_bug second-key-for-one-slot blindlist-server/src/worker/evaluator.
 check_planted_bug unlimited-reservations blindlist-server/src/frontend/phases.rs \
     '(count as usize) < share' '(count as usize) < 1000 * share' \
     each_misbehavior 'CrowdedBatches'
-check_planted_bug spare-answers-in-order blindlist-server/src/worker/evaluator.rs \
-    'header.priority == KeyHeader::SPARE_PRIORITY' 'false' \
-    slots_of_ever_new_sessions 'Outcomes'
 check_planted_bug unlimited-requests blindlist-server/src/frontend/clients.rs \
     'if class == RateClass::OverRate {' 'if false {' \
     slots_beyond_the_rate 'assertion'
