@@ -3,10 +3,13 @@
 //! A delta of 300 additions changes 700 of the 16,384 blocks of a full filter, so copies of changed blocks would
 //! reach the size of the snapshot within hours. The toggled members of that delta take 9 KB.
 
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Seek, Write};
 use std::iter::Peekable;
 use std::sync::Arc;
 use std::{fmt, thread};
+
+use twox_hash::XxHash3_64;
 
 use super::bits::Word;
 use super::block::{Block, NOT_CANONICAL};
@@ -25,6 +28,15 @@ const MAX_OPEN_THREADS: usize = 4;
 struct Snapshot {
     storage: Arc<dyn SnapshotStorage>,
     index: SnapshotIndex,
+    /// Random, so that whoever changes the storage does not know a block's checksum.
+    checksum_seed: u64,
+}
+
+impl Snapshot {
+    /// The block's digest would double the time of a lookup (journal/prefilter-downloads.md).
+    fn compute_checksum(&self, block: &Block<Vec<Word>>) -> u64 {
+        XxHash3_64::oneshot_with_seed(self.checksum_seed, block.words().as_flattened())
+    }
 }
 
 /// A block of the snapshot with the toggled members applied.
@@ -32,8 +44,8 @@ struct Snapshot {
 struct BlockSummary {
     count: u32,
     digest: [u8; 32],
-    /// The start of the digest that the snapshot's block had when `digest` was computed from it.
-    snapshot_digest: [u8; 16],
+    /// The checksum that the snapshot's block had when `digest` was computed from it.
+    snapshot_checksum: u64,
 }
 
 /// A prefilter whose private memory does not grow with its snapshot.
@@ -60,7 +72,7 @@ impl LayeredPrefilter {
             toggled_offsets: Vec::new(),
             blocks: Vec::new(),
             digest: [0; 32],
-            snapshot: Arc::new(Snapshot { storage: snapshot, index }),
+            snapshot: Arc::new(Snapshot { storage: snapshot, index, checksum_seed: RandomState::new().hash_one(()) }),
         };
         filter.index_toggled_members();
         let block_count = filter.snapshot.index.blocks.len();
@@ -197,10 +209,10 @@ impl LayeredPrefilter {
         let (suffix_bits, mut values) = (self.snapshot.index.suffix_bits, Vec::new());
         for (block_index, summary) in (first_index..).zip(summaries) {
             let block = self.snapshot.index.read_block(&*self.snapshot.storage, block_index)?;
-            let (digest, toggled) = (block.compute_digest(), self.get_toggled_members(block_index));
-            summary.snapshot_digest = digest.as_chunks().0[0];
+            let toggled = self.get_toggled_members(block_index);
+            summary.snapshot_checksum = self.snapshot.compute_checksum(&block);
             (summary.count, summary.digest) = if toggled.is_empty() {
-                (block.len() as u32, digest)
+                (block.len() as u32, block.compute_digest())
             } else {
                 // The digest covers a new encoding, so it would not show a defect that only lookups are sensitive to.
                 let snapshot_values = self.decode_block(&block, block_index);
@@ -217,8 +229,8 @@ impl LayeredPrefilter {
     /// Verifies a private copy, so that no later change of the storage can reach the caller.
     fn read_verified_block(&self, block_index: usize) -> Result<Block<Vec<Word>>, PrefilterError> {
         let block = self.snapshot.index.read_block(&*self.snapshot.storage, block_index).ok();
-        let expected = &self.blocks[block_index].snapshot_digest;
-        block.filter(|block| block.compute_digest().starts_with(expected)).ok_or(PrefilterError::DamagedSnapshot)
+        let expected = self.blocks[block_index].snapshot_checksum;
+        block.filter(|block| self.snapshot.compute_checksum(block) == expected).ok_or(PrefilterError::DamagedSnapshot)
     }
 
     fn decode_block(&self, block: &Block<Vec<Word>>, block_index: usize) -> Vec<u64> {
