@@ -62,6 +62,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Keeping demand away from the sending thread](client-queue.md)
 - [Consulting the prefilter before the queue](prefilter-of-any-age.md)
 - [A memory-mapped prefilter, and downloads in the library](client-state-directory.md)
+- [Immutable prefilter files behind a signed pointer](prefilter-downloads.md)
 - [A client without polling, on any system and network](client-portability.md)
 
 ## Versions

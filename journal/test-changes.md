@@ -136,3 +136,15 @@ Changed by the author of the [guard](list-guard.md); no second reader has compar
 | `publish_refuses_a_list_truncated_within_any_line` | Moved likewise, with all samples, updates and dry runs, and without padding. **Wider** in one case that the old sample lacked: a last line that spells a listed entry may remove up to five others |
 | `feed_that_never_has_a_final_newline…` | A new unterminated line now waits for the next file, and `rolling_window` replaces the timer of one day |
 | `fall_is_measured_from_the_peak…`, `loss_must_exceed_both_limits` | Deleted with their rules. The model of the property test has the new rule, and also puts four operations into a version |
+
+## Downloads through the pointer
+
+| Test | Change | Reason |
+|---|---|---|
+| `twelve_hours_of_versions…` | Expects 11 deltas instead of 145, and no error status | Deltas are merged |
+| `snapshot_replaces…` (two tests) | A missing delta leads to a snapshot after ten minutes instead of 0 or 30 s | One error page must not cost 48 MB |
+| `file_served_as_a_delta_must_be_that_delta`, `failed_snapshot_reload…`, the fuzz target `filter_file` | Go through the loader | Manual installation is gone |
+| `interrupted_snapshot_download_resumes_after_a_restart` | Expects the offset rounded to a chunk | An exact offset identifies the device |
+| `agent_loads_the_filter_over_http` | Expects the prefilter of the agent's version instead of version 2 | The agent may be ready while the operators serve version 1, and no longer runs ahead of them |
+| `client_test.c` | A second client on a locked directory starts and reads it | A state directory no longer fails a start |
+| `client_follows_a_restored_history_with_a_lower_epoch…` | 30 seeds instead of one, with 5 s instead of 4 | Two located slots take up to two ticks and the deadline |

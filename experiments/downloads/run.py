@@ -55,7 +55,8 @@ def measure_catch_up(testbed: Testbed, change_count: int, missed_count: int) -> 
         print(
             f"not listed after {seconds:.2f} s, CPU {agent.read_cpu_seconds():.2f} s,"
             f" written {agent.read_counter('io', 'write_bytes:') / 1e6:.1f} MB,"
-            f" private {agent.read_counter('status', 'RssAnon:') * 1024e-6:.1f} MB,"
+            f" private {agent.read_counter('status', 'RssAnon:') * 1024e-6:.1f} MB"
+            f" (sampled peak {agent.peak_private_kib * 1024e-6:.1f}),"
             f" {describe_requests(testbed.take_requests())}"
         )
         agent.stop_process()

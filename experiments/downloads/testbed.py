@@ -68,11 +68,13 @@ def wait_until(condition: Callable[[], object], timeout: float, interval: float 
 class Agent:
     def __init__(self, process: subprocess.Popen[str], socket_path: Path, start_time: float) -> None:
         self.process, self.socket_path, self.start_time = process, socket_path, start_time
+        self.peak_private_kib = 0
 
     def is_current(self, version: int) -> bool:
         """Returns whether a new unlisted URL is answered at once, and so by a prefilter, from `version` or later."""
         if self.process.poll() is not None:
             raise RuntimeError((self.socket_path.parent / "agents.log").read_text())
+        self.peak_private_kib = max(self.peak_private_kib, self.read_counter("status", "RssAnon:"))
         with contextlib.suppress(OSError, ValueError), socket.socket(socket.AF_UNIX) as stream:
             stream.settimeout(0.1)
             stream.connect(str(self.socket_path))

@@ -102,23 +102,17 @@ enum Attempt {
 
 /// Saves files durably, and tries again for as long as the disk fails.
 pub(crate) struct DurableWrite {
-    disk: Arc<dyn Disk>,
     attempt: Attempt,
 }
 
 impl DurableWrite {
     /// Starts to write `files` to the node's data directory.
     pub fn start(jobs: &Jobs, now: Time, files: Files) -> Self {
-        Self::start_on_disk(jobs, jobs.get_disk(), now, files)
-    }
-
-    pub fn start_on_disk(jobs: &Jobs, disk: Arc<dyn Disk>, now: Time, files: Files) -> Self {
-        let destination = Arc::clone(&disk);
-        let task = jobs.spawn_disk(move |_| {
-            let result = files.iter().try_for_each(|(name, bytes)| destination.save_file(name, &[bytes]));
+        let task = jobs.spawn_disk(move |disk| {
+            let result = files.iter().try_for_each(|(name, bytes)| disk.save_file(name, &[bytes]));
             result.map_err(|error| (files, error))
         });
-        Self { disk, attempt: Attempt::Running(now, task) }
+        Self { attempt: Attempt::Running(now, task) }
     }
 
     /// Returns `true`, once, when all files are durable.
@@ -134,7 +128,7 @@ impl DurableWrite {
                 None => {}
             },
             Attempt::Waiting(retry_time, files) if now >= *retry_time => {
-                *self = Self::start_on_disk(jobs, Arc::clone(&self.disk), now, std::mem::take(files));
+                *self = Self::start(jobs, now, std::mem::take(files));
             }
             Attempt::Waiting(..) => {}
         }
