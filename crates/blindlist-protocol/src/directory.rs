@@ -1,8 +1,10 @@
 //! An operator's signed list of frontends.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::net::SocketAddr;
 
+use serde::de::{Error as _, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{ByteArray, Digest, Endpoint, SecretKey, Signable, Signed, encode};
@@ -82,8 +84,29 @@ pub struct DirectoryEndpoints {
 
 /// The binary encoding has no field names, so a directory without endpoints simply ends here.
 fn deserialize_endpoints<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<DirectoryEndpoints>, D::Error> {
-    let is_text = deserializer.is_human_readable();
-    Option::deserialize(deserializer).or_else(|error| if is_text { Err(error) } else { Ok(None) })
+    if deserializer.is_human_readable() {
+        Option::deserialize(deserializer)
+    } else {
+        deserializer.deserialize_tuple(2, EndpointsVisitor)
+    }
+}
+
+struct EndpointsVisitor;
+
+impl<'de> Visitor<'de> for EndpointsVisitor {
+    type Value = Option<DirectoryEndpoints>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("the end of the input, or the byte 1 and endpoints")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Self::Value, A::Error> {
+        match sequence.next_element::<u8>().ok().flatten() {
+            None => Ok(None),
+            Some(1) => sequence.next_element(),
+            Some(tag) => Err(A::Error::invalid_value(Unexpected::Unsigned(tag.into()), &self)),
+        }
+    }
 }
 
 /// Names one directory. The serial 0 names none.
