@@ -85,8 +85,9 @@ is fetched during a run is still a copy per session.
 **Wrong guess.** BLAKE3 had 8% of the samples, and every event hashes the version tags again, but caching them gained nothing. Key generation and system
 calls other than wake-ups were too small to try; what remains is mostly cache misses on a session that is visited five times in a tick.
 
-With 350,000 sessions on six link threads, lateness was 5 to 55 ms in the steady state, and up to 213 ms during the start and the reconnection. The same small
-cluster answered 78% of those slots. A backlog of received datagrams now counts as lateness, because it would otherwise show only as late slots of the servers.
+350,000 sessions on six link threads ran twice. Beside that small cluster they started in 53 s and took 1.75 vCPUs, with 78% of the slots on time. With twice the scan threads,
+which share cores with the generator, they started in 68 s and took 1.9, and no slot was late or refused. Lateness was at most 55 ms in the steady state, 213 ms in a
+reconnection, and once 347 ms during a start, which skips ticks. A session reports `sent` at its next event, usually the response, so that count lags by 2.4 s. A backlog of received datagrams now counts as lateness, because it would otherwise show only as late slots of the servers.
 
 ## Refusing a replay that cannot start
 
