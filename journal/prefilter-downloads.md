@@ -51,10 +51,10 @@ A handler for `SIGBUS` was rejected, because a library must not own a signal.
 
 ## Surprises
 
-- Twelve hours of 10,000 changes took 2.3 to 2.9 s in the first five runs, and a week 2.8 to 3.9 s.
+- Twelve hours of 10,000 changes took 2.3 to 2.9 s in 19 of 20 starts and 3.2 s in one, and a week 2.4 to 3.9 s, at load averages of 60 to 200.
 - With nginx starved of CPU by 1,000 starting agents, TLS handshakes timed out. The loader then discarded the responses beside the failed one, and a wake
   took 22 delta requests instead of 14. It now completes them. The next run also raised nginx's priority, so the gain of each is unknown.
 - A mirror chooses more than the resumed offset: by replaying an old pointer it chose the client's version, which the next catch-up showed on any network.
 - mimalloc, adopted for the frontends, raised the idle agent from 3 to 24 MB of private memory. Without huge pages and delayed purges it had 3.7 MB, but a
-  peak of 212 MiB under a flood, above the test's limit of 192. The agent now switches to the system's allocator at its start, and keeps about 4 MB of mimalloc's.
+  peak of 212 MiB under a flood, above the test's limit of 192. Switching to the system's allocator at the start still left 4 MB. mimalloc was then removed.
 - The first start installs a snapshot before its deltas. If the operators still served that older version, it could take back an answer of the newer one. Such a prefilter now only suspects.

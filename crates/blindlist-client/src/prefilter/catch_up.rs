@@ -16,8 +16,8 @@ use super::{DownloadError, DownloadFault, VersionedFilter};
 const MISSING_DELTA_TIMEOUT: Duration = Duration::from_secs(600);
 /// Without a served version to compare it with, a pointer is old from this age.
 const MAX_POINTER_AGE_SECONDS: u64 = 3600;
-/// One step holds no further delta in memory beyond this many bytes.
-const MAX_STEP_BYTES: u64 = 12 << 20;
+/// One step holds no further delta in memory beyond this many bytes, which keeps a client below 15 MB.
+const MAX_STEP_BYTES: u64 = 7 << 20;
 /// A snapshot, which can resume and needs no memory, replaces deltas above half its size and above this.
 const MIN_LARGE_ROUTE_BYTES: u64 = 1 << 20;
 
