@@ -146,3 +146,5 @@ With two correct clients, the seeds missed four of seven bugs that a review plan
 The seeds with one slot per tick found at once that a check with three lookups never ended if its client changed version every second tick (seed 152).
 A client now keeps a version for four slots. Seed 66 found a deferred move of the responses that lost a slot, and seed 2112 that a frontend ignored
 the slots that overtook the header of a session's first request.
+Seed 51349 found a validity 2 ms past a freshness bound of 200 s: a store counted the bound on its own slow clock. At 15 s that error was below one step of the simulator.
+A store now subtracts the same 0.4% as a frontend and a client.

@@ -1,13 +1,10 @@
 //! Sessions that move between batches while a request is in flight.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindlist_protocol::messages::client::{Intent, RequestHeader};
 use blindlist_protocol::{Operator, Profile, Role};
 use blindlist_runtime::simulation::NetworkConditions;
-use blindlist_runtime::{Node, SocketIndex, Transmit};
-use blindlist_server::Frontend;
 
 use crate::cluster::{Cluster, SECOND, create_spec};
 use crate::count_failed_slots;
@@ -38,33 +35,6 @@ fn jitter_across_a_batch_boundary_costs_no_slot() {
     assert!(on_time_after - on_time_before >= 29 * CLIENT_COUNT as u64);
 }
 
-/// The socket, destination, datagram size and bytes of each send.
-#[derive(Default)]
-struct RecordedOutput(Vec<(SocketIndex, SocketAddr, usize, Vec<u8>)>);
-
-impl Transmit for RecordedOutput {
-    fn allocate_datagrams(
-        &mut self,
-        socket: SocketIndex,
-        destination: SocketAddr,
-        size: usize,
-        count: usize,
-    ) -> &mut [u8] {
-        &mut self.0.push_mut((socket, destination, size, vec![0; size * count])).3
-    }
-}
-
-/// Runs the due tick of a frontend of operator A at once, before it reads any queued datagram.
-fn run_due_tick(cluster: &mut Cluster, index: usize) {
-    let (host, mut output) = (cluster.get_host(Operator::A, Role::Frontend, index), RecordedOutput::default());
-    cluster.world.with_node(host, |frontend: &mut Frontend, now| frontend.handle_timeout(now, &mut output));
-    let addresses = cluster.deployment.topologies[0].cells[0].frontends[index];
-    for (socket, destination, size, bytes) in output.0 {
-        let source = if socket == 0 { addresses.internal } else { addresses.public };
-        bytes.chunks(size).for_each(|datagram| cluster.world.inject_datagram(source, destination, datagram));
-    }
-}
-
 fn start_fleet(tick: Duration, client_count: u32, lease_count: u32, seed: u64) -> Cluster {
     let mut cluster = Cluster::start(&create_spec(Profile::Fleet, tick.as_millis() as u32, lease_count, 1), seed);
     cluster.add_clients(client_count as usize);
@@ -80,11 +50,26 @@ fn repeated_pauses_of_both_members_end_no_lease_in_a_half_empty_group() {
     for is_tick_first in [false, true] {
         let mut cluster = start_fleet(TICK, 500, 1000, 2);
         let members = [0, 1].map(|index| cluster.get_host(Operator::A, Role::Frontend, index));
+        let clients = Vec::from_iter(cluster.clients.iter().map(|client| client.0));
+        let frontends = cluster.deployment.topologies[0].cells[0].frontends.clone();
+        let (sender, requests) = std::sync::mpsc::channel();
+        cluster.world.set_send_observer(move |sent| {
+            if is_tick_first && frontends.iter().any(|frontend| frontend.public == sent.destination) {
+                sender.send((sent.source, sent.destination, sent.bytes.to_vec())).unwrap();
+            }
+        });
         for _ in 0..5 {
+            // A simulated process reads its queue before it runs a tick, so the other order needs a queue of the test.
+            requests.try_iter().for_each(drop);
+            cluster.world.partition_one_way(if is_tick_first { &clients } else { &[] }, &members);
             members.iter().for_each(|&host| cluster.world.pause_host(host));
-            cluster.world.run_for(2 * SECOND);
-            (0..2).filter(|_| is_tick_first).for_each(|index| run_due_tick(&mut cluster, index));
+            cluster.world.run_for(2 * SECOND - SECOND / 1000);
             members.iter().for_each(|&host| cluster.world.resume_host(host));
+            cluster.world.run_for(SECOND / 1000);
+            cluster.world.heal_partitions();
+            requests
+                .try_iter()
+                .for_each(|(source, destination, bytes)| cluster.world.inject_datagram(source, destination, &bytes));
             for _ in 2..TICK.as_secs() {
                 cluster.world.run_for(SECOND);
                 assert_eq!(

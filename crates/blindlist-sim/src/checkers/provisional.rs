@@ -31,13 +31,16 @@ pub(crate) fn check_provisional_results(
             require(index == 0 && numbers.any(has_match), "was suspected without a match of its prefilter")?;
         }
     }
-    let is_listed = |number| find_matches(ledger, url, number).is_ok_and(|matches| !matches.is_empty());
-    // The caller's cache may prove that the client's version does not list the URL.
-    let may_be_removed = |number| {
-        check.may_be_cached
-            && !(check.version_number.unwrap_or(number).min(number)..=ledger.get_newest_number()).all(is_listed)
+    let list_listed = |number| find_matches(ledger, url, number).into_iter().flatten().map(|found| found.expression);
+    // The caller's cache may prove that the client's version does not list an expression.
+    let may_be_removed = |expression: &String, number: u64| {
+        let mut numbers = check.version_number.unwrap_or(number).min(number)..=ledger.get_newest_number();
+        check.may_be_cached && numbers.any(|number| list_listed(number).all(|listed| listed != *expression))
     };
-    if check.filter_number.is_some_and(|number| is_listed(number) && !may_be_removed(number)) {
+    if check
+        .filter_number
+        .is_some_and(|number| list_listed(number).any(|expression| !may_be_removed(&expression, number)))
+    {
         let is_suspected =
             updates.first().is_some_and(|first| first.update == CheckUpdate::Suspected && first.is_immediate);
         require(is_suspected, "is in its client's prefilter and was not suspected at once")?;

@@ -64,3 +64,9 @@ fn seed_determines_the_whole_run() {
         assert_eq!(run_seed(seed).unwrap(), run_seed(seed).unwrap());
     }
 }
+
+/// The stores' clocks are slow, and lose more than a step of the simulator within the freshness bound of 200 s.
+#[test]
+fn slow_clocks_of_the_stores_extend_no_validity() {
+    run_seed(51_349).unwrap();
+}
