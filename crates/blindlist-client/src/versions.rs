@@ -206,7 +206,7 @@ impl VersionTracker {
             && self.is_current_served()
             && (generation.prefilter_bits.is_none() || self.is_filter_current())
             && !links.iter().any(is_silent)
-            && self.get_fresh_version().valid_until - now > generation.freshness() / 2;
+            && self.get_fresh_version().valid_until - now > 2 * generation.request_interval();
         self.advance_filter(now);
         if let Some(version) = self.get_filter_id().filter(|version| version.number >= self.min_filter_number) {
             self.filter_expiry = self.filter_expiry.max(self.get_version_expiry(version));

@@ -135,6 +135,20 @@ fn expect_remaining_validities(cluster: &Cluster, frontend: HostId, successor_ti
 }
 
 #[test]
+fn slow_clock_of_a_store_extends_no_validity() {
+    let mut spec = create_spec();
+    spec.generation.freshness_ms = 100_000;
+    let mut cluster = Cluster::start(&spec, 13);
+    let frontend = cluster.add_probe(NodeId::new(Operator::A, Role::Frontend, 0));
+    A.iter().for_each(|&host| cluster.world.set_clock_drift(host, -3800));
+    publish_timed_versions(&mut cluster, 1);
+    cluster.world.run_for(99 * SECOND);
+    assert!(!list_validities_ms(&cluster, frontend, 1).contains(&0));
+    cluster.world.run_for(SECOND + SECOND / 10);
+    assert_eq!(list_validities_ms(&cluster, frontend, 1), [0; 3]);
+}
+
+#[test]
 fn stores_that_restart_together_vouch_for_every_live_version_until_its_original_expiry() {
     let (mut cluster, frontend) = start_with_frontend(11);
     let save_times = publish_timed_versions(&mut cluster, 6);
