@@ -70,6 +70,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Agreement between two operators](versions-agreement.md)
 - [Old disks, false reports and stolen keys](versions-recovery.md)
 - [Freshness without trusting a disk](versions-freshness.md)
+- [More versions, and fewer waits after a restart](versions-window.md)
 - [Storing and moving the history](versions-history.md)
 - [A worker's table through versions, restarts and bit flips](worker-table.md)
 

@@ -148,3 +148,17 @@ Changed by the author of the [guard](list-guard.md); no second reader has compar
 | `agent_loads_the_filter_over_http` | Expects the prefilter of the agent's version instead of version 2 | The agent may be ready while the operators serve version 1, and no longer runs ahead of them |
 | `client_test.c` | A second client on a locked directory starts and reads it | A state directory no longer fails a start |
 | `client_follows_a_restored_history_with_a_lower_epoch…` | 30 seeds instead of one, with 5 s instead of 4 | Two located slots take up to two ticks and the deadline |
+
+## Eight live versions
+
+These have had no second reading.
+
+| Test | Change |
+|---|---|
+| `rolling_restart_keeps_the_newest_version…`, `expect_refusal_until_renewal` | Expected no validity for a superseded version within its bound. They now expect one that counts down; expired versions still get none |
+| `store_that_may_not_vote_finishes…` | A version may now be staged without votes. It is then saved before the renewal, whose number is one higher |
+| `receipt_from_before_a_wipe…` | Stores must hear the other operator to vote, so the partitions start later. It still catches `ignored-incarnation` |
+| `worker_that_missed_versions…`, `prefilter_stays_usable…` | Eight held versions; the former 120 s as a constant |
+| The review's `only_publisher_restores_a_quorum…` | [No rule allows it](versions-window.md). `store_that_must_wait_for_a_dead_peer…` expects the wait, the name of the store and the recovery |
+| The review's `every_store_vouches_after_random_restarts…` | Passed its 300 seeds, and keeps 60 |
+| The liveness checker | Its exemption for checks that span three versions is removed |

@@ -15,13 +15,18 @@ const RUN_SLOT_COUNT: u32 = 4;
 pub(crate) struct VersionHold {
     /// For each operator, when the newest request that it has answered was sent.
     answered_times: [Time; 2],
-    /// When the last whole run ended, and when the version last changed.
+    /// When the last run ended, and when the version last changed.
     change_times: Option<(Time, Time)>,
 }
 
 /// Returns the time from the first request of a run to its last.
 fn get_run_time(generation: &Generation) -> Duration {
     generation.request_interval() * (RUN_SLOT_COUNT.div_ceil(generation.slots_per_request.into()) - 1)
+}
+
+/// The first change after a run may be only to a delta from the lanes, and a burst of versions may span two listings.
+fn allows_any_change(generation: &Generation, run_end: Time, now: Time) -> bool {
+    now - run_end <= generation.request_interval() * 3 / 2
 }
 
 impl VersionHold {
@@ -31,14 +36,14 @@ impl VersionHold {
     }
 
     pub fn record_change(&mut self, generation: &Generation, now: Time) {
-        let previous = self.change_times.filter(|&(_, time)| !self.is_run_complete(generation, time, now));
+        let previous = self.change_times.filter(|&(run_end, _)| allows_any_change(generation, run_end, now));
         self.change_times = Some((previous.map_or(now, |(run_end, _)| run_end), now));
     }
 
-    /// Returns whether the version should stay. It may change freely in the tick after a whole run.
+    /// Returns whether the version should stay.
     pub fn is_active(&self, generation: &Generation, now: Time) -> bool {
         self.change_times.is_some_and(|(run_end, change_time)| {
-            now - run_end > generation.request_interval() * 3 / 2 && !self.is_run_complete(generation, change_time, now)
+            !allows_any_change(generation, run_end, now) && !self.is_run_complete(generation, change_time, now)
         })
     }
 
