@@ -40,11 +40,15 @@ impl VersionHold {
         self.change_times = Some((previous.map_or(now, |(run_end, _)| run_end), now));
     }
 
-    /// Returns whether the version should stay.
-    pub fn is_active(&self, generation: &Generation, now: Time) -> bool {
-        self.change_times.is_some_and(|(run_end, change_time)| {
-            !allows_any_change(generation, run_end, now) && !self.is_run_complete(generation, change_time, now)
-        })
+    /// Returns whether the version, which is valid until `expiry`, should stay.
+    pub fn is_active(&self, generation: &Generation, expiry: Time, now: Time) -> bool {
+        // Lanes alone need time to catch up. With a short freshness bound, that time must leave room for a run.
+        let (bound, tick) = (generation.freshness(), generation.request_interval());
+        let catch_up_time = (bound / 2).min(bound.saturating_sub(tick * (RUN_SLOT_COUNT + 1))).max(2 * tick);
+        expiry - now > catch_up_time
+            && self.change_times.is_some_and(|(run_end, change_time)| {
+                !allows_any_change(generation, run_end, now) && !self.is_run_complete(generation, change_time, now)
+            })
     }
 
     /// A run ends with the statuses for its last request, so that the client moves on to the newest version in them.

@@ -202,11 +202,10 @@ impl VersionTracker {
             self.min_filter_number = self.get_current_number();
         }
         let generation = self.trust.generation();
-        self.is_held = self.hold.is_active(generation, now)
+        self.is_held = self.hold.is_active(generation, self.get_fresh_version().valid_until, now)
             && self.is_current_served()
             && (generation.prefilter_bits.is_none() || self.is_filter_current())
-            && !links.iter().any(is_silent)
-            && self.get_fresh_version().valid_until - now > 2 * generation.request_interval();
+            && !links.iter().any(is_silent);
         self.advance_filter(now);
         if let Some(version) = self.get_filter_id().filter(|version| version.number >= self.min_filter_number) {
             self.filter_expiry = self.filter_expiry.max(self.get_version_expiry(version));
