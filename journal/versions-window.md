@@ -13,7 +13,7 @@ version, which no client held, and a client that moved to it gave up its valid p
 | Workers drop what no key names | With few clients a version's keys reach one worker, and the others drop it |
 | **Frontends report the oldest version in use** | Built. Frames of the old kinds only got longer lists, which 0.2.0 decodes; grants are newest first because it takes three |
 | Stores delay a version while the oldest is in use | One client could limit the list to seven versions in ten minutes |
-| **The publisher paces by the ages of the last seven** | Built. Three `allow` commands take 0.4, 2.3 and 2.3 s |
+| **The publisher paces by the ages of the last seven** | Built. Five `allow` commands at 1M records take 0.4, 2.3, 2.3, 21 and 37 s |
 
 A status with the named version and the newest two hides the successor, so a client without static files never caught up. It now gets the successor once the newest is a tick old.
 
