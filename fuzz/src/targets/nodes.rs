@@ -143,10 +143,21 @@ pub fn run_filter_file(input: &[u8]) -> bool {
     let (files, disk) = (&RECORDING.filter_files, Arc::new(SimulatedDisk::default()));
     let Some((&index, contents)) = input.split_first() else { return false };
     disk.restore_image(files);
-    disk.save_file(files.keys().nth(usize::from(index) % files.len()).unwrap(), &[contents]).unwrap();
-    let mut loader =
-        FilterLoader::new(vec!["filters".into()], Arc::new(DiskFetcher(disk)), Box::new(SeededRandom::new(0)));
-    let Ok(file) = loader.fetch_filter(&CHECKER, Now::default()) else { return false };
+    let (name, genuine) = files.iter().nth(usize::from(index) % files.len()).unwrap();
+    let fetch_filter = |contents: &[u8]| {
+        disk.save_file(name, &[contents]).unwrap();
+        FilterLoader::new(vec!["filters".into()], Arc::new(DiskFetcher(disk.clone())), Box::new(SeededRandom::new(0)))
+            .fetch_filter(&CHECKER, Now::default())
+    };
+    let Ok(file) = fetch_filter(contents) else { return false };
+    let get_payload = |bytes| FilterFile::decode(bytes).ok().map(|file| file.payload);
+    let has_altered_payload = match name.rsplit('.').next() {
+        Some("snapshot") => !contents.starts_with(genuine),
+        Some("delta") => get_payload(contents) != get_payload(genuine),
+        _ => false,
+    };
+    // A download that also succeeds with an empty file does not depend on that file.
+    assert!(!has_altered_payload || fetch_filter(&[]).is_ok(), "an altered payload of {name} is accepted");
     let newest = FilterFile::decode(&files[FilterFile::SNAPSHOT_NAME]).unwrap().version.manifest;
     assert_eq!(file.get_version_number(), newest.get_unverified().number);
     true

@@ -64,6 +64,8 @@ pub struct Cluster {
     pub confirmed: BTreeMap<u64, Records>,
     /// The name of every certificate file that any node has written, by version number.
     certificate_names: BTreeMap<u64, String>,
+    /// When the first certificate file of each version number was seen.
+    pub save_times: BTreeMap<u64, blindlist_runtime::Time>,
     replica_count: usize,
 }
 
@@ -91,6 +93,7 @@ impl Cluster {
             records: Records::new(),
             confirmed: BTreeMap::new(),
             certificate_names: BTreeMap::new(),
+            save_times: BTreeMap::new(),
             replica_count: nodes.len(),
         };
         nodes.into_iter().for_each(|node| cluster.add_replica(node));
@@ -161,7 +164,9 @@ impl Cluster {
     fn check_agreement(&mut self) {
         let names = (0..self.replica_count).flat_map(|host| self.world.get_disk(host).list_files().unwrap_or_default());
         for name in names.filter(|name| name.ends_with(".certificate")) {
-            let expected = self.certificate_names.entry(name[..10].parse().unwrap()).or_insert_with(|| name.clone());
+            let number = name[..10].parse().unwrap();
+            self.save_times.entry(number).or_insert(self.world.get_time());
+            let expected = self.certificate_names.entry(number).or_insert_with(|| name.clone());
             assert_eq!(name, *expected, "two saved versions have one number");
         }
     }

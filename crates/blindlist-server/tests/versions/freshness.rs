@@ -32,7 +32,8 @@ fn expect_refusal_until_renewal(cluster: &mut Cluster, frontend: HostId, number:
     cluster.start_hosts(&[A[0]]);
     cluster.wait_for_stores(&[A[0]], 2);
     cluster.run_for(SECOND / 2);
-    let max_validity_ms = if cluster.get_newest_number() > 2 { FRESHNESS_MS - 500 } else { 0 };
+    let successor_age = cluster.save_times.get(&3).map(|&time| cluster.world.get_time() - time);
+    let max_validity_ms = successor_age.map_or(0, |age| FRESHNESS_MS.saturating_sub(age.as_millis() as u32));
     assert_eq!(cluster.get_validity_ms(frontend, 0, 1), 0);
     assert!(cluster.get_validity_ms(frontend, 0, 2) <= max_validity_ms);
     cluster.start_hosts(&A);

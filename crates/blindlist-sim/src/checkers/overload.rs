@@ -1,6 +1,6 @@
 //! P6: overload and lost shards delay or refuse checks, but every check ends, and no queue grows without bound.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::Cluster;
@@ -8,13 +8,17 @@ use crate::workload::{CALLER_COUNT, Workload};
 
 /// A client notices an expired check within a tick and this long.
 const EXPIRY_SLACK: Duration = Duration::from_millis(1100);
+/// The queues of this many clients are checked also while they have no pending check. More would slow the large seeds.
+const MAX_IDLE_CLIENT_COUNT: usize = 10;
 
 pub(crate) fn check_queues(cluster: &Cluster, workload: &Workload) -> Result<(), String> {
     let generation = cluster.generation();
-    let mut checked_hosts = BTreeSet::new();
-    // The oldest check of each client that has one.
-    for check in workload.iter_pending().filter(|check| checked_hosts.insert(check.client)) {
-        let host = check.client;
+    let mut oldest_checks: BTreeMap<_, _> =
+        cluster.list_clients().into_iter().take(MAX_IDLE_CLIENT_COUNT).map(|host| (host, None)).collect();
+    for check in workload.iter_pending() {
+        oldest_checks.entry(check.client).or_default().get_or_insert(check);
+    }
+    for (host, oldest_check) in oldest_checks {
         let (Some(running_since), Some(client), Some(status)) =
             (cluster.get_running_since(host), cluster.get_client(host), cluster.get_client_status(host))
         else {
@@ -30,6 +34,7 @@ pub(crate) fn check_queues(cluster: &Cluster, workload: &Workload) -> Result<(),
                 status.queued_lookups
             ));
         }
+        let Some(check) = oldest_check else { continue };
         let deadline = (check.submit_time + client.checker.get_check_timeout()).max(running_since);
         if cluster.get_time() > deadline + generation.request_interval() + EXPIRY_SLACK {
             let age = cluster.get_time() - check.submit_time;

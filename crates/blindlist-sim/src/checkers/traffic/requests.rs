@@ -70,7 +70,7 @@ impl RequestLink {
         let (delay, stagger) = (tick.local_time - first.local_time, generation.get_member_stagger());
         let is_joining = self.join_start.is_some() && generation.request_interval() > JOIN_INTERVAL;
         // Both send times are drawn together, so a wake makes a copy that is overdue leave at once.
-        let is_overdue_copy = tick.time == tick.running_since;
+        let is_overdue_copy = tick.time == tick.running_since && (is_joining || delay > stagger);
         let follows_overdue_copy = first.time == first.running_since && delay < stagger;
         if delay.abs_diff(stagger) <= MAX_SEND_WINDOW.min(stagger) + MAX_STAGGER_ERROR
             || is_joining && delay <= 2 * MAX_SEND_WINDOW
