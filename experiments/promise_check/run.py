@@ -71,6 +71,9 @@ def run_writer(writer_index: int) -> None:
             record = {"op": "upsert", "threat_type": generator.choice(THREAT_TYPES), "detail": f"step {step}"}
             fields = record if generator.random() < 0.5 else {"op": "delete"}
             changes += [{"url": f"w{writer_index}-{host_index}.example/{path}", **fields} for path in ["", "kit"]]
+        if writer_index == 0 and step % 4 < 2:
+            fields = record if step % 4 == 0 else {"op": "delete"}
+            changes += [{"url": f"bulk-{index}.example/", **fields} for index in range(options.bulk_count)]
         write_json_lines(f"update-{writer_index}.jsonl", changes)
         publish_until_saved(f"publish --update update-{writer_index}.jsonl", changes)
 
@@ -125,7 +128,7 @@ def start_agent(name: str, binary: Path) -> None:
         "api_socket": f"{name}.sock",
         "filter_source": f"http://127.0.0.1:{MIRROR_PORT}",
         "state_directory": f"state-{name}",
-        "bind_address": f"127.0.0.{2 + AGENTS.index(name)}:{FIRST_AGENT_PORT + next(agent_start_counter)}",
+        "bind_address": f"127.0.0.1:{FIRST_AGENT_PORT + next(agent_start_counter)}",
     }
     if name == "no-links":
         config |= {"disable_links": True, "filter_update_interval_ms": 5000}
@@ -165,7 +168,7 @@ def inject_fault(action: str, prefixes: str, seconds: float, binary: Path | None
         os.kill(node["pid"], signal.SIGSTOP if action == "pause" else signal.SIGKILL)
     time.sleep(seconds)
     for node in nodes:
-        data_directory, backup_directory = f"c/data/{node['name']}", f"backup/{node['name']}"
+        data_directory, backup_directory = f"c/data/{node['name']}", f"backup/nodes/{node['name']}"
         if action == "pause":
             os.kill(node["pid"], signal.SIGCONT)
         if action == "backup":
@@ -225,6 +228,36 @@ def run_faults() -> None:
         wait_for_recovery()
 
 
+def partition_nodes(names: str) -> None:
+    """Replaces the partition by one between the nodes `names` and all others."""
+    log_event("fault", action="partition", nodes=names, seconds=0)
+    addresses = [address for node in list_nodes() if node["name"] in names.split() for address in node["addresses"]]
+    ports = "{" + ",".join(["1", *(address.split(":")[1] for address in addresses)]) + "}"
+    rules = f"udp sport {ports} udp dport != {ports} drop; udp sport != {ports} udp dport {ports} drop;"
+    table = f"table ip partition {{ chain input {{ type filter hook input priority 0; {rules} }}; }}"
+    subprocess.run(["nft", f"table ip partition; delete table ip partition; {table}"], check=True)
+
+
+def run_partitions() -> None:
+    """Leaves each operator's frontends one store that misses versions, and then adds a second with an old or intact disk."""
+    for action in ["restore", "kill"]:
+        shutil.rmtree("backup/nodes", ignore_errors=True)
+        inject_fault("backup", "a-store-1 b-store-1", 0.2)
+        wait_for_recovery()
+        partition_nodes("a-store-1 a-store-2 b-store-1 b-store-2 publisher-0")
+        agent_processes["steady"].send_signal(signal.SIGSTOP)
+        time.sleep(options.freshness_ms / 2000)
+        restart = start_thread(inject_fault, action, "a-store-1 b-store-1", 4)
+        time.sleep(2)
+        partition_nodes("a-store-2 b-store-2 publisher-0")
+        restart.join()
+        time.sleep(options.freshness_ms / 2000 + 15)
+        agent_processes["steady"].send_signal(signal.SIGCONT)
+        time.sleep(10)
+        partition_nodes("")
+        wait_for_recovery()
+
+
 def run_restarts() -> None:
     """Kills and pauses random sets of nodes, whose disks stay intact, without waiting for the previous recovery."""
     generator, names = random.Random(options.seed), [node["name"] for node in list_nodes()]
@@ -262,7 +295,7 @@ def run_upgrade() -> None:
 
 def run_scenario() -> None:
     subprocess.run("ip link set lo up".split(), check=True)
-    rule = f"ip saddr 127.0.0.{2 + AGENTS.index('stream')} meta l4proto udp drop"
+    rule = f"udp sport {FIRST_AGENT_PORT + AGENTS.index('stream')} drop"
     subprocess.run(["nft", f"table ip test {{ chain input {{ type filter hook input priority 0; {rule}; }}; }}"], check=True)
     Path("w").mkdir()
     records = [{"url": f"stable-{index}.example/", "threat_type": "malware", "detail": str(index)} for index in range(STABLE_COUNT)]
@@ -299,12 +332,12 @@ def run_scenario() -> None:
     run_command("cluster down")
 
 
-SCENARIOS = {"faults": run_faults, "restarts": run_restarts, "operators": run_operator_restarts, "upgrade": run_upgrade}
+SCENARIOS = {"faults": run_faults, "partitions": run_partitions, "restarts": run_restarts, "operators": run_operator_restarts, "upgrade": run_upgrade}
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("scenario", choices=SCENARIOS)
 for argument in ["binary", "old_binary", "output_directory"]:
     parser.add_argument(argument, type=lambda text: Path(text).resolve())
-for argument, default in [("--seed", 1), ("--seconds", 270), ("--tick-ms", 4000), ("--freshness-ms", 40_000)]:
+for argument, default in [("--seed", 1), ("--bulk-count", 0), ("--seconds", 270), ("--tick-ms", 4000), ("--freshness-ms", 40_000)]:
     parser.add_argument(argument, type=int, default=default)
 options = parser.parse_args()
 if os.getpid() != 1:

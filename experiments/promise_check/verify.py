@@ -100,8 +100,10 @@ def verify_answers(checks: list[dict], versions: dict[int, Contents]) -> None:
 def verify_provisional_results(checks: list[dict], versions: dict[int, Contents]) -> None:
     """From 10 s after its start, the agent without links must match a version that was the newest within 30 s."""
     starts = [events["start"][0]["time"]] + [event["time"] for event in events["agent_restart"]]
+    # A publisher of the old release writes no pointer, and a failed download backs off for up to 90 s.
+    first_time = max((event["time"] + 90 for event in events["fault"] if (event["action"], event["nodes"]) == ("upgrade", "publisher")), default=0)
     for check in checks:
-        if check["client"].startswith("no-links") and not any(0 <= check["time"] - start < 10 for start in starts):
+        if check["client"].startswith("no-links") and check["time"] > first_time and not any(0 <= check["time"] - start < 10 for start in starts):
             first = max((event["version"] for event in events["saved"] if event["time"] < check["start"] - 30), default=1)
             last = min((event["version"] for event in events["saved"] if event["time"] > check["time"] + 5), default=len(versions))
             if not any(bool(find_matches(versions[number], check["url"])) == check["result"].get("suspected", False) for number in range(first, last + 1)):
