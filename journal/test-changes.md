@@ -66,7 +66,7 @@ a session that still gets responses, and the next response follows the last by o
 hold it back. That needs a `reply_timeout_ms` whose remainder modulo the tick exceeds half a tick. No default profile and no seed has one; `fleet` with a 4 s tick does.
 The new session now keeps the old one's phase in that case.
 
-## Feed settings (awaiting a second reader)
+## Feed settings
 
 | Change | Reason |
 |---|---|
@@ -107,7 +107,7 @@ The new session now keeps the old one's phase in that case.
 | A URL that an earlier request checked is refused for another API key or user, not for every request | The same caller now has a cache, which the test also asserts |
 | The extension's tests of suspected links expect a separate tab | They also count the requests now |
 
-## Admission and the simulator (awaiting a second reader)
+## Admission and the simulator
 
 | Change | Why |
 |---|---|
@@ -128,7 +128,7 @@ The new session now keeps the old one's phase in that case.
 
 ## The guard of the list
 
-Changed by the author of the [guard](list-guard.md); no second reader has compared them yet.
+See [the guard](list-guard.md).
 
 | Test | Change |
 |---|---|
@@ -151,8 +151,6 @@ Changed by the author of the [guard](list-guard.md); no second reader has compar
 
 ## Eight live versions
 
-These have had no second reading.
-
 | Test | Change |
 |---|---|
 | `rolling_restart_keeps_the_newest_version…`, `expect_refusal_until_renewal` | Expected no validity for a superseded version within its bound. They now expect one that counts down; expired versions still get none |
@@ -162,3 +160,27 @@ These have had no second reading.
 | The review's `only_publisher_restores_a_quorum…` | [No rule allows it](versions-window.md). `store_that_must_wait_for_a_dead_peer…` expects the wait, the name of the store and the recovery |
 | The review's `every_store_vouches_after_random_restarts…` | Passed its 300 seeds, and keeps 60 |
 | The liveness checker | Its exemption for checks that span three versions is removed |
+
+## Second reading of the changes since 0.2.0
+
+A reader who wrote none of them compared every changed or deleted line of a test, checker, planted bug, fuzz target and CI script from `302496a` to `fa829ef`.
+Entries above that this table omits are accepted for their stated reason. *Unlisted* changes had no entry.
+
+| Change | Verdict |
+|---|---|
+| `expect_refusal_until_renewal` | **Weaker.** It accepted a validity that counts from the store's restart. **Restored**: the limit counts from the successor's first certificate |
+| The queue's bound only for clients with an unfinished check | **Weaker. Restored** for the first ten clients, which are all clients of every seed of 0.2.0 |
+| *Unlisted:* the second member's request at a wake needed no delay above the stagger | **Weaker. Restored**, except while the client joins |
+| The fuzz target `filter_file` compared only the version number | **Weaker**: an accepted, altered payload passed. **Restored** for each snapshot and delta that the download needs |
+| *Unlisted:* `baaa731` deleted the planted bug `spare-answers-in-order` | **Weaker.** Its test passes with the bug, because the limit on session churn hides it. A unit test of the ordering now has a planted bug of that name. No test covers the marking of such answers |
+| *Unlisted:* `worker/load/tests.rs` replaced `worker/speed/tests.rs` | Stricter: all four tests remain with their limits, at 99% of the capacity instead of 96%, and with a feedback delay |
+| *Unlisted:* a quarter of the pool seeds have the schedule `SingleWorker`, and one seed in 16 the links of `fleet` | Accepted. The seeds still reach every earlier minimum count |
+| *Unlisted:* the response checker does not see the misbehaving sessions | Accepted. They are new, and it sees all other links |
+| *Unlisted:* a killed client may omit the second copy also without a stagger | Accepted. Each copy now has its own send time |
+| *Unlisted:* the checker of provisional results excuses a removal for each expression, not for the URL | **Wider**, and correct: the cache holds expressions |
+| *Unlisted:* `repeated_pauses_of_both_members…` queues the requests in the test | Accepted. The pauses and assertions are the same |
+| *Unlisted:* `upgrade-from-0.1.0` no longer mixes both releases | Accepted. `wrong_identity_or_prologue_never_connects` covers the refusal, but no test covers the log line |
+| *Unlisted:* `audit` ends a UDP link's admission with that of a stream from its address | Accepted. It applies only to a link without an admission of its own |
+| *Unlisted:* `rejected_input_replaces_no_file…` passes `--allow-shrink`; a record after a network change within 4 s instead of 6 | Accepted; stricter |
+| `fall_is_measured_from_the_peak…` was deleted with its rule | **Narrower**, by decision. A feed that loses under a fifth in each file, and keeps its last entry or adds one, is never held |
+| `only_publisher_restores_a_quorum…` expects a wait | Accepted as a documented limit of availability |

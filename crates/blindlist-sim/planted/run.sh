@@ -200,4 +200,9 @@ check_planted_bug link-sheds-by-age blindlist-server/src/frontend/workers/pool.r
     'MAX_BACKLOG_TICKS: usize = 2' 'MAX_BACKLOG_TICKS: usize = 2000' \
     overloaded_links 'Outcomes'
 
+test_target=(-p blindlist-server --lib)
+check_planted_bug spare-answers-in-order blindlist-server/src/worker/evaluator.rs \
+    'if answers.len() > slot_count {' 'if answers.len() > 1000 * slot_count {' \
+    answers_in_spare_capacity 'assertion'
+
 exit $((failure_count > 0))

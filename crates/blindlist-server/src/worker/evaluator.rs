@@ -165,17 +165,40 @@ impl Evaluator {
         let answers = &mut self.answers[frontend_index];
         let count = answers.len();
         answers.retain(|answer| now - answer.destination.deadline <= self.member_delay);
-        // A link carries the answers to both members, which may have filled their spare room with different keys.
-        if answers.len() > self.layout.slot_count {
-            answers.make_contiguous().sort_by_key(|answer| answer.destination.uses_spare_capacity);
-            answers.truncate(
-                answers.partition_point(|answer| !answer.destination.uses_spare_capacity).max(self.max_backlog),
-            );
-        }
-        answers.drain(..answers.len().saturating_sub(self.max_backlog));
+        trim_backlog(answers, self.layout.slot_count, self.max_backlog);
         if frontend_index.is_multiple_of(self.member_count) {
             self.counters.expired += (count - answers.len()) as u64;
         }
         answers.drain(..answers.len().min(self.layout.slot_count))
+    }
+}
+
+/// Reduces `answers` to `max_backlog`. If they exceed the `slot_count` of one tick, those in spare capacity go last.
+fn trim_backlog(answers: &mut VecDeque<Arc<Answer>>, slot_count: usize, max_backlog: usize) {
+    // A link carries the answers to both members, which may have filled their spare room with different keys.
+    if answers.len() > slot_count {
+        answers.make_contiguous().sort_by_key(|answer| answer.destination.uses_spare_capacity);
+        answers.truncate(answers.partition_point(|answer| !answer.destination.uses_spare_capacity).max(max_backlog));
+    }
+    answers.drain(..answers.len().saturating_sub(max_backlog));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn answers_in_spare_capacity_are_sent_last_and_dropped_first() {
+        // Each letter is an answer, oldest first. Lowercase ones use spare capacity.
+        let create_answer = |letter: u8| {
+            let (address, uses_spare_capacity) = (zerocopy::FromZeros::new_zeroed(), letter.is_ascii_lowercase());
+            let destination = Destination { group_index: 0, address, deadline: Time::MAX, uses_spare_capacity };
+            Arc::new(Answer { destination, bytes: vec![letter] })
+        };
+        for (queued, expected) in [("aB", "aB"), ("aBC", "BCa"), ("aBcDeF", "BDFa"), ("ABcDEF", "BDEF")] {
+            let mut answers = queued.bytes().map(create_answer).collect();
+            trim_backlog(&mut answers, 2, 4);
+            assert_eq!(String::from_iter(answers.iter().map(|answer| char::from(answer.bytes[0]))), expected);
+        }
     }
 }
