@@ -123,6 +123,7 @@ fn describe_status(checker: &Checker, canary: Option<&Canary>) -> (Health, serde
     let health = Health {
         is_ready: *is_connected && version.is_some() && can_answer || is_ready_without_links,
         version: *version,
+        cause: None,
     };
     let details = json!({
         "protection": status.protection,

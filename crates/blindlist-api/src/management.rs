@@ -1,5 +1,6 @@
 //! The document that a process serves at `/status`, and its client.
 
+use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -41,6 +42,51 @@ pub struct Health {
     pub is_ready: bool,
     /// The newest saved version that the process holds or serves.
     pub version: Option<u64>,
+    /// Why a server is not ready. An agent reports its protection state instead.
+    pub cause: Option<NotReadyCause>,
+}
+
+impl Health {
+    /// Returns the health of a server, which is ready unless it has a `cause`.
+    pub fn new(version: Option<u64>, cause: Option<NotReadyCause>) -> Self {
+        Self { is_ready: cause.is_none(), version, cause }
+    }
+}
+
+impl fmt::Display for Health {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(if self.is_ready { "ready" } else { "not ready" })?;
+        self.cause.map_or(Ok(()), |cause| write!(formatter, ": {cause}"))
+    }
+}
+
+/// Why a server is not ready. `docs/metrics.md` has the action for each cause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant has its message")]
+pub enum NotReadyCause {
+    #[strum(to_string = "the delegation has expired")]
+    DelegationExpired,
+    #[strum(to_string = "the renewed delegation needs a restart")]
+    RestartRequired,
+    #[strum(to_string = "the sending thread has stalled")]
+    LinkThreadStalled,
+    #[strum(to_string = "has not caught up")]
+    CatchingUp,
+    #[strum(to_string = "is not the leading publisher")]
+    NotLeader,
+    #[strum(to_string = "does not vouch")]
+    NotVouching,
+    #[strum(to_string = "too few workers are usable")]
+    TooFewWorkers,
+    #[strum(to_string = "workers do not receive its datagrams, or their scans have stalled")]
+    WorkersNotAnswering,
+    #[strum(to_string = "no version has a freshness lease and has reached the workers")]
+    NoFreshVersion,
+    /// A cause of a later release.
+    #[serde(other)]
+    #[strum(to_string = "unknown cause; read the node's /health")]
+    Unknown,
 }
 
 /// Totals since the start of a process. See `DriverCounters` in `blindlist-runtime`.
@@ -69,4 +115,21 @@ pub fn fetch_status(address: SocketAddr) -> Result<StatusReport, ClusterError> {
         service: "management endpoint",
         cause: format!("{address}: {error}"),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn health_of_other_releases_is_readable() {
+        for (text, expected) in [
+            (r#"{"is_ready":false,"version":3}"#, None),
+            (r#"{"is_ready":false,"version":3,"cause":"not_vouching"}"#, Some(NotReadyCause::NotVouching)),
+            (r#"{"is_ready":false,"version":3,"cause":"later_cause"}"#, Some(NotReadyCause::Unknown)),
+        ] {
+            let health: Health = serde_json::from_str(text).unwrap();
+            assert_eq!(health, Health { is_ready: false, version: Some(3), cause: expected });
+        }
+    }
 }

@@ -7,7 +7,7 @@ use blindlist_protocol::{DeploymentSpec, NodeId, Role, STORE_COUNT, STORE_QUORUM
 use blindlist_server::{DirectorySummary, ServedVersion};
 use serde::Deserialize;
 
-use crate::management::{Health, StatusReport};
+use crate::management::{Health, NotReadyCause, StatusReport};
 
 /// One in this many of a stopping frontend's clients may be missing at a member that has run for a lease timeout.
 ///
@@ -96,7 +96,13 @@ impl RestartChecker {
 
     /// Returns why `stopping` must not stop together now, or `None` if they may.
     pub fn check_restart_safety(&self, stopping: &BTreeSet<NodeId>) -> Option<String> {
+        let get_cause = |node: NodeId| self.nodes.get(&node)?.health.cause;
         stopping.iter().find_map(|&node| match node.role {
+            // Its peers may have expired too, and then only restarts end the outage.
+            _ if get_cause(node) == Some(NotReadyCause::RestartRequired) => None,
+            _ if get_cause(node) == Some(NotReadyCause::DelegationExpired) => {
+                Some(format!("{node} cannot start again until a renewed delegation is installed"))
+            }
             Role::Publisher => self.check_publisher(node),
             Role::Store => self.check_store(node, stopping),
             Role::Worker => self.check_worker(node, stopping),
@@ -235,7 +241,7 @@ mod tests {
         };
         let counts = [(Role::Store, 3), (Role::Worker, 2 * spec.settings.get_worker_count()), (Role::Frontend, 4)];
         let nodes = counts.into_iter().flat_map(|(role, count)| {
-            let health = Health { is_ready: true, version: Some(5) };
+            let health = Health::new(Some(5), None);
             let view = NodeView {
                 health,
                 uptime: Duration::from_secs(5),
@@ -324,8 +330,11 @@ mod tests {
     fn leading_publisher_may_stop_only_while_every_store_votes() {
         let mut checker = create_checker(Profile::Small);
         for (is_ready, voting_peer_count, expected) in [(true, 6, true), (true, 5, false), (false, 4, true)] {
-            let view =
-                NodeView { health: Health { is_ready, version: Some(5) }, voting_peer_count, ..NodeView::default() };
+            let view = NodeView {
+                health: Health { is_ready, version: Some(5), cause: None },
+                voting_peer_count,
+                ..NodeView::default()
+            };
             checker.nodes.insert(parse_node("publisher-0"), view);
             assert_eq!(checker.is_safe("publisher-0"), expected, "voting_peer_count={voting_peer_count}");
         }

@@ -15,7 +15,9 @@ mod slice_object;
 mod store;
 mod worker;
 
-pub use frontend::{DirectorySummary, Frontend, FrontendCounters, FrontendReport, MarginHistogram, ServedVersion};
+pub use frontend::{
+    DirectorySummary, Frontend, FrontendCounters, FrontendReport, MarginHistogram, RefusalCounters, ServedVersion,
+};
 pub use publisher::{
     Edit, FilterVersion, FilterWriter, Outcome, Planner, Publication, PublicationId, PublishError, Publisher,
     PublisherStatus, Query, Request, RequestMode, create_seed_file,

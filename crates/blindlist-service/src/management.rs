@@ -69,9 +69,9 @@ async fn get_status(State(reporter): State<Arc<Reporter>>) -> Json<StatusReport>
     Json(reporter.create_report())
 }
 
-async fn get_health(State(reporter): State<Arc<Reporter>>) -> (StatusCode, &'static str) {
+async fn get_health(State(reporter): State<Arc<Reporter>>) -> (StatusCode, String) {
     let (health, _) = (reporter.source)();
-    if health.is_ready { (StatusCode::OK, "ready\n") } else { (StatusCode::SERVICE_UNAVAILABLE, "not ready\n") }
+    (if health.is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, format!("{health}\n"))
 }
 
 async fn get_metrics(State(reporter): State<Arc<Reporter>>) -> Result<impl IntoResponse, StatusCode> {

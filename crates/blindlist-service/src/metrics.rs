@@ -65,6 +65,7 @@ const DEFINITIONS: &[Definition] = &[
     ("answered_slots", Counter, "/details/counters/answered", Number, "Real and dummy slots that got a share"),
     ("adopted_slots", Counter, "/details/counters/adopted", Number, "Answered slots whose request reached only the other member"),
     ("refused_slots", Counter, "/details/counters/refused", Number, "Real and dummy slots that got a refusal"),
+    ("slot_refusals", Counter, "/details/counters/refusals", Label("reason"), "The refused slots by reason"),
     ("over_rate_requests", Counter, "/details/over_rate_request_count", Number, "Requests beyond the rate of their session"),
     ("repeated_keys", Counter, "/details/repeated_key_count", Number, "Keys that went to a second worker of the pool"),
     ("worker_speed_slots_per_second", Gauge, "/details/speed", Number, "The slots per second that the worker estimates it can answer in time"),

@@ -36,7 +36,7 @@ use self::clients::ClientSet;
 use self::directories::load_directories;
 use self::leases::LeaseTable;
 pub use self::margin::MarginHistogram;
-pub use self::report::{DirectorySummary, FrontendCounters, FrontendReport, ServedVersion};
+pub use self::report::{DirectorySummary, FrontendCounters, FrontendReport, RefusalCounters, ServedVersion};
 use self::tags::SlotTagger;
 use self::versions::VersionSet;
 use self::workers::Workers;

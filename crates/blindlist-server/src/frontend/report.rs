@@ -5,6 +5,8 @@ use blindlist_protocol::messages::control::VersionValidity;
 use blindlist_runtime::Now;
 use serde::{Deserialize, Serialize};
 
+use super::requests::Slot;
+use super::workers::Workers;
 use super::{Frontend, MarginHistogram};
 
 /// What became of the slots that a frontend answered.
@@ -16,8 +18,39 @@ pub struct FrontendCounters {
     pub adopted: u64,
     /// Slots that got a refusal.
     pub refused: u64,
+    /// The slots of `refused` by reason.
+    #[serde(default)]
+    pub refusals: RefusalCounters,
     /// Authenticated frames that could not be decoded.
     pub malformed_frames: u64,
+}
+
+/// Refused slots, each under the first reason that applies. No reason depends on the contents of a slot's keys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RefusalCounters {
+    /// The slot named a version for which the frontend has no freshness lease.
+    pub version_not_served: u64,
+    /// The workers' answers disagreed.
+    pub inconsistent: u64,
+    /// Too few workers were usable.
+    pub too_few_workers: u64,
+    /// The answers did not arrive within `reply_timeout_ms`.
+    pub timeout: u64,
+}
+
+impl FrontendCounters {
+    pub(super) fn record_refusal(&mut self, slot: &Slot, workers: &Workers) {
+        self.refused += 1;
+        if !slot.is_served {
+            self.refusals.version_not_served += 1;
+        } else if workers.is_complete(&slot.answers) {
+            self.refusals.inconsistent += 1;
+        } else if workers.health.count_spare_workers() < 0 {
+            self.refusals.too_few_workers += 1;
+        } else {
+            self.refusals.timeout += 1;
+        }
+    }
 }
 
 /// The directory that a frontend passes on to clients.
@@ -69,6 +102,9 @@ pub struct FrontendReport {
     /// The usable workers beyond `k` in the weakest partition, or beyond those that a full pool needs. It is negative if
     /// every slot is refused.
     pub spare_shard_count: i64,
+    /// Whether enough of the usable workers receive the frontend's datagrams and scan, apart from a short stall.
+    #[serde(default)]
+    pub has_answering_workers: bool,
     /// The indices within the cell of the workers that are left out for wrong data.
     pub excluded_workers: Vec<usize>,
     /// The indices within the cell of the workers that are silent, empty, stalled or left out.
@@ -109,6 +145,7 @@ impl Frontend {
             oldest_used_version: self.clients.confirmed_leases.oldest_version.map(u64::from),
             lease_capacity: self.lease_capacity,
             spare_shard_count: self.workers.health.count_spare_workers(),
+            has_answering_workers: self.workers.health.has_answering_workers(),
             excluded_workers: self.workers.health.get_excluded_workers(),
             unusable_workers: self.workers.health.get_unusable_workers(),
             deadline_margin: self.deadline_margin,

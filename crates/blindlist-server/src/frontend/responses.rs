@@ -80,11 +80,14 @@ impl Frontend {
             status.write_frame(writer);
             for DueSlot { slot, due_tick } in &buffers.due_slots {
                 let share = self.workers.decode_share(&slot.answers);
-                *if share.is_some() { &mut self.counters.answered } else { &mut self.counters.refused } += 1;
                 self.counters.adopted += u64::from(due_tick.is_none());
                 let SlotAddress { sequence, slot_index, .. } = slot.address;
                 let header = FragmentHeader { sequence, slot_index, fragment_index: 0 };
                 self.layout.fragments.write_share(writer, header, self.member_index, share);
+                match share {
+                    Some(_) => self.counters.answered += 1,
+                    None => self.counters.record_refusal(slot, &self.workers),
+                }
             }
             let Some(pending) = &mut session.pending else { return };
             pending.lane.write_chunks(writer, |name| {

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use blindlist_protocol::{Operator, Profile, Role, Signed};
 use blindlist_runtime::simulation::Crash;
-use blindlist_server::Worker;
+use blindlist_server::{RefusalCounters, Worker};
 
 use crate::cluster::{Cluster, SECOND, create_paired_fleet_spec, create_spec, remove_optional_prefilter};
 use crate::{TICK, start_reference};
@@ -104,4 +104,26 @@ fn frontend_does_not_take_its_own_pause_for_silent_workers() {
     assert_eq!(cluster.get_frontend_report(Operator::A, 0).spare_shard_count, 2);
     cluster.world.run_for(TICK);
     assert_eq!(cluster.get_frontend_report(Operator::A, 0).spare_shard_count, -2);
+}
+
+#[test]
+fn frontend_reports_workers_that_do_not_receive_its_keys_and_counts_refusals_by_reason() {
+    let mut cluster = start_reference(1, 25);
+    let frontend = cluster.get_host(Operator::A, Role::Frontend, 0);
+    let workers: Vec<_> = (0..8).map(|index| cluster.get_host(Operator::A, Role::Worker, index)).collect();
+    let frontends = [frontend, cluster.get_host(Operator::A, Role::Frontend, 1)];
+    assert!(cluster.get_frontend_report(Operator::A, 0).has_answering_workers);
+    cluster.world.partition_one_way(&frontends, &workers);
+    cluster.world.run_for(10 * SECOND);
+    let report = cluster.get_frontend_report(Operator::A, 0);
+    assert!(!report.has_answering_workers && report.spare_shard_count >= 0 && report.counters.refused > 0);
+    let expected = RefusalCounters { timeout: report.counters.refused, ..RefusalCounters::default() };
+    assert_eq!(report.counters.refusals, expected);
+
+    cluster.world.partition_one_way(&workers, &frontends);
+    cluster.world.run_for(3 * SECOND);
+    assert!(cluster.get_frontend_report(Operator::A, 0).counters.refusals.too_few_workers > 0);
+    cluster.world.heal_partitions();
+    cluster.world.run_for(3 * SECOND);
+    assert!(cluster.get_frontend_report(Operator::A, 0).has_answering_workers);
 }

@@ -90,7 +90,7 @@ impl Arguments {
                 Some(report) if u128::from(report.traffic.uptime_ms) > restart_time.elapsed().as_millis() => {
                     Some(format!("{node} has not restarted"))
                 }
-                Some(report) => (!report.health.is_ready).then(|| format!("{node} is not ready")),
+                Some(report) => (!report.health.is_ready).then(|| format!("{node} is {}", report.health)),
             })
         })
     }

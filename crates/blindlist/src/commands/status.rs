@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use blindlist_cluster::ProcessName;
-use blindlist_cluster::management::StatusReport;
+use blindlist_cluster::management::{NotReadyCause, StatusReport};
 use blindlist_protocol::NodeId;
 use blindlist_runtime::read_clock;
 use blindlist_sources::FeedsReport;
@@ -132,6 +132,7 @@ fn describe_details(report: &StatusReport) -> Vec<String> {
     let is_draining = report.find_detail("/directory/has_own_group").is_some_and(|value| value == false);
     let mut awaited_stores = report.details["awaited_stores"].as_object().into_iter().flatten();
     let notes = [
+        report.health.cause.map(|cause| cause.to_string()),
         get_number("/lease_count")
             .zip(get_number("/lease_capacity"))
             .map(|(used, all)| format!("{used}/{all} clients")),
@@ -142,10 +143,12 @@ fn describe_details(report: &StatusReport) -> Vec<String> {
         awaited_stores
             .find(|(_, is_awaited)| **is_awaited == true)
             .map(|(store, _)| format!("start {store}, with its own or an empty disk")),
-        (report.details["is_vouching"] == false).then(|| "does not vouch".to_owned()),
+        (report.details["is_vouching"] == false && report.health.cause != Some(NotReadyCause::NotVouching))
+            .then(|| "does not vouch".to_owned()),
         get_number("/issue_time").map(|time| format!("list age {} s", now.saturating_sub(time))),
         get_number("/lane_backlog_bytes").filter(|&size| size > 0).map(|size| format!("lane backlog {size} bytes")),
         get_number("/delegation_not_after")
+            .filter(|&time| time >= now)
             .map(|time| format!("key valid {} d", time.saturating_sub(now) / (24 * 3600))),
         report.details["release"].as_str().map(|release| format!("release {release}")),
     ];

@@ -3,6 +3,7 @@
 // The link thread may run at real-time priority, where a channel's spinning starves the thread that it waits for.
 #![deny(clippy::disallowed_methods)]
 
+mod health;
 mod operator;
 mod publisher;
 mod publisher_requests;
@@ -20,14 +21,13 @@ use blindlist_runtime::{FileDisk, Node, Now, OsRandom, Priority, ThreadExecutor,
 use blindlist_server::Resources;
 use serde::Serialize;
 
+use self::health::{ProcessMonitor, spawn_health_logger};
 pub use self::operator::{WorkerArguments, run_frontend, run_store, run_worker};
 pub use self::publisher::run_publisher;
 use blindlist_service::Service;
 
 /// The link thread takes status snapshots on a timer, so that management requests do not affect its timing.
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
-/// A node whose link thread has taken no snapshot for this long is not ready.
-const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct NodeArguments {
@@ -69,6 +69,7 @@ struct NodeProcess {
     trust: Trust,
     service: Service,
     new_config: NewConfig,
+    config_path: PathBuf,
 }
 
 impl NodeProcess {
@@ -89,8 +90,8 @@ impl NodeProcess {
             random: Box::new(OsRandom),
         };
         // Before the node reads its data: without a handler, a `SIGHUP` would end the process.
-        let new_config = watch_config(&service, arguments.config, loaded.clone())?;
-        Ok((Self { loaded, trust, service, new_config }, resources))
+        let new_config = watch_config(&service, arguments.config.clone(), loaded.clone())?;
+        Ok((Self { loaded, trust, service, new_config, config_path: arguments.config }, resources))
     }
 
     /// Runs `node` until a signal stops it.
@@ -109,12 +110,18 @@ impl NodeProcess {
         let shared_snapshot = Arc::clone(&snapshot);
         let delegation_not_after = self.loaded.secret.delegation.get_unverified().not_after;
         let generation = self.trust.generation().clone();
-        let get_status = move || {
+        let monitor = ProcessMonitor { config_path: self.config_path, delegation_not_after };
+        let read_state = Arc::new(move || {
             let snapshot =
                 Arc::clone(&shared_snapshot.lock().expect("the snapshot lock is held only to copy a pointer"));
             let (time, status) = &*snapshot;
-            let (mut health, mut details) = (N::get_health(status), serde_json::to_value(status).unwrap_or_default());
-            health.is_ready &= read_clock().time - *time <= MAX_SNAPSHOT_AGE;
+            (monitor.check_health(N::get_health(status), *time), snapshot)
+        });
+        let read_logged_state = Arc::clone(&read_state);
+        spawn_health_logger(move || read_logged_state().0);
+        let get_status = move || {
+            let (health, snapshot) = read_state();
+            let mut details = serde_json::to_value(&snapshot.1).unwrap_or_default();
             details["delegation_not_after"] = delegation_not_after.into();
             details["generation"] = generation.number.into();
             details["max_records"] = generation.max_records.into();

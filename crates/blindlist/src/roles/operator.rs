@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use anyhow::{Context, Result};
 use blindlist_cluster::config::NodeFile;
-use blindlist_cluster::management::Health;
+use blindlist_cluster::management::{Health, NotReadyCause};
 use blindlist_protocol::messages::client::ClientLayout;
 use blindlist_protocol::{NodeConfig, Role};
 use blindlist_runtime::{
@@ -13,6 +13,7 @@ use blindlist_runtime::{
 use blindlist_scan::Scanner;
 use blindlist_server::{Frontend, FrontendReport, Store, StoreStatus, Worker, WorkerOptions, WorkerReport};
 
+use super::health::check_requirements;
 use super::{ManagedNode, NodeArguments, NodeProcess};
 use crate::capacity::report_scan_shortfall;
 use crate::machine::select_backend;
@@ -64,7 +65,8 @@ impl ManagedNode for Worker {
     }
 
     fn get_health(status: &WorkerReport) -> Health {
-        Health { is_ready: status.is_caught_up, version: status.held_versions.iter().copied().max() }
+        let version = status.held_versions.iter().copied().max();
+        check_requirements(version, &[(status.is_caught_up, NotReadyCause::CatchingUp)])
     }
 
     fn apply_config(&mut self, config: &NodeConfig, _now: Now) -> Result<()> {
@@ -109,7 +111,12 @@ impl ManagedNode for StreamNode<Frontend> {
 
     fn get_health(status: &FrontendReport) -> Health {
         let version = status.versions.iter().map(|version| version.number).max();
-        Health { is_ready: version.is_some() && status.spare_shard_count >= 0, version }
+        let requirements = [
+            (status.spare_shard_count >= 0, NotReadyCause::TooFewWorkers),
+            (version.is_some(), NotReadyCause::NoFreshVersion),
+            (status.has_answering_workers, NotReadyCause::WorkersNotAnswering),
+        ];
+        check_requirements(version, &requirements)
     }
 
     fn apply_config(&mut self, config: &NodeConfig, now: Now) -> Result<()> {
@@ -131,8 +138,11 @@ impl ManagedNode for Store {
     }
 
     fn get_health(status: &StoreStatus) -> Health {
-        let is_ready = status.is_caught_up && (status.is_vouching || status.saved_version.is_none());
-        Health { is_ready, version: status.saved_version }
+        let requirements = [
+            (status.is_caught_up, NotReadyCause::CatchingUp),
+            (status.is_vouching || status.saved_version.is_none(), NotReadyCause::NotVouching),
+        ];
+        check_requirements(status.saved_version, &requirements)
     }
 
     fn apply_config(&mut self, config: &NodeConfig, now: Now) -> Result<()> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use blindlist_cluster::management::Health;
+use blindlist_cluster::management::{Health, NotReadyCause};
 use blindlist_feed::{ImportMode, ImportOptions, read_url_lines};
 use blindlist_protocol::{NodeConfig, Role};
 use blindlist_runtime::{FileDisk, Now, lower_thread_priority, read_clock};
@@ -14,6 +14,7 @@ use blindlist_sources::{FeedDirectory, FeedWatcher, ListEditor, PopularHosts, li
 use blindlist_table::PopularSites;
 use blindlist_url::{CanonicalUrl, hash_expression};
 
+use super::health::check_requirements;
 use super::publisher_requests::RequestHandler;
 use super::submitter::Submitter;
 use super::{ManagedNode, NodeArguments, NodeProcess};
@@ -90,7 +91,9 @@ impl ManagedNode for Publisher {
     }
 
     fn get_health(status: &PublisherStatus) -> Health {
-        Health { is_ready: status.is_leader && status.saved_version.is_some(), version: status.saved_version }
+        let requirements =
+            [(status.is_leader, NotReadyCause::NotLeader), (status.saved_version.is_some(), NotReadyCause::CatchingUp)];
+        check_requirements(status.saved_version, &requirements)
     }
 
     fn apply_config(&mut self, config: &NodeConfig, now: Now) -> Result<()> {

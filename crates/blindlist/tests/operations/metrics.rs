@@ -94,7 +94,8 @@ fn every_role_exports_the_documented_metrics_and_they_follow_faults() {
     let (late_count, refusal_count) = (count_late_slots(), count_checks("listed", "refused"));
     rehearsal.run_script("stop_nodes a a-worker-0 a-worker-1").expect_exit_code(0);
     wait_until("the frontend lacks a shard", || fetch_value(frontend, "spare_shards", "") == -1.0);
-    assert_eq!(fetch_path(frontend, "/health").0, 503);
+    assert_eq!(fetch_path(frontend, "/health"), (503, "not ready: too few workers are usable\n".to_owned()));
+    wait_until("refusals have a reason", || fetch_value(frontend, "slot_refusals_total", "too_few_workers") > 100.0);
     wait_until("slots have no margin", || count_late_slots() > late_count + 100.0);
     // Its cache holds the listed URL, so this shows that the canary bypasses it.
     wait_until("the canary is refused", || count_checks("listed", "refused") > refusal_count + 4.0);
@@ -178,4 +179,31 @@ fn status_of_a_local_cluster_follows_a_dead_worker() {
     fixture.run("status a-worker-0").expect_exit_code(1);
     fixture.run("status --wait 60 a-worker-3 b-worker-0").expect_exit_code(0);
     assert!(fixture.open_cluster().get_status().nodes.iter().all(|node| node.management_address.ip().is_loopback()));
+}
+
+#[test]
+fn node_with_an_expired_delegation_is_not_ready_and_may_stop_only_after_a_renewal() {
+    let rehearsal = Rehearsal::start("");
+    let address = list_server_addresses(&rehearsal)["a-worker-0"];
+    let install_delegation = |validity: &str, next_command: &str| {
+        let script = format!(
+            "blindlist init delegate --dir a/g1 --root-key a/offline/root.toml {validity} a-worker-0
+             blindlist init install --dir a/g1 a-worker-0; {next_command}"
+        );
+        rehearsal.run_script(&script).expect_exit_code(0);
+    };
+    rehearsal.run_script("stop_nodes a a-worker-0").expect_exit_code(0);
+    install_delegation("--not-after $(($(date +%s) + 10))", "start_nodes a a-worker-0");
+    let expected = "not ready: the delegation has expired\n";
+    let count_log_lines = || rehearsal.read_files("a-worker-0.log").pop_first().unwrap().1.matches(expected).count();
+    wait_until("the worker logs the expiry", || count_log_lines() > 0);
+    assert_eq!(fetch_path(address, "/health"), (503, expected.to_owned()));
+    let output = rehearsal.run_script("blindlist status --dir a/g1 --wait 2 a-worker-0").expect_exit_code(1).stdout;
+    assert!(output.contains("the delegation has expired") && output.contains("cannot start again"), "{output}");
+    assert_eq!(count_log_lines(), 1);
+
+    install_delegation("", "blindlist status --dir a/g1 a-worker-0");
+    assert_eq!(fetch_path(address, "/health"), (503, "not ready: the renewed delegation needs a restart\n".to_owned()));
+    let script = "stop_nodes a a-worker-0; start_nodes a a-worker-0; blindlist status --dir a/g1 --wait 60";
+    rehearsal.run_script(script).expect_exit_code(0);
 }

@@ -1,5 +1,6 @@
 //! Which workers of a cell respond, which versions they hold, and which have returned wrong data.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use blindlist_protocol::messages::control::WorkerStatus;
@@ -104,6 +105,16 @@ impl WorkerHealth {
         if self.assignment.is_pool() && self.min_usable_count > 0 { spare_count.max(0) } else { spare_count }
     }
 
+    /// Returns whether each set has enough usable workers that have not reported a speed of 0 for longer than a common stall.
+    pub fn has_answering_workers(&self) -> bool {
+        let required_count = if self.assignment.is_pool() { 1 } else { self.assignment.get_required_count() };
+        let is_answering = |&index: &usize| {
+            self.get_usable_status(index).is_some()
+                && self.workers[index].stalled_tick_count < Some(MAX_COMMON_STALL_TICKS)
+        };
+        self.iter_set_indices().all(|indices| indices.filter(is_answering).count() >= required_count)
+    }
+
     /// Returns the indices within the cell of the workers that are left out for wrong data.
     pub fn get_excluded_workers(&self) -> Vec<usize> {
         (0..self.workers.len()).filter(|&index| self.is_excluded(index)).collect()
@@ -154,8 +165,11 @@ impl WorkerHealth {
 
     /// Returns the statuses of the usable workers of each set.
     fn iter_sets(&self) -> impl Iterator<Item = impl Iterator<Item = &WorkerStatus> + Clone> {
+        self.iter_set_indices().map(|indices| indices.filter_map(|index| self.get_usable_status(index)))
+    }
+
+    fn iter_set_indices(&self) -> impl Iterator<Item = Range<usize>> {
         let set_size = self.assignment.get_set_size();
-        let starts = (0..self.workers.len()).step_by(set_size);
-        starts.map(move |start| (start..start + set_size).filter_map(|index| self.get_usable_status(index)))
+        (0..self.workers.len()).step_by(set_size).map(move |start| start..start + set_size)
     }
 }

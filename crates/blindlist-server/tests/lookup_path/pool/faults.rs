@@ -135,3 +135,21 @@ fn stall_of_every_worker_at_once_costs_under_a_third_of_the_slots_in_it() {
     });
     assert!((outcomes.failed_count as f64) < 0.75 * pool.parameters.slot_rate / 3.0, "{outcomes:?}");
 }
+
+#[test]
+fn frontend_reports_a_pool_that_receives_nothing_but_not_a_short_common_stall() {
+    let mut pool = Pool::start(PoolParameters::new(&[200.0; 3], 0.1), 9);
+    let frontend = pool.cluster.get_host(Operator::A, Role::Frontend, 0);
+    let workers = [0, 1, 2].map(|index| pool.get_worker(index));
+    for (worker_count, step_count, expected) in [(3, 8, true), (2, 50, true), (3, 50, false)] {
+        pool.cluster.world.partition_one_way(&[frontend], &workers[..worker_count]);
+        let is_always_answering = (0..step_count).all(|_| {
+            pool.run_for(SECOND / 10);
+            pool.cluster.get_frontend_report(Operator::A, 0).has_answering_workers
+        });
+        assert_eq!(is_always_answering, expected, "worker_count={worker_count} step_count={step_count}");
+        pool.cluster.world.heal_partitions();
+        pool.run_for(2 * SECOND);
+        assert!(pool.cluster.get_frontend_report(Operator::A, 0).has_answering_workers);
+    }
+}
