@@ -3,17 +3,21 @@ groups:
   - name: blindlist
     rules:
       - alert: BlindlistProcessDown
-        expr: up{job="blindlist"} == 0
+        # The label node comes from the target's scrapes of the last week, if there are any.
+        expr: >-
+          (up{job="blindlist"} == 0)
+          * on (instance) group_left (node) topk by (instance) (1, last_over_time(blindlist_ready[7d]))
+          or on (instance) up{job="blindlist"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: The management endpoint does not respond.
+          summary: The management endpoint of {{ or $labels.node $labels.instance }} does not respond.
       - alert: BlindlistNotReady
         expr: blindlist_ready == 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: The process has not caught up within the recovery target of a store.
+          summary: The process has not been ready for the recovery target of a store. `blindlist status` has the cause.
       - alert: BlindlistStoreNotVoting
         expr: blindlist_store_voter == 0
         for: 15m
@@ -67,11 +71,12 @@ groups:
         annotations:
           summary: The frontend lacks a store quorum or the newest version, and refuses when its lease ends.
       - alert: BlindlistListOld
-        expr: blindlist_list_age_seconds > 900
+        # One alert for all nodes, since a dead publisher affects every store and frontend.
+        expr: count(blindlist_list_age_seconds > 900)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: No new version has arrived for three publication intervals.
+          summary: No new version has reached {{ $value }} of the nodes for three publication intervals. Run `blindlist status`.
       - alert: BlindlistListNearlyFull
         expr: blindlist_list_records > 0.9 * blindlist_max_records
         labels: {severity: warning}

@@ -6,10 +6,17 @@ tests:
     input_series:
       - {series: 'up{job="blindlist", instance="healthy"}', values: 1x30}
       - {series: 'up{job="blindlist", instance="failing"}', values: 0x30}
-    promql_expr_test:
-      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+      - {series: 'up{job="blindlist", instance="stopped"}', values: 1x5 0x24}
+      - {series: 'blindlist_ready{instance="stopped", node="a-store-1"}', values: 1x5 stale}
+      - {series: 'blindlist_ready{instance="healthy", node="a-store-0"}', values: 1x30}
+    alert_rule_test:
+      - alertname: BlindlistProcessDown
         eval_time: 30m
-        exp_samples: [{labels: '{alertname="BlindlistProcessDown", instance="failing"}', value: 1}]
+        exp_alerts:
+          - exp_labels: {job: blindlist, instance: stopped, node: a-store-1, severity: warning}
+            exp_annotations: {summary: The management endpoint of a-store-1 does not respond.}
+          - exp_labels: {job: blindlist, instance: failing, severity: warning}
+            exp_annotations: {summary: The management endpoint of failing does not respond.}
   - interval: 1m
     input_series:
       - {series: 'blindlist_ready{instance="healthy"}', values: 1x20 0x10}
@@ -82,10 +89,19 @@ tests:
     input_series:
       - {series: 'blindlist_list_age_seconds{instance="healthy"}', values: 300x30}
       - {series: 'blindlist_list_age_seconds{instance="failing"}', values: 0+60x30}
+      - {series: 'blindlist_list_age_seconds{instance="failing-2"}', values: 0+60x30}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
-        exp_samples: [{labels: '{alertname="BlindlistListOld", instance="failing"}', value: 1}]
+        exp_samples: [{labels: '{alertname="BlindlistListOld"}', value: 1}]
+    alert_rule_test:
+      - {alertname: BlindlistListOld, eval_time: 15m, exp_alerts: []}
+      - alertname: BlindlistListOld
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No new version has reached 2 of the nodes for three publication intervals. Run `blindlist status`.
   - interval: 1m
     input_series:
       - {series: 'blindlist_list_records{instance="healthy"}', values: 900x30}
