@@ -11,7 +11,7 @@ use blindlist_table::Change;
 
 use crate::config::{AgentFile, NodeFile, PublisherSection, WorkerSection, write_secret_toml, write_toml};
 use crate::layout::{ClusterFile, FORMAT_VERSION, Layout, ProcessEntry};
-use crate::placement::collect_endpoints;
+use crate::placement::{check_redundancy, collect_endpoints};
 use crate::ports::find_free_ports;
 use crate::site::RootKey;
 use crate::{ClusterError, Host, Placement, ProcessName};
@@ -87,6 +87,8 @@ impl<'a> AddressPlan<'a> {
             hosts.extend(
                 placement.assign_hosts(&names)?.into_iter().map(|(name, host)| (name, (host, addresses[host]))),
             );
+            let nodes: Vec<_> = hosts.iter().filter_map(|(name, &(host, _))| Some((name.get_node()?, host))).collect();
+            check_redundancy(&nodes, spec.generation.frontends_per_client)?;
         }
         let next_port = options.base_port.map_or_else(|| find_free_ports(port_count), Ok)?;
         if next_port == 0 || usize::from(next_port) + port_count > usize::from(u16::MAX) {

@@ -116,6 +116,29 @@ impl Placement {
     }
 }
 
+/// Fails if one host has two stores of an operator, or two of the `member_count` frontends of a group.
+///
+/// An operator with a single host is a rehearsal, which cannot survive the loss of a host in any placement.
+pub(crate) fn check_redundancy(nodes: &[(NodeId, &str)], member_count: u8) -> Result<(), ClusterError> {
+    let mut first_members = BTreeMap::new();
+    for &(node, host) in nodes {
+        let (set_index, limit) = match node.role {
+            Role::Store => (0, "one store of an operator"),
+            Role::Frontend => (node.index / u32::from(member_count), "one frontend of a group"),
+            Role::Worker | Role::Publisher => continue,
+        };
+        if let Some(first) = first_members.insert((node.party, node.role, set_index, host), node)
+            && nodes.iter().any(|&(other, other_host)| other.party == node.party && other_host != host)
+        {
+            return Err(ClusterError::InvalidRequest(format!(
+                "invalid placement: {first} and {node} are both on host {host}, whose loss would stop lookups; \
+                 expected at most {limit} on a host, or the whole operator on one"
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Returns whether `pattern`, in the form of [`Host::processes`], selects `name`.
 pub fn matches_pattern(name: ProcessName, pattern: &str) -> bool {
     let text = name.to_string();
@@ -133,6 +156,21 @@ pub fn matches_pattern(name: ProcessName, pattern: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn redundant_nodes_share_a_host_only_if_their_operator_has_no_other() {
+        for (hosts, expected) in [
+            (["a-store-0 a-store-1 a-frontend-0 a-frontend-1", "b-store-0 b-store-1 publisher-0"], true),
+            (["a-store-0 b-store-0 a-frontend-1 a-frontend-2", "a-store-1 a-frontend-0 a-frontend-3"], true),
+            (["a-store-0 a-store-2", "a-worker-0"], false),
+            (["a-frontend-2 a-frontend-3", "a-store-0"], false),
+        ] {
+            let parse_node = |name: &str| name.parse::<ProcessName>().unwrap().get_node().unwrap();
+            let nodes: Vec<_> =
+                hosts.iter().flat_map(|&host| host.split(' ').map(move |name| (parse_node(name), host))).collect();
+            assert_eq!(check_redundancy(&nodes, 2).is_ok(), expected, "{hosts:?}");
+        }
+    }
 
     #[test]
     fn patterns_select_names_ranges_and_wildcards() {

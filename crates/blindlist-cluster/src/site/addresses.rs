@@ -8,6 +8,7 @@ use blindlist_protocol::{
 };
 
 use super::SiteFile;
+use crate::placement::check_redundancy;
 use crate::{ClusterError, Host, Placement, ProcessName};
 
 const PORTS_PER_NODE: usize = 2;
@@ -57,6 +58,11 @@ impl SitePlan {
     /// Returns each node of the site with the name of its host.
     pub fn iter_nodes(&self) -> impl Iterator<Item = (NodeId, &str)> {
         self.locations.iter().map(|(&node, location)| (node, location.host.as_str()))
+    }
+
+    /// Fails if redundant nodes share a host. Reading a plan does not check that, so that such a site can still renew its keys.
+    pub fn check_redundancy(&self) -> Result<(), ClusterError> {
+        check_redundancy(&self.iter_nodes().collect::<Vec<_>>(), self.spec.generation.frontends_per_client)
     }
 
     /// Returns the management endpoint of one of the site's nodes.

@@ -134,6 +134,14 @@ fn generated_directory_runs_from_one_copy_per_host() {
     origin
         .run(&format!("cluster generate {options} --parity-shards 2"))
         .expect_error("no host runs a-worker-6, a-worker-7");
+    origin.write_file(
+        "unsafe.toml",
+        r#"hosts.left = { address = "127.0.0.1", processes = ["a-store-*", "a-frontend-*", "publisher-0"] }
+           hosts.right = { address = "127.0.0.2", processes = ["b-store-*", "b-worker-*", "b-frontend-*", "a-worker-*"] }"#,
+    );
+    origin
+        .run(&format!("cluster generate {}", options.replace("placement.toml", "unsafe.toml")))
+        .expect_error("are both on host left");
     origin.run(&format!("cluster generate {options}")).expect_exit_code(0);
     origin.run("cluster start").expect_error("select a host");
 

@@ -70,6 +70,16 @@ fn mistakes_are_refused_and_change_no_file() {
         ("cp public/b-directory.toml public/a-directory.toml", "client", "signature"),
         ("cp delegations/a-store-1.toml delegations/a-store-0.toml", "install a-store-0", "does not have on this host"),
         ("chmod 640 nodes/a-store-0/secret.toml", "install a-store-0", "expected 0600"),
+        (
+            "sed -i '/^h1/s/worker-0/store-1/; /^h2/s/store-1/worker-0/' site.toml",
+            "addresses",
+            "a-store-0 and a-store-1 are both on host h1",
+        ),
+        (
+            "sed -i '/^h1/s/worker-0/frontend-1/; /^h2/s/frontend-1/worker-0/' site.toml",
+            "configure",
+            "a-frontend-0 and a-frontend-1 are both on host h1",
+        ),
         ("sed -i /^h3/d site.toml", "configure", "no host runs a-store-2"),
         ("sed -i 's/^base_port.*/base_port = 65530/' site.toml", "configure", "base_port 65530"),
         (

@@ -136,6 +136,9 @@ enum Step {
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let site = Site::new(&arguments.dir);
     let print_path = |path: PathBuf| print_line(format_args!("wrote {}", path.display()));
+    if matches!(arguments.step, Step::Addresses | Step::Configure) {
+        site.read_plan()?.check_redundancy()?;
+    }
     match arguments.step {
         Step::Root { party, key } => {
             let party = Party::ALL[party as usize];
