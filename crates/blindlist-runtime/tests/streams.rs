@@ -8,6 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use blindlist_runtime::*;
+use tungstenite::Message;
 
 const LIMITS: StreamLimits =
     StreamLimits { max_connections: 100, bytes_per_second: 10_000, idle_timeout: Duration::from_secs(600) };
@@ -175,6 +176,33 @@ fn stalled_path_drops_whole_ticks_and_queues_none() {
     ticks.retain(|&tick| tick < 255);
     assert!(ticks.is_sorted() && ticks.chunk_by(u8::eq).all(|tick| tick.len() == 4), "{ticks:?}");
     assert!((1..100).contains(&(ticks.len() / 4)), "{} ticks arrived", ticks.len() / 4);
+}
+
+#[test]
+fn pings_cause_no_write_and_the_next_tick_answers_only_the_last() {
+    const PING_COUNT: u8 = 200;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let authority = listener.local_addr().unwrap().to_string();
+    let peer = thread::spawn(move || {
+        let generated = rcgen::generate_simple_self_signed([]).unwrap();
+        let (chain, key) = (vec![generated.cert.der().clone()], generated.signing_key.serialize_der());
+        let builder = rustls::ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+        let builder = builder.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+        let tls =
+            rustls::ServerConnection::new(builder.with_single_cert(chain, key.try_into().unwrap()).unwrap().into());
+        let mut websocket =
+            tungstenite::accept(rustls::StreamOwned::new(tls.unwrap(), listener.accept().unwrap().0)).unwrap();
+        (1..=PING_COUNT).for_each(|index| websocket.send(Message::Ping(vec![index].into())).unwrap());
+        websocket.send(Message::binary(vec![0])).unwrap();
+        [(); 2].map(|()| websocket.read().unwrap())
+    });
+    let (mut stream, mut has_datagram) = (ClientStream::connect(&authority, None).unwrap(), false);
+    wait_until(|| {
+        stream.receive_datagrams(|_| has_datagram = true).unwrap();
+        has_datagram
+    });
+    stream.send_tick(&[7], 1).unwrap();
+    assert_eq!(peer.join().unwrap(), [Message::Pong(vec![PING_COUNT].into()), Message::binary(vec![7])]);
 }
 
 #[test]

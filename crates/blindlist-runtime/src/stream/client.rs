@@ -9,9 +9,9 @@ use mio::{Interest, Registry, Token};
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{ClientConfig, ClientConnection, DigitallySignedStruct, SignatureScheme, StreamOwned};
+use rustls::{ClientConfig, ClientConnection, DigitallySignedStruct, SignatureScheme};
 
-use super::{BudgetedSocket, DatagramStream, get_crypto_provider, get_websocket_config};
+use super::{BudgetedSocket, DatagramStream, TlsStream, get_crypto_provider, get_websocket_config};
 
 /// For the connection to each address, and for each read and write of the handshakes.
 const STEP_TIMEOUT: Duration = Duration::from_secs(4);
@@ -69,19 +69,19 @@ impl ClientStream {
         let tcp = proxy.map_or_else(|| connect_tcp(authority), |proxy| proxy.open_tunnel(authority))?;
         let tls = create_tls_config().and_then(|config| ClientConnection::new(config.into(), name));
         let socket = BudgetedSocket::new(mio::net::TcpStream::from_std(tcp), READ_BUDGET)?;
-        let stream = StreamOwned::new(tls.map_err(io::Error::other)?, socket);
+        let stream = TlsStream::new(tls.map_err(io::Error::other)?, socket);
         let (websocket, _) = tungstenite::client::client_with_config(
             format!("wss://{authority}/"),
             stream,
             Some(get_websocket_config()),
         )
         .map_err(|error| io::Error::other(error.to_string()))?;
-        socket2::SockRef::from(&websocket.get_ref().sock.tcp).set_nonblocking(true)?;
-        Ok(Self(DatagramStream(websocket)))
+        socket2::SockRef::from(&websocket.get_ref().socket.tcp).set_nonblocking(true)?;
+        Ok(Self(DatagramStream::new(websocket)))
     }
 
     pub(crate) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.0.0.get_mut().sock.tcp, token, Interest::READABLE | Interest::WRITABLE)
+        registry.register(&mut self.0.socket_mut().tcp, token, Interest::READABLE | Interest::WRITABLE)
     }
 
     /// Writes the `datagrams` of one tick at once, or drops them while earlier bytes are unsent.
@@ -91,7 +91,7 @@ impl ClientStream {
 
     /// Passes each datagram that has arrived to `deliver`. After an error the stream is closed.
     pub fn receive_datagrams(&mut self, deliver: impl FnMut(Vec<u8>)) -> io::Result<()> {
-        self.0.0.get_mut().sock.read_budget = READ_BUDGET;
+        self.0.socket_mut().read_budget = READ_BUDGET;
         self.0.receive_datagrams(deliver)
     }
 }

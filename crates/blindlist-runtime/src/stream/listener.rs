@@ -13,12 +13,12 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ServerConfig, ServerConnection, StreamOwned};
+use rustls::{ServerConfig, ServerConnection};
 use tungstenite::handshake::MidHandshake;
 use tungstenite::handshake::server::NoCallback;
 use tungstenite::{HandshakeError, ServerHandshake};
 
-use super::{BudgetedSocket, DatagramStream, get_crypto_provider, get_websocket_config};
+use super::{BudgetedSocket, DatagramStream, TlsStream, get_crypto_provider, get_websocket_config};
 use crate::clock::read_time;
 use crate::{PartitionSwitch, Time};
 
@@ -67,7 +67,7 @@ fn lock_queue<T>(queue: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 enum State {
-    Handshake(MidHandshake<ServerHandshake<StreamOwned<ServerConnection, BudgetedSocket>, NoCallback>>),
+    Handshake(MidHandshake<ServerHandshake<TlsStream<ServerConnection>, NoCallback>>),
     Open(DatagramStream<ServerConnection>),
 }
 
@@ -179,7 +179,7 @@ impl Listener {
         for connection in self.connections.values_mut() {
             self.address_counts.entry(get_prefix(connection.address)).or_default().open_count += 1;
             if let State::Open(stream) = &mut connection.state {
-                stream.0.get_mut().sock.read_budget = self.limits.bytes_per_second + HANDSHAKE_BYTES;
+                stream.socket_mut().read_budget = self.limits.bytes_per_second + HANDSHAKE_BYTES;
             }
         }
     }
@@ -197,7 +197,7 @@ impl Listener {
         let (id, interest) = (self.next_id, Interest::READABLE | Interest::WRITABLE);
         self.poll.registry().register(&mut tcp, Token(id as usize), interest).ok()?;
         let socket = BudgetedSocket::new(tcp, self.limits.bytes_per_second + HANDSHAKE_BYTES).ok()?;
-        let stream = StreamOwned::new(ServerConnection::new(Arc::clone(&self.tls_config)).ok()?, socket);
+        let stream = TlsStream::new(ServerConnection::new(Arc::clone(&self.tls_config)).ok()?, socket);
         let state = State::Handshake(ServerHandshake::start(stream, NoCallback, Some(get_websocket_config())));
         let ip = match peer.ip() {
             IpAddr::V4(ip) => ip.to_ipv6_mapped(),
@@ -214,7 +214,7 @@ impl Listener {
             connection.state = match handshake.handshake() {
                 Ok(websocket) => {
                     connection.deadline = now + self.limits.idle_timeout;
-                    State::Open(DatagramStream(websocket))
+                    State::Open(DatagramStream::new(websocket))
                 }
                 Err(HandshakeError::Interrupted(handshake)) => State::Handshake(handshake),
                 Err(HandshakeError::Failure(_)) => return None,
@@ -224,7 +224,7 @@ impl Listener {
             let mut datagrams = Vec::new();
             stream.receive_datagrams(|datagram| datagrams.push((connection.address, datagram))).ok()?;
             // A message of a few bytes costs the link thread as much as a datagram.
-            let budget = &mut stream.0.get_mut().sock.read_budget;
+            let budget = &mut stream.socket_mut().read_budget;
             *budget = budget.checked_sub(datagrams.len() * 256)?;
             let mut incoming = lock_queue(&self.queues.incoming);
             datagrams.truncate(MAX_QUEUED_DATAGRAMS - incoming.len());

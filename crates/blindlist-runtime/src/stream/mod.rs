@@ -14,9 +14,9 @@ use std::sync::Arc;
 
 use mio::net::TcpStream;
 use rustls::crypto::CryptoProvider;
-use rustls::{ConnectionCommon, SideData, StreamOwned};
+use rustls::{ConnectionCommon, SideData, Stream};
 use tungstenite::protocol::WebSocketConfig;
-use tungstenite::{Message, WebSocket};
+use tungstenite::{Bytes, Message, WebSocket};
 
 pub use self::client::{ClientStream, HttpProxy};
 #[cfg(feature = "server")]
@@ -83,29 +83,83 @@ impl Write for BudgetedSocket {
     }
 }
 
+/// A TLS connection that takes every write whole, so that the WebSocket above it holds no unsent byte.
+struct TlsStream<C> {
+    connection: C,
+    socket: BudgetedSocket,
+    /// Set while the WebSocket reads. It would answer each ping at once, and queue the pongs without a limit.
+    discards_writes: bool,
+}
+
+impl<C: DerefMut<Target = ConnectionCommon<S>>, S: SideData> TlsStream<C> {
+    fn new(mut connection: C, socket: BudgetedSocket) -> Self {
+        connection.set_buffer_limit(None);
+        Self { connection, socket, discards_writes: false }
+    }
+
+    /// Continues an unfinished write, and returns whether the socket has taken every byte.
+    fn send_buffered_bytes(&mut self) -> io::Result<bool> {
+        ignore_would_block(self.flush().map_err(Into::into))?;
+        Ok(!self.connection.wants_write())
+    }
+}
+
+impl<C: DerefMut<Target = ConnectionCommon<S>>, S: SideData> Read for TlsStream<C> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        Stream::new(&mut self.connection, &mut self.socket).read(buffer)
+    }
+}
+
+impl<C: DerefMut<Target = ConnectionCommon<S>>, S: SideData> Write for TlsStream<C> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.discards_writes { Ok(bytes.len()) } else { self.connection.writer().write(bytes) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        if self.discards_writes { Ok(()) } else { Stream::new(&mut self.connection, &mut self.socket).flush() }
+    }
+}
+
 /// One end of an open, non-blocking connection.
-struct DatagramStream<C>(WebSocket<StreamOwned<C, BudgetedSocket>>);
+struct DatagramStream<C> {
+    websocket: WebSocket<TlsStream<C>>,
+    /// The payload of the last ping, which the next tick answers.
+    ping_payload: Option<Bytes>,
+}
 
 impl<C: DerefMut<Target = ConnectionCommon<S>>, S: SideData> DatagramStream<C> {
+    fn new(websocket: WebSocket<TlsStream<C>>) -> Self {
+        Self { websocket, ping_payload: None }
+    }
+
+    fn socket_mut(&mut self) -> &mut BudgetedSocket {
+        &mut self.websocket.get_mut().socket
+    }
+
     /// Writes the `datagrams` of one tick at once, or drops them, as a network would, while earlier bytes are unsent.
     fn send_tick(&mut self, datagrams: &[u8], datagram_size: usize) -> io::Result<()> {
-        if ignore_would_block(self.0.flush())?.is_some() && self.0.get_ref().sock.is_writable() {
-            for datagram in datagrams.chunks(datagram_size) {
-                ignore_would_block(self.0.write(Message::binary(datagram.to_vec())))?;
+        if self.websocket.get_mut().send_buffered_bytes()? && self.socket_mut().is_writable() {
+            let messages = datagrams.chunks(datagram_size).map(|datagram| Message::binary(datagram.to_vec()));
+            for message in self.ping_payload.take().map(Message::Pong).into_iter().chain(messages) {
+                ignore_would_block(self.websocket.write(message))?;
             }
-            ignore_would_block(self.0.flush())?;
+            ignore_would_block(self.websocket.flush())?;
         }
         Ok(())
     }
 
     /// Continues an unfinished write, and passes each datagram that has arrived to `deliver`.
     fn receive_datagrams(&mut self, mut deliver: impl FnMut(Vec<u8>)) -> io::Result<()> {
-        ignore_would_block(self.0.flush())?;
-        while let Some(message) = ignore_would_block(self.0.read())? {
-            if let Message::Binary(datagram) = message {
-                deliver(datagram.to_vec());
+        self.websocket.get_mut().send_buffered_bytes()?;
+        self.websocket.get_mut().discards_writes = true;
+        while let Some(message) = ignore_would_block(self.websocket.read())? {
+            match message {
+                Message::Binary(datagram) => deliver(datagram.to_vec()),
+                Message::Ping(payload) => self.ping_payload = Some(payload),
+                _ => {}
             }
         }
+        self.websocket.get_mut().discards_writes = false;
         Ok(())
     }
 }
