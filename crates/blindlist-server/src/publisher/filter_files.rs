@@ -23,7 +23,8 @@ enum PipelineState {
     /// Starts no earlier than the given time.
     Idle(Time),
     Copying(u64, Task<Option<Update>>),
-    Writing(u64, Task<io::Result<()>>),
+    /// The task yields the version number of the directory.
+    Writing(u64, Task<io::Result<u64>>),
 }
 
 pub(super) struct FilterFiles {
@@ -31,32 +32,46 @@ pub(super) struct FilterFiles {
     writer: Arc<Mutex<FilterWriter>>,
     /// The version whose files this process has written.
     pub written_version: u64,
+    /// The version of the directory after the last job. It is above `written_version` if that job wrote nothing.
+    directory_version: u64,
     activity: PipelineState,
 }
 
 impl FilterFiles {
     pub fn new(disk: Arc<dyn Disk>, trust: Arc<Trust>, secret: NodeSecret) -> Self {
         let writer = Arc::new(Mutex::new(FilterWriter::new(Arc::clone(&disk), trust, secret)));
-        Self { disk, writer, written_version: 0, activity: PipelineState::Idle(Time(0)) }
+        Self { disk, writer, written_version: 0, directory_version: 0, activity: PipelineState::Idle(Time(0)) }
     }
 
     /// Writes the files of the newest saved version. It must run before the next version starts to be staged.
-    pub fn update_files(&mut self, replica: &mut Replica, now: Time) {
+    ///
+    /// Only a leader replaces a directory that is ahead of it, as after a restore. Any other may still be catching up.
+    pub fn update_files(&mut self, replica: &mut Replica, is_leader: bool, now: Time) {
         if let PipelineState::Copying(number, task) = &mut self.activity
             && let Some(update) = task.take_result()
         {
-            let (disk, writer) = (Arc::clone(&self.disk), Arc::clone(&self.writer));
+            let (number, disk, writer) = (*number, Arc::clone(&self.disk), Arc::clone(&self.writer));
             self.activity = update.map_or(PipelineState::Idle(now), |(versions, filter)| {
                 let task = replica.jobs().spawn_disk(move |_| {
-                    writer.lock().unwrap_or_else(PoisonError::into_inner).write_versions(&versions, &filter)?;
-                    write_legacy_files(&*disk, &versions, &filter)
+                    let mut writer = writer.lock().unwrap_or_else(PoisonError::into_inner);
+                    let directory_version = writer.read_version_number()?;
+                    if directory_version > number && !is_leader {
+                        return Ok(directory_version);
+                    }
+                    writer.write_versions(&versions, &filter)?;
+                    write_legacy_files(&*disk, &versions, &filter).map(|()| number)
                 });
-                PipelineState::Writing(*number, task)
+                PipelineState::Writing(number, task)
             });
         }
         if let PipelineState::Writing(number, task) = &mut self.activity {
             match task.take_result() {
-                Some(Ok(())) => (self.written_version, self.activity) = (*number, PipelineState::Idle(now)),
+                Some(Ok(directory_version)) => {
+                    if directory_version == *number {
+                        self.written_version = *number;
+                    }
+                    (self.directory_version, self.activity) = (directory_version, PipelineState::Idle(now));
+                }
                 Some(Err(error)) => {
                     replica.jobs_mut().report_disk_error(&error);
                     self.activity = PipelineState::Idle(now + RETRY_DELAY);
@@ -64,7 +79,8 @@ impl FilterFiles {
                 None => {}
             }
         }
-        if matches!(self.activity, PipelineState::Idle(start_time) if now >= start_time) {
+        let is_catching_up = !is_leader && replica.get_saved_number() < self.directory_version;
+        if matches!(self.activity, PipelineState::Idle(start_time) if now >= start_time) && !is_catching_up {
             self.start_copying(replica);
         }
     }

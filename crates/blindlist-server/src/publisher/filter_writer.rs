@@ -80,6 +80,11 @@ impl FilterWriter {
         names.iter().filter(is_unused).try_for_each(|name| self.disk.remove_file(name))
     }
 
+    /// Returns the number of the version that the directory's pointer names, or 0.
+    pub(super) fn read_version_number(&self) -> io::Result<u64> {
+        Ok(self.read_pointer()?.map_or(0, |pointer| pointer.version.number))
+    }
+
     /// Returns `None` if there is no valid pointer of this generation.
     fn read_pointer(&self) -> io::Result<Option<FilterPointer>> {
         let signed = match self.disk.read_file(FilterPointer::NAME) {

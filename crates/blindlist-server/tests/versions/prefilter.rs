@@ -63,6 +63,35 @@ fn clients_can_walk_the_deltas_from_files_and_from_stores() {
 }
 
 #[test]
+fn publisher_with_an_old_or_empty_disk_keeps_the_deltas_of_its_filter_directory() {
+    for is_wiped in [false, true] {
+        let mut cluster = start_with_prefilter(4);
+        let old_number = cluster.publish_versions(2);
+        read_filter(&mut cluster, old_number);
+        let old_image = cluster.world.get_disk(PUBLISHER).get_durable_image();
+        // The stores take a snapshot after this delta, from which an empty publisher starts.
+        cluster.publish(create_upserts(0..1000, &"x".repeat(100)));
+        let newest_number = cluster.publish_versions(3);
+        read_filter(&mut cluster, newest_number);
+        let read_pointer = |cluster: &Cluster| {
+            let bytes = cluster.filter_disk.read_file(FilterPointer::NAME).unwrap();
+            decode::<Delegated<FilterPointer>>(&bytes).unwrap().get_unverified().clone()
+        };
+        let expected = read_pointer(&cluster);
+        cluster.crash_hosts(&[PUBLISHER]);
+        let disk = cluster.world.get_disk(PUBLISHER);
+        if is_wiped {
+            disk.wipe()
+        } else {
+            disk.restore_image(&old_image)
+        }
+        cluster.start_hosts(&[PUBLISHER]);
+        read_filter(&mut cluster, newest_number);
+        assert_eq!(read_pointer(&cluster), expected, "is_wiped={is_wiped}");
+    }
+}
+
+#[test]
 fn popular_sites_reach_the_stores_and_survive_wipes() {
     let mut cluster = start_with_prefilter(2);
     let mut popular_hash = compute_hash(2000);
