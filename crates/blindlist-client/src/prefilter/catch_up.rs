@@ -58,6 +58,8 @@ pub(super) struct CatchUp {
     pub newest: Option<VersionedFilter>,
     /// The pointer of a step that awaits the listing.
     pub pointer: Option<FilterPointer>,
+    /// Whether the pointer of the last step was old, so that another source may have a newer one.
+    pub is_pointer_old: bool,
     /// A prefilter to which authentic deltas did not apply.
     damaged_version: Option<VersionId>,
     /// Since when sources have answered without a needed delta.
@@ -78,7 +80,8 @@ impl CatchUp {
         now: Now,
     ) -> Result<StepOutcome, DownloadError> {
         let pointer = self.pointer.take().map_or_else(|| download.fetch_pointer(now), Ok)?;
-        let target = select_target(&pointer, need, now);
+        self.is_pointer_old = is_pointer_old(&pointer, need, now);
+        let target = select_target(&pointer, need, self.is_pointer_old);
         let plan = self.plan_step(download, need, &pointer, target, now).and_then(|plan| {
             if let Some(StepPlan::Deltas(_, batch)) = &plan {
                 download.fetch_deltas(batch.iter().map(|delta| (delta.get_name(), delta.file)).collect())?;
@@ -171,16 +174,23 @@ impl CatchUp {
     }
 }
 
+fn is_pointer_old(pointer: &FilterPointer, need: &Need, now: Now) -> bool {
+    match need.served_number {
+        Some(served) => served > pointer.version.number + MAX_LIVE_VERSIONS as u64,
+        None => now.unix_seconds > pointer.get_issue_time().saturating_add(MAX_POINTER_AGE_SECONDS),
+    }
+}
+
 /// Returns the version to catch up to.
 ///
 /// By replaying an old pointer a mirror could leave one client at a version of its own, which the client's next
 /// requests would show on any network. So an old pointer leads only to the start of one of the longest ranges.
-fn select_target(pointer: &FilterPointer, need: &Need, now: Now) -> u64 {
+fn select_target(pointer: &FilterPointer, need: &Need, is_pointer_old: bool) -> u64 {
     let number = pointer.version.number;
-    match need.served_number {
-        Some(served) if served <= number + MAX_LIVE_VERSIONS as u64 => number.min(served),
-        None if now.unix_seconds <= pointer.get_issue_time().saturating_add(MAX_POINTER_AGE_SECONDS) => number,
-        _ => number / MAX_DELTA_SPAN * MAX_DELTA_SPAN,
+    if is_pointer_old {
+        number / MAX_DELTA_SPAN * MAX_DELTA_SPAN
+    } else {
+        number.min(need.served_number.unwrap_or(number))
     }
 }
 

@@ -205,6 +205,8 @@ impl FilterLoader {
     }
 
     /// Runs one step at the first source that can serve it. The error is that of the first source that was asked.
+    ///
+    /// A source with an old pointer completes the catch-up only if no later one has a newer prefilter.
     fn try_sources(
         &mut self,
         shared: &Shared,
@@ -219,6 +221,7 @@ impl FilterLoader {
             return Ok(StepOutcome::Complete(filter.clone()));
         }
         let (has_new_network, mut first_error) = (Arc::clone(&self.has_new_network), None);
+        let mut old_filters = Vec::new();
         let is_cancelled = || shared.is_stopped() || has_new_network.load(Ordering::Relaxed);
         for index in 0..self.sources.len() {
             if read_clock().time < self.sources[index].available_time || is_cancelled() {
@@ -243,17 +246,26 @@ impl FilterLoader {
             if self.partial.as_ref().is_some_and(|partial| partial.chunk_count > chunk_count) {
                 self.retry_interval = MIN_RETRY_INTERVAL;
             }
-            let Err(error) = result else {
-                self.sources[..=index].rotate_right(1);
-                return result;
+            let error = match result {
+                Ok(StepOutcome::Complete(filter)) if self.catch_up.is_pointer_old => {
+                    old_filters.push(filter);
+                    continue;
+                }
+                Ok(outcome) => {
+                    self.sources[..=index].rotate_right(1);
+                    return Ok(outcome);
+                }
+                Err(error) => error,
             };
             if let Some(delay) = error.retry_after.map(|delay| delay.min(MAX_RETRY_AFTER)) {
                 self.sources[index].available_time = read_clock().time + delay / 2 + self.add_jitter(delay);
             }
             first_error.get_or_insert(error);
         }
-        Err(first_error
-            .unwrap_or_else(|| DownloadError::new(DownloadFault::Deferred, "every source has sent Retry-After")))
+        old_filters.into_iter().max_by_key(VersionedFilter::get_number).map(StepOutcome::Complete).ok_or_else(|| {
+            first_error
+                .unwrap_or_else(|| DownloadError::new(DownloadFault::Deferred, "every source has sent Retry-After"))
+        })
     }
 
     /// Discards the times and the sets of files that a mirror has chosen, by which it could recognise the device.

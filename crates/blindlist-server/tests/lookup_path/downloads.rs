@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use blindlist_client::DownloadFault;
-use blindlist_protocol::{Delegated, DeltaEntry, FilterFile, FilterPointer, Profile, SNAPSHOT_CHUNK_COUNT, decode};
+use blindlist_protocol::{
+    Delegated, DeltaEntry, FilterFile, FilterPointer, Operator, Profile, Role, SNAPSHOT_CHUNK_COUNT, decode,
+};
 use blindlist_runtime::{Disk, Now, Random, SeededRandom};
 use blindlist_table::{Change, Geometry, PrefilterDelta, Table};
 
@@ -140,6 +142,33 @@ fn loader_moves_past_mirrors_that_are_down_or_behind() {
     });
     assert_eq!(run_loader(&mut cluster, &mut mirror.create_loader(&["dead", "lagging", "a"], 0), 5), Some(21));
     assert!(mirror.count_requests("dead.test") <= 3 && mirror.count_requests("snapshot") == 0);
+}
+
+#[test]
+fn client_without_a_served_version_moves_past_a_mirror_with_an_old_pointer() {
+    let ((mut cluster, outdated), mirror) = (wake_at_version(2), Arc::<TestMirror>::default());
+    cluster.list_hosts(Operator::B, Role::Frontend).into_iter().for_each(|host| cluster.world.suspend_host(host));
+    cluster.world.run_for(10 * SECOND);
+    let (host, checker) = cluster.clients[0].clone();
+    let start = cluster.world.read_clock(host);
+    let unix_seconds = start.unix_seconds + 7200;
+    cluster.history.borrow_mut().issue_time = unix_seconds;
+    publish_empty_versions(&cluster, 5);
+    mirror.copy_files(&cluster, 1);
+    mirror.set_fault(move |request, response| match outdated.disk.read_file(request.get_file_name()) {
+        _ if request.url.contains("dead.test") => response.status = 503,
+        Ok(contents) if request.url.contains("outdated.test") => response.contents = contents,
+        _ => {}
+    });
+    for (hosts, expected) in [(["outdated", "dead"], 2), (["outdated", "a"], 7)] {
+        let mut loader = mirror.create_loader(&hosts, 0);
+        for second in 0..10 {
+            loader.update_filter(&checker, || Now { time: start.time + second * SECOND, unix_seconds });
+        }
+        cluster.world.run_for(15 * SECOND);
+        let status = cluster.get_client_status(0);
+        assert_eq!((status.version, status.filter_version, status.download_fault), (None, Some(expected), None));
+    }
 }
 
 #[test]
