@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, HashSet};
 use blindlist_table::ThreatType;
 
 use self::row::{RowError, is_path};
-use self::vocabulary::{Keyword, is_location_type};
+use self::vocabulary::{Keyword, is_location_type, parse_flag};
 pub(super) use self::vocabulary::{Role, Verdict};
 use crate::error::{quote_name, quote_names};
 use crate::location::{has_known_suffix, parse_url};
@@ -99,8 +99,18 @@ impl Layout {
             settings.url_column.as_ref().is_some_and(|column| Role::from_name(column.as_str()) != Role::Value);
         settings.url_column = settings.url_column.or(feed.map(|feed| feed.columns[0].into()));
         let mut layout = Self { format, settings, feed, columns: Vec::new() };
-        let roles = sample.names.iter().zip(sample.assign_roles(is_type_optional));
-        layout.columns = roles.map(|(name, role)| layout.create_column(name, role)).collect();
+        let roles = sample.assign_roles(is_type_optional);
+        let is_own_format =
+            format == FeedFormat::Jsonl && roles.iter().any(|role| matches!(role, Role::Operation | Role::ThreatType));
+        let create_column = |(name, role): (&&str, Role)| {
+            let is_unknown =
+                feed.is_none() && !is_own_format && matches!(role, Role::Unknown | Role::Type | Role::Category);
+            layout.create_column(
+                name,
+                if is_unknown && sample.is_mixed_flag(name) { Role::PossibleWithdrawal } else { role },
+            )
+        };
+        layout.columns = sample.names.iter().zip(roles).map(create_column).collect();
         layout.check_sample(&sample).map(|()| layout)
     }
 
@@ -187,6 +197,11 @@ impl Sample<'_> {
     /// Returns the values of the column `name` that are not empty.
     fn get_values(&self, name: &str) -> impl Iterator<Item = &str> {
         self.rows.iter().flatten().filter(move |cell| cell.0 == name && !cell.1.is_empty()).map(|cell| &*cell.1)
+    }
+
+    /// Returns whether the column `name` has true and false values, and no others.
+    fn is_mixed_flag(&self, name: &str) -> bool {
+        self.get_values(name).map(parse_flag).collect::<Option<BTreeSet<_>>>().is_some_and(|flags| flags.len() == 2)
     }
 
     /// Returns the first column whose values are mostly locations, or a later one with `url` in its name.

@@ -61,6 +61,30 @@ fn missing_or_mismatched_settings_refuse_the_file() {
 }
 
 #[test]
+fn column_with_true_and_false_values_needs_a_row_filter_whatever_its_name() {
+    for (feed, name, value) in [
+        ("url,is_fraud\na.test,true\nb.test,false\n", "is_fraud", "true"),
+        ("domain,publish\na.test,Yes\nb.test,No\n", "publish", "yes"),
+        ("url,type\na.test,1\nb.test,0\n", "type", "1"),
+        (r#"[{"url":"a.test","malware":true},{"url":"b.test","malware":false}]"#, "malware", "true"),
+    ] {
+        let message = import_with_settings(feed, "").unwrap_err().to_string();
+        assert!(message.contains(&format!("--row-filter {name}=")), "{message}");
+        for (value, expected) in [(value, &["a.test/"][..]), ("*", &["a.test/", "b.test/"])] {
+            assert_expressions(
+                &import_with_settings(feed, &format!("row_filter = ['{name}={value}']")).unwrap(),
+                expected,
+            );
+        }
+    }
+    let list = "{\"url\":\"a.test\",\"threat_type\":\"other\",\"urgent\":true}\n\
+                {\"url\":\"b.test\",\"threat_type\":\"other\",\"urgent\":false}\n";
+    for feed in [list, "url,reports\na.test,1\nb.test,1\n", "url,reports\na.test,0\nb.test,2\n"] {
+        assert_expressions(&import_list(feed), &["a.test/", "b.test/"]);
+    }
+}
+
+#[test]
 fn stated_format_needs_no_trailer() {
     for (settings, expected) in [("", Completeness::MissingTrailer), ("format = 'plain'", Completeness::Unknown)] {
         assert_eq!(import_with_settings("# DstIP\n192.0.2.1\n", settings).unwrap().files[0].completeness, expected);

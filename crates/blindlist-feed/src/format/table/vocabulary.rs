@@ -157,7 +157,7 @@ impl Verdict {
     }
 }
 
-fn parse_flag(value: &str) -> Option<bool> {
+pub(super) fn parse_flag(value: &str) -> Option<bool> {
     if let Ok(number) = value.parse::<f32>() {
         return (number == 0.0 || number == 1.0).then_some(number == 1.0);
     }
