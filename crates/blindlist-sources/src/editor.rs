@@ -129,8 +129,9 @@ impl ListEditor {
             while let Ok(first_edit) = wait_for_edit() {
                 let receiver = Arc::clone(&receiver);
                 write_edits(&*writer, &popular_hosts, false, move || {
-                    let receiver = receiver.lock().unwrap_or_else(PoisonError::into_inner);
-                    [first_edit].into_iter().chain(receiver.try_iter()).collect()
+                    // If the version has been interrupted already, `wait_for_edit` holds the lock until the next edit.
+                    let receiver = receiver.try_lock();
+                    [first_edit].into_iter().chain(receiver.iter().flat_map(|receiver| receiver.try_iter())).collect()
                 });
             }
         })

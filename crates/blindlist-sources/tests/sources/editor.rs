@@ -5,7 +5,8 @@ use std::thread;
 use std::time::Duration;
 
 use blindlist_feed::ImportMode;
-use blindlist_sources::{EditContext, ManualMode};
+use blindlist_sources::{EditContext, Failure, ListEditor, ManualMode, Planner, Query, Update, VersionWriter};
+use blindlist_table::{Geometry, Metadata, Table};
 
 use crate::harness::{Publisher, create_options, format_hosts, import_text};
 
@@ -40,4 +41,32 @@ fn queued_edits_share_one_version_and_fail_alone() {
         publisher.get_version().number
     };
     assert!([20, 200, 5000].into_iter().any(|wait_ms| run_attempt(wait_ms) == 1));
+}
+
+/// Reports an interruption before the planner has run, as a publisher does that renews its epoch at that moment.
+struct InterruptedWriter(mpsc::Sender<Planner>);
+
+impl VersionWriter for InterruptedWriter {
+    fn write_version(&self, planner: Planner, _: bool) -> Result<u64, Failure> {
+        self.0.send(planner).unwrap();
+        Err(Failure::Unavailable("interrupted".into()))
+    }
+
+    fn submit_query(&self, _: Query) {}
+}
+
+#[test]
+fn planner_of_an_interrupted_version_does_not_wait_for_the_next_edit() {
+    let ((planner_sender, planners), (result_sender, results)) = (mpsc::channel(), mpsc::channel());
+    let (editor, write_versions) = ListEditor::new(Arc::new(InterruptedWriter(planner_sender)), Default::default());
+    thread::spawn(write_versions);
+    thread::spawn(move || {
+        result_sender.send(editor.edit_list(EditContext::default(), |_| Ok((Update::default(), ()))))
+    });
+    thread::spawn(move || {
+        let planner = planners.recv().unwrap();
+        thread::sleep(Duration::from_millis(200));
+        planner(&Table::new(Geometry::new(10).unwrap(), [0; 32]), &Metadata::default())
+    });
+    assert!(matches!(results.recv_timeout(Duration::from_secs(20)), Ok(Err(Failure::Unavailable(_)))));
 }
