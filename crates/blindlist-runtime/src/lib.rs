@@ -32,7 +32,7 @@ mod time;
 
 pub use disk::{Bytes, Disk};
 pub use executor::{Executor, InlineExecutor, Job, Task};
-pub use node::{Node, SocketIndex, Transmit};
+pub use node::{Node, SocketIndex, Transmit, get_subscriber_prefix};
 pub use random::{OsRandom, Random, SeededRandom};
 pub use time::{Now, Time};
 #[cfg(feature = "system")]

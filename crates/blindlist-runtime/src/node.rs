@@ -1,12 +1,20 @@
 //! The interface between a state machine and its driver.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use crate::{Now, Time};
 
 /// Index into the list of addresses that a node is bound to.
 pub type SocketIndex = usize;
+
+/// Returns what one subscriber usually controls, and per-address limits count: an IPv4 address or an IPv6 /56.
+pub fn get_subscriber_prefix(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => IpAddr::V6((address.to_bits() >> 72 << 72).into()),
+        address => address,
+    }
+}
 
 /// Collects outgoing datagrams.
 pub trait Transmit {

@@ -103,9 +103,7 @@ impl ClientNode {
         if self.is_service_full {
             Some((Refusal::ServiceFull, ProtectionCause::ServiceFull))
         } else if self.silence.is_silent(now) {
-            let refusal =
-                self.version_deadline.map_or(Refusal::NoResponse, |_| Refusal::NoFreshVersion { filter_age: None });
-            Some((refusal, ProtectionCause::OperatorUnreachable))
+            Some((version_refusal.unwrap_or(Refusal::NoResponse), ProtectionCause::OperatorUnreachable))
         } else {
             version_refusal.zip(is_expired.then_some(ProtectionCause::NoFreshVersion))
         }

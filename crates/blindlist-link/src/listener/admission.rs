@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use blindlist_runtime::{Random, Time};
+use blindlist_runtime::{Random, Time, get_subscriber_prefix};
 use subtle::ConstantTimeEq;
 
 use super::ListenerLimits;
@@ -130,11 +130,7 @@ impl Admission {
     }
 
     pub(super) fn get_group(&self, address: IpAddr) -> AddressGroup {
-        // A subscriber usually controls a whole /56.
-        let prefix = match address.to_canonical() {
-            IpAddr::V6(address) => IpAddr::V6((address.to_bits() >> 72 << 72).into()),
-            address => address,
-        };
+        let prefix = get_subscriber_prefix(address);
         AddressGroup::from_hash(u16::from_le_bytes(read_array(&self.hash_hello(u64::MAX, prefix, &[]))))
     }
 

@@ -20,7 +20,7 @@ use tungstenite::{HandshakeError, ServerHandshake};
 
 use super::{BudgetedSocket, DatagramStream, TlsStream, get_crypto_provider, get_websocket_config};
 use crate::clock::read_time;
-use crate::{PartitionSwitch, Time};
+use crate::{PartitionSwitch, Time, get_subscriber_prefix};
 
 /// The `flowinfo` of a stream's address, whose `scope_id` is the connection's ID. A real flow label has 20 bits.
 pub(super) const STREAM_FLOW_INFO: u32 = u32::MAX;
@@ -177,7 +177,7 @@ impl Listener {
         self.connections.retain(|_, connection| now < connection.deadline && !self.partition.is_partitioned());
         self.address_counts.clear();
         for connection in self.connections.values_mut() {
-            self.address_counts.entry(get_prefix(connection.address)).or_default().open_count += 1;
+            self.address_counts.entry(get_subscriber_prefix(connection.address.ip())).or_default().open_count += 1;
             if let State::Open(stream) = &mut connection.state {
                 stream.socket_mut().read_budget = self.limits.bytes_per_second + HANDSHAKE_BYTES;
             }
@@ -187,7 +187,7 @@ impl Listener {
     /// Returns `None` if the connection is refused.
     fn add_connection(&mut self, now: Time, mut tcp: TcpStream, peer: SocketAddr) -> Option<()> {
         let free_count = self.limits.max_connections.checked_sub(self.connections.len() + 1)?;
-        let counts = self.address_counts.entry(get_prefix(peer)).or_default();
+        let counts = self.address_counts.entry(get_subscriber_prefix(peer.ip())).or_default();
         let is_crowded = free_count < self.limits.max_connections / 2;
         if counts.new_count + counts.open_count * usize::from(is_crowded) >= ADDRESS_SHARE {
             return None;
@@ -231,13 +231,6 @@ impl Listener {
             incoming.extend(datagrams);
         }
         Some(connection)
-    }
-}
-
-fn get_prefix(address: SocketAddr) -> IpAddr {
-    match address.ip().to_canonical() {
-        IpAddr::V6(ip) => IpAddr::V6((ip.to_bits() >> 72 << 72).into()),
-        ip => ip,
     }
 }
 
