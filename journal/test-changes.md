@@ -117,6 +117,7 @@ The new session now keeps the old one's phase in that case.
 | The gap that ends a client's retries may be a tick and its send window, not exactly a tick | **Wider** by the window that every other gap has (seed 1450) |
 | Tolerated seeds with the links of `fleet` have its freshness bound of 20 ticks, not 7 | A client keeps a version for at most half the bound, so at 7 ticks a check with four lookups timed out (seed 1221). Other schedules keep the short bound |
 | One gap of a retry's length may be followed by the normal tick | It is then the random gap between the two paces (seed 1961) |
+| `prefilter_of_an_isolated_client_expires` also withholds the static files until its recovery | A client now downloads without its operators, so the planted `ignored-lease` gave no stale answer |
 | Ticks of over 1 s have their own limit of 10% exempt gaps | These seeds are new, and a link's first of about 20 ticks is exempt. The others keep 2% |
 | A run ends 25 s after its final checks, or with their last result; busy and idle runs are compared until the earlier end | The check timeout at the 30 s tick is 300 s. Every final check must still be answered |
 | The queue's bound is checked only for clients with an unfinished check | It costs less with hundreds of clients. Lookups that outlive all their checks are noticed at the client's next check |

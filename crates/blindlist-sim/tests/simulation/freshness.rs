@@ -13,6 +13,7 @@ fn expect_expiry(mut simulation: Simulation) -> TestResult {
     let (answer_count, refusal_count) = count_results(&mut simulation, 8 * SECOND)?;
     assert!(answer_count == 0 && refusal_count > 0);
     assert!(simulation.statistics().get_count("max staleness, in 1/1000 of the bound") > 500);
+    simulation.serve_filter_files(true);
     simulation.finish()
 }
 
@@ -30,6 +31,7 @@ fn prefilter_of_an_isolated_client_expires() -> TestResult {
     parameters.spec.generation.prefilter_bits = Some(40);
     let mut simulation = Simulation::start(2, parameters)?;
     simulation.start_fault(Fault::Hosts(simulation.cluster().list_clients(), HostFault::Isolate));
+    simulation.serve_filter_files(false);
     expect_expiry(simulation)
 }
 
