@@ -132,6 +132,16 @@ they have caught up until they hear of the newer version.
 
 The range 0 to 99,999 had 8 failures at `2376563`, one (39758) at `3cc1512`, and none at `7321fed`.
 
+## Release 0.2.0
+
+| Seeds 0 to 99,999, profile `checked` | |
+|---|---|
+| Failed seeds | 0 |
+| Simulated time; faults; saved versions | 1,641 hours; 3,013,352; 594,049 |
+| Answers checked; refusals | 7,707,487; 4,560,354, none in the 28,567 tolerated schedules |
+| Ticks checked (and exempt): servers; requests; responses | 3,572M (33M); 53.3M (0.6M); 96.6M (1.6M) |
+| Seeds with located slots; with a pool; compared with idle clients | 37,648; 38,781; 12,474 |
+
 ## Seeds with many and misbehaving clients
 
 With two correct clients, the seeds missed four of seven bugs that a review planted.
