@@ -21,7 +21,7 @@ a second validation of a URL's authority and the second import of a truncated fi
 
 ## Decisions and wrong guesses
 
-- Skipping an `unblock` row is not enough, since its `block` row stays. A log may run in either direction, so such a row cancels one other row, and `false positive` all.
+- Skipping an `unblock` row is not enough, since its `block` row stays. A log may run in either direction. Cancelling one row per `unblock` left `block, block, unblock` listed, so any contradiction now unlists the entry and is reported.
 - The syntax of a plain list cannot be fixed once per file: a filter list may have any number of bare names above its first rule. Both share one grammar.
 - A file with `domain` and `ip` is refused. Column order looked like a signal, but JSON keys are often sorted, and the name may be the provider's.
 - The first hints suggested the domain column beside a URL, which may be the imitated bank, and a Sophos column of file names. They now prefer the narrowest column, with a known suffix.

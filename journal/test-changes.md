@@ -185,3 +185,9 @@ Entries above that this table omits are accepted for their stated reason. *Unlis
 | *Unlisted:* `rejected_input_replaces_no_file…` passes `--allow-shrink`; a record after a network change within 4 s instead of 6 | Accepted; stricter |
 | `fall_is_measured_from_the_peak…` was deleted with its rule | **Narrower**, by decision. A feed that loses under a fifth in each file, and keeps its last entry or adds one, is never held |
 | `only_publisher_restores_a_quorum…` expects a wait | Accepted as a documented limit of availability |
+
+## After that review
+
+| Change | Reason |
+|---|---|
+| `withdrawn_row_cancels_other_rows_in_either_order` expects `block unblock block` to be unlisted, and checks the report | The rows need not be in the order of time |

@@ -1,6 +1,6 @@
 //! Runs the format parsers in parallel and merges their output in input order.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -139,14 +139,27 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
     pub fn finish_file(mut self) -> Result<(), RefusalReason> {
         self.parse_batch()?;
         self.merge_previous_batch()?;
-        let cancellations = std::mem::take(&mut self.exceptions).into_cancellations();
-        let cancelled_count = self.entries.cancel_entries(cancellations);
+        let cancelled_count = self.apply_exceptions();
         self.summary.entry_count -= cancelled_count;
         self.summary.skipped_count = self.counts.skipped + cancelled_count;
         self.check_counts()?;
         self.collector.files.push(self.summary);
         self.collector.entries.append_set(self.entries);
         self.collector.entries.enforce_max_records(self.collector.options.max_records)
+    }
+
+    /// Returns the number of cancelled entries, and reports each withdrawn row that contradicts another row.
+    fn apply_exceptions(&mut self) -> u64 {
+        let removed_counts = self.entries.cancel_entries(&self.exceptions.list_cancelled_hashes());
+        let rows = self.exceptions.rows.iter().filter(|(hash, _)| removed_counts.contains_key(hash));
+        let positions: HashSet<_> = rows.map(|&(_, position)| position).collect();
+        for skipped in self.collector.skipped.iter_mut().filter(|skipped| skipped.reason == SkipReason::NotAThreat) {
+            let position = Position { line: skipped.line, element_index: skipped.element_index };
+            if skipped.file == self.summary.file && positions.contains(&position) {
+                skipped.reason = SkipReason::ConflictingRows;
+            }
+        }
+        removed_counts.values().sum()
     }
 
     /// Refuses a file that has no valid entry or is mostly unreadable.

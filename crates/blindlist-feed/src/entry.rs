@@ -1,6 +1,6 @@
 //! Validates the fields that a format parser extracted and turns them into hashed entries.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use blindlist_table::{Change, MAX_DETAIL_SIZE, Record, ThreatType};
@@ -75,7 +75,7 @@ pub(crate) struct Fields<'a> {
 }
 
 /// Where an entry starts in its file.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Position {
     pub line: u64,
     pub element_index: Option<u64>,
@@ -102,8 +102,8 @@ pub(crate) struct Exceptions {
     important: Vec<[u8; 32]>,
     /// Blocking rules with `$important`, which only an important exception cancels.
     important_rules: Vec<[u8; 32]>,
-    /// Each withdrawn row, with the number of entries that it cancels.
-    rows: Vec<([u8; 32], u32)>,
+    /// The withdrawn rows.
+    pub rows: Vec<([u8; 32], Position)>,
 }
 
 impl Exceptions {
@@ -114,15 +114,10 @@ impl Exceptions {
         self.rows.append(&mut other.rows);
     }
 
-    /// Returns the number of entries to cancel for each hash.
-    pub fn into_cancellations(self) -> HashMap<[u8; 32], u32> {
-        let important_rules: HashSet<_> = self.important_rules.into_iter().collect();
-        let rules = self.ordinary.into_iter().filter(|hash| !important_rules.contains(hash)).chain(self.important);
-        let mut counts = HashMap::new();
-        for (hash, count) in rules.map(|hash| (hash, u32::MAX)).chain(self.rows) {
-            counts.entry(hash).and_modify(|total| *total = count.saturating_add(*total)).or_insert(count);
-        }
-        counts
+    pub fn list_cancelled_hashes(&self) -> HashSet<&[u8; 32]> {
+        let important_rules: HashSet<_> = self.important_rules.iter().collect();
+        let rules = self.ordinary.iter().filter(|hash| !important_rules.contains(hash)).chain(&self.important);
+        rules.chain(self.rows.iter().map(|(hash, _)| hash)).collect()
     }
 }
 
@@ -193,9 +188,9 @@ impl EntryBuffer {
         self.add_location(location)
     }
 
-    /// Cancels up to `count` of the file's entries for `url`, before or after this row.
-    pub fn cancel_entries(&mut self, url: &CanonicalUrl, count: u32) {
-        self.exceptions.rows.push((hash_expression(url.as_entry_expression()), count));
+    /// Cancels the file's entries for `url`, before or after this row.
+    pub fn cancel_entries(&mut self, url: &CanonicalUrl) {
+        self.exceptions.rows.push((hash_expression(url.as_entry_expression()), self.position));
     }
 
     /// Cancels the file's entries for `url`, before or after this line.

@@ -1,6 +1,6 @@
 //! Removes duplicate entries and enforces `max_records`.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use blindlist_table::Change;
 use rayon::prelude::*;
@@ -26,23 +26,13 @@ impl EntrySet {
         if self.entries.is_empty() { *self = other } else { self.append_entries(other.entries) }
     }
 
-    /// Removes up to the given number of upserts of each hash, and returns how many it removed.
-    pub fn cancel_entries(&mut self, mut cancellations: HashMap<[u8; 32], u32>) -> u64 {
-        let mut removed_count = 0;
-        if !cancellations.is_empty() {
-            self.entries.retain_mut(|entry| {
-                let Some(remaining_count) = cancellations.get_mut(&entry.hash).filter(|_| entry.threat_type.is_some())
-                else {
-                    return true;
-                };
-                let count = entry.occurrence_count.min(*remaining_count);
-                *remaining_count -= count;
-                entry.occurrence_count -= count;
-                removed_count += u64::from(count);
-                entry.occurrence_count > 0
-            });
+    /// Removes the upserts of `hashes`, and returns their number for each hash that had any.
+    pub fn cancel_entries(&mut self, hashes: &HashSet<&[u8; 32]>) -> HashMap<[u8; 32], u64> {
+        let mut removed_counts = HashMap::new();
+        for entry in self.entries.extract_if(.., |entry| hashes.contains(&entry.hash) && entry.threat_type.is_some()) {
+            *removed_counts.entry(entry.hash).or_default() += u64::from(entry.occurrence_count);
         }
-        removed_count
+        removed_counts
     }
 
     /// Keeps memory proportional to `max_records` and refuses an oversized list before its end. Requiring growth by

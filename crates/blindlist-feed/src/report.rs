@@ -117,6 +117,12 @@ pub enum SkipReason {
     /// The record is marked benign or deleted, or has MISP's `to_ids` off.
     #[error("record is marked as benign, deleted or not for detection")]
     NotAThreat,
+    /// The record withdraws an entry that another record lists. Neither order nor number shows which is newer.
+    #[error(
+        "record withdraws an entry that another record lists, and either may be newer, so the entry is not listed; \
+         keep only its newest record"
+    )]
+    ConflictingRows,
     /// A column that may withdraw the record has a value that is not understood.
     #[error("a column such as a status may withdraw the record; state the values to list with `row_filter`")]
     UnknownVerdict,
@@ -173,7 +179,7 @@ impl SkipReason {
             | ErrorResponse | InvalidJson | MissingUrl | TooManyFields | InvalidOperation | InvalidThreatType => true,
             UrlTooLong | LocalName | AddressRange | UnsupportedWildcard | UnsupportedRule | Exception
             | UnsupportedIndicator | NotAThreat | PublicSuffix | EmptyUrl | AboveHeader | DetailTooLong
-            | WildcardTooDeep | RowFilter | UrlPart => false,
+            | WildcardTooDeep | RowFilter | UrlPart | ConflictingRows => false,
         }
     }
 }

@@ -107,7 +107,11 @@ fn ambiguous_row_below_the_sample_is_skipped() {
 fn withdrawn_row_cancels_other_rows_in_either_order() {
     for (name, values, is_listed) in [
         ("ActionType", "block unblock", false),
-        ("ActionType", "block unblock block", true),
+        ("ActionType", "block block unblock", false),
+        ("ActionType", "block unblock block", false),
+        ("status", "removed listed", false),
+        ("blocked", "true true false", false),
+        ("false_positive", "no yes", false),
         ("status", "confirmed confirmed false_positive", false),
         ("DeleteDate", "2026-05-01 ", true),
         ("to_ids", "0 1", true),
@@ -120,6 +124,9 @@ fn withdrawn_row_cancels_other_rows_in_either_order() {
                 let options = ImportOptions { allow_empty: true, ..ImportOptions::new(ImportMode::Replace, 1) };
                 let import = import_with_options(&feed, &options).unwrap();
                 assert_eq!(import.changes.len(), usize::from(is_listed), "{feed}");
+                let (reason, skipped_count) = if is_listed { (NotAThreat, 1) } else { (ConflictingRows, rows.len()) };
+                assert!(import.skipped.iter().map(|entry| entry.reason).eq([reason]), "{feed}");
+                assert_eq!(import.skipped_count, skipped_count as u64, "{feed}");
             }
         }
     }

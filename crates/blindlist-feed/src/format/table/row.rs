@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 
 use blindlist_url::CanonicalUrl;
 
-use super::vocabulary::{Verdict, is_location_type, is_url_type, parse_threat_type};
+use super::vocabulary::{Keyword, Verdict, is_location_type, is_url_type, parse_threat_type};
 use super::{Cell, Layout, Role};
 use crate::entry::{EntryBuffer, Fields};
 use crate::location::{contains_any, parse_url, trim_padding};
@@ -57,10 +57,7 @@ impl Layout {
         let row = self.read_row(cells).map_err(|error| error.reason)?;
         if row.verdict > Verdict::Threat {
             if row.verdict > Verdict::Inactive {
-                buffer.cancel_entries(
-                    &parse_url(&row.location)?,
-                    if row.verdict == Verdict::Removal { 1 } else { u32::MAX },
-                );
+                buffer.cancel_entries(&parse_url(&row.location)?);
             }
             // In an update this is a delete under a misnamed `op` column, which deletes nothing.
             let is_delete = row.verdict == Verdict::Removal && buffer.options.mode == ImportMode::Update;
@@ -100,6 +97,13 @@ impl Layout {
                 role => (role, trim_padding(text)),
             };
             match role.parse_verdict(value) {
+                // These flags describe one report of the location, of which a file may have several.
+                Some(Verdict::Benign)
+                    if role >= Role::PositiveFlag
+                        && (self.feed.is_some() || Keyword::new(name).as_str() == "toids") =>
+                {
+                    row.verdict = row.verdict.max(Verdict::Inactive);
+                }
                 Some(verdict) => row.verdict = row.verdict.max(verdict),
                 None => unknown_verdict_column = unknown_verdict_column.or(Some(&**name)),
             }

@@ -108,7 +108,7 @@ impl Role {
 
     /// Returns what `value` says about its row, or `None` if it may withdraw the row and is not understood.
     pub(super) fn parse_verdict(self, value: &str) -> Option<Verdict> {
-        let from_flag = |is_threat| if is_threat { Verdict::Threat } else { Verdict::Inactive };
+        let from_flag = |is_threat| if is_threat { Verdict::Threat } else { Verdict::Benign };
         let is_unset = || matches!(value, "" | "-") || parse_flag(value) == Some(false);
         match self {
             Self::Verdict if !matches!(value, "" | "-") => Verdict::from_value(value),
@@ -117,7 +117,7 @@ impl Role {
             Self::PositiveFlag => parse_flag(value).map(from_flag),
             Self::NegativeFlag if !is_unset() => {
                 let is_date = value.len() >= "1/1/26".len() && value.contains(|digit| matches!(digit, '1'..='9'));
-                (is_date || parse_flag(value).is_some()).then_some(Verdict::Inactive)
+                parse_flag(value).map(|_| Verdict::Benign).or(is_date.then_some(Verdict::Inactive))
             }
             Self::PossibleWithdrawal if !is_unset() => None,
             Self::Unknown if Verdict::from_value(value) > Some(Verdict::Threat) => None,
@@ -132,7 +132,7 @@ pub(in crate::format) enum Verdict {
     Threat,
     /// The row lists nothing, but another row may.
     Inactive,
-    /// The row of a change log that undoes one other row.
+    /// As `Benign`, but in an update the row is a delete without `op`.
     Removal,
     /// No row of the file lists the location.
     Benign,
