@@ -29,7 +29,8 @@ a second validation of a URL's authority and the second import of a truncated fi
 - A wildcard below six labels or four directories cannot match under the Safe Browsing rules, and a wider entry would list other sites. It lists the exact name and is reported.
 - `https://a.test/w_100,https://b.test/x.png` cannot be told from two columns. A check takes it for one URL, and `check -` also looks up the columns.
 - A column such as `is_fraud` or `publish` was ignored, so its false rows were listed. A mix of true and false now needs a row filter, whatever the name.
-- Not detected: a withdrawal in free text, in a nested JSON object, or in a column whose name and value are both unknown. One Volexity row has such a note.
+- `{"meta":{"false_positive":true}}` and `not phishing` were listed. Nested members are now columns under the same rules, and a category that negates an unknown word is ambiguous.
+- Not detected: a withdrawal in free text, in JSON within a CSV field, or in a column whose name and value are both unknown. One Volexity row has such a note.
 
 ## Real data
 

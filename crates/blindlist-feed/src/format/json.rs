@@ -7,7 +7,7 @@ use std::path::Path;
 
 use serde::de::{self, DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
-use serde_json::value::RawValue;
+use serde_json::value::{RawValue, Value};
 
 use super::table::{Cell, KnownFeed, Layout, MAX_COLUMN_COUNT, Role, SAMPLE_ROW_COUNT};
 use crate::collector::{Collector, FileCollector};
@@ -21,6 +21,10 @@ use crate::{ColumnName, FeedFormat, FeedSettings, ImportMode, RefusalReason, Ski
 /// The column of MISP's CSV export that names an attribute's object.
 const OBJECT_NAME_KEY: &str = "object_name";
 const MAX_OBJECT_NAME_BYTES: usize = 64;
+/// Limits the prefix that the name of each nested member repeats.
+const MAX_PARENT_NAME_BYTES: usize = 64;
+/// The nested values of one object. Each takes a cell, which may be 50 times its size.
+const MAX_NESTED_VALUE_COUNT: usize = 100_000;
 
 /// A string that is borrowed unless it has escapes.
 #[derive(Deserialize)]
@@ -71,7 +75,38 @@ fn parse_cells<'a>(text: &'a str, object_name: &'a str) -> serde_json::Result<Ve
     let mut deserializer = serde_json::Deserializer::from_str(text);
     let mut cells = deserializer.deserialize_map(CellVisitor)?;
     cells.extend((!object_name.is_empty()).then(|| (OBJECT_NAME_KEY.into(), object_name.into())));
-    deserializer.end().map(|()| cells)
+    deserializer.end()?;
+    let is_nested = |(key, value): &&Cell<'_>| value.starts_with(['{', '[']) && Role::from_name(key) != Role::Detail;
+    if cells.iter().any(|cell| is_nested(&cell)) && KnownFeed::find(cells.iter().map(|(key, _)| &**key)).is_none() {
+        let mut nested_cells = Vec::new();
+        for (key, json) in cells.iter().filter(is_nested) {
+            // A string such as `[2001:db8::1]` has no members.
+            append_members(&format!(".{key}"), &serde_json::from_str(json).unwrap_or_default(), &mut nested_cells)?;
+        }
+        cells.append(&mut nested_cells);
+    }
+    Ok(cells)
+}
+
+/// Appends a cell for each value within `parent`, with a name such as `.meta.status` or `.tags.item`.
+fn append_members(parent_name: &str, parent: &Value, cells: &mut Vec<Cell<'_>>) -> serde_json::Result<()> {
+    let members = parent.as_object().into_iter().flatten().map(|(key, value)| (key.as_str(), value));
+    for (key, value) in members.chain(parent.as_array().into_iter().flatten().map(|value| ("item", value))) {
+        if cells.len() == MAX_NESTED_VALUE_COUNT {
+            return Err(de::Error::custom("object exceeds MAX_NESTED_VALUE_COUNT"));
+        }
+        let name = format!("{}.{key}", &parent_name[..parent_name.floor_char_boundary(MAX_PARENT_NAME_BYTES)]);
+        let text = match value {
+            Value::String(text) => text.clone(),
+            Value::Bool(_) | Value::Number(_) => value.to_string(),
+            Value::Array(elements) if !elements.is_empty() => "[...]".into(),
+            Value::Object(members) if !members.is_empty() => "{...}".into(),
+            _ => String::new(),
+        };
+        cells.push((name.clone().into(), text.into()));
+        append_members(&name, value, cells)?;
+    }
+    Ok(())
 }
 
 /// `objects` has the arguments of [`parse_cells`] for the first values of the file.

@@ -63,7 +63,7 @@ pub(super) fn parse_line(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
     }
     match parse_location(value) {
         Ok(location) => buffer.add_location(&location),
-        Err(_) if value.starts_with('[') && Verdict::from_value(value) > Some(Verdict::Threat) => {
+        Err(_) if value.starts_with('[') && Role::Category.parse_verdict(value) > Some(Verdict::Threat) => {
             buffer.refuse_import(RefusalReason::AllowlistSection { line: buffer.position.line });
             Ok(())
         }

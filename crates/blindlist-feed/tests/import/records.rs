@@ -133,6 +133,49 @@ fn withdrawn_row_cancels_other_rows_in_either_order() {
 }
 
 #[test]
+fn negated_threat_is_not_listed() {
+    for value in ["not phishing", "Non-Malicious", "NotPhishing", "no_threat", "Not a scam site", "no longer malware"] {
+        for name in ["category", "threat_type", "status", "meta.category"] {
+            assert_eq!(import_record(&format!("url,{name}"), &format!("a.test,{value}")), Err(NotAThreat), "{value}");
+        }
+        assert!(get_refusal(format!("url,note\na.test,{value}\n")).to_string().contains("--row-filter note="));
+    }
+    assert!(get_refusal("url,category\na.test,not ransomware\n").to_string().contains("--row-filter category="));
+    assert_expressions(&import_list("url,category,note\na.test,notable phishing,no comment\n"), &["a.test/"]);
+}
+
+#[test]
+fn nested_member_withdraws_its_row() {
+    let format_feeds = |member: &str| {
+        let listed = r#"{"url":"a.test","meta":{"false_positive":false,"url":"c.test"},"threat":{"type":"kit"}}"#;
+        let other = format!(r#"{{"url":"b.test",{member}}}"#);
+        [format!("[{listed},{other}]"), format!("{listed}\n{other}\n")]
+    };
+    for member in [
+        r#""meta":{"false_positive":true}"#,
+        r#""a":{"b":{"active":false}}"#,
+        r#""reviews":[{"category":"not phishing"}]"#,
+    ] {
+        for import in format_feeds(member).map(import_list) {
+            assert_expressions(&import, &["a.test/"]);
+            assert!(import.skipped.iter().map(|entry| entry.reason).eq([NotAThreat]), "{member}");
+        }
+    }
+    for (member, name) in
+        [(r#""meta":{"status":"disputed"}"#, "meta.status"), (r#""tags":["x","benign"]"#, "tags.item")]
+    {
+        for feed in format_feeds(member) {
+            assert!(get_refusal(&feed).to_string().contains(&format!("{name}\" may withdraw")), "{feed}");
+            assert_expressions(
+                &import_with_settings(feed, &format!("row_filter = ['{name}=']")).unwrap(),
+                &["a.test/"],
+            );
+        }
+    }
+    assert!(get_refusal("url,meta_false_positive\na.test,true\n").to_string().contains("may withdraw"));
+}
+
+#[test]
 fn misp_object_is_recognised_in_each_layout() {
     let attribute = r#""type":"domain","value":"a.test","to_ids":true,"object_relation":"domain""#;
     for (name, expected_count) in [("url", 0), ("http-request", 0), ("custom", 0), ("domain-ip", 1)] {

@@ -3,10 +3,15 @@
 use blindlist_table::ThreatType;
 
 /// Parts of the names of [`Role::PossibleWithdrawal`] columns.
-const WITHDRAWAL_STEMS: &str =
-    "delet remov revo expir until whitelist allow ignor exclu benign legit unblock delist cleared retired inactive";
+const WITHDRAWAL_STEMS: &str = "delet remov revo expir until whitelist allow ignor exclu benign legit unblock delist \
+    cleared retired inactive falsepos";
 
 const MAX_VERDICT_BYTES: usize = "[false positive]".len();
+
+/// In a longer value of an unknown column, a negation may be about anything.
+const MAX_NEGATED_VERDICT_BYTES: usize = 32;
+
+const NEGATIONS: [&str; 5] = ["not", "non", "no", "never", "isnt"];
 
 /// The start of a name or value, in lowercase and without ASCII punctuation.
 pub(super) struct Keyword {
@@ -68,7 +73,17 @@ pub(in crate::format) enum Role {
 }
 
 impl Role {
+    /// A nested member, such as `.meta.status`, may withdraw its row but has no other role.
     pub fn from_name(name: &str) -> Self {
+        match (Self::from_key(name), name.rsplit_once('.')) {
+            (role, Some((_, key))) if role == Self::Unknown || name.starts_with('.') => {
+                Some(Self::from_key(key)).filter(|role| *role >= Self::Category).unwrap_or(Self::Unknown)
+            }
+            (role, _) => role,
+        }
+    }
+
+    fn from_key(name: &str) -> Self {
         let keyword = Keyword::new(name);
         let flag_name = keyword.as_str().strip_prefix("is");
         match flag_name.unwrap_or(keyword.as_str()) {
@@ -107,12 +122,17 @@ impl Role {
     }
 
     /// Returns what `value` says about its row, or `None` if it may withdraw the row and is not understood.
-    pub(super) fn parse_verdict(self, value: &str) -> Option<Verdict> {
+    pub fn parse_verdict(self, value: &str) -> Option<Verdict> {
         let from_flag = |is_threat| if is_threat { Verdict::Threat } else { Verdict::Benign };
         let is_unset = || matches!(value, "" | "-") || parse_flag(value) == Some(false);
         match self {
-            Self::Verdict if !matches!(value, "" | "-") => Verdict::from_value(value),
             Self::ThreatType if ThreatType::ALL.iter().any(|name| name.as_str() == value) => Some(Verdict::Threat),
+            Self::Verdict | Self::Type | Self::ThreatType | Self::Category
+                if list_negated_words(value).next().is_some() =>
+            {
+                has_negated_threat(value).then_some(Verdict::Benign)
+            }
+            Self::Verdict if !matches!(value, "" | "-") => Verdict::from_value(value),
             Self::Type | Self::ThreatType | Self::Category => Verdict::from_value(value).or(Some(Verdict::Threat)),
             Self::PositiveFlag => parse_flag(value).map(from_flag),
             Self::NegativeFlag if !is_unset() => {
@@ -121,6 +141,7 @@ impl Role {
             }
             Self::PossibleWithdrawal if !is_unset() => None,
             Self::Unknown if Verdict::from_value(value) > Some(Verdict::Threat) => None,
+            Self::Unknown if value.len() <= MAX_NEGATED_VERDICT_BYTES && has_negated_threat(value) => None,
             _ => Some(Verdict::Threat),
         }
     }
@@ -149,12 +170,34 @@ impl Verdict {
             | "phishing" | "phish" | "unwanted" | "scam" | "fraud" | "spam" | "c2" | "block" | "blocked" | "deny"
             | "listed" | "blacklist" | "blacklisted" | "blocklist" | "add" | "upsert" => Self::Threat,
             "unblock" | "delete" | "remove" | "delist" | "unlist" => Self::Removal,
-            "benign" | "legitimate" | "legit" | "good" | "safe" | "clean" | "harmless" | "notmalicious" | "allow"
-            | "allowed" | "allowlist" | "allowlisted" | "whitelist" | "whitelisted" | "falsepositive" | "fp"
-            | "unblocked" | "delisted" | "deleted" | "removed" | "revoked" | "withdrawn" | "cleared" => Self::Benign,
+            "benign" | "legitimate" | "legit" | "good" | "safe" | "clean" | "harmless" | "allow" | "allowed"
+            | "allowlist" | "allowlisted" | "whitelist" | "whitelisted" | "falsepositive" | "fp" | "unblocked"
+            | "delisted" | "deleted" | "removed" | "revoked" | "withdrawn" | "cleared" => Self::Benign,
             _ => return None,
         })
     }
+}
+
+/// Returns the words after a negation, as in `not a phishing site`, `non-malicious` or `NotPhishing`.
+fn list_negated_words(value: &str) -> impl Iterator<Item = Keyword> {
+    let mut is_negated = false;
+    value.split([' ', '-', '_', ',', ';', ':', '|']).map(Keyword::new).filter_map(move |word| {
+        if is_negated {
+            return Some(word);
+        }
+        let remainder = NEGATIONS.iter().find_map(|negation| word.as_str().strip_prefix(negation))?;
+        is_negated = remainder.is_empty();
+        is_threat_word(remainder).then(|| Keyword::new(remainder))
+    })
+}
+
+fn is_threat_word(word: &str) -> bool {
+    matches!(word, "threat" | "suspicious" | "harmful" | "dangerous")
+        || Verdict::from_value(word) == Some(Verdict::Threat)
+}
+
+fn has_negated_threat(value: &str) -> bool {
+    list_negated_words(value).any(|word| is_threat_word(word.as_str()))
 }
 
 pub(super) fn parse_flag(value: &str) -> Option<bool> {
