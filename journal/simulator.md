@@ -158,3 +158,7 @@ A client now keeps a version for four slots. Seed 66 found a deferred move of th
 the slots that overtook the header of a session's first request.
 Seed 51349 found a validity 2 ms past a freshness bound of 200 s: a store counted the bound on its own slow clock. At 15 s that error was below one step of the simulator.
 A store now subtracts the same 0.4% as a frontend and a client.
+
+Seeds 5298, 5393 and 6424 had the causes of 1961, 60167 and 2112. For 60167 the provisional checker now exempts each expression whose absence may be cached, not only a whole URL.
+**Seed 50720 still fails**: one request's slots are refused, and no check. Two table replacements may be four client ticks apart, and a worker that is cut off from its stores delays the listing
+of the first by the rollout timeout, so the pool drops a version that clients still name. That needs a rollout timeout of about four ticks; in `fleet` it is 3 s of 120.
