@@ -28,6 +28,7 @@ a second validation of a URL's authority and the second import of a truncated fi
 - A list of MISP objects whose hosts are URL parts listed the domain again as soon as the object had another name. A `domain` or `host` part now needs an object that is known to be about domains.
 - A wildcard below six labels or four directories cannot match under the Safe Browsing rules, and a wider entry would list other sites. It lists the exact name and is reported.
 - `https://a.test/w_100,https://b.test/x.png` cannot be told from two columns. A check takes it for one URL, and `check -` also looks up the columns.
+- A few lines `URL score=9` or `URL,phishing` cannot be told from real URLs with a space or comma. Splitting could list a shared host, and skipping loses real URLs, so they are listed whole and reported.
 - A column such as `is_fraud` or `publish` was ignored, so its false rows were listed. A mix of true and false now needs a row filter, whatever the name.
 - `{"meta":{"false_positive":true}}` and `not phishing` were listed. Nested members are now columns under the same rules, and a category that negates an unknown word is ambiguous.
 - Not detected: a withdrawal in free text, in JSON within a CSV field, or in a column whose name and value are both unknown. One Volexity row has such a note.

@@ -105,6 +105,12 @@ pub enum SkipReason {
     /// The wildcard has no effect, because no lookup tries so long a suffix or prefix. The entry itself is imported.
     #[error("only the exact host or directory is listed: `*` covers nothing below six labels or four directories")]
     WildcardTooDeep,
+    /// A line of a plain list may be a URL and further columns. The whole line is imported as one URL.
+    #[error(
+        "the URL before the space, `,`, `;` or `|` is not listed, only the whole line as one URL; start a remark with \
+         ` #`, or quote the URL or state `format = \"plain\"` if it is one"
+    )]
+    PossibleColumns,
     /// An Adblock pattern, narrowed rule or element-hiding rule.
     #[error("Adblock rule does not block every navigation to one host or URL")]
     UnsupportedRule,
@@ -179,7 +185,7 @@ impl SkipReason {
             | ErrorResponse | InvalidJson | MissingUrl | TooManyFields | InvalidOperation | InvalidThreatType => true,
             UrlTooLong | LocalName | AddressRange | UnsupportedWildcard | UnsupportedRule | Exception
             | UnsupportedIndicator | NotAThreat | PublicSuffix | EmptyUrl | AboveHeader | DetailTooLong
-            | WildcardTooDeep | RowFilter | UrlPart | ConflictingRows => false,
+            | WildcardTooDeep | RowFilter | UrlPart | ConflictingRows | PossibleColumns => false,
         }
     }
 }

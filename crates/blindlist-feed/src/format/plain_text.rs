@@ -7,7 +7,7 @@ use crate::location::{
     contains_any, has_private_address, is_ip_address, is_local_host, list_url_columns, parse_location, parse_url,
     remove_quotes, trim_padding,
 };
-use crate::{Location, RefusalReason, SkipReason};
+use crate::{FeedFormat, Location, RefusalReason, SkipReason};
 
 /// Returns whether `line` is a URL, a name or a hosts-file line.
 pub(super) fn is_entry(line: &str) -> bool {
@@ -34,7 +34,19 @@ pub(super) fn may_have_columns(line: &str) -> bool {
         return false;
     }
     let Ok(url) = parse_url(line) else { return contains_any(line, b",;|\t ") };
-    list_url_columns(line).into_iter().flat_map(parse_url).any(|column| column.host() == url.host())
+    line.contains(' ')
+        || list_url_columns(line).into_iter().flat_map(parse_url).any(|column| column.host() == url.host())
+}
+
+/// Returns whether the path or query of `url` has a column delimiter. `;name=value` is a path parameter.
+fn has_column_delimiter(url: &str) -> bool {
+    let url = url.split('#').next().unwrap_or(url);
+    let url = url.split_once("//").filter(|(scheme, _)| !scheme.contains(['/', '?'])).map_or(url, |parts| parts.1);
+    url.split_once(['/', '?']).is_some_and(|(_, path)| {
+        path.contains([',', '|'])
+            || path.contains(char::is_whitespace)
+            || path.split(';').skip(1).any(|part| !part.contains('='))
+    })
 }
 
 /// Parses `line`, which is trimmed and neither blank nor a comment.
@@ -62,7 +74,13 @@ pub(super) fn parse_line(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
         return Ok(());
     }
     match parse_location(value) {
-        Ok(location) => buffer.add_location(&location),
+        Ok(location) => {
+            // The whole line is the narrowest reading. The text before a delimiter may be a shared host or directory.
+            buffer.add_location(&location)?;
+            let is_one_url = quoted_value.is_some() || buffer.options.settings.format == Some(FeedFormat::Plain);
+            let is_ambiguous = !is_one_url && (!is_word || contains_any(value, b",;|")) && has_column_delimiter(value);
+            if is_ambiguous { Err(SkipReason::PossibleColumns) } else { Ok(()) }
+        }
         Err(_) if value.starts_with('[') && Role::Category.parse_verdict(value) > Some(Verdict::Threat) => {
             buffer.refuse_import(RefusalReason::AllowlistSection { line: buffer.position.line });
             Ok(())

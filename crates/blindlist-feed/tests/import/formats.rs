@@ -57,6 +57,27 @@ fn plain_text_accepts_mixed_syntax() {
 }
 
 #[test]
+fn line_that_may_have_columns_is_one_entry_and_is_reported() {
+    for url in ["https://a.test/", "https://a.test/x", "hxxp://a[.]test/x?id=1"] {
+        for suffix in [" score=9", ",phishing", ",score=9", ", 2026-01-01", ";phishing", "|9", " b.html", "\u{a0}9"] {
+            let format_feed = |quote| format!("b.test\nc.test\n{quote}{url}{suffix}{quote}\n");
+            let import = import_list(format_feed(""));
+            assert_eq!(get_skipped_lines(&import), [(3, PossibleColumns)], "url={url} suffix={suffix}");
+            assert_eq!(import.changes.len(), 3);
+            for stated in
+                [import_list(format_feed("\"")), import_with_settings(format_feed(""), "format = 'plain'").unwrap()]
+            {
+                assert_eq!((&stated.changes, stated.skipped_count), (&import.changes, 0));
+            }
+        }
+    }
+    let feed =
+        "b.test\nc.test\nhttp://a,b.c.test/x\nhttp://a.test/x;id=1\nhttp://a.test/x#a,b\nhttp://a.test/a%20b%2C\n";
+    assert_eq!(import_list(feed).skipped, []);
+    assert!(get_refusal("https://a.test/x score=9\nhttps://b.test/y score=1\n").to_string().contains("--url-column 1"));
+}
+
+#[test]
 fn invalid_utf8_skips_an_entry_but_not_a_comment() {
     let import = import_list(b"# caf\xe9\na.test # caf\xe9\nhttp://b.test/caf\xe9\nc.test\n");
     assert_expressions(&import, &["a.test/", "c.test/"]);
