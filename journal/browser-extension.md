@@ -57,7 +57,8 @@ single-use links and doubled downloads.
 To limit that cost, selecting the covered tab brings the cover back, and a download that proves to be listed is deleted. One tab serves all hops of a redirect.
 
 The wrong guess was that the caller's cache would end later covers. The next click has the site as its caller, whose cache is empty, and each version clears
-the cache. So a tab no longer covers an origin that had a false match. Whoever can serve a colliding page there could as well serve the attack from that unlisted URL.
+the cache. Not covering an origin after a false match was also wrong: on a shared host, one colliding page left listed pages uncovered until their verdict.
+The `suspected` event does not name its expression, so every suspected page is covered, and a colliding host once per caller and version.
 
 ## Long URLs
 

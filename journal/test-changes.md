@@ -191,3 +191,4 @@ Entries above that this table omits are accepted for their stated reason. *Unlis
 | Change | Reason |
 |---|---|
 | `withdrawn_row_cancels_other_rows_in_either_order` expects `block unblock block` to be unlisted, and checks the report | The rows need not be in the order of time |
+| `covers a false match with a neutral page…` no longer expects the origin's next suspected page to be uncovered | That page may be listed, as `covers a listed page after a false match on its origin` shows |

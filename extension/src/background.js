@@ -57,8 +57,7 @@ class Tab {
   /** @param {string} url @param {Verdict} verdict */
   acceptVerdict(url, verdict) {
     const { origin } = new URL(url);
-    // After a false match the origin's other pages probably match too. They are still replaced if they are listed.
-    const severity = verdict.status === "not_listed" ? Severity.PENDING : getSeverity(verdict);
+    const severity = getSeverity(verdict);
     this.acceptedSeverities.set(origin, Math.max(severity, this.acceptedSeverities.get(origin) ?? Severity.NONE));
     this.warningTab.removeWarnings((warning) => warning.url === url || this.isAccepted(warning.url, warning.verdict));
   }
@@ -112,14 +111,11 @@ async function checkNavigation(tabId, navigation) {
     if (needsWarningTab(tab, warning)) tab.warningTab.setWarning(warning);
     else openWarning(tabId, tab, warning);
   };
-  let isSuspected = false;
   check.verdict = await checkUrl(url, caller, (verdict) => {
-    isSuspected = true;
     check.verdict = verdict;
     updateBadge(tabId, tab);
     warnUser(verdict);
   });
-  if (isSuspected && check.verdict.status === "not_listed") tab.acceptVerdict(url, check.verdict);
   updateBadge(tabId, tab);
   if (getSeverity(check.verdict) !== Severity.UNCHECKED) {
     hasNotified = false;

@@ -421,14 +421,20 @@ describe("extension with slow lookups", () => {
 
     let newTabCount = 0;
     browser.on("page", () => newTabCount++);
-    // The site is another caller, with an empty cache.
-    await followLink(createUrl(host, "/link"));
-    await waitForPage(createUrl(host, "/link"), "", "Not listed");
-    assert.equal(newTabCount, 0);
     await page.close();
     page = await browser.newPage();
     await openUnlistedPage(createUrl(host, "/cached"));
     assert.equal(newTabCount, 1);
+  });
+
+  it("covers a listed page after a false match on its origin", async () => {
+    const createExpression = (/** @type {number} */ index) => `shared-host.test/${index}`;
+    const path = `/${findCollidingIndex("uncategorized.test/", createExpression)}`;
+    const url = createUrl("shared-host.test", path);
+    await (await waitForNeutralTab(() => openUrl(url))).waitForEvent("close", { timeout: 60_000 });
+    await waitForPage(url, "", "Not listed");
+    await waitForNeutralTab(() => followLink(createUrl("shared-host.test", "/downloads/")));
+    await waitForWarning("listed", "distributes malware");
   });
 
   it("sends a GET form with a false match once, and its download arrives once", async () => {
@@ -534,8 +540,13 @@ describe("extension with suspected URLs and refusals", () => {
 
 /** Returns an unlisted host whose hash starts with the same 16 bits as that of `listedHost`. @param {string} listedHost */
 function findCollidingHost(listedHost) {
-  const getPrefix = (/** @type {string} */ host) => createHash("sha256").update(`${host}/`).digest().readUInt16BE();
+  return `collision-${findCollidingIndex(`${listedHost}/`, (index) => `collision-${index}.test/`)}.test`;
+}
+
+/** @param {string} listedExpression @param {(index: number) => string} createExpression */
+function findCollidingIndex(listedExpression, createExpression) {
+  const getPrefix = (/** @type {string} */ text) => createHash("sha256").update(text).digest().readUInt16BE();
   for (let index = 0; ; index++) {
-    if (getPrefix(`collision-${index}.test`) === getPrefix(listedHost)) return `collision-${index}.test`;
+    if (getPrefix(createExpression(index)) === getPrefix(listedExpression)) return index;
   }
 }
