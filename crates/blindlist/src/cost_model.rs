@@ -9,7 +9,7 @@ use blindlist_table::{ROW_SIZE, SUBTABLE_COUNT};
 /// CPU seconds per slot in one frontend, on a client link with one slot per request.
 const FRONTEND_SECONDS_PER_SLOT: f64 = 32e-6;
 /// CPU seconds on each end of a link between a frontend and a worker, for the room of one slot, used or not.
-const LINK_SECONDS_PER_SLOT: f64 = 0.8e-6;
+const LINK_SECONDS_PER_SLOT: f64 = 1.28e-6;
 /// The bytes of keys and answer at which `LINK_SECONDS_PER_SLOT` was measured. A larger slot costs in proportion.
 const LINK_SLOT_SIZE: f64 = 640.0;
 /// CPU seconds in a store for each byte that it sends.
@@ -36,6 +36,8 @@ pub const GROUP_SIZE_DEVIATIONS: f64 = 4.0;
 
 /// A worker's peak memory in units of its slices: a version with a new seed needs a second copy.
 pub const WORKER_MEMORY_FACTOR: usize = 2;
+/// The most bytes per second in a store's lanes to all workers. With more workers, each takes longer to refill.
+pub const MAX_WORKER_LANE_RATE: f64 = 120e6;
 /// A recovering node is planned to pull from three stores.
 pub const RECOVERY_SOURCE_COUNT: f64 = 3.0;
 

@@ -8,8 +8,8 @@ use blindlist_protocol::{
 
 use super::traffic::Traffic;
 use crate::cost_model::{
-    CellLoad, GROUP_SIZE_DEVIATIONS, MACHINES_PER_SPARE, MAX_POOL_SIZE, MAX_THREAD_LOAD, STORE_SECONDS_PER_BYTE,
-    create_batch_layout,
+    CellLoad, GROUP_SIZE_DEVIATIONS, MACHINES_PER_SPARE, MAX_POOL_SIZE, MAX_THREAD_LOAD, MAX_WORKER_LANE_RATE,
+    STORE_SECONDS_PER_BYTE, create_batch_layout,
 };
 
 /// The most cells that a topology allows.
@@ -103,6 +103,9 @@ impl Layout {
     /// Gives every machine the same number of frontends: the fewest that keeps each below `MAX_THREAD_LOAD`.
     fn new(design: &CellDesign, cell_count: usize, client_count: u32, hardware: Hardware) -> Result<Self> {
         let mut spec = DeploymentSpec { cell_count, ..design.spec.clone() };
+        let lane_rate = MAX_WORKER_LANE_RATE / (cell_count * spec.settings.get_worker_count()) as f64;
+        let max_lane_bytes = (lane_rate * spec.settings.control_interval().as_secs_f64()) as usize;
+        spec.settings.worker_lane_bytes = spec.settings.worker_lane_bytes.min(max_lane_bytes);
         let member_count = usize::from(spec.generation.frontends_per_client);
         // More groups do not divide the load of a single client.
         let max_group_count = (client_count as usize).div_ceil(cell_count);
