@@ -9,6 +9,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Scan kernel results](scan-results.md)
 - [Running the full list on many machines](fleet-runs.md)
 - [Loss and failing machines under 180,000 sessions](fault-runs.md)
+- [The scaling results of releases 0.1.0 and 0.2.0](scaling-runs.md)
+- [Ten million sessions](ten-million.md)
 
 ## Trade-offs
 
@@ -54,6 +56,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [A group that responds but does not serve](failing-groups.md)
 - [A slot that survives the network](located-slots.md)
 - [The pool of whole-table workers](worker-pool.md)
+- [The pool near its limit](pool-capacity.md)
+- [Paced links](paced-links.md)
 - [A fleet client's bytes](client-bytes.md)
 - [Returning from an outage](outage-recovery.md)
 - [What survives a change of network](link-identity.md)

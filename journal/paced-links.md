@@ -33,7 +33,9 @@ In the plan for 20M browsers on 30 machines, with datagrams of 1,400 bytes:
 | Change | Frontends per machine | MB/s that a machine sends |
 |---|---|---|
 | Release 0.2.0 | 7 | 299 |
-@BYTES@
+| Room of 1.2 times the mean share plus one slot, instead of 1.6 plus three; frontends planned at 32 µs per slot and 60% of a CPU | 3 | 239 |
+
+By calculation the room gives about 50 MB/s of that, and the fewer links 10. A room of 1.15 was not needed for 240 MB/s.
 
 The smaller room has a price: a machine that is 1.5 times as fast as the mean cannot get its full share. One with a `bench scan` rate of 5,065 slots/s, in a pool with
 a mean of 3,320, scanned 3,620 with an empty queue, where the others reached 89% of their rates. That is 2.7% of the pool. `link_room_percent` raises the room.
@@ -42,4 +44,12 @@ The second member could be sent only the coded half of a share, which would halv
 
 ## Drops
 
-@DROPS@
+1M sessions on six machines of 4 vCPUs per operator, which gives a machine the bytes of the [run with ten million](ten-million.md). One run each, on different machines.
+
+| Servers | Packets dropped by their interface queues | MB/s of a machine, with its share of the stores |
+|---|---|---|
+| Release 0.2.0 | 312,000 of 135M, or 0.23%. 99.97% of the slots were on time | 64 |
+| Paced, with the smaller room (`db39189`) | At most one on each machine | 56 |
+
+That reproduces the release's drop rate with only six links per worker, so the responses to clients are the burst that matters at this size. Pacing was not run with the old room.
+Profile `reference` has no offsets, and its p99 wait was 157 ms with a paused worker.

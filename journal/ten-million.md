@@ -45,4 +45,14 @@ was not established.
 
 ## Loss together with a failing machine
 
-@LOSS@
+One run of `63ab3da` with 180,000 sessions, ten machines of 2 vCPUs per operator, and a version with 300 additions every 30 s. Of 8.9M checks one was refused and none wrong.
+
+| Phase | Slots on time, in windows of 30 s |
+|---|---|
+| No fault, 420 s | 100% |
+| 1% loss each way | 99.94 to 99.98% |
+| The same with a machine killed for 90 s | 99.39 to 99.41% for 120 s, as in release 0.2.0 |
+| The same with a rolling restart of operator a, 630 s | 99.7% on average; 98.94% at worst, when two groups each lacked a member |
+
+99% of the clients used each of the 46 versions after 65 to 125 s, with and without loss. Times of adoption are sampled every 5 s and rounded up.
+In other runs, versions that followed the previous one after 130 or 170 s took 124 to 155 s.

@@ -1,7 +1,12 @@
 #!/usr/bin/env bash
 # Plants one bug at a time in a temporary copy of the source, and expects a simulator test to report it.
-# Usage: run.sh [NAME...]
+# Usage: run.sh [NAME...]. Without names, it divides all bugs among one copy for every 8 CPUs.
 set -euo pipefail
+shard_count=$(($# > 0 ? 1 : ($(nproc) + 7) / 8))
+if [[ -z ${PLANTED_SHARD_INDEX:-} ]]; then
+    seq 0 $((shard_count - 1)) | xargs -P "$shard_count" -I {} env PLANTED_SHARD_INDEX={} "$0" "$@"
+    exit
+fi
 root=$(cd "$(dirname "$0")/../../.." && pwd)
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
@@ -10,12 +15,14 @@ cd "$copy"
 export CARGO_TARGET_DIR=$copy/target RUST_BACKTRACE=0 CARGO_PROFILE_DEV_DEBUG=0
 selected_names=" $* "
 failure_count=0
+bug_count=0
 test_target=(-p blindlist-sim --test simulation)
 
 # Arguments: NAME FILE ORIGINAL REPLACEMENT TEST EXPECTED_OUTPUT
 check_planted_bug() {
     local name=$1 file=crates/$2 original=$3 replacement=$4 test_name=$5 expected=$6 source output
     [[ $selected_names == "  " || $selected_names == *" $name "* ]] || return 0
+    ((bug_count++ % shard_count == PLANTED_SHARD_INDEX)) || return 0
     source=$(<"$file")
     if [[ $source != *"$original"* ]]; then
         echo "$name: $file no longer contains: $original" >&2

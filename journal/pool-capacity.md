@@ -1,0 +1,51 @@
+# The pool near its limit
+
+## Problem
+
+On ten Zen 5 machines of 8 vCPUs, release 0.2.0 held 25,000 slots/s, while their `bench scan` rates summed to 30,600 to 37,200. Keys expired at one worker
+while others had room. A prototype held 29,200, and its queue model gave each idea's own gain, in points of the summed speeds: 5.5 to 6 for weights that
+fall with the queue, 4.5 to 6.5 for probes in a version that clients use, 1 to 2.5 for short rotations with a queue in deadline order, and 0.5 to 1 for a second
+member that routes by older weights. Those figures were not measured again; the first three ideas were built together.
+
+## Decisions
+
+- **The weight counts remaining work, not keys.** The number of keys in a worker jumps by a quarter of a rotation at each step. The remaining slices of all
+  keys, less the elapsed part of the step, change smoothly, so the two members of a group see nearly the same weights. Workers scanned 0.6 to 0.9% more keys than
+  clients sent, probes included, and the delayed weights were not built.
+- **One rule for order and overload.** The prototype switched between deadline order and priority order, with a threshold and a hold time. The worker now
+  computes the set of queued keys with the highest priorities that can all be on time, and serves it by deadline. At 37,000 slots/s, 1.3 times the capacity, clients verified
+  about 27,700, or 97% of what the slower operator scanned; release 0.2.0 reached 83% on a smaller pool.
+- **Scan threads add into each key's answer,** and the link thread derives the sub-table keys. That removes most serial work between two steps.
+- **Two batches alternate, and scan threads keep their CPUs.** See the third row below.
+- **Batches are whole blocks.** The kernel's second Strassen level needs 1,409 to 1,536 keys, and one vector too many splits a block in two.
+
+## Where the CPUs went
+
+Mean vCPUs of a saturated machine of 8. Each row is another run, and the machines' speeds changed by 5% between runs.
+
+| Build | Scan | Frontend | Idle | Slots/s scanned, of the summed `bench scan` |
+|---|---|---|---|---|
+| Weights, probes, queue, and fine pacing (`f0c7b47`) | 6.44 | 0.32 | 0.23 | 27,200 of 33,900: 80% |
+| [Fewer wake-ups](paced-links.md#what-failed), and mimalloc | 6.56 | 0.21 | 0.18 | 29,000 of 33,000: 88% |
+| Two batches, pinned threads, reused buffers instead of mimalloc, the new kernel (`63ab3da`) | 6.46 | 0.20 | 0.01 | 32,800 of 35,300 to 37,300: 90% |
+
+A scheduler trace split the second row's idle time evenly. In 0.13 vCPUs fewer than eight scan threads were runnable, at the ends of steps. In 0.11 all eight were, but two shared
+a CPU after a preemption. Pinning alone, tried on running workers, lowered the idle time from 0.27 to 0.18. The third row's scan has no more CPU time than the
+second's, because the host then took 0.30 vCPUs instead of 0.16; a machine that never idles seems to reach its quota. The rest, about 0.9 vCPUs, is the test network's tunnel and its interrupts, the stores, the worker's links (0.05) and its scrub (0.06).
+
+## What failed
+
+- **mimalloc** removed the 22% of a frontend that was allocation, but raised the agent's peak memory with 128 connections to 1.3 GB. Reusing the frontend's buffers made it unnecessary.
+- **Two batches of three quarters of a block,** for machines too slow for two whole ones, were dropped when the kernel's gain came to need whole blocks.
+- **Experiments that run side by side disturb each other.** A run of `a0f6a50` missed nothing at 29,200 slots/s until 169 further virtual machines started. It then
+  missed 3.2% at that rate, and later nothing for a minute at 30,000 to 31,000. Its frontends also lacked their coalescing.
+- **A client machine's network carries about 14,000 slots/s.** The first overload test measured that instead of the pool.
+
+## Faults at 80% of the capacity
+
+At 22,000 slots/s with a 10 s tick (`f0c7b47`), one of two client machines counted these missed slots. A machine paused for 200 ms in every second: 42 of 275,000, as the start's
+admissions were still settling. A machine paused for 5 s: 2 of 275,000. A killed machine with a store: none of 330,000.
+
+## Against release 0.1.0
+
+@RUNS@
