@@ -23,7 +23,7 @@ It rejected a record with one altered detail, answer time, update, provisional r
 | Scenario | Faults |
 |---|---|
 | `faults` | Kills, pauses, wipes and old disks of each role; a restart of everything; one whole operator killed, paused beyond the bound, restored from a backup and wiped |
-| `restarts` | 56 kills and pauses of up to six random nodes, four in a row |
+| `restarts` | About 55 kills and pauses of up to six random nodes, four in a row |
 | `partitions` | All frontends and one store of each operator miss versions beyond the bound. A second store of each restarts on their side, with an old and with an intact disk. An agent is paused meanwhile |
 | `operators` | Each operator restarts, at the real tick of 30 s and bound of 600 s |
 | `upgrade` | `rolling-restart` from 0.2.0 on its directories, under its `replay`; then its agent, on its state directory |
@@ -38,6 +38,12 @@ It rejected a record with one altered detail, answer time, update, provisional r
 | | `partitions` | 8,662 | 63 | 37.0 s | 0.9 s | 8 of 1,418 |
 | | `operators` | 2,685 | 23 | 150 s | 12.7 s | 10 of 1,378 |
 | | `upgrade` | 11,250 | 20 | 17.2 s | | 130 of 1,426 |
+| `cd73e81` | `upgrade` | 11,287 | 21 | 10.5 s | | 130 of 1,426 |
+| `0ab3e12` | `restarts --seed 3 --bulk-count 3000` | 11,703 | 67 | 19.7 s | 3.9 s | 5 of 1,448 |
+| `cee482a` | `faults` | 11,187 | 97 | 36.9 s | 4.5 s | 6 of 1,522 |
+| | `restarts` | 11,539 | 92 | 26.4 s | 2.4 s | 4 of 1,454 |
+| | `partitions` | 8,726 | 61 | 37.2 s | 0.8 s | 12 of 1,418 |
+| | `upgrade` | 11,257 | 20 | 8.1 s | | 126 of 1,426 |
 
 Both scenarios of `upgrade-from-0.1.0` passed on `cd73e81`.
 
@@ -47,12 +53,12 @@ Both scenarios of `upgrade-from-0.1.0` passed on `cd73e81`.
 2. **A client that joins during an outage** gets up to 59 statuses. If it then runs for only about ten ticks, `audit` takes the status for the tick's size.
 3. **The upgrade changes the size of all 126 server links,** each exactly once.
 
-Until the publisher is upgraded, a new agent has no prefilter, and until the frontends are, no stream. It then answers by slots or refuses. The changelog states both orders.
+Until the publisher is upgraded, a new agent has no prefilter, and until the frontends are, no stream. It then answers by slots or refuses. The changelog says to upgrade the publisher first.
 The first version of the verifier reported the missing `suspected` results of that time, and now excludes them.
 
 ## Weak points
 
-- The list and the load are small, the machine had a load average of about 120 on 32 vCPUs, and refusals have no limit. The runs say nothing about slots on time, or about the offsets among many leases.
+- The list and the load are small, the machine had a load average of up to 130 on 32 vCPUs, and refusals have no limit. The runs say nothing about slots on time, or about the offsets among many leases.
 - `SIGKILL` loses no unsynced write.
 - Staleness counts from the return of `publish`, which is slightly after the save, and not from a renewal.
 - P1 is covered only by the captures, and the watched directory not at all.

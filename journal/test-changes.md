@@ -164,8 +164,8 @@ See [the guard](list-guard.md).
 
 ## Second reading of the changes since 0.2.0
 
-A reader who wrote none of them compared every changed or deleted line of a test, checker, planted bug, fuzz target and CI script from `302496a` to `fa829ef`.
-Entries above that this table omits are accepted for their stated reason. *Unlisted* changes had no entry.
+A reader who wrote none of them compared every changed or deleted line of a test, checker, planted bug, fuzz target and CI script from `302496a` to `199bc48`.
+Entries of that range that this table omits are accepted for their stated reason. *Unlisted* changes had no entry.
 
 | Change | Verdict |
 |---|---|
@@ -173,7 +173,7 @@ Entries above that this table omits are accepted for their stated reason. *Unlis
 | The queue's bound only for clients with an unfinished check | **Weaker. Restored** for the first ten clients, which are all clients of every seed of 0.2.0 |
 | *Unlisted:* the second member's request at a wake needed no delay above the stagger | **Weaker. Restored**, except while the client joins |
 | The fuzz target `filter_file` compared only the version number | **Weaker**: an accepted, altered payload passed. **Restored** for each snapshot and delta that the download needs |
-| *Unlisted:* `baaa731` deleted the planted bug `spare-answers-in-order` | **Weaker.** Its test passes with the bug, because the limit on session churn hides it. A unit test of the ordering now has a planted bug of that name. No test covers the marking of such answers |
+| *Unlisted:* `baaa731` deleted the planted bug `spare-answers-in-order` | **Weaker.** Its test passes with the bug, because the limit on session churn hides it. A unit test of the ordering now has a planted bug of that name. The marking of such answers is tested only together with that limit |
 | *Unlisted:* `worker/load/tests.rs` replaced `worker/speed/tests.rs` | Stricter: all four tests remain with their limits, at 99% of the capacity instead of 96%, and with a feedback delay |
 | *Unlisted:* a quarter of the pool seeds have the schedule `SingleWorker`, and one seed in 16 the links of `fleet` | Accepted. The seeds still reach every earlier minimum count |
 | *Unlisted:* the response checker does not see the misbehaving sessions | Accepted. They are new, and it sees all other links |
@@ -183,6 +183,7 @@ Entries above that this table omits are accepted for their stated reason. *Unlis
 | *Unlisted:* `upgrade-from-0.1.0` no longer mixes both releases | Accepted. `wrong_identity_or_prologue_never_connects` covers the refusal, but no test covers the log line |
 | *Unlisted:* `audit` ends a UDP link's admission with that of a stream from its address | Accepted. It applies only to a link without an admission of its own |
 | *Unlisted:* `rejected_input_replaces_no_file…` passes `--allow-shrink`; a record after a network change within 4 s instead of 6 | Accepted; stricter |
+| *Unlisted:* the tests of `BlindlistProcessDown`, `BlindlistListOld` and `/health` | Stricter: they also compare the text. The second now expects one alert for all nodes |
 | `fall_is_measured_from_the_peak…` was deleted with its rule | **Narrower**, by decision. A feed that loses under a fifth in each file, and keeps its last entry or adds one, is never held |
 | `only_publisher_restores_a_quorum…` expects a wait | Accepted as a documented limit of availability |
 
