@@ -48,4 +48,22 @@ admissions were still settling. A machine paused for 5 s: 2 of 275,000. A killed
 
 ## Against release 0.1.0
 
-@RUNS@
+The pool (`63ab3da`) and the cell (`da2446a`) ran in this order on the same twenty Zen 5 machines. Each step lasts 150 s, of which the last 120 count.
+Before the first run, the `bench scan` rates of the two operators summed to 37,158 and 35,312.
+
+| Layout | Slots/s sent, and the share on time | Summed `bench scan` afterwards |
+|---|---|---|
+| Pool | 29,499: 100%. 31,011: 99.999%. 32,512: 99.969% | 38,240 and 37,276 |
+| Cell | 15,000: 99.993%. 15,997: 99.997%. 17,052: 99.988% | 38,611 and 33,668 |
+| Pool | 32,443: 99.978%. 34,011: 97.7% | 39,761 and 38,744 |
+| Cell | 17,500: 100%. 17,994: 99.58%. 19,528: 91.9% | 35,160 and 34,134 |
+| Pool | 32,210: 97.2%. 33,211: 95.3% | 38,250 and 36,859 |
+| Cell | 17,472: 100%. 17,739: 99.925% | 37,876 and 35,378 |
+
+The ratio is 1.83 against a target of 1.85, and the share 89.6% against 90%. No answer of the first five runs was wrong, in 14.3 million checks. The sixth has only its slot counts:
+the machines were released before most of its `load` processes had printed their summaries.
+
+**The link room limited the third pool run.** One worker could scan 5,430 keys/s and received 4,170, while its operator's other nine had backlogs of 1.35 s. The unused
+1,260 keys/s exceed the 900 slots/s that were missed, although the other operator was also saturated. A room for each worker in the topology is the next thing to try.
+
+A real agent ran beside the last two pool runs, on the publisher's machine. Unlisted checks from Python through its socket took 0.35 and 0.63 ms at the median, and 4.1 and 5.5 ms at p99.9.
