@@ -3,12 +3,13 @@
 use std::mem;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 
 use blindlist_runtime::{Executor, Time};
 
 use super::batch::Query;
 use super::rotation::{AdmissionLimits, Rotation, StepResult};
+use super::table::lock;
 
 /// What the job has done since the link thread last asked.
 #[derive(Default)]
@@ -99,8 +100,4 @@ impl ScanJob {
             self.submit_step();
         }
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a panic in a scan job aborts the process")
 }

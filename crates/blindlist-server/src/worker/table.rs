@@ -146,7 +146,7 @@ pub(super) struct VersionSlices {
     scanned_key_count: AtomicU64,
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect(LOCK_MESSAGE)
 }
 
