@@ -67,3 +67,4 @@ the machines were released before most of its `load` processes had printed their
 1,260 keys/s exceed the 900 slots/s that were missed, although the other operator was also saturated. A room for each worker in the topology is the next thing to try.
 
 A real agent ran beside the last two pool runs, on the publisher's machine. Unlisted checks from Python through its socket took 0.35 and 0.63 ms at the median, and 4.1 and 5.5 ms at p99.9.
+An attempt to time a check at the start of an outage measured nothing: it created `partition_file` without sending `SIGURG`, so the records arrived after 28 and 30 s.
