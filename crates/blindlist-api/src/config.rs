@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::ClusterError;
+use crate::ApiError;
 use crate::error::wrap_file_error;
 
 const MAX_FILE_SIZE: u64 = 16 << 20;
@@ -66,7 +66,7 @@ pub struct CanarySection {
 
 impl AgentFile {
     /// Reads the file at `path` and resolves its paths.
-    pub fn read(path: &Path) -> Result<Self, ClusterError> {
+    pub fn read(path: &Path) -> Result<Self, ApiError> {
         let mut file: Self = read_toml(path)?;
         let optional_paths = file.partition_file.iter_mut().chain(&mut file.state_directory);
         for relative in [&mut file.client_file, &mut file.api_socket].into_iter().chain(optional_paths) {
@@ -85,7 +85,7 @@ pub fn resolve_path(file_path: &Path, path: &Path) -> PathBuf {
 }
 
 /// Reads a configuration file, which may hold a secret.
-pub fn read_text(path: &Path) -> Result<Zeroizing<String>, ClusterError> {
+pub fn read_text(path: &Path) -> Result<Zeroizing<String>, ApiError> {
     let mut text = Zeroizing::new(String::new());
     let result = File::open(path).and_then(|file| file.take(MAX_FILE_SIZE + 1).read_to_string(&mut text));
     if result.map_err(wrap_file_error("read", path))? as u64 > MAX_FILE_SIZE {
@@ -95,11 +95,11 @@ pub fn read_text(path: &Path) -> Result<Zeroizing<String>, ClusterError> {
 }
 
 /// Returns the error for the file at `path`.
-pub fn report_invalid_file(path: &Path, message: impl ToString) -> ClusterError {
-    ClusterError::InvalidFile { path: path.to_owned(), message: message.to_string().trim_end().to_owned() }
+pub fn report_invalid_file(path: &Path, message: impl ToString) -> ApiError {
+    ApiError::InvalidFile { path: path.to_owned(), message: message.to_string().trim_end().to_owned() }
 }
 
 /// Parses the TOML file at `path`.
-pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ClusterError> {
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ApiError> {
     toml::from_str(&read_text(path)?).map_err(|error| report_invalid_file(path, error))
 }

@@ -1,16 +1,14 @@
-//! The error type of the configuration files, the launcher and the local APIs.
+//! The error type of the configuration files and the local APIs.
 
 use std::io;
 use std::path::{Path, PathBuf};
 
 use blindlist_protocol::ConfigError;
 
-use crate::ProcessName;
-
-/// Why an operation on a configuration file, a cluster or a local API failed.
+/// Why an operation on a configuration file or a local API failed.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
-pub enum ClusterError {
+pub enum ApiError {
     #[error("cannot {action} {}: {error}", path.display())]
     File { action: &'static str, path: PathBuf, error: io::Error },
     #[error("invalid file {}: {message}", path.display())]
@@ -19,23 +17,15 @@ pub enum ClusterError {
     Config(#[from] ConfigError),
     #[error("{0}")]
     InvalidRequest(String),
-    #[error("{} is not a cluster directory; create one with `blindlist cluster up`", .0.display())]
-    NotACluster(PathBuf),
-    #[error("{name} is not running: {cause} (log: {})", log_path.display())]
-    Exited { name: ProcessName, cause: String, log_path: PathBuf },
-    #[error("timed out after {seconds} s waiting for {condition}")]
-    Timeout { seconds: u64, condition: String },
     /// The request may or may not have taken effect; it can be repeated.
     #[error("the {service} is unavailable: {cause}")]
     Unavailable { service: &'static str, cause: String },
     /// The list is unchanged, and repeating the request does not help.
     #[error("the publication was refused: {0}")]
     Refused(String),
-    #[error("interrupted")]
-    Interrupted,
 }
 
 /// Returns a function that wraps the error of `action` on `path`.
-pub fn wrap_file_error(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> ClusterError {
-    move |error| ClusterError::File { action, path: path.to_owned(), error }
+pub fn wrap_file_error(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> ApiError {
+    move |error| ApiError::File { action, path: path.to_owned(), error }
 }

@@ -5,9 +5,9 @@ pub mod config;
 pub mod error;
 pub mod local_socket;
 pub mod management;
-pub mod process;
 mod process_name;
+#[cfg(feature = "publisher")]
+pub mod publisher_api;
 
-pub use error::ClusterError;
-pub use process::{OWNER_VARIABLE, ProcessIdentity, ProcessState};
+pub use error::ApiError;
 pub use process_name::ProcessName;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterError, ProcessName};
+use crate::{ApiError, ProcessName};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -105,16 +105,14 @@ pub struct Traffic {
 }
 
 /// Requests `/status` from the management endpoint at `address`.
-pub fn fetch_status(address: SocketAddr) -> Result<StatusReport, ClusterError> {
+pub fn fetch_status(address: SocketAddr) -> Result<StatusReport, ApiError> {
     let fetch = || -> Result<StatusReport, Box<dyn std::error::Error>> {
         let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(REQUEST_TIMEOUT)).build();
         let mut response = config.new_agent().get(format!("http://{address}/status")).call()?;
         Ok(serde_json::from_slice(&response.body_mut().read_to_vec()?)?)
     };
-    fetch().map_err(|error| ClusterError::Unavailable {
-        service: "management endpoint",
-        cause: format!("{address}: {error}"),
-    })
+    fetch()
+        .map_err(|error| ApiError::Unavailable { service: "management endpoint", cause: format!("{address}: {error}") })
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use blindlist_protocol::{NodeId, Operator, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterError;
+use crate::ApiError;
 
 /// A process of a cluster. Its text form is `a-worker-3`, `publisher-0` or `agent`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -51,9 +51,9 @@ impl fmt::Display for ProcessName {
 }
 
 impl FromStr for ProcessName {
-    type Err = ClusterError;
+    type Err = ApiError;
 
-    fn from_str(text: &str) -> Result<Self, ClusterError> {
+    fn from_str(text: &str) -> Result<Self, ApiError> {
         let parse_node = || {
             let index = text.rsplit_once('-')?.1.parse::<u32>().ok()? as usize;
             let roles = [Role::Store, Role::Worker, Role::Frontend];
@@ -61,7 +61,7 @@ impl FromStr for ProcessName {
             nodes.chain([NodeId::new_publisher(index)]).find(|node| node.to_string() == text)
         };
         (text == "agent").then_some(Self::Agent).or_else(|| parse_node().map(Self::Node)).ok_or_else(|| {
-            ClusterError::InvalidRequest(format!(
+            ApiError::InvalidRequest(format!(
                 "{text:?} is not a process name; expected a name such as a-worker-0, publisher-0 or agent"
             ))
         })
@@ -69,9 +69,9 @@ impl FromStr for ProcessName {
 }
 
 impl TryFrom<String> for ProcessName {
-    type Error = ClusterError;
+    type Error = ApiError;
 
-    fn try_from(text: String) -> Result<Self, ClusterError> {
+    fn try_from(text: String) -> Result<Self, ApiError> {
         text.parse()
     }
 }

@@ -4,8 +4,9 @@ use std::fmt::Display;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use blindlist_cluster::ClusterError;
+use blindlist_api::ApiError;
 use blindlist_feed::ImportError;
+use blindlist_launcher::ClusterError;
 use blindlist_protocol::ConfigError;
 
 /// Why a workload could not be written, read, run or verified.
@@ -24,6 +25,8 @@ pub enum LoadError {
     Config(#[from] ConfigError),
     #[error(transparent)]
     Cluster(#[from] ClusterError),
+    #[error(transparent)]
+    Api(#[from] ApiError),
     #[error("cannot run the client sessions: {0}")]
     Sessions(io::Error),
     #[error("timed out after {seconds} s: {ready_count} of {session_count} clients are ready")]

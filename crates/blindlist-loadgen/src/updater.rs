@@ -8,8 +8,8 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::Duration;
 
-use blindlist_cluster::ClusterError;
-use blindlist_cluster::publisher_api::{PublishOptions, PublishReport, publish_changes};
+use blindlist_api::ApiError;
+use blindlist_api::publisher_api::{PublishOptions, PublishReport, publish_changes};
 use blindlist_runtime::{Time, read_clock};
 use blindlist_table::Change;
 
@@ -146,13 +146,12 @@ impl Updater {
         let mut has_failed = false;
         loop {
             match self.send_request(changes.to_vec(), options, stop) {
-                Err(error @ ClusterError::Unavailable { .. }) if read_clock().time < deadline => {
+                Err(LoadError::Api(error @ ApiError::Unavailable { .. })) if read_clock().time < deadline => {
                     if !std::mem::replace(&mut has_failed, true) {
                         tracing::info!("retrying: {error}");
                     }
                     sleep_for(RETRY_INTERVAL, stop).then_some(()).ok_or(LoadError::Interrupted)?;
                 }
-                Err(ClusterError::Interrupted) => return Err(LoadError::Interrupted),
                 result => return Ok((result?, has_failed)),
             }
         }
@@ -164,14 +163,14 @@ impl Updater {
         changes: Vec<Change>,
         options: PublishOptions,
         stop: &AtomicBool,
-    ) -> Result<PublishReport, ClusterError> {
+    ) -> Result<PublishReport, LoadError> {
         let ((sender, receiver), socket_path) = (mpsc::channel(), self.socket_path.clone());
         thread::spawn(move || sender.send(publish_changes(&socket_path, &changes, options)).is_ok());
         loop {
             match receiver.recv_timeout(RETRY_INTERVAL) {
-                Ok(result) => return result,
+                Ok(result) => return Ok(result?),
                 Err(RecvTimeoutError::Timeout) if !stop.load(Ordering::Relaxed) => {}
-                Err(_) => return Err(ClusterError::Interrupted),
+                Err(_) => return Err(LoadError::Interrupted),
             }
         }
     }

@@ -6,6 +6,7 @@ mod local_api;
 mod management;
 mod metrics;
 mod page_guard;
+mod process;
 pub mod signals;
 mod uploads;
 
@@ -17,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use blindlist_api::{OWNER_VARIABLE, ProcessIdentity, ProcessName, ProcessState};
+use blindlist_api::ProcessName;
 use blindlist_runtime::{Driver, DriverCounters, Node, PartitionSwitch, raise_thread_priority};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Handle;
@@ -28,6 +29,7 @@ pub use self::http::{HttpConnection, serve_http};
 pub use self::local_api::{LocalConnection, serve_local_api};
 pub use self::management::StatusSource;
 pub use self::page_guard::check_request_source;
+pub use self::process::{OWNER_VARIABLE, ProcessIdentity, ProcessState};
 pub use self::uploads::UploadLimit;
 use crate::signals::{handle_signal, start_runtime, watch_interrupts_on};
 

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use blindlist_cluster::config::read_toml;
+use blindlist_deploy::config::read_toml;
 
 use self::answers::{AnswerCounts, StepRange};
 use self::report::{LoadRecord, Publications, RunParameters, SavedVersion};

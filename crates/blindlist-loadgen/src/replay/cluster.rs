@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use blindlist_cluster::{ClusterOptions, InitialList, LOOPBACK_DATAGRAM_SIZE, LocalCluster};
+use blindlist_launcher::{ClusterOptions, InitialList, LOOPBACK_DATAGRAM_SIZE, LocalCluster};
 use blindlist_protocol::{ConfigError, DEFAULT_PREFILTER_BITS, DeploymentSpec, Profile};
 use blindlist_table::Change;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use blindlist_cluster::{ClusterError, LocalCluster};
+use blindlist_launcher::{ClusterError, LocalCluster};
 use blindlist_protocol::NodeId;
 
 use crate::clock::RunClock;

@@ -12,9 +12,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use blindlist_cluster::LocalCluster;
-use blindlist_cluster::config::read_toml;
-use blindlist_cluster::publisher_api::PublishOptions;
+use blindlist_api::publisher_api::PublishOptions;
+use blindlist_deploy::config::read_toml;
+use blindlist_launcher::LocalCluster;
 use blindlist_protocol::{DeploymentSpec, Operator, Profile};
 use blindlist_runtime::read_clock;
 use serde::Serialize;

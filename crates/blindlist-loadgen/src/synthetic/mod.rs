@@ -8,8 +8,8 @@ mod traffic;
 
 use std::ops::Range;
 
-use blindlist_cluster::synthetic::{create_synthetic_record, get_synthetic_expression};
 use blindlist_feed::ListLine;
+use blindlist_launcher::synthetic::{create_synthetic_record, get_synthetic_expression};
 use blindlist_table::{Change, Record, ThreatType};
 use blindlist_url::hash_expression;
 

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use blindlist_cluster::LocalCluster;
+use blindlist_launcher::LocalCluster;
 use blindlist_protocol::Operator;
 use blindlist_table::Record;
 
@@ -104,7 +104,8 @@ pub fn verify_history(
 
 /// The [`ExportFunction`] of a cluster directory.
 pub fn export_version(cluster: &LocalCluster, operator: Operator, version: u64) -> Result<Vec<Record>, String> {
-    let table = cluster.get_store_directories(Some(operator)).and_then(|stores| stores.read_version(Some(version)));
+    let table =
+        cluster.get_store_directories(Some(operator)).and_then(|stores| Ok(stores.read_version(Some(version))?));
     Ok(table.map_err(|error| error.to_string())?.iter_records().collect())
 }
 

@@ -1,7 +1,7 @@
 //! `allow`: the publisher's allowlist.
 
 use anyhow::Result;
-use blindlist_cluster::publisher_api::{AllowResult, Command, send_command};
+use blindlist_api::publisher_api::{AllowResult, Command, send_command};
 
 use super::publisher_client::{WriteArguments, check_url_arguments};
 use crate::output::{print_json, print_line, print_progress};

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use blindlist_audit::{AuditArgs, AuditOptions, run_audit};
-use blindlist_cluster::LocalCluster;
+use blindlist_launcher::LocalCluster;
 use blindlist_protocol::Role;
 
 #[derive(clap::Args)]

@@ -7,8 +7,8 @@ use std::process::ExitCode;
 use std::sync::mpsc::{channel, sync_channel};
 
 use anyhow::{Context, Result};
+use blindlist_api::agent_api::CheckStream;
 use blindlist_client::{CheckReport, CheckStatus, RefusalCode};
-use blindlist_cluster::agent_api::CheckStream;
 use blindlist_feed::{list_url_columns, read_url_lines};
 
 use super::selection::AgentSelection;

@@ -7,10 +7,11 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use blindlist_cluster::config::{NodeFile, read_toml};
-use blindlist_cluster::durable_file::{PUBLIC_MODE, create_file, replace_file};
-use blindlist_cluster::local_socket::write_message;
-use blindlist_cluster::{LocalCluster, StoreDirectories};
+use blindlist_api::local_socket::write_message;
+use blindlist_deploy::StoreDirectories;
+use blindlist_deploy::config::{NodeFile, read_toml};
+use blindlist_deploy::durable_file::{PUBLIC_MODE, create_file, replace_file};
+use blindlist_launcher::LocalCluster;
 use blindlist_protocol::{Operator, Trust};
 use blindlist_server::SavedContents;
 use blindlist_table::{Metadata, ThreatType};

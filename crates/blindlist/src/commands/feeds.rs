@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use blindlist_cluster::publisher_api::{self, SourcesStatus};
+use blindlist_api::publisher_api::{self, SourcesStatus};
 use blindlist_sources::{EntryCounts, EntrySources, FEED_DIRECTORY_NAME, HeldEntry, Override, UrlSources};
 
 use super::publisher_client::{PublisherArguments, WriteArguments, check_url_arguments};

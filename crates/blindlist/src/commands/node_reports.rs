@@ -4,9 +4,10 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use blindlist_cluster::management::{StatusReport, fetch_status};
-use blindlist_cluster::site::Site;
-use blindlist_cluster::{LocalCluster, RestartChecker};
+use blindlist_api::management::{StatusReport, fetch_status};
+use blindlist_deploy::RestartChecker;
+use blindlist_deploy::site::Site;
+use blindlist_launcher::LocalCluster;
 use blindlist_protocol::{DeploymentSpec, NodeId};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(250);

@@ -4,9 +4,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use blindlist_cluster::publisher_api::{GuardInput, PublicationResult, RequestHeader, send_publication};
-use blindlist_cluster::{LocalCluster, StoreDirectories};
+use blindlist_api::publisher_api::{GuardInput, PublicationResult, RequestHeader, send_publication};
+use blindlist_deploy::StoreDirectories;
 use blindlist_feed::{FileSummary, ImportMode, SkippedEntry};
+use blindlist_launcher::LocalCluster;
 use blindlist_sources::{HoldCause, ManualMode};
 use blindlist_table::Change;
 use serde::Serialize;

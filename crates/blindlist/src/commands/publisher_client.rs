@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use blindlist_cluster::config::{NodeFile, read_toml};
-use blindlist_cluster::publisher_api::{Command, PublishReport, send_command};
-use blindlist_cluster::{ClusterError, LocalCluster};
+use blindlist_api::ApiError;
+use blindlist_api::publisher_api::{Command, PublishReport, send_command};
+use blindlist_deploy::config::{NodeFile, read_toml};
+use blindlist_launcher::{ClusterError, LocalCluster};
 use blindlist_protocol::{Trust, TrustAnchors};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -104,7 +105,7 @@ impl PublisherClient {
     pub fn write_version<T>(
         &self,
         dry_run: bool,
-        send: impl FnOnce() -> Result<T, ClusterError>,
+        send: impl FnOnce() -> Result<T, ApiError>,
         get_report: impl FnOnce(&T) -> PublishReport,
     ) -> Result<Summary<T>> {
         if !dry_run {

@@ -6,7 +6,8 @@ use std::process::{Command, ExitCode, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use blindlist_cluster::{LocalCluster, ProcessName};
+use blindlist_api::ProcessName;
+use blindlist_launcher::LocalCluster;
 use blindlist_protocol::{NodeId, Role};
 
 use super::node_reports::{LOCAL_HOST, NodeReports, POLL_INTERVAL};

@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use blindlist_cluster::config::AgentFile;
-use blindlist_cluster::{LocalCluster, ProcessName, matches_pattern};
+use blindlist_api::ProcessName;
+use blindlist_deploy::config::AgentFile;
+use blindlist_deploy::matches_pattern;
+use blindlist_launcher::LocalCluster;
 use blindlist_protocol::NodeId;
 
 #[derive(clap::Args)]

@@ -6,8 +6,8 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use blindlist_cluster::ProcessName;
-use blindlist_cluster::management::{NotReadyCause, StatusReport};
+use blindlist_api::ProcessName;
+use blindlist_api::management::{NotReadyCause, StatusReport};
 use blindlist_protocol::NodeId;
 use blindlist_runtime::read_clock;
 use blindlist_sources::FeedsReport;

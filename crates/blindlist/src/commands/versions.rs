@@ -4,8 +4,8 @@ use std::io::{BufWriter, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
-use blindlist_cluster::StoreDirectories;
-use blindlist_cluster::local_socket::write_message;
+use blindlist_api::local_socket::write_message;
+use blindlist_deploy::StoreDirectories;
 use blindlist_server::SavedContents;
 use blindlist_sources::FeedIndex;
 use blindlist_table::{ChangeCounts, Record, ThreatType};

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use blindlist_cluster::LocalCluster;
+use blindlist_launcher::LocalCluster;
 use blindlist_loadgen::workload::{Workload, WorkloadOptions, write_workload};
 use blindlist_loadgen::{
     ExportFunction, LoadOptions, MergeOptions, ReplayOptions, Verdict, VerifyOptions, export_version, verify_history,

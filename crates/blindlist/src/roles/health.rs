@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use blindlist_cluster::config::NodeFile;
-use blindlist_cluster::management::{Health, NotReadyCause};
+use blindlist_api::management::{Health, NotReadyCause};
+use blindlist_deploy::config::NodeFile;
 use blindlist_runtime::{Time, read_clock};
 
 /// A node whose link thread has taken no snapshot for this long is not ready.

@@ -14,8 +14,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use blindlist_cluster::config::{LoadedNode, NodeFile};
-use blindlist_cluster::management::Health;
+use blindlist_api::management::Health;
+use blindlist_deploy::config::{LoadedNode, NodeFile};
 use blindlist_protocol::{NodeConfig, Role, Trust};
 use blindlist_runtime::{FileDisk, Node, Now, OsRandom, Priority, ThreadExecutor, read_clock};
 use blindlist_server::Resources;

@@ -3,8 +3,8 @@
 use std::num::NonZeroUsize;
 
 use anyhow::{Context, Result};
-use blindlist_cluster::config::NodeFile;
-use blindlist_cluster::management::{Health, NotReadyCause};
+use blindlist_api::management::{Health, NotReadyCause};
+use blindlist_deploy::config::NodeFile;
 use blindlist_protocol::messages::client::ClientLayout;
 use blindlist_protocol::{NodeConfig, Role};
 use blindlist_runtime::{

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use blindlist_cluster::management::{Health, NotReadyCause};
+use blindlist_api::management::{Health, NotReadyCause};
 use blindlist_feed::{ImportMode, ImportOptions, read_url_lines};
 use blindlist_protocol::{NodeConfig, Role};
 use blindlist_runtime::{FileDisk, Now, lower_thread_priority, read_clock};

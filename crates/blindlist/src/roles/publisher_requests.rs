@@ -5,8 +5,8 @@ use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_cluster::local_socket::write_message;
-use blindlist_cluster::publisher_api::{
+use blindlist_api::local_socket::write_message;
+use blindlist_api::publisher_api::{
     AllowResult, Command, PublicationResult, PublishReport, Request, RequestHeader, Response, SourcesStatus,
     read_request,
 };

@@ -4,11 +4,11 @@ use std::io::{BufReader, Write};
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
+use blindlist_api::ProcessName;
+use blindlist_api::agent_api::{CheckStream, Event, MAX_PENDING_BYTES};
+use blindlist_api::local_socket::{connect_socket, read_message};
 use blindlist_client::CheckStatus;
-use blindlist_cluster::ProcessName;
-use blindlist_cluster::agent_api::{CheckStream, Event, MAX_PENDING_BYTES};
-use blindlist_cluster::config::AgentFile;
-use blindlist_cluster::local_socket::{connect_socket, read_message};
+use blindlist_deploy::config::AgentFile;
 use serde_json::json;
 
 use crate::harness::{Fixture, wait_until};

@@ -3,7 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use blindlist_cluster::{LocalCluster, ProcessName};
+use blindlist_api::ProcessName;
+use blindlist_launcher::LocalCluster;
 use blindlist_protocol::Role;
 
 use crate::harness::{Fixture, TIMEOUT, wait_until};

@@ -45,8 +45,7 @@ fn failed_up_names_the_cause_and_leaves_nothing_running() {
     let fixture = Fixture::new();
     fixture.run("cluster generate").expect_exit_code(0);
     let address =
-        fixture.open_cluster().get_addresses("b-worker-2".parse::<blindlist_cluster::ProcessName>().unwrap()).unwrap()
-            [0];
+        fixture.open_cluster().get_addresses("b-worker-2".parse::<blindlist_api::ProcessName>().unwrap()).unwrap()[0];
     let _socket = UdpSocket::bind(address).unwrap();
     fixture.run("cluster up").expect_error("b-worker-2 is not running: cannot bind");
     assert_eq!(find_processes(fixture.root.path()), [""; 0]);

@@ -1,6 +1,7 @@
 //! Crashes, wipes and partitions of a running cluster.
 
-use blindlist_cluster::{ProcessName, ProcessState};
+use blindlist_api::ProcessName;
+use blindlist_service::ProcessState;
 use serde_json::{Value, json};
 
 use crate::harness::{Fixture, wait_until};

@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use blindlist_cluster::config::NodeFile;
+use blindlist_deploy::config::NodeFile;
 use blindlist_url::hash_expression;
 use serde_json::{Value, json};
 

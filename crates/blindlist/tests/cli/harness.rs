@@ -6,7 +6,8 @@ use std::process::{Command, Stdio};
 use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 
-use blindlist_cluster::{LocalCluster, OWNER_VARIABLE};
+use blindlist_launcher::LocalCluster;
+use blindlist_service::OWNER_VARIABLE;
 use serde_json::Value;
 use tempfile::TempDir;
 

@@ -4,8 +4,8 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-use blindlist_cluster::ProcessName;
-use blindlist_cluster::local_socket::connect_socket;
+use blindlist_api::ProcessName;
+use blindlist_api::local_socket::connect_socket;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::harness::Fixture;

@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader, Write};
 
-use blindlist_cluster::ProcessName;
+use blindlist_api::ProcessName;
 use blindlist_url::hash_expression;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{Shutdown, TcpListener};
 
-use blindlist_cluster::ProcessName;
-use blindlist_cluster::local_socket::connect_socket;
+use blindlist_api::ProcessName;
+use blindlist_api::local_socket::connect_socket;
 use blindlist_url::hash_expression;
 use serde_json::Value;
 

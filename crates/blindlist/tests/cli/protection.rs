@@ -5,11 +5,11 @@ use std::net::Shutdown;
 use std::sync::mpsc;
 use std::time::Duration;
 
+use blindlist_api::ProcessName;
+use blindlist_api::local_socket::connect_socket;
 use blindlist_client::ProtectionCause::{LinksDisabled, Stopped};
 use blindlist_client::{CallerId, CheckResult, Client, ClientOptions, Protection, Refusal};
-use blindlist_cluster::ProcessName;
-use blindlist_cluster::config::{AgentFile, read_toml};
-use blindlist_cluster::local_socket::connect_socket;
+use blindlist_deploy::config::{AgentFile, read_toml};
 use serde_json::{Value, json};
 
 use crate::harness::{Fixture, TIMEOUT, wait_until};

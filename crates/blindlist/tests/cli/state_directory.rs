@@ -6,9 +6,9 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
+use blindlist_api::ProcessName;
 use blindlist_client::{CallerId, CheckResult, Client, ClientConfig, ClientOptions, Refusal, read_clock};
-use blindlist_cluster::ProcessName;
-use blindlist_cluster::config::read_toml;
+use blindlist_deploy::config::read_toml;
 use blindlist_protocol::{FilterFile, SNAPSHOT_CHUNK_COUNT};
 
 use crate::harness::{Fixture, wait_until};

@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::sync_channel;
 use std::time::Duration;
 
+use blindlist_api::ApiError;
+use blindlist_api::agent_api::CheckStream;
+use blindlist_api::publisher_api::{PublishOptions, publish_changes};
 use blindlist_client::{CheckReport, CheckStatus};
-use blindlist_cluster::ClusterError;
-use blindlist_cluster::agent_api::CheckStream;
-use blindlist_cluster::publisher_api::{PublishOptions, publish_changes};
-use blindlist_cluster::synthetic::create_synthetic_record;
+use blindlist_launcher::synthetic::create_synthetic_record;
 use blindlist_table::Change;
 
 use crate::harness::{TIMEOUT, wait_until};
@@ -103,8 +103,8 @@ impl Load<'_> {
             let version = loop {
                 match publish_changes(socket, &[Change::Upsert(create_synthetic_record(index))], options) {
                     Ok(report) => break report.version,
-                    Err(ClusterError::Unavailable { .. }) if self.is_stopped.load(Ordering::Relaxed) => return,
-                    Err(ClusterError::Unavailable { .. }) => std::thread::sleep(UPDATE_INTERVAL / 10),
+                    Err(ApiError::Unavailable { .. }) if self.is_stopped.load(Ordering::Relaxed) => return,
+                    Err(ApiError::Unavailable { .. }) => std::thread::sleep(UPDATE_INTERVAL / 10),
                     Err(error) => panic!("{error}"),
                 }
             };

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use blindlist_cluster::site::Site;
+use blindlist_deploy::site::Site;
 
 use crate::harness::{Fixture, run_command, wait_until};
 use crate::load::run_under_load;

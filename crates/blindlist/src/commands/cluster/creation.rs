@@ -4,8 +4,9 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use blindlist_cluster::config::WorkerSection;
-use blindlist_cluster::{ClusterOptions, InitialList, LocalCluster, Placement};
+use blindlist_deploy::Placement;
+use blindlist_deploy::config::WorkerSection;
+use blindlist_launcher::{ClusterOptions, InitialList, LocalCluster};
 use blindlist_protocol::{DeploymentSpec, Profile};
 use blindlist_runtime::count_cpus;
 use blindlist_table::MAX_RECORDS;

@@ -8,9 +8,11 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use blindlist_cluster::config::{AgentFile, read_toml};
-use blindlist_cluster::{LocalCluster, ProcessName, ProcessState};
+use blindlist_api::ProcessName;
+use blindlist_deploy::config::{AgentFile, read_toml};
+use blindlist_launcher::LocalCluster;
 use blindlist_runtime::count_cpus;
+use blindlist_service::ProcessState;
 use clap::Subcommand;
 
 use self::creation::CreationArguments;

@@ -1,7 +1,8 @@
 //! The output of `cluster status`.
 
 use anyhow::Result;
-use blindlist_cluster::{ClusterStatus, ProcessState, ProcessStatus};
+use blindlist_launcher::{ClusterStatus, ProcessStatus};
+use blindlist_service::ProcessState;
 
 use crate::output::{print_json, print_line};
 

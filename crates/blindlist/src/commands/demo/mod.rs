@@ -6,12 +6,13 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use blindlist_api::ProcessName;
+use blindlist_api::agent_api::CheckStream;
+use blindlist_api::publisher_api::PublishOptions;
 use blindlist_client::{CheckReport, CheckResult, Match};
-use blindlist_cluster::agent_api::CheckStream;
-use blindlist_cluster::config::WorkerSection;
-use blindlist_cluster::publisher_api::PublishOptions;
-use blindlist_cluster::synthetic::{create_synthetic_record, get_synthetic_expression};
-use blindlist_cluster::{ClusterOptions, InitialList, LOOPBACK_DATAGRAM_SIZE, LocalCluster, ProcessName};
+use blindlist_deploy::config::WorkerSection;
+use blindlist_launcher::synthetic::{create_synthetic_record, get_synthetic_expression};
+use blindlist_launcher::{ClusterOptions, InitialList, LOOPBACK_DATAGRAM_SIZE, LocalCluster};
 use blindlist_protocol::{NodeId, Operator, Role};
 use blindlist_runtime::count_cpus;
 use blindlist_table::{Change, Record, ThreatType};

@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use blindlist_cluster::management::Traffic;
-use blindlist_cluster::{LocalCluster, ProcessName};
+use blindlist_api::ProcessName;
+use blindlist_api::management::Traffic;
+use blindlist_launcher::LocalCluster;
 
 use crate::output::print_line;
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use blindlist_cluster::site::{KeyMode, RootKey, Site, SitePlan};
+use blindlist_deploy::site::{KeyMode, RootKey, Site, SitePlan};
 use blindlist_protocol::{Delegation, NodeId, Party};
 use blindlist_runtime::read_clock;
 use blindlist_table::MAX_RECORDS;

@@ -5,10 +5,10 @@ use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use blindlist_cluster::config::read_secret_toml;
-use blindlist_cluster::durable_file::{PUBLIC_MODE, create_file};
-use blindlist_cluster::local_socket::read_message;
-use blindlist_cluster::site::Site;
+use blindlist_api::local_socket::read_message;
+use blindlist_deploy::config::read_secret_toml;
+use blindlist_deploy::durable_file::{PUBLIC_MODE, create_file};
+use blindlist_deploy::site::Site;
 use blindlist_protocol::{NodeId, NodeSecret, Trust};
 use blindlist_runtime::{OsRandom, read_clock};
 use blindlist_server::{Edit, create_seed_file};

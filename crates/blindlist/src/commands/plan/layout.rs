@@ -1,7 +1,7 @@
 //! The choice of cells, groups and machines.
 
 use anyhow::{Context, Result, ensure};
-use blindlist_cluster::{Host, Placement};
+use blindlist_deploy::{Host, Placement};
 use blindlist_protocol::{
     DeploymentSpec, NodeId, Operator, Profile, Role, STORE_COUNT, WorkerLayout, add_spare_leases,
 };
@@ -243,7 +243,7 @@ fn count_group_leases(spec: &DeploymentSpec, client_count: u32) -> u32 {
 mod tests {
     use std::collections::BTreeMap;
 
-    use blindlist_cluster::ProcessName;
+    use blindlist_api::ProcessName;
     use blindlist_runtime::{Random, SeededRandom};
 
     use super::*;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::Result;
-use blindlist_cluster::Placement;
+use blindlist_deploy::Placement;
 use blindlist_protocol::{DeploymentSpec, OperatorSettings, WorkerAssignment};
 use blindlist_server::{create_coding, list_slice_specs};
 use blindlist_table::RECORD_SIZE;

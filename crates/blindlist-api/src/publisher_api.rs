@@ -13,7 +13,7 @@ use blindlist_table::{Change, Record, ThreatType};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterError;
+use crate::ApiError;
 use crate::local_socket::{connect_socket, read_message, write_message};
 
 /// The code of a deletion. An upsert has its threat type's code, which is never 0.
@@ -158,7 +158,7 @@ pub fn publish_changes(
     socket_path: &Path,
     changes: &[Change],
     options: PublishOptions,
-) -> Result<PublishReport, ClusterError> {
+) -> Result<PublishReport, ApiError> {
     let PublishOptions { replace, dry_run, accept_size, hold_popular_sites, timeout } = options;
     let change_count = changes.len() as u64;
     let guard = accept_size.then(|| GuardInput { accept_size, ..GuardInput::default() });
@@ -166,8 +166,7 @@ pub fn publish_changes(
     let PublicationResult { report, blocked } = send_publication(socket_path, &header, changes, timeout)?;
     let allowlisted = blocked.allowlisted.first().map(|expression| format!("{expression} is on the allowlist"));
     let cause = blocked.held.first().map(ToString::to_string).or(allowlisted);
-    cause
-        .map_or(Ok(report), |cause| Err(ClusterError::InvalidRequest(format!("the publisher omits an entry: {cause}"))))
+    cause.map_or(Ok(report), |cause| Err(ApiError::InvalidRequest(format!("the publisher omits an entry: {cause}"))))
 }
 
 /// Like [`publish_changes`], with all fields of the `header`.
@@ -176,7 +175,7 @@ pub fn send_publication(
     header: &RequestHeader,
     changes: &[Change],
     timeout: Duration,
-) -> Result<PublicationResult, ClusterError> {
+) -> Result<PublicationResult, ApiError> {
     send_request(socket_path, header, changes, timeout)
 }
 
@@ -185,7 +184,7 @@ pub fn send_command<T: DeserializeOwned>(
     socket_path: &Path,
     command: &Command,
     timeout: Duration,
-) -> Result<T, ClusterError> {
+) -> Result<T, ApiError> {
     send_request(socket_path, command, &[], timeout)
 }
 
@@ -194,8 +193,8 @@ fn send_request<T: DeserializeOwned>(
     first_line: &impl Serialize,
     changes: &[Change],
     timeout: Duration,
-) -> Result<T, ClusterError> {
-    let report_unavailable = |cause| ClusterError::Unavailable { service: "publisher", cause };
+) -> Result<T, ApiError> {
+    let report_unavailable = |cause| ApiError::Unavailable { service: "publisher", cause };
     let stream = connect_socket(socket_path)
         .map_err(|error| report_unavailable(format!("cannot connect to {}: {error}", socket_path.display())))?;
     let exchange = || {
@@ -211,7 +210,7 @@ fn send_request<T: DeserializeOwned>(
     };
     match exchange() {
         Ok(Response::Completed(report)) => Ok(report),
-        Ok(Response::Refused(reason)) => Err(ClusterError::Refused(reason)),
+        Ok(Response::Refused(reason)) => Err(ApiError::Refused(reason)),
         Ok(Response::Unavailable(reason)) => Err(report_unavailable(reason)),
         Err(error) => {
             let cause = match error.kind() {

@@ -7,16 +7,16 @@ use std::num::NonZeroUsize;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-pub use blindlist_api::config::{AgentFile, CanarySection, read_toml, resolve_path};
-pub(crate) use blindlist_api::config::{read_text, report_invalid_file};
+use blindlist_api::ApiError;
+use blindlist_api::error::wrap_file_error;
 use blindlist_protocol::{NodeConfig, NodeSecret, Role, WorkerLayout};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::ClusterError;
 use crate::durable_file::{PUBLIC_MODE, SECRET_MODE, create_file, replace_file};
-use crate::error::wrap_file_error;
+pub use blindlist_api::config::{AgentFile, CanarySection, read_toml, resolve_path};
+pub use blindlist_api::config::{read_text, report_invalid_file};
 
 /// The configuration file of a publisher, store, worker or frontend. The secret file determines which node it is.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -99,7 +99,7 @@ pub struct LoadedNode {
 
 impl LoadedNode {
     /// Returns the addresses that the node binds, by socket index.
-    pub fn get_bind_addresses(&self) -> Result<Vec<SocketAddr>, ClusterError> {
+    pub fn get_bind_addresses(&self) -> Result<Vec<SocketAddr>, ApiError> {
         let mut addresses = self.config.get_addresses()?;
         addresses.iter_mut().for_each(|address| address.set_ip(self.file.bind_ip.unwrap_or(address.ip())));
         if let (Role::Frontend, [_, public], Some(ip)) =
@@ -113,7 +113,7 @@ impl LoadedNode {
 
 impl NodeFile {
     /// Reads the file at `path` and resolves its paths.
-    pub fn read(path: &Path) -> Result<Self, ClusterError> {
+    pub fn read(path: &Path) -> Result<Self, ApiError> {
         let mut file: Self = read_toml(path)?;
         let mut paths = vec![&mut file.secret_file, &mut file.trust_file, &mut file.data_directory];
         let optional_paths = [
@@ -131,7 +131,7 @@ impl NodeFile {
     }
 
     /// Reads the file at `path` and the files that it refers to.
-    pub fn load(path: &Path) -> Result<LoadedNode, ClusterError> {
+    pub fn load(path: &Path) -> Result<LoadedNode, ApiError> {
         let file = Self::read(path)?;
         let secret: NodeSecret = read_secret_toml(&file.secret_file)?;
         let config = NodeConfig {
@@ -152,7 +152,7 @@ impl NodeFile {
 }
 
 /// Parses a TOML file that only its owner can access. Errors do not quote the contents.
-pub fn read_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ClusterError> {
+pub fn read_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ApiError> {
     let mode = fs::metadata(path).map_err(wrap_file_error("read", path))?.permissions().mode() & 0o777;
     if mode & 0o077 != 0 {
         return Err(report_invalid_file(path, format!("a secret file has mode {mode:04o}; expected 0600")));
@@ -164,22 +164,22 @@ pub fn read_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ClusterEr
 }
 
 /// Writes `value` to the new file `path`, creating its directory.
-pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), ClusterError> {
+pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), ApiError> {
     save_toml(path, value, create_file, PUBLIC_MODE)
 }
 
 /// Writes `value` to the new file `path` with mode 0600, creating its directory.
-pub(crate) fn write_secret_toml(path: &Path, value: &impl Serialize) -> Result<(), ClusterError> {
+pub fn write_secret_toml(path: &Path, value: &impl Serialize) -> Result<(), ApiError> {
     save_toml(path, value, create_file, SECRET_MODE)
 }
 
 /// Like [`write_toml`], but atomically replaces an existing file.
-pub(crate) fn replace_toml(path: &Path, value: &impl Serialize) -> Result<(), ClusterError> {
+pub(crate) fn replace_toml(path: &Path, value: &impl Serialize) -> Result<(), ApiError> {
     save_toml(path, value, replace_file, PUBLIC_MODE)
 }
 
 /// Like [`write_secret_toml`], but atomically replaces an existing file.
-pub(crate) fn replace_secret_toml(path: &Path, value: &impl Serialize) -> Result<(), ClusterError> {
+pub(crate) fn replace_secret_toml(path: &Path, value: &impl Serialize) -> Result<(), ApiError> {
     save_toml(path, value, replace_file, SECRET_MODE)
 }
 
@@ -188,7 +188,7 @@ fn save_toml(
     value: &impl Serialize,
     write: fn(&Path, &[u8], u32) -> io::Result<()>,
     mode: u32,
-) -> Result<(), ClusterError> {
+) -> Result<(), ApiError> {
     let text = Zeroizing::new(toml::to_string_pretty(value).map_err(|error| report_invalid_file(path, error))?);
     write(path, text.as_bytes(), mode).map_err(wrap_file_error("write", path))
 }

@@ -10,15 +10,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use blindlist_protocol::{ClientConfig, DeploymentSpec, NodeId, Role};
+use blindlist_api::ProcessName;
+use blindlist_api::publisher_api::{PublishOptions, PublishReport, publish_changes};
+use blindlist_deploy::StoreDirectories;
+use blindlist_deploy::config::{read_toml, report_invalid_file};
+use blindlist_protocol::{ClientConfig, DeploymentSpec, NodeId, Operator, Role, Trust};
+use blindlist_service::ProcessState;
 use blindlist_table::Change;
 
-use crate::config::{read_toml, report_invalid_file};
 use crate::error::wrap_file_error;
 use crate::generate::write_configuration;
 use crate::layout::{ClusterFile, FORMAT_VERSION, Layout, ProcessEntry};
-use crate::publisher_api::{PublishOptions, PublishReport, publish_changes};
-use crate::{ClusterError, ClusterOptions, InitialList, ProcessName, ProcessState};
+use crate::{ClusterError, ClusterOptions, InitialList};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -80,7 +83,7 @@ impl LocalCluster {
         let file: ClusterFile = read_toml(&layout.get_cluster_file())?;
         if file.format_version != FORMAT_VERSION {
             let message = format!("format_version is {}; expected {FORMAT_VERSION}", file.format_version);
-            return Err(report_invalid_file(&layout.get_cluster_file(), message));
+            return Err(report_invalid_file(&layout.get_cluster_file(), message).into());
         }
         Ok(Self::new(layout, file))
     }
@@ -136,12 +139,12 @@ impl LocalCluster {
 
     /// Returns the parameters that the cluster was created with.
     pub fn read_spec(&self) -> Result<DeploymentSpec, ClusterError> {
-        read_toml(&self.layout.get_public_file("spec"))
+        Ok(read_toml(&self.layout.get_public_file("spec"))?)
     }
 
     /// Returns the clients' configuration.
     pub fn read_client_config(&self) -> Result<ClientConfig, ClusterError> {
-        read_toml(&self.layout.get_public_file("client"))
+        Ok(read_toml(&self.layout.get_public_file("client"))?)
     }
 
     /// Returns the directory in which the publisher keeps the static prefilter files.
@@ -174,6 +177,15 @@ impl LocalCluster {
         self.layout.get_run_file(name.into(), "sock")
     }
 
+    /// Returns the directories of the stores of `operator`, by default of both operators.
+    pub fn get_store_directories(&self, operator: Option<Operator>) -> Result<StoreDirectories, ClusterError> {
+        let nodes = self.iter_entries().filter_map(|entry| entry.name.get_node());
+        let stores =
+            nodes.filter(|node| node.role == Role::Store && operator.is_none_or(|side| node.party == side.into()));
+        let paths = stores.map(|node| self.get_data_directory(node)).collect();
+        Ok(StoreDirectories { paths, trust: Trust::new(&self.read_client_config()?.trust)? })
+    }
+
     /// Returns the publisher that runs, or the first one if none does.
     pub fn find_publisher(&self) -> ProcessName {
         let mut publishers = self.iter_entries().map(|entry| entry.name).filter(|name| name.has_role(Role::Publisher));
@@ -184,7 +196,7 @@ impl LocalCluster {
 
     /// Publishes `changes` and waits until the version is saved.
     pub fn publish(&self, changes: &[Change], options: PublishOptions) -> Result<PublishReport, ClusterError> {
-        publish_changes(&self.get_api_socket(self.find_publisher()), changes, options)
+        Ok(publish_changes(&self.get_api_socket(self.find_publisher()), changes, options)?)
     }
 
     /// Polls `get_unmet_condition`, which describes what is still awaited, until it returns `None`.

@@ -7,15 +7,17 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use blindlist_api::ProcessName;
+use blindlist_deploy::config::NodeFile;
 use blindlist_protocol::Role;
 use blindlist_runtime::count_cpus;
+use blindlist_service::{OWNER_VARIABLE, ProcessIdentity, ProcessState};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 use super::{LocalCluster, poll_condition};
-use crate::config::NodeFile;
+use crate::ClusterError;
 use crate::error::wrap_file_error;
-use crate::{ClusterError, OWNER_VARIABLE, ProcessIdentity, ProcessName, ProcessState};
 
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(10);
 const KILL_TIMEOUT: Duration = Duration::from_secs(60);

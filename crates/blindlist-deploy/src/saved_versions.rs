@@ -2,14 +2,13 @@
 
 use std::path::PathBuf;
 
-use blindlist_protocol::{Operator, Role, SavedVersion, Trust};
+use blindlist_api::ApiError;
+use blindlist_protocol::{SavedVersion, Trust};
 use blindlist_runtime::FileDisk;
 use blindlist_server::{
     HistoryError, SavedContents, export_seed_file, list_saved_versions, read_change_counts, read_saved_contents,
 };
 use blindlist_table::{ChangeCounts, Table};
-
-use crate::{ClusterError, LocalCluster};
 
 /// A running store may replace a file between the listing of its directory and the read.
 const READ_ATTEMPT_COUNT: usize = 2;
@@ -33,7 +32,7 @@ impl StoreDirectories {
     }
 
     /// Returns each saved version with its changes from its parent, unless no store has its delta file.
-    pub fn list_changes(&self) -> Result<Vec<(SavedVersion, Option<ChangeCounts>)>, ClusterError> {
+    pub fn list_changes(&self) -> Result<Vec<(SavedVersion, Option<ChangeCounts>)>, ApiError> {
         let disks: Vec<_> = self.paths.iter().filter_map(|path| FileDisk::open_unlocked(path).ok()).collect();
         let read_counts = |version| {
             let counts = disks.iter().find_map(|disk| read_change_counts(disk, &self.trust, &version).ok());
@@ -43,22 +42,22 @@ impl StoreDirectories {
         if versions.is_empty() { Err(self.create_empty_error()) } else { Ok(versions) }
     }
 
-    fn create_empty_error(&self) -> ClusterError {
-        ClusterError::InvalidRequest(format!("no saved version is in {:?}", self.paths))
+    fn create_empty_error(&self) -> ApiError {
+        ApiError::InvalidRequest(format!("no saved version is in {:?}", self.paths))
     }
 
     /// Returns the contents of the version `number`, by default the newest that any of the stores holds.
-    pub fn read_version(&self, number: Option<u64>) -> Result<Table, ClusterError> {
+    pub fn read_version(&self, number: Option<u64>) -> Result<Table, ApiError> {
         Ok(self.read_contents(number)?.table)
     }
 
     /// Like [`read_version`](Self::read_version), with the version's metadata.
-    pub fn read_contents(&self, number: Option<u64>) -> Result<SavedContents, ClusterError> {
+    pub fn read_contents(&self, number: Option<u64>) -> Result<SavedContents, ApiError> {
         self.read_from_any_store(number, |disk| read_saved_contents(disk, &self.trust, number))
     }
 
     /// Like [`read_version`](Self::read_version), as a seed file for an empty store or publisher.
-    pub fn read_seed_file(&self, number: Option<u64>) -> Result<Vec<u8>, ClusterError> {
+    pub fn read_seed_file(&self, number: Option<u64>) -> Result<Vec<u8>, ApiError> {
         self.read_from_any_store(number, |disk| export_seed_file(disk, &self.trust, number))
     }
 
@@ -66,7 +65,7 @@ impl StoreDirectories {
         &self,
         number: Option<u64>,
         read: impl Fn(&FileDisk) -> Result<T, HistoryError>,
-    ) -> Result<T, ClusterError> {
+    ) -> Result<T, ApiError> {
         let disks = self.open_disks();
         let numbers = || disks.iter().flat_map(|(_, versions)| versions).map(|version| version.id().number);
         let (Some(oldest), Some(newest)) = (numbers().min(), numbers().max()) else {
@@ -81,7 +80,7 @@ impl StoreDirectories {
                 Err(error) => cause = error.to_string(),
             }
         }
-        Err(ClusterError::InvalidRequest(format!("cannot read version {number}: {cause}")))
+        Err(ApiError::InvalidRequest(format!("cannot read version {number}: {cause}")))
     }
 
     /// Returns each readable directory with its versions.
@@ -92,16 +91,5 @@ impl StoreDirectories {
             Some((disk, versions))
         };
         self.paths.iter().filter_map(open).collect()
-    }
-}
-
-impl LocalCluster {
-    /// Returns the directories of the stores of `operator`, by default of both operators.
-    pub fn get_store_directories(&self, operator: Option<Operator>) -> Result<StoreDirectories, ClusterError> {
-        let nodes = self.iter_entries().filter_map(|entry| entry.name.get_node());
-        let stores =
-            nodes.filter(|node| node.role == Role::Store && operator.is_none_or(|side| node.party == side.into()));
-        let paths = stores.map(|node| self.get_data_directory(node)).collect();
-        Ok(StoreDirectories { paths, trust: Trust::new(&self.read_client_config()?.trust)? })
     }
 }

@@ -12,14 +12,15 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
+use blindlist_api::ApiError;
 use blindlist_protocol::{DeploymentSpec, NodeId, OperatorSettings, Party, Profile, Trust, TrustAnchors, WorkerLayout};
 use serde::{Deserialize, Serialize};
 
 pub use self::addresses::SitePlan;
 pub use self::node_keys::KeyMode;
 pub use self::root::RootKey;
+use crate::Host;
 use crate::config::{PublisherSection, WorkerSection, override_worker_layout, read_toml, report_invalid_file};
-use crate::{ClusterError, Host};
 
 /// The contents of `site.toml`, the only file of a site that a person edits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,7 +75,7 @@ impl Site {
     }
 
     /// Reads `site.toml` and the publisher's files, and assigns every node its host and its addresses.
-    pub fn read_plan(&self) -> Result<SitePlan, ClusterError> {
+    pub fn read_plan(&self) -> Result<SitePlan, ApiError> {
         let file: SiteFile = read_toml(&self.get_site_file())?;
         let (anchors, trust) = self.read_trust()?;
         let mut spec: DeploymentSpec = read_toml(&self.get_public_file("spec"))?;
@@ -97,7 +98,7 @@ impl Site {
     }
 
     /// Reads `trust.toml`, and checks it against the root keys that came from the parties themselves.
-    fn read_trust(&self) -> Result<(TrustAnchors, Trust), ClusterError> {
+    fn read_trust(&self) -> Result<(TrustAnchors, Trust), ApiError> {
         let path = self.get_public_file("trust");
         let anchors: TrustAnchors = read_toml(&path)?;
         if anchors.roots != self.read_roots()? {
@@ -107,7 +108,7 @@ impl Site {
         Ok((anchors, trust))
     }
 
-    fn create_publisher_section(&self, plan: &SitePlan, root: &Path) -> Result<PublisherSection, ClusterError> {
+    fn create_publisher_section(&self, plan: &SitePlan, root: &Path) -> Result<PublisherSection, ApiError> {
         let defaults = PublisherSection {
             api_socket: root.join("api.sock"),
             filter_directory: plan.spec.generation.prefilter_bits.map(|_| root.join("filters")),
@@ -123,7 +124,7 @@ impl Site {
         &self,
         value: &T,
         fields: &toml::Table,
-    ) -> Result<T, ClusterError> {
+    ) -> Result<T, ApiError> {
         let path = self.get_site_file();
         let mut table = toml::Table::try_from(value).map_err(|error| report_invalid_file(&path, error))?;
         table.extend(fields.clone());
@@ -148,7 +149,7 @@ impl Site {
 }
 
 /// Returns the settings of `spec`, or those of an erasure-coded cell if `fields` asks for one in place of a pool.
-fn get_default_settings(spec: &DeploymentSpec, fields: &toml::Table) -> Result<OperatorSettings, ClusterError> {
+fn get_default_settings(spec: &DeploymentSpec, fields: &toml::Table) -> Result<OperatorSettings, ApiError> {
     let mut spec = spec.clone();
     let layout = override_worker_layout(WorkerLayout::default(), fields);
     if spec.settings.get_assignment().is_pool() && layout.data_shards.is_some() {

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
+use blindlist_api::{ApiError, ProcessName};
 use blindlist_protocol::{Cell, Endpoint, FrontendAddresses, NodeId, Operator, Role, Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::config::NodeFile;
-use crate::{ClusterError, ProcessName};
 
 /// The contents of a placement file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,7 +42,7 @@ pub struct Host {
 
 impl Host {
     /// Returns a file for `node` with only the fields that the host decides.
-    pub(crate) fn create_node_defaults(&self, node: NodeId) -> NodeFile {
+    pub fn create_node_defaults(&self, node: NodeId) -> NodeFile {
         let is_frontend = node.role == Role::Frontend;
         NodeFile {
             bind_ip: self.bind_ip,
@@ -54,20 +54,18 @@ impl Host {
 }
 
 /// Returns the endpoints of the frontends of `topology` whose host has any, by public address.
-pub(crate) fn collect_endpoints<'a>(
+pub fn collect_endpoints<'a>(
     operator: Operator,
     topology: &Topology,
     get_host: impl Fn(NodeId) -> Option<&'a Host>,
-) -> Result<BTreeMap<SocketAddr, Vec<Endpoint>>, ClusterError> {
+) -> Result<BTreeMap<SocketAddr, Vec<Endpoint>>, ApiError> {
     let mut endpoints = BTreeMap::<_, Vec<_>>::new();
     for (index, FrontendAddresses { public, .. }) in topology.cells.iter().flat_map(Cell::iter_frontends) {
         let node = NodeId::new(operator, Role::Frontend, index);
         let templates = get_host(node).map_or(&[][..], |host| &host.endpoints);
         if templates.len() > Endpoint::MAX_COUNT {
             let (count, limit) = (templates.len(), Endpoint::MAX_COUNT);
-            return Err(ClusterError::InvalidRequest(format!(
-                "{node} has {count} endpoints; expected at most {limit}"
-            )));
+            return Err(ApiError::InvalidRequest(format!("{node} has {count} endpoints; expected at most {limit}")));
         }
         for template in templates {
             let text = template.replace("{port}", &public.port().to_string()).replace("{node}", &node.to_string());
@@ -79,11 +77,8 @@ pub(crate) fn collect_endpoints<'a>(
 
 impl Placement {
     /// Returns the host name of each of `names`. Every node needs exactly one host; the agent needs at most one.
-    pub(crate) fn assign_hosts(
-        &self,
-        names: &BTreeSet<ProcessName>,
-    ) -> Result<BTreeMap<ProcessName, &str>, ClusterError> {
-        let report = |message: String| Err(ClusterError::InvalidRequest(format!("invalid placement: {message}")));
+    pub fn assign_hosts(&self, names: &BTreeSet<ProcessName>) -> Result<BTreeMap<ProcessName, &str>, ApiError> {
+        let report = |message: String| Err(ApiError::InvalidRequest(format!("invalid placement: {message}")));
         let mut assignment = BTreeMap::new();
         for (host_name, host) in &self.hosts {
             for pattern in &host.processes {
@@ -106,11 +101,11 @@ impl Placement {
     }
 
     /// Returns the address of each host.
-    pub(crate) fn resolve_addresses(&self) -> Result<BTreeMap<&str, IpAddr>, ClusterError> {
+    pub fn resolve_addresses(&self) -> Result<BTreeMap<&str, IpAddr>, ApiError> {
         let resolve = |name: &str| Some((name, 0).to_socket_addrs().ok()?.min()?.ip());
         let addresses = self.hosts.iter().map(|(name, host)| match host.address.or_else(|| resolve(name)) {
             Some(address) => Ok((name.as_str(), address)),
-            None => Err(ClusterError::InvalidRequest(format!("host {name} has no address and does not resolve"))),
+            None => Err(ApiError::InvalidRequest(format!("host {name} has no address and does not resolve"))),
         });
         addresses.collect()
     }
@@ -119,7 +114,7 @@ impl Placement {
 /// Fails if one host has two stores of an operator, or two of the `member_count` frontends of a group.
 ///
 /// An operator with a single host is a rehearsal, which cannot survive the loss of a host in any placement.
-pub(crate) fn check_redundancy(nodes: &[(NodeId, &str)], member_count: u8) -> Result<(), ClusterError> {
+pub fn check_redundancy(nodes: &[(NodeId, &str)], member_count: u8) -> Result<(), ApiError> {
     let mut first_members = BTreeMap::new();
     for &(node, host) in nodes {
         let (set_index, limit) = match node.role {
@@ -130,7 +125,7 @@ pub(crate) fn check_redundancy(nodes: &[(NodeId, &str)], member_count: u8) -> Re
         if let Some(first) = first_members.insert((node.party, node.role, set_index, host), node)
             && nodes.iter().any(|&(other, other_host)| other.party == node.party && other_host != host)
         {
-            return Err(ClusterError::InvalidRequest(format!(
+            return Err(ApiError::InvalidRequest(format!(
                 "invalid placement: {first} and {node} are both on host {host}, whose loss would stop lookups; \
                  expected at most {limit} on a host, or the whole operator on one"
             )));

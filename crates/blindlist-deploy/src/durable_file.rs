@@ -24,7 +24,7 @@ pub fn replace_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
 }
 
 /// Lets `create` make a temporary file, and moves that to `path`.
-pub(crate) fn replace_file_with(path: &Path, create: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+pub fn replace_file_with(path: &Path, create: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
     let (directory, temporary_path) = (create_parent_directory(path)?, path.with_added_extension("tmp"));
     let _ = fs::remove_file(&temporary_path);
     create(&temporary_path)?;

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Component, Path, PathBuf};
 
+use blindlist_api::ApiError;
 use blindlist_protocol::{
     Delegation, DeploymentSpec, Directory, NodeId, Party, PublicKey, Roots, SecretKey, Signed, Trust, TrustAnchors,
 };
@@ -11,14 +12,14 @@ use serde::{Deserialize, Serialize};
 
 use super::node_keys::KeyRequest;
 use super::{Site, SitePlan};
-use crate::ClusterError;
 use crate::config::{read_secret_toml, read_toml, replace_toml, report_invalid_file, write_secret_toml, write_toml};
 use crate::placement::collect_endpoints;
 
 /// The contents of a root key file.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RootKey {
-    pub(crate) root_key: SecretKey,
+    /// The Ed25519 secret.
+    pub root_key: SecretKey,
 }
 
 /// The contents of `PARTY-root.toml`.
@@ -30,16 +31,16 @@ struct PublicRoot {
 
 impl RootKey {
     /// Reads the key file at `path`.
-    pub fn read(path: &Path) -> Result<Self, ClusterError> {
+    pub fn read(path: &Path) -> Result<Self, ApiError> {
         read_secret_toml(path)
     }
 
     /// Returns the secret if it is the root of `party`.
-    fn get_secret(&self, roots: &Roots, party: Party) -> Result<&SecretKey, ClusterError> {
+    fn get_secret(&self, roots: &Roots, party: Party) -> Result<&SecretKey, ApiError> {
         let (actual, expected) = (self.root_key.derive_verifying_key(), *roots.get_key(party));
         if actual != expected {
             let message = format!("the root key is {actual}; expected {expected}, the root of party {party}");
-            return Err(ClusterError::InvalidRequest(message));
+            return Err(ApiError::InvalidRequest(message));
         }
         Ok(&self.root_key)
     }
@@ -47,13 +48,13 @@ impl RootKey {
 
 impl Site {
     /// Writes a new root key to `secret_path` and its public key to the site. Neither file may exist.
-    pub fn create_root_key(&self, party: Party, secret_path: &Path) -> Result<PublicKey, ClusterError> {
+    pub fn create_root_key(&self, party: Party, secret_path: &Path) -> Result<PublicKey, ApiError> {
         let public_path = self.get_root_file(party);
         check_absent(&[secret_path, &public_path])?;
         let [secret, site] = [secret_path, &self.directory].map(resolve_links);
         if secret.starts_with(&site) {
             let message = format!("{} is inside the site directory, which is copied to servers", secret.display());
-            return Err(ClusterError::InvalidRequest(message));
+            return Err(ApiError::InvalidRequest(message));
         }
         let root_key = SecretKey::generate(&mut OsRandom);
         let public_key = root_key.derive_verifying_key();
@@ -64,7 +65,7 @@ impl Site {
     }
 
     /// Signs the generation of `spec` as the publisher, and returns the paths of the new trust and spec files.
-    pub fn sign_generation(&self, key: &RootKey, spec: &DeploymentSpec) -> Result<[PathBuf; 2], ClusterError> {
+    pub fn sign_generation(&self, key: &RootKey, spec: &DeploymentSpec) -> Result<[PathBuf; 2], ApiError> {
         let paths = ["trust", "spec"].map(|stem| self.get_public_file(stem));
         check_absent(&[&paths[0], &paths[1]])?;
         let roots = self.read_roots()?;
@@ -77,8 +78,8 @@ impl Site {
     }
 
     /// Signs a directory of the cells that are not drained, with the serial after that of the present file.
-    pub fn sign_directory(&self, key: &RootKey, plan: &SitePlan, not_after: u64) -> Result<Directory, ClusterError> {
-        let report_invalid = |message: &str| ClusterError::InvalidRequest(message.into());
+    pub fn sign_directory(&self, key: &RootKey, plan: &SitePlan, not_after: u64) -> Result<Directory, ApiError> {
+        let report_invalid = |message: &str| ApiError::InvalidRequest(message.into());
         let (operator, mut topology) = plan
             .file
             .party
@@ -110,20 +111,20 @@ impl Site {
         plan: &SitePlan,
         nodes: &[NodeId],
         not_after: u64,
-    ) -> Result<Vec<Delegation>, ClusterError> {
+    ) -> Result<Vec<Delegation>, ApiError> {
         let secret = key.get_secret(&plan.anchors.roots, plan.file.party)?;
         let read_request = |&node: &NodeId| {
             let KeyRequest { verifying_key, link_key } = read_toml(&self.get_request_file(node))?;
             Ok(Delegation { node, verifying_key, link_key, not_after })
         };
-        let delegations = nodes.iter().map(read_request).collect::<Result<Vec<_>, ClusterError>>()?;
+        let delegations = nodes.iter().map(read_request).collect::<Result<Vec<_>, ApiError>>()?;
         for delegation in &delegations {
             replace_toml(&self.get_delegation_file(delegation.node), &Signed::sign(delegation.clone(), secret))?;
         }
         Ok(delegations)
     }
 
-    pub(super) fn read_roots(&self) -> Result<Roots, ClusterError> {
+    pub(super) fn read_roots(&self) -> Result<Roots, ApiError> {
         let read_key = |party| read_toml::<PublicRoot>(&self.get_root_file(party)).map(|root| root.public_key);
         Ok(Roots { publisher: read_key(Party::Publisher)?, a: read_key(Party::A)?, b: read_key(Party::B)? })
     }
@@ -146,9 +147,9 @@ fn resolve_links(path: &Path) -> PathBuf {
     resolved
 }
 
-pub(super) fn check_absent(paths: &[&Path]) -> Result<(), ClusterError> {
+pub(super) fn check_absent(paths: &[&Path]) -> Result<(), ApiError> {
     match paths.iter().find(|path| path.symlink_metadata().is_ok()) {
-        Some(path) => Err(ClusterError::InvalidRequest(format!("{} exists and is not replaced", path.display()))),
+        Some(path) => Err(ApiError::InvalidRequest(format!("{} exists and is not replaced", path.display()))),
         None => Ok(()),
     }
 }

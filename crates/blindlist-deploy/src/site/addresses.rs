@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
+use blindlist_api::{ApiError, ProcessName};
 use blindlist_protocol::{
     DeploymentSpec, NodeId, Role, STORE_COUNT, SocketPurpose, Topology, TrustAnchors, create_topology,
 };
 
 use super::SiteFile;
 use crate::placement::check_redundancy;
-use crate::{ClusterError, Host, Placement, ProcessName};
+use crate::{Host, Placement};
 
 const PORTS_PER_NODE: usize = 2;
 
@@ -35,8 +36,8 @@ pub struct SitePlan {
 }
 
 impl SitePlan {
-    pub(super) fn new(file: SiteFile, spec: DeploymentSpec, anchors: TrustAnchors) -> Result<Self, ClusterError> {
-        check_references(&file).map_err(ClusterError::InvalidRequest)?;
+    pub(super) fn new(file: SiteFile, spec: DeploymentSpec, anchors: TrustAnchors) -> Result<Self, ApiError> {
+        check_references(&file).map_err(ApiError::InvalidRequest)?;
         let port_indices = assign_port_indices(&file, &spec);
         let placement = Placement { hosts: file.hosts.clone(), ..Placement::default() };
         let hosts = placement.assign_hosts(&port_indices.keys().copied().map(ProcessName::from).collect())?;
@@ -44,7 +45,7 @@ impl SitePlan {
         let locate = |(node, port_index): (NodeId, usize)| {
             let (host, port) = (hosts[&node.into()], usize::from(file.base_port) + PORTS_PER_NODE * port_index);
             if file.base_port == 0 || port + PORTS_PER_NODE > 1 << 16 {
-                return Err(ClusterError::InvalidRequest(format!(
+                return Err(ApiError::InvalidRequest(format!(
                     "base_port {} gives {node} port {port}; expected 1 to 65534",
                     file.base_port
                 )));
@@ -61,7 +62,7 @@ impl SitePlan {
     }
 
     /// Fails if redundant nodes share a host. Reading a plan does not check that, so that such a site can still renew its keys.
-    pub fn check_redundancy(&self) -> Result<(), ClusterError> {
+    pub fn check_redundancy(&self) -> Result<(), ApiError> {
         check_redundancy(&self.iter_nodes().collect::<Vec<_>>(), self.spec.generation.frontends_per_client)
     }
 

@@ -3,17 +3,18 @@
 use std::fs;
 use std::path::Path;
 
+use blindlist_api::{ApiError, ProcessName};
+use blindlist_deploy::config::NodeFile;
+use blindlist_deploy::durable_file::{PUBLIC_MODE, replace_file, replace_file_with};
 use blindlist_protocol::{NodeId, Role, Trust};
 use blindlist_runtime::SeededRandom;
 use blindlist_server::{SEED_FILE_NAME, create_seed_file};
 use blindlist_table::Change;
 
 use super::LocalCluster;
-use crate::config::NodeFile;
-use crate::durable_file::{PUBLIC_MODE, replace_file, replace_file_with};
+use crate::ClusterError;
 use crate::error::wrap_file_error;
 use crate::synthetic::create_synthetic_record;
-use crate::{ClusterError, ProcessName};
 
 impl LocalCluster {
     /// Writes the seed file of `changes` to `path`. It depends on nothing else but the cluster directory.
@@ -21,7 +22,7 @@ impl LocalCluster {
         let publisher = NodeFile::load(&self.get_config_path(NodeId::new_publisher(0)))?;
         let (trust, time) = (Trust::new(&publisher.config.trust)?, self.file.creation_time);
         let bytes = create_seed_file(&trust, &publisher.secret, changes, &mut SeededRandom::new(time), time)
-            .map_err(|error| ClusterError::Refused(error.to_string()))?;
+            .map_err(|error| ApiError::Refused(error.to_string()))?;
         replace_file(path, &bytes, PUBLIC_MODE).map_err(wrap_file_error("write", path))
     }
 

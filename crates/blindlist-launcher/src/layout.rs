@@ -4,11 +4,12 @@ use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use blindlist_api::ProcessName;
+use blindlist_deploy::config::write_toml;
 use serde::{Deserialize, Serialize};
 
-use crate::config::write_toml;
+use crate::ClusterError;
 use crate::error::wrap_file_error;
-use crate::{ClusterError, ProcessName};
 
 pub(crate) const FORMAT_VERSION: u32 = 1;
 /// A directory that exists while a cluster is being created.

@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use blindlist_api::management::{Health, NotReadyCause, StatusReport};
 use blindlist_protocol::{DeploymentSpec, NodeId, Role, STORE_COUNT, STORE_QUORUM};
 use blindlist_server::{DirectorySummary, ServedVersion};
 use serde::Deserialize;
-
-use crate::management::{Health, NotReadyCause, StatusReport};
 
 /// One in this many of a stopping frontend's clients may be missing at a member that has run for a lease timeout.
 ///
@@ -220,7 +219,7 @@ mod tests {
     use blindlist_protocol::{Operator, Profile};
 
     use super::*;
-    use crate::ProcessName;
+    use blindlist_api::ProcessName;
 
     fn parse_node(name: &str) -> NodeId {
         name.parse::<ProcessName>().unwrap().get_node().unwrap()

@@ -5,16 +5,18 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
+use blindlist_api::ProcessName;
+use blindlist_deploy::config::{AgentFile, NodeFile, PublisherSection, WorkerSection, write_secret_toml, write_toml};
+use blindlist_deploy::placement::{check_redundancy, collect_endpoints};
+use blindlist_deploy::site::RootKey;
+use blindlist_deploy::{Host, Placement};
 use blindlist_protocol::{Deployment, DeploymentSpec, NodeId, Operator, Party, Role};
 use blindlist_runtime::{OsRandom, read_clock};
 use blindlist_table::Change;
 
-use crate::config::{AgentFile, NodeFile, PublisherSection, WorkerSection, write_secret_toml, write_toml};
+use crate::ClusterError;
 use crate::layout::{ClusterFile, FORMAT_VERSION, Layout, ProcessEntry};
-use crate::placement::{check_redundancy, collect_endpoints};
 use crate::ports::find_free_ports;
-use crate::site::RootKey;
-use crate::{ClusterError, Host, Placement, ProcessName};
 
 /// The `datagram_size` for server links on loopback, whose MTU is 65,536 bytes.
 pub const LOOPBACK_DATAGRAM_SIZE: usize = 60_000;

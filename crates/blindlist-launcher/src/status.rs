@@ -4,12 +4,14 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use blindlist_api::ProcessName;
+use blindlist_api::management::{StatusReport, fetch_status};
 use blindlist_protocol::{Operator, Role};
+use blindlist_service::ProcessState;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::ProcessEntry;
-use crate::management::{StatusReport, fetch_status};
-use crate::{ClusterError, LocalCluster, ProcessName, ProcessState};
+use crate::{ClusterError, LocalCluster};
 
 /// The output of `cluster status --json`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,17 +2,17 @@
 
 use std::path::PathBuf;
 
+use blindlist_api::ApiError;
+use blindlist_api::error::wrap_file_error;
 use blindlist_protocol::{Delegation, NodeId, NodeSecret, PublicKey, Role, SecretKey, Signed, Trust};
 use blindlist_runtime::OsRandom;
 use serde::{Deserialize, Serialize};
 
 use super::root::check_absent;
 use super::{Site, SitePlan};
-use crate::ClusterError;
 use crate::config::{
     read_secret_toml, read_toml, replace_secret_toml, replace_toml, report_invalid_file, write_secret_toml,
 };
-use crate::error::wrap_file_error;
 
 /// What to do for a node that has installed keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,14 +53,14 @@ struct TicketKey {
 
 impl Site {
     /// Creates the key that an operator's frontends share, and returns its path. The file must not exist.
-    pub fn create_ticket_key(&self) -> Result<PathBuf, ClusterError> {
+    pub fn create_ticket_key(&self) -> Result<PathBuf, ApiError> {
         let path = self.get_file("ticket-secret");
         check_absent(&[&path])?;
         write_secret_toml(&path, &TicketKey { ticket_key: SecretKey::generate(&mut OsRandom) }).map(|()| path)
     }
 
     /// Writes the node's key request, and returns its Ed25519 key. Keys that await their delegation are kept.
-    pub fn request_delegation(&self, node: NodeId, mode: KeyMode) -> Result<PublicKey, ClusterError> {
+    pub fn request_delegation(&self, node: NodeId, mode: KeyMode) -> Result<PublicKey, ApiError> {
         let [pending, installed] = self.get_key_files(node);
         if !pending.exists() && (mode == KeyMode::Rotate || !installed.exists()) {
             let [signing_key, link_key] = [(); 2].map(|()| SecretKey::generate(&mut OsRandom));
@@ -72,12 +72,7 @@ impl Site {
     }
 
     /// Joins the node's delegation with the pending or installed keys that it names, in the node's secret file.
-    pub fn install_delegation(
-        &self,
-        plan: &SitePlan,
-        node: NodeId,
-        unix_seconds: u64,
-    ) -> Result<Delegation, ClusterError> {
+    pub fn install_delegation(&self, plan: &SitePlan, node: NodeId, unix_seconds: u64) -> Result<Delegation, ApiError> {
         let path = self.get_delegation_file(node);
         let signed: Signed<Delegation> = read_toml(&path)?;
         let delegation = Trust::new(&plan.anchors)?.verify_delegation(&signed, unix_seconds).cloned();
@@ -100,7 +95,7 @@ impl Site {
     }
 
     /// A frontend keeps the key that it has, so that the members of a running group never differ.
-    fn read_ticket_key(&self, node: NodeId) -> Result<Option<SecretKey>, ClusterError> {
+    fn read_ticket_key(&self, node: NodeId) -> Result<Option<SecretKey>, ApiError> {
         let installed = self.get_secret_path(node);
         Ok(match node.role {
             Role::Frontend if installed.exists() => read_secret_toml::<NodeSecret>(&installed)?.ticket_key,

@@ -3,13 +3,13 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use blindlist_api::ApiError;
 use blindlist_protocol::{
     ClientConfig, DeploymentSpec, NodeId, Operator, Party, Replication, Role, STORE_COUNT, Signed, SocketPurpose,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{Site, SitePlan};
-use crate::ClusterError;
 use crate::config::{NodeFile, WorkerSection, read_toml, replace_toml, report_invalid_file};
 
 /// The path from a node's configuration file to the site directory.
@@ -30,7 +30,7 @@ pub(super) fn relocate_path(path: &Path) -> PathBuf {
 
 impl Site {
     /// Writes the addresses that the other two parties need, and returns the file's path.
-    pub fn write_addresses(&self, plan: &SitePlan) -> Result<PathBuf, ClusterError> {
+    pub fn write_addresses(&self, plan: &SitePlan) -> Result<PathBuf, ApiError> {
         let nodes = plan.iter_nodes().filter(|(node, _)| matches!(node.role, Role::Publisher | Role::Store));
         let replication = nodes.map(|(node, _)| plan.get_address(node, SocketPurpose::Replication)).collect();
         let path = self.get_address_file(plan.file.party);
@@ -38,11 +38,11 @@ impl Site {
     }
 
     /// Writes the topology, the replication settings and the configuration file of every node.
-    pub fn write_configuration(&self, plan: &SitePlan) -> Result<(), ClusterError> {
+    pub fn write_configuration(&self, plan: &SitePlan) -> Result<(), ApiError> {
         let topology = plan.create_topology();
         topology.iter().try_for_each(|topology| topology.validate(&plan.spec.generation))?;
         let create_file = |(node, _)| Ok((node, self.create_node_file(plan, node)?));
-        let files = plan.iter_nodes().map(create_file).collect::<Result<Vec<_>, ClusterError>>()?;
+        let files = plan.iter_nodes().map(create_file).collect::<Result<Vec<_>, ApiError>>()?;
         self.write_addresses(plan)?;
         replace_toml(&self.get_file("replication"), &self.read_replication()?)?;
         topology.iter().try_for_each(|topology| replace_toml(&self.get_file("topology"), topology))?;
@@ -50,14 +50,14 @@ impl Site {
     }
 
     /// Joins the trust anchors and both directories, which must be valid at `unix_seconds`, and returns the file's path.
-    pub fn write_client_file(&self, unix_seconds: u64) -> Result<PathBuf, ClusterError> {
+    pub fn write_client_file(&self, unix_seconds: u64) -> Result<PathBuf, ApiError> {
         let (anchors, trust) = self.read_trust()?;
         let [a, b] = Operator::BOTH.map(|operator| {
             let path = self.get_directory_file(operator.into());
             let directory: Signed<_> = read_toml(&path)?;
             let result = trust.verify_directory(operator, &directory, unix_seconds);
             result.map_err(|error| report_invalid_file(&path, error))?;
-            Ok::<_, ClusterError>(directory)
+            Ok::<_, ApiError>(directory)
         });
         let path = self.get_public_file("client");
         replace_toml(&path, &ClientConfig { trust: anchors, directories: [a?, b?] }).map(|()| path)
@@ -71,7 +71,7 @@ impl Site {
         self.get_public_file(&format!("{party}-addresses"))
     }
 
-    fn read_replication(&self) -> Result<Replication, ClusterError> {
+    fn read_replication(&self) -> Result<Replication, ApiError> {
         let read_addresses = |party, expected: usize| {
             let path = self.get_address_file(party);
             match read_toml::<AddressFile>(&path)?.replication {
@@ -88,7 +88,7 @@ impl Site {
         Ok(spec.create_replication(read_addresses(Party::Publisher, spec.publisher_count)?, stores))
     }
 
-    fn create_node_file(&self, plan: &SitePlan, node: NodeId) -> Result<NodeFile, ClusterError> {
+    fn create_node_file(&self, plan: &SitePlan, node: NodeId) -> Result<NodeFile, ApiError> {
         let site = Self::new(Path::new(SITE_FROM_CONFIG));
         let (host, root) = (plan.get_host(node), plan.file.data_root.join(node.to_string()));
         let threads = host.worker_threads.or(plan.file.worker.threads);

@@ -1,0 +1,17 @@
+//! A cluster directory with the keys of all three parties, and control of its processes, for tests and benchmarks.
+
+#![forbid(unsafe_code)]
+
+mod cluster;
+mod error;
+mod generate;
+mod layout;
+mod ports;
+mod status;
+pub mod synthetic;
+
+pub use cluster::LocalCluster;
+pub use error::ClusterError;
+pub use generate::{ClusterOptions, InitialList, LOOPBACK_DATAGRAM_SIZE};
+pub use ports::find_free_ports;
+pub use status::{ClusterStatus, ProcessStatus};
