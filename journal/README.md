@@ -94,6 +94,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 
 - [Independent check on separate machines](final-check.md), and [its results](final-check-results.md)
 - [Independent check of the changes since 0.2.0](promise-check.md)
+- [Design errors and the tests that exclude them](design-errors.md)
 - [Checks that claimed more than they checked](check-exemptions.md)
 - [Second reading of changed tests and limits](test-changes.md)
 - [Load generator: sessions, time stamps and expected answers](load-generator.md)

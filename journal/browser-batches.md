@@ -33,3 +33,21 @@ waits one round trip for its last lookup, which only a concurrent request can ov
 
 A callback would run on the link thread, where its duration would show in the send times, or need a second thread with
 rules for reentrancy and shutdown. A queue that the program reads needs neither, and costs nothing measurable.
+
+## Times of each interface
+
+Profile `small` on loopback gives a client 640 slots a second. The 2,000 URLs need 6 lookups each, so 18.6 s is the
+floor without a prefilter; 1% are listed. Ranges are over three runs on a heavily loaded 32-core AMD EPYC. One URL is the mean of 20 unlisted ones, first call included.
+
+| Interface | One URL | 2,000 URLs | One URL, prefilter | 2,000 URLs, prefilter |
+|---|---|---|---|---|
+| Rust | 199-200 ms | 18.8-19.2 s | 11-15 µs | 0.20-0.25 s |
+| C | 199-201 ms | 18.8 s | 16-28 µs | 0.18-0.21 s |
+| Agent socket | 199-206 ms | 18.9 s | 0.3-3.0 ms | 0.32-0.34 s |
+| `threatMatches:find`, 500 per request | 201-202 ms | 19.1 s | 3-7 ms | 0.25-0.30 s |
+| Extension, from a listed link to the loaded warning (median of 11) | 533-699 ms | | 404-485 ms | |
+
+```sh
+cargo build --workspace --all-targets
+cd extension && npm ci && node test/measure.js [--prefilter]
+```

@@ -68,3 +68,21 @@ asks for static files when it is two versions behind.
 - Whether a client downloads still depends only on time, received messages and the public list history.
 
 The result is 25% fewer bytes, not 50%. A 45 s tick gives half of the original figure.
+
+## Time until clients use a prefilter delta
+
+| Delta | Path | Time until the last of 8 simulated clients uses it |
+|---|---|---|
+| 2.3 KB, as for 300 additions to a full table | Lane | 114 s |
+| The same, with a version every 30 s | Static files | 119 s |
+| The same, at the worst interval from 22 to 300 s | Both | 148 s |
+| 4.3 KB | Lane | 180 s |
+| 10,000 additions | Static file | 59 s |
+| 300,000 additions | Static file | 103 s |
+
+The times count from when the version is saved, and include the four slots on the previous one, with downloads at 1 Mbit/s and a sparse table.
+
+```sh
+cargo run --release -p blindlist-client --example measure_client -- bytes 16000000
+cargo test -p blindlist-server --test lookup_path updates:: -- --nocapture
+```

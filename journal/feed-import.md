@@ -76,3 +76,18 @@ for 16M domains and 0.45 to 0.58 s for the 1,513,852 lines of Phishing.Database.
 - The public-suffix guard skips 159 Phishing.Database entries. Some would block a whole service
   (`s3.eu-west-1.amazonaws.com`), but many are single hosts under wildcard rules (`*.compute-1.amazonaws.com`). The list
   does not distinguish those from `co.ck` under `*.ck`, so they stay skipped and reported.
+
+## Import speed by format
+
+Three runs of the `import` example with `--quiet` and `RAYON_NUM_THREADS=6`, on an idle AMD EPYC virtual machine, with distinct synthetic entries:
+
+| Input | Time | Peak memory |
+|---|---|---|
+| 16 million domains | 4.2-4.7 s | 5.0 GB |
+| 4 million URLs, hosts lines or Adblock rules | 1.2-1.4 s | 1.3 GB |
+| 2 million JSONL lines | 0.8-0.9 s | 0.7 GB |
+| 2 million CSV records | 1.0-1.5 s | 0.7 GB |
+| 2 million JSON array elements | 3.8 s | 0.7 GB |
+
+On one vCPU a Phishing.Database URL takes 0.51-0.75 µs to canonicalise, and 1.3-1.7 µs with all its expressions and
+their hashes (`cargo run --release -p blindlist-url --example benchmark -- FILE`).

@@ -73,3 +73,8 @@ A feed without final newlines that is truncated at a line end gains one. That mu
 counts as terminated only after a file that also has the previous last entry. A suspect file is parsed twice, which keeps the rule out of the parsers.
 
 Still undetected: a truncation at a line end, in a first import or an update, and, in a feed without final newlines, after the first occurrence of the previous last entry.
+
+## Cost at 16 million entries
+
+Beside 16 million entries, on 32 vCPUs, 300 changes of a feed take 0.25-0.29 s to compute and 21 KB to replicate,
+and the first import 3.8-4.0 s and 608 MB (three runs of `cargo run --release -p blindlist-sources --example measure_sources`).

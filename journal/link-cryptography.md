@@ -58,3 +58,13 @@ a shared AMD EPYC (Zen 5) machine, without sockets or credential signatures. Dat
 
 The example `reconnection_benchmark` sends the hellos of 700,000 clients in 30 s. On that machine, while busy, the link
 thread spent 5.8 to 8.5 s on them in three runs; none got a cookie in two runs, and 6% in the third.
+
+## A million sessions
+
+With a million sessions and 1,200-byte datagrams, a listener takes 1.08 µs to open a datagram, 0.54 µs to seal one, 87 µs for a handshake and
+278 bytes per session. A server link takes 0.43 µs to seal and 0.34 µs to open. That is one run on one virtual CPU of a shared AMD EPYC (Zen 5),
+without sockets or credential signatures:
+
+```sh
+cargo run --release -p blindlist-link --example link_benchmark 1000000 4500000000
+```

@@ -48,3 +48,17 @@ In `fleet` with 1M of 2M records, the second of two large updates took 97 s: eac
 Tables of that size now take such an update as a patch. Smaller ones still wait up to four ticks between replacements.
 
 The popular-site set is replicated whole, up to 32 MiB. An allowlisted URL therefore enters it only when its prefix collides, and that version is staged twice.
+
+## Times until a version is saved
+
+Three runs of `experiments/publisher_latency.sh` with all profiles at once on 32 vCPUs. `fleet` had 15M of 16M records
+and a pool of one worker; the others 1M of 2M.
+
+| Seconds | `small` | `reference` | `fleet` |
+|---|---|---|---|
+| 300,000 additions with 20-byte details, until saved | 5.4-9.0 | 5.6-5.9 | 8.3-9.2 |
+| The same until workers serve them (one run, overloaded machine) | 16 | 29 | 35 |
+| With 200-byte details, until saved | 13.7-14.4 | 13.6-16.0 | 16.7-19.8 |
+| The same from a feed that was just written | 16.6-18.3 | 16.9-17.3 | 19.3-20.4 |
+| `allow`, 3 s after any of them | 3.5-17.6 | 3.5-15.3 | 7.6-20.1 |
+| `allow` just after another version | 1.1 | 0.8 | 2.3-6.0 |

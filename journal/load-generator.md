@@ -104,3 +104,16 @@ With 256 slots per tick the same profile runs on 2 vCPUs, at half of its slot ra
 | `replay`, profile `reference`, 20,000 records, 45,000 checks/s for 135 s, 13 updates | 6,075,000 results, 0 wrong, 20,337 slots/s verified, 99.98% on time, 615 MB, about 17 s to verify |
 | `load`, 100,000 sessions, 200,000 checks/s for 100 s, 2 updates, contended machine, twice | 20 million results each, 0 wrong, 0 refused; 75% and 72% of slots on time, for the reason above |
 | `load`, 4 sessions with a prefilter, 200,000 checks/s, 4 vCPUs shared with the whole cluster | unlisted wait p50 0.08 ms, p99 2.3 ms, from the scheduled time |
+
+## Sizing the generator
+
+`experiments/generator_cost.sh` runs 350,000 sessions at a 30 s tick on loopback. On 8 vCPUs of AMD EPYC (Zen 3) they take 4.4 GB, and their record 61 KB.
+
+| Phase | vCPUs |
+|---|---|
+| Start, which takes 68 s | 5.4 |
+| Steady; while a version spreads | 1.9; 2.3 |
+| All reconnect to one operator within a tick | 3.8 |
+
+On Zen 5, 200,000 realistic checks/s with a prefilter take one vCPU of submit threads. Those need idle CPUs, or `submit_delay_ms` dominates the waits of
+unlisted links.

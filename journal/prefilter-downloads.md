@@ -58,3 +58,20 @@ A handler for `SIGBUS` was rejected, because a library must not own a signal.
 - mimalloc, adopted for the frontends, raised the idle agent from 3 to 24 MB of private memory. Without huge pages and delayed purges it had 3.7 MB, but a
   peak of 212 MiB under a flood, above the test's limit of 192. Switching to the system's allocator at the start still left 4 MB. mimalloc was then removed.
 - The first start installs a snapshot before its deltas. If the operators still served that older version, it could take back an answer of the newer one. Such a prefilter now only suspects.
+
+## All download scenarios
+
+`unshare -n experiments/downloads/run.py SCENARIO` runs a real agent with 16 million records, through nginx as origin and as a proxy that
+also caches 404, with TLS and a round trip of 100 ms. The frontends are mocks, and every change is an addition. A wake is timed as a start
+of the process. The machine has 32 vCPUs of an AMD EPYC, at a load average of 60 to 200.
+
+| Scenario | Case | Result |
+|---|---|---|
+| `stall`, `corrupt`, `address` | A fault halfway through the first download, at 20 Mbit/s | 11.3, 0.8 and 0.9 s lost; the download resumes |
+| `updates` | 12 updates of 10,000 changes | 0.77 MB; no snapshot and no missing file |
+| `wake` | 12 hours of 300 changes a version | "Not listed" after 1.5 to 1.7 s; 14 requests, 0.30 MB |
+| `wake-large` | 12 hours of 10,000 | 2.3 to 2.6 s; 6.3 MB; 0.9 s of CPU, 49 MB written, and a peak of 14 MB of private memory |
+| `week` | A week of 300 | 23 requests, 3.2 MB |
+| `slow` | First start at 100 kbit/s, while a newer snapshot is published | 68 minutes, 48.5 MB |
+| `late` | A snapshot that is 10 bytes short, with restarts | 97 MB until the budget is used; the refill adds 24 MB a day |
+| `simultaneous --records 500000` | 1,000 agents without delay wake together, four times | 11.3 requests and 100 kB for each wake; `plan` says 12.3 and 113 kB |

@@ -74,3 +74,27 @@ constant errors, including the difference between two valid answers, to every ro
 
 The key over both sub-tables is an ordinary key with one more level. Its first level is expanded outside the scan, for one AES block per
 sub-table, so no kernel changed.
+
+## Delta sizes and times
+
+The prefilter's figures are for 16M records at `max_records`, with one thread on the client and six on the server, on an
+AMD EPYC (Zen 5) with two to three times as many runnable threads as vCPUs.
+
+| Client prefilter | Unlocated, 40 bits | Located, 45 bits |
+|---|---|---|
+| Encoded size | 36.3 MB | 48.4 MB |
+| False matches in 400 million hashes (expected) | 5,792 (5,821) | 206 (182) |
+
+| Delta | Unlocated bytes | Located bytes | Moves | Located, client (ms) | Located, server (ms) |
+|---|---|---|---|---|---|
+| 300 additions | 1,275 | 2,333 | 392 | 5.6 to 6.9 | 5.7 to 7.4 |
+| 1,000 additions | 3,978 | 7,394 | 1,424 | 17 to 21 | 20 to 25 |
+| 10,000 additions | 35,258 | 63,350 | 14,090 | 117 to 127 | 137 to 165 |
+| 300,000 additions | 873,588 | 1,397,999 | 343,257 | 241 to 259 | 481 to 594 |
+| 300 changes, half of them removals | 1,013 | 1,611 | 215 | 5.3 to 5.5 | 4.5 to 6.2 |
+| 1,000 such changes | 3,097 | 4,781 | 648 | 14 to 18 | 17 to 20 |
+| 10,000 such changes | 26,472 | 40,957 | 6,738 | 102 to 137 | 118 to 156 |
+| 300,000 such changes | 609,459 | 898,182 | 176,968 | 353 to 398 | 574 to 637 |
+| Reseed | 28 | 2,000,047 | 7,924,098 | 234 to 368 | 1,665 to 2,338 |
+
+Except for a reseed, an unlocated delta takes about half as long to apply.

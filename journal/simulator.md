@@ -162,3 +162,42 @@ A store now subtracts the same 0.4% as a frontend and a client.
 Seeds 5298, 5393 and 6424 had the causes of 1961, 60167 and 2112. For 60167 the provisional checker now exempts each expression whose absence may be cached, not only a whole URL.
 **Seed 50720 still fails**: one request's slots are refused, and no check. Two table replacements may be four client ticks apart, and a worker that is cut off from its stores delays the listing
 of the first by the rollout timeout, so the pool drops a version that clients still name. That needs a rollout timeout of about four ticks; in `fleet` it is 3 s of 120.
+
+## Seeds with many clients
+
+| Seeds 0 to 1,299 | |
+|---|---|
+| Failed seeds | 0 |
+| Simulated time; faults; saved versions | 24 hours; 34,520; 8,051 |
+| Answers; provisional results; refusals | 225,140; 93,376; 63,584 |
+| Ticks checked (and exempt): servers; requests; responses | 49,977,018 (394,420); 1,376,619 (50,835); 1,963,022 (63,706) |
+| Seeds with a 30 s tick; hundreds of clients; misbehaving sessions | 26; 39; 225 |
+
+| Part | Behaviour |
+|---|---|
+| Deployment | A table of 4,000 or 12,000 records; paired or located slots; 1+1 to 3+1 and 2+2 coding, or a pool of 1 to 7 workers; 1 or 2 row ranges, cells and groups; datagrams of 1,200 to 16,000 bytes; with or without a prefilter and a standby publisher |
+| Clients | One or two at a tick of 250 ms or 1 s, with a freshness bound of 15 or 20 s. One seed in 16 has the links of `fleet` at a tick of 3, 4 or 30 s, and half of those 200 to 300 clients |
+| Misbehaving sessions | In one seed of six, up to 240 admitted sessions from one address move or send in every batch, crowd a few batches, claim the highest priority, open ever new sessions, present old tickets or send random requests |
+| Updates | About every 5 s, or 25 s at the 30 s tick. Some force a reseed. With located slots they add records that share a row, or a row and a prefix, with checked ones |
+| Network | Delay, loss, duplication and reordering per datagram; one-way and two-way partitions |
+| Clocks | A random origin, which a power loss resets; drift up to 500 ppm; wall-clock steps up to 3 days |
+| Disks | Only `sync_file` makes contents durable and only `sync_directory` makes names durable. A power loss keeps an arbitrary part of the rest |
+| Jobs | Each ends after a seeded delay, plus a cost if the test sets one. A crash drops queued jobs, or interrupts one at a chosen disk operation |
+
+| Schedule | Share | Faults |
+|---|---|---|
+| Tolerated | 25% | At most `m` workers per partition or pool, one frontend per group and one store per operator, and the publisher. A frontend may also be cut off from workers |
+| Single worker | 11% | One worker of each operator is dead, paused, empty or cut off from the stores |
+| Unrestricted | 25% | Any host, role or operator |
+| Replication | 25% | Stores and publishers only, about one fault a second |
+| Malicious | 14% | Attacks by one operator among other faults |
+
+| Promise | Check | Planted bugs that it catches |
+|---|---|---|
+| P1 Privacy | One seed in eight runs again with idle clients: every send time, size and cleartext header must be identical, and where links are decrypted, every field outside the keys. No root seed repeats. No bit of one operator's keys or of their full evaluations correlates with a bit of the row or with being real. Dummies use both sub-tables alike | repeated seed; key bit that follows the row or the sub-table; send time, stagger or priority that depends on demand; dummies that prefer a sub-table |
+| P2 Exact answers | Each answer equals the contents of the version that it names, and each version is its parent with one submitted update. A URL is `suspected` at once if the client's prefilter has it, and never without a match; a first match is exact | missing or wrong provisional result; skipped verification; one row for a prefix in both sub-tables; location from an older prefilter or version |
+| P3 Durability | When a version is saved, it is durable at two stores of each operator. A reported version holds its update. At the end, each operator can export every version from its durable state, and no number has two versions | skipped file sync; skipped directory sync |
+| P4 Freshness | No answer, and no validity that a frontend lists, reaches beyond the bound from the moment that four stores had signed the successor. Both operators have listed the manifest of each answer | ignored lease or version tag; longer of the two leases; receipt that starts no expiry; vouching from the disk; clock that stops in suspend |
+| P5 Constant traffic | Every link of the topology has one shape and one send per tick, within 30 µs on server links. A forged address receives no more bytes than it sent | extra datagram under demand; silence towards a dead peer; response when another client leaves; extra datagram for repeated keys |
+| P6 Overload | Each check gets exactly one result within its timeout, and queues stay within their bound | unbounded queue; check that never expires |
+| Liveness | No refusal in a tolerated schedule, and no late slot if only a single worker fails. After any schedule, every node serves again within 90 s or eight ticks, an update is saved, and checks are answered | lease that needs every store; keys that are never repeated, or go to a worker without the version |

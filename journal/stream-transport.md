@@ -18,3 +18,14 @@ With a 5 s tick and UDP blocked under a running agent, a record took 5.9, 10.0 a
 the next one is a tick later. After a start it took 4.5 to 5.0 s in ten runs, of which 1 s is the wait for UDP and 2.4 s the reply delay.
 
 The Windows build under Wine got a record by stream after 5.3 s in one run. Another run took 35 s in all, probably because the prefilter arrived after the first slot.
+
+## Times to a first answer
+
+`.ci/checks/transports` starts agents against profile `fleet` in network namespaces, and audits a stream while idle and busy.
+
+| Network | From the agent's start |
+|---|---|
+| No UDP; only a proxy; only IPv6, no UDP | A record after 4.5 to 5.0 s |
+| Only IPv6 | An answer after 0.6 to 0.9 s; a record within a tick, as on IPv4 |
+
+With 4,300 streams on loopback, each took 11 KB of a frontend, 0.8 to 0.9 ms of CPU to open, and 10 µs per request.

@@ -53,3 +53,25 @@ the target, and a build happens once per list.
 
 The load limit was first specified as 95.5%. That gives 2,046 leaves for 16M records instead of the intended 2,048, so
 the limit is 95.4%, which gives 2^17 rows at 1M and 2^21 at 16M.
+
+## Table operations at 1M and 16M records
+
+```sh
+cargo run --release -p blindlist-table --example measure_table -- table 16000000
+cargo run --release -p blindlist-table --example measure_table -- filter 16000000
+```
+
+Ranges of three runs on 26 vCPUs of an AMD EPYC (Zen 5) that other jobs were also using. Tables are at `max_records`,
+details have 0 to 200 bytes, and half of each delta's changes are removals.
+
+| Table | 1M records | 16M records |
+|---|---|---|
+| Build | 0.37 to 0.45 s | 5.9 to 7.8 s |
+| Memory after the build; peak, with the input | 0.32 GB; 0.46 GB | 4.7 GB; 7.3 GB |
+| Apply 10,000 changes (one thread) | 85 to 92 ms | 113 to 157 ms |
+| Apply 300,000 changes | 0.11 to 0.14 s | 0.73 to 0.83 s |
+| Reseed | 0.20 to 0.24 s | 3.3 to 4.5 s |
+| Snapshot size | 134 MB | 2.15 GB |
+| Encode a snapshot | 17 to 20 ms | 0.15 to 0.17 s |
+| Decode a snapshot | 63 to 73 ms | 1.9 to 2.2 s |
+| Verify an answer and find the record | 10.2 to 10.9 µs | 11.0 to 12.6 µs |

@@ -56,3 +56,9 @@ manifest with a later epoch and no higher number proves the loss, and frontends 
 
 An update that rebuilds the table has no diff, so stores could not supply its parent, which clients use until their prefilter follows. Delisting it would make
 every check need a slot. Rebuilding it from disk takes about 10 s for each slice at 16 million records. The store keeps the replaced table while its version is live.
+
+## What the models cover
+
+The model of the agreement explores one version number with the production rules, up to three publishers, a disk loss and a malicious operator. Simultaneous
+disk losses at both operators are covered by the simulated tests only. The model of vouching explores up to three restarts with any older disks, three versions and a fenced publisher.
+Each of 17 weakened rules has a counterexample. The model also shows that no rule can end the wait for a dead store: the restarted store receives the same reports whether or not it has saved a newer version with that one.

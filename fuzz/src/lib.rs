@@ -1,4 +1,7 @@
-//! Fuzz targets for every decoder of network or disk input. `docs/fuzzing.md` describes them.
+//! Fuzz targets for every decoder of network or disk input.
+//!
+//! No target may panic, overflow, take 20 s or allocate 256 MiB at once. To add a target, write its seeds and its
+//! function in `fuzz/src/targets/` and list them in `mod.rs`.
 
 #![forbid(unsafe_code)]
 

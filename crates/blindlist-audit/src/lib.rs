@@ -1,7 +1,7 @@
 //! Checks from a packet capture that every link carries the same datagram count and bytes in every tick.
 //!
 //! The audit needs no key, configuration or counter of the audited system: it infers each link's tick and shape from
-//! the capture. `docs/audit.md` describes the rules and their limits.
+//! the capture. The module `link` has the rules, and `docs/testing.md` their limits.
 
 mod capture;
 mod command;

@@ -1,4 +1,19 @@
 //! The rules for one link.
+//!
+//! A link is one direction between two sockets. In a stream only new bytes count. Packets at most 2 ms apart form a
+//! burst, and the burst volume that carries most of the link's bytes is the expected volume of a tick.
+//!
+//! | Observation | Result |
+//! |---|---|
+//! | Whole ticks are absent on all of a sender's links | `missing`: the sender was paused or dead |
+//! | A complete tick is over half a tick late, or arrives in several bursts | `delayed`: the sender was descheduled |
+//! | An incomplete tick precedes a gap, or lies at an end of the capture | `cut`: the sender died while sending |
+//! | A frontend sends smaller bursts before a client's first full response, or between two sessions: in a gap of two missing ticks, or after a handshake reply in a gap of one | admission |
+//! | Any other burst has a different count or size | **violation** |
+//! | A whole tick has no position in the schedule, as in a burst after a pause | **violation** |
+//! | The rate of 128 consecutive ticks differs by over 3%, or over 5% of the ticks shift the schedule | **violation** |
+//! | The offset between two server links of one socket, over 32 ticks, changes by over 10 ms without a missing tick | **violation** |
+//! | A server link is silent while its socket keeps the schedule of another link, for over 3 ticks of both | **violation** |
 
 use crate::grid::{assign_tick_indices, find_offset_change};
 use crate::ticks::{Burst, MIN_TICK_COUNT, Ticks};

@@ -10,7 +10,7 @@ use pcap_parser::Linktype;
 use crate::{AuditError, Volume};
 
 const UDP_HEADER_SIZE: usize = 8;
-/// The cleartext start of a link datagram (docs/protocol.md): flags with the format version, then a connection ID.
+/// The cleartext start of a link datagram: flags with the format version, then a connection ID.
 const LINK_PREFIX_SIZE: usize = 5;
 const LINK_VERSION_MASK: u8 = 0xe0;
 const LINK_SEALED_FLAG: u8 = 1;

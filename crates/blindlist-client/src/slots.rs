@@ -1,6 +1,10 @@
 //! Slots in flight: key generation, the combination of shares, and verification.
 //!
 //! A dummy is a lookup of a random hash in a random sub-table. It takes the same code path as a real one until its outcome is discarded.
+//!
+//! The client gives a slot up when all serving members of one operator refuse it, when every serving frontend has
+//! answered a request three ticks later, or at its timeout. That is the next tick, and at least half a deadline after
+//! the slot was due; with a tick below the deadline it is also at least a deadline more than the measured round trip.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

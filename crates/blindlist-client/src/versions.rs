@@ -1,6 +1,11 @@
 //! The choice of the version that slots name, its freshness, and the objects that the client pulls for it.
 //!
 //! Every decision here is a function of time, of received messages and of the public list history.
+//!
+//! The client names the newest version that both operators list and whose signed manifest it has verified, and goes
+//! back only after a restore from a backup: to a version with a later epoch, or once no ancestor of its own can be
+//! valid. It waits up to 1 s for all responding frontends to list a version. With a prefilter it names the prefilter's
+//! version for as long as both operators list that, and moves on when the next delta is complete.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -74,7 +74,7 @@ pub enum BlindlistVerdict {
 
 /// Why a check is refused. Each value is the code with which `reason` begins. Later releases may add values.
 #[repr(C)]
-#[allow(missing_docs, reason = "docs/protocol.md describes the codes")]
+#[allow(missing_docs, reason = "docs/browser.md describes the codes")]
 pub enum BlindlistRefusal {
     /// The event is not a refusal.
     None = 0,

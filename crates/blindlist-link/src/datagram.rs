@@ -1,4 +1,33 @@
 //! The layout of a datagram: header, encrypted frames, tag, and an optional handshake trailer.
+//!
+//! Integers are little-endian, except in the AEAD nonce.
+//!
+//! | Bytes | Field |
+//! |---|---|
+//! | 1 | Flags. Bit 0: sealed. Bit 1: key phase. Bits 2-4: trailer kind. Bits 5-7: format version, 1 |
+//! | 4 | The receiver's connection ID. Towards a client it is always the client's `route` |
+//! | 8 | Counter |
+//! | rest | Frames and zero padding, encrypted |
+//! | 16 | AES-256-GCM tag |
+//! | by kind | Handshake trailer, in the first datagram of a tick only |
+//!
+//! The keys are Noise's split keys. The nonce is four zero bytes and the big-endian counter. The associated data is the
+//! header followed by the trailer. A link without a session sends unsealed datagrams, with zeros in place of the
+//! counter, frames and tag. Datagrams have 350 to 65,507 bytes; only a cookie reply is shorter.
+//!
+//! | Kind | Trailer | Bytes | Contents |
+//! |---|---|---|---|
+//! | 1 | Peer hello | 285 | Sender's peer ID (8), `Noise_IX_25519_AESGCM_SHA256` message 1 with a server payload |
+//! | 2 | Invitation | 16 | Sender's peer ID (8) and incarnation (8) |
+//! | 3 | Client hello | 52 | Cookie or zeros (16), `Noise_NX_25519_AESGCM_SHA256` message 1 with the route (4) as payload |
+//! | 4 | Response | 321 | First 8 bytes of the hello's ephemeral key, initiator's connection ID (4), Noise message 2 with a server payload |
+//! | 5 | Cookie | 24 | First 8 bytes of the hello's ephemeral key, cookie (16) |
+//! | 6 | Client probe | 52 | A client hello, in a sealed datagram |
+//! | 7 | Response part | 66 | Index (1), a fifth of the response to a rekey |
+//!
+//! A server payload is a connection ID (4), an incarnation (8), a credential length (1) and the credential, padded to
+//! 200 bytes. The Noise prologue is BLAKE3 `derive_key("blindlist link prologue 1", prologue)`. A server link applies
+//! the same function again to that digest followed by the initiator's and the responder's peer IDs.
 
 use std::net::SocketAddr;
 use std::ops::Range;

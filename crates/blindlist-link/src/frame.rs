@@ -1,4 +1,8 @@
 //! The plaintext of a datagram: frames, then zero padding. Callers define the frame kinds from 16.
+//!
+//! A frame is a kind (1 byte), a body length (2) and the body, and never spans datagrams. Kind 0 starts the padding, 1
+//! is a lane request, 2 is a lane chunk, and 16 and above belong to the caller. Frames may be lost or reordered, but
+//! are never delivered twice. The replay window is 32,704 datagrams on server links and 448 on client links.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 

@@ -1,4 +1,11 @@
 //! The two Noise messages of a link: IX between servers, NX from an anonymous client.
+//!
+//! The initiator repeats the handshake after 2 minutes (server links) or 1 hour (client links), or after 2^36 bytes.
+//! The old session carries frames until the new one is in use. A session is discarded 10 minutes after its rekey was
+//! due, or at 2^39 bytes; that bounds the use of an expired credential. A listener stops accepting such a session's
+//! datagrams.
+//!
+//! Only the first datagram of a tick carries a handshake message, so its loss delays the handshake by a tick.
 
 use std::sync::LazyLock;
 

@@ -2,7 +2,7 @@
 //!
 //! A link sends the same [`Shape`] in every tick, whatever the other end does. [`PeerLinks`] joins servers;
 //! [`ClientLink`] and [`Listener`] join anonymous clients to a frontend. Callers exchange frames, and transfer large
-//! objects with [`Download`] and [`LaneSender`]. docs/links.md describes the wire format.
+//! objects with [`Download`] and [`LaneSender`]. The modules `datagram`, `frame` and `lane` specify the wire format.
 
 mod channel;
 mod client;

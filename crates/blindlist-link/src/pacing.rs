@@ -1,6 +1,12 @@
 //! Fixed offsets within a tick, so that a process does not send all its links at one instant.
 //!
 //! Such a burst overflows the queue of a network interface. No offset depends on what a link carries.
+//!
+//! | Links | Offset |
+//! |---|---|
+//! | Between the frontends and workers of a pool, and from a store to either | The peer's index with its five bits reversed, in 32nds of the tick. The two members of a group are half a tick apart. Each process has a random phase |
+//! | From a frontend to clients | A secret hash of the client's route, among up to 32 offsets within the batch interval with at most 128 leases each |
+//! | In an erasure-coded cell, and among stores and the publisher | None. An offset adds up to a tick to a slot's wait |
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;

@@ -1,4 +1,7 @@
 //! The binary encoding of signed values and control messages.
+//!
+//! They use postcard, with the fields in the order of their declaration and no trailing bytes. Frames that occur once
+//! per slot have fixed layouts with little-endian integers.
 
 use std::fmt;
 

@@ -1,5 +1,14 @@
 //! The static prefilter files. One signed pointer names immutable files by their digests, so any web server or cache
 //! may host them.
+//!
+//! | File | Contents | Kept |
+//! |---|---|---|
+//! | `filter.pointer` | The newest version, the snapshots and the longest deltas; at most 24 KiB | Replaced with each version |
+//! | `N-DIGEST.delta` | The changes that lead to version N, over 1 version or an aligned range of 4, 16, 64 or 256 | Two weeks |
+//! | `N-DIGEST.index` | The shorter deltas within a merged one | Two weeks |
+//! | `N-DIGEST.snapshot` | The whole prefilter, at each multiple of 256 and when later deltas exceed an eighth of it | A day after its successor; at most 12 |
+//! | `N-DIGEST.chunks` | The snapshot's manifest and the digests of its 64 chunks | With the snapshot |
+//! | `filter.snapshot`, `filter-N.delta` | For clients of 0.2.0 | The last 288 deltas |
 
 use serde::{Deserialize, Serialize};
 

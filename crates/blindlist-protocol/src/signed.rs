@@ -1,4 +1,6 @@
 //! Domain-separated Ed25519 signatures.
+//!
+//! A signature covers `BLAKE3.derive_key(context, encoded value)`, where the context is `blindlist TYPE v1`.
 
 use std::collections::BTreeSet;
 use std::sync::{PoisonError, RwLock};

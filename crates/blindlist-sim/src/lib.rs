@@ -1,7 +1,7 @@
 //! Runs the production state machines of a whole deployment on virtual time, with one checker per promise.
 //!
 //! [`run_seed`] draws a topology, a workload and a fault schedule from one seed. A scenario test drives a
-//! [`Simulation`] itself. `docs/simulator.md` describes the faults and the checkers.
+//! [`Simulation`] itself. `docs/testing.md` has the commands and the limits of the model.
 
 mod adversary;
 mod checkers;

@@ -15,7 +15,7 @@ use blindlist_server::Frontend;
 
 use crate::cluster::{MISBEHAVING_ADDRESS, PUBLIC_SOCKET};
 
-/// The flags, connection ID and counter at the start of every datagram, as `docs/links.md` defines them.
+/// The flags, connection ID and counter at the start of every datagram, as `blindlist-link` defines them.
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub(crate) struct CleartextHeader([u8; Self::SIZE]);
 

@@ -1,4 +1,7 @@
 //! Table dimensions, Merkle tree indexing and the mapping from a hash to its candidate rows.
+//!
+//! The depth of a sub-table is `10 + ceil(log2(leaf_count))`. The candidate row of a hash in sub-table `s` is `(w[s] *
+//! row_count) >> 64`, where `w` is the keyed BLAKE3 of the hash under the seed, read as little-endian `u64` values.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,4 +1,7 @@
-//! Cuckoo table, Merkle proofs, deltas and prefilter. `docs/table.md` specifies the formats and algorithms.
+//! Cuckoo table, Merkle proofs, deltas and prefilter.
+//!
+//! Stores replay deltas and compare the result with the signed manifest, so the algorithms of `geometry`, `placement`
+//! and `merkle` are part of the format, like the layouts in `record` and `encoding`.
 
 #![forbid(unsafe_code)]
 #![cfg_attr(not(feature = "builder"), allow(dead_code, reason = "the builder is the only user of some helpers"))]

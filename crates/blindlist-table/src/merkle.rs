@@ -2,6 +2,25 @@
 //!
 //! A subtree without records hashes to [`EMPTY_HASH`], which also pads the tree to full depth. Every other hash is a
 //! keyed BLAKE3 whose key holds the node's position, so an internal node costs one compression.
+//!
+//! Each sub-table has a tree whose level 0 holds the row hashes.
+//!
+//! | Level `l` | Children of a node, at level `l - 1` |
+//! |---|---|
+//! | 1 to 10 | A leaf has `n = 1024 >> l` nodes. Node `leaf * n + i` has the children `leaf * 2n + i` and `leaf * 2n + i + n` |
+//! | 11 to `depth` | Node `j` has the children `2j` and `2j + 1`. An absent child has the hash zero |
+//!
+//! The input of a hash is the row, or `left_hash || right_hash`. An all-zero input hashes to 32 zero bytes, so an empty
+//! subtree, the padding and the roots of an empty table are all zero. Any other input is hashed with keyed BLAKE3, and
+//! the key holds the position:
+//!
+//! ```text
+//! "blindlist merkle tree v1" || 0x00 0x00 || subtable (u8) || level (u8) || index (u32)
+//! ```
+//!
+//! The **stored value** of a node is `left_hash XOR right_hash`. The answer for one row is the row followed by the
+//! stored values of its ancestors at levels 1 to `depth`. The answer for two rows is that of sub-table 0 and then of
+//! sub-table 1.
 
 use crate::geometry::{NODE_SIZE, SUBTABLE_COUNT};
 

@@ -2,6 +2,18 @@
 //!
 //! Placement works on a 32-byte summary of each row instead of the 1,024-byte row. An edit only notes where each
 //! cell's new content comes from; the caller copies the records once every insertion has succeeded.
+//!
+//! A delta first applies its removals and replacements, and then inserts its additions in hash order:
+//!
+//! 1. If a candidate row has an empty cell, the record takes the first empty cell of the row that has more of them.
+//!    Sub-table 0 wins a tie.
+//! 2. Otherwise a breadth-first search starts at both candidate rows, follows the other candidate row of each cell's
+//!    record in cell order, and stops at the first row with an empty cell. The records on that path move one step.
+//! 3. After 65,536 rows the search fails with `TableError::InsertionFailed`, and the table is unchanged. The publisher
+//!    retries with another seed. No record is ever dropped.
+//!
+//! With a new seed, all records are inserted into an empty table in hash order. Without one, placement depends on the
+//! sequence of deltas, which is why a snapshot stores it.
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 

@@ -1,4 +1,13 @@
 //! Records and their 256-byte cell layout.
+//!
+//! A record fills one 256-byte cell. An empty cell is all zeros; no record has threat code 0.
+//!
+//! | Offset | Size | Field |
+//! |---|---|---|
+//! | 0 | 32 | SHA-256 of the expression |
+//! | 32 | 1 | Threat code: 1 malware, 2 phishing, 3 unwanted, 4 other |
+//! | 33 | 1 | Detail size, 0 to 200 |
+//! | 34 | 0 to 200 | Detail, UTF-8, followed by zeros |
 
 use std::fmt;
 use std::str::FromStr;

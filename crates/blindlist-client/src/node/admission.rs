@@ -1,4 +1,10 @@
 //! The pace of requests: joining, querying, and backing off from a full service.
+//!
+//! A client whose tick exceeds 250 ms *joins* first: for at most 15 s it sends a request without slots every 250 ms,
+//! until it has both leases and a version. For the first 2 s it also waits for every member. Without any handshake
+//! after 5 s, as at a captive portal, it makes each interval an eighth longer, up to its tick, and joins once more as
+//! soon as one completes. After a normal start the first slot has a random phase within the tick. After such retries,
+//! after a change of network and on streams, it follows at once.
 
 use std::time::Duration;
 

@@ -1,4 +1,14 @@
 //! The session with one frontend, and when that frontend counts as silent.
+//!
+//! A request times out after two deadlines, or after one if the tick is longer, and at least 1 s. A handshake or a
+//! cookie counts as an answer, for one lease timeout. The client keeps its rate, phase and ticket throughout.
+//!
+//! - After one timeout it probes, which keeps the session if only datagrams were lost. After the second it reconnects.
+//! - While its whole group is silent, one of its two requests goes to a random other group. It moves if only that one
+//!   answers.
+//! - With a tick above the deadline, the first request that reaches a restarted frontend restores the session, and the
+//!   next is served.
+//! - If both operators see a new address, as after a change at a NAT, the client starts new links.
 
 use std::net::SocketAddr;
 use std::time::Duration;

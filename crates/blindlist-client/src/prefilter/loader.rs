@@ -1,6 +1,17 @@
 //! Decides when to fetch static prefilter files, and from which source.
 //!
 //! Every decision is a function of time, of the list's history and of the sources' answers, never of a check.
+//!
+//! | Situation | What the client does |
+//! |---|---|
+//! | A source fails, or sends under 8 KiB in 10 s | Tries the next source. After the last one it backs off, up to between 30 and 90 s |
+//! | `Retry-After` | Leaves that source alone for one to two times the value, of which an hour counts |
+//! | An interrupted or corrupt snapshot | Resumes at the first unverified chunk: at any source, on a new network or after a restart |
+//! | No prefilter, a damaged one, or one that no delta follows | Fetches a snapshot |
+//! | A named delta is missing or invalid for ten minutes, or the deltas exceed half a snapshot | Fetches a newer snapshot, if there is one |
+//! | A change of network | Cancels the download, forgets its connections, backoff and unapplied deltas, and continues |
+//! | A pointer that is more than eight versions behind the operators or, without them, an hour old | Advances only to a multiple of 256, so that a mirror cannot leave one device at a version of its own, and tries the next source |
+//! | Snapshots and failed downloads reach two snapshots' bytes | Waits. The budget refills by half a snapshot a day, and survives a restart. Deltas may overdraw it by an eighth |
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

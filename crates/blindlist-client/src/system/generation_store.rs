@@ -1,7 +1,14 @@
-//! The files of one generation in the state directory. `docs/prefilter.md` lists them.
+//! The files of one generation in the state directory.
 //!
 //! Everything is verified when it is loaded, and whatever fails is fetched again. So a write that fails costs only a
 //! later download.
+//!
+//! | File in `blindlist-generation-*/` | Contents |
+//! |---|---|
+//! | `filter-*.snapshot` | An immutable prefilter. It is replaced after 262,144 changed members, about 20 hours of 300 additions a version. |
+//! | `filter.log` | For each later version, its signed manifest and the changed members. |
+//! | `*.partial`, `download.budget` | An unfinished snapshot, and the used budget. |
+//! | `confirmed-*.directory` | The newest directory of each operator. |
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};

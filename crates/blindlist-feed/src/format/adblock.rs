@@ -1,4 +1,10 @@
 //! Filter rules of Adblock Plus, uBlock Origin and AdGuard.
+//!
+//! A rule is listed if it starts with `||` (or `|https://` and has a path) and has no options, or `$important`, or
+//! `$all` or `$document` with any other request types. Bare names are listed too, except below an `[Adblock]` header,
+//! where they are substring patterns. An `@@` or `$badfilter` rule cancels its file's rules for the same host or URL;
+//! `$important` yields only to `$important`. An exception below a listed host has no effect, because the table has no
+//! negative records.
 
 use super::plain_text;
 use crate::entry::EntryBuffer;

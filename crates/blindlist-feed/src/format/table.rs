@@ -1,4 +1,13 @@
 //! Assigns a role to each CSV column or JSON key, once per file, or refuses the file with the setting that it needs.
+//!
+//! | Columns | Meaning | Ambiguous |
+//! |---|---|---|
+//! | `url`, `indicator`, `domain`, `host`, `ip`; `value` or `data` with a `type` | The narrowest is listed, with `path` and `query` | They name different sites, except a URL and its address |
+//! | `status`, `verdict`, `label`, `action` | `confirmed` or `block` lists. `false positive`, `unblock` or a negation (`not phishing`) withdraws, also as a `category` or `type` | An unknown value |
+//! | `to_ids`, `active`; `deleted` | False; true or a date withdraws | Another value |
+//! | `expires`, `valid_until` | | Any value |
+//! | Unknown | Ignored | A path, a URL on the host, a value such as `benign`, or a mix of true and false |
+//! | Nested JSON (`meta.status`, `tags.item`; up to 100,000 values in a row) | Withdraws by its last key, and is never listed | As above |
 
 mod row;
 mod vocabulary;

@@ -2,6 +2,9 @@
 //!
 //! A cursor cycles over the missing bytes and gives each request the next ones, so no request waits for a reply and
 //! no timer is needed. What a silent source was asked for is asked again in the next cycle.
+//!
+//! After a failed check, or when chunks of different contents outweigh progress, the sources take turns at sending the
+//! whole object. A source loses its turn when it delivers less than an eighth of what it is asked for.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;

@@ -1,4 +1,14 @@
 //! The bodies of lane requests and chunks.
+//!
+//! A stream's checksum is the BLAKE3 hash of the object's name, keyed with the BLAKE3 hash of its bytes. It detects
+//! corruption and mixed sources. The caller still authenticates the contents.
+//!
+//! | Frame | Body |
+//! |---|---|
+//! | Request | Name length (1), name (up to 96), 8 ranges of offset (5) and length (3); unused ranges are zero |
+//! | Chunk | First 4 bytes of the name's BLAKE3 hash, first 4 bytes of the checksum, stream size (5), offset (5), data |
+//!
+//! Offsets wrap around at the stream size, so a small object arrives in one round trip from any source.
 
 use std::ops::Range;
 

@@ -1,4 +1,16 @@
 //! Which client handshakes get Diffie-Hellman: cookies, a global rate, and fairness between addresses.
+//!
+//! The **handshake rate** is twice the leases per client tick, and at least 2,000 per second, so that all clients of a
+//! restarted frontend return within one tick without cookies. The link thread computes 2,000 handshakes per second, and
+//! background threads the rest. **Utilization** is the used fraction of the burst (a quarter of a second at that rate)
+//! or of the background queue (one second), whichever is larger. The rate and the handshake timeout bound the pending
+//! sessions.
+//!
+//! | Condition | Effect |
+//! |---|---|
+//! | Hellos without a cookie exceed half of the rate, or utilization is over 50% | Such hellos get a stateless cookie, bound to the IP address and the hello and valid for one to two handshake timeouts |
+//! | Utilization is over the limit of the hello's IPv4 address or IPv6 /56 | The hello gets a cookie again. The limit starts at 100% and falls by 2.5 points with each doubling of the address's recent handshakes, so addresses that flood cannot exclude one that does not |
+//! | Over 16,384 cookies, or a burst if that is more, are due in one tick | A uniform sample is sent; the other clients retry at their next tick |
 
 use std::net::IpAddr;
 use std::time::Duration;

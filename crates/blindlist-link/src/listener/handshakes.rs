@@ -1,4 +1,20 @@
 //! The listener's side of client handshakes: cookies, pending sessions, rekeys, and how each reply travels.
+//!
+//! The listener answers a hello at its next tick with one datagram that is no larger. The session opens with the
+//! client's first sealed datagram, which must come from the same IP address within the **handshake timeout**: 1.25
+//! client ticks plus 5 s. A repeated hello gets the cached response.
+//!
+//! If an earlier session with the same address and route still gets a response in every tick, the reply to a hello is
+//! the trailer of its next response, so the link's count and bytes stay the same. Such replies take turns with a rekey
+//! response. The new session's first request ends the earlier one.
+//!
+//! A **probe** is a hello beside the frames of a session. A listener that has restarted, or sees another IP address,
+//! takes it as a new handshake, and the client moves to that session at its next tick unless it hears the old one. A
+//! listener that has the session takes it as a rekey, or ignores it if all bits of its cookie are set. With a tick
+//! above the deadline, every request to a listener whose incarnation is not 0 has such a probe.
+//!
+//! With a tick of at most 60 s, the response to a rekey is **split**: its five parts take turns until the client uses
+//! the new keys. The client accepts it only with its session's connection ID.
 
 use std::net::SocketAddr;
 

@@ -1,4 +1,7 @@
 //! A frontend's state for one client.
+//!
+//! Replies follow the newest datagram to another port. If it comes from another IP address, its frames are dropped and
+//! replies stop, until the client returns or makes a new handshake.
 
 use std::net::SocketAddr;
 use std::time::Duration;

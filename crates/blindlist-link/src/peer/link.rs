@@ -1,4 +1,16 @@
 //! The sessions and handshakes of one link between servers. The end with the lower peer ID initiates.
+//!
+//! The initiator sends a hello in every tick while it has no session, a rekey is due, the session has been silent for 4
+//! ticks and 250 ms, or a restarted responder has sent an invitation. A link carries frames again within 5 one-way
+//! trips of a restart, each rounded up to the next tick.
+//!
+//! - The responder keeps a new session pending until a datagram arrives under its keys, so a replayed hello replaces
+//!   nothing.
+//! - While the peer has been heard within one tick, only trailers that a session authenticates are read.
+//! - Each link verifies at most 2 handshake messages per tick from each origin: the session, the configured address,
+//!   other addresses.
+//! - An **incarnation** is a random number for each process start. Confirming a new one erases the older one's
+//!   sessions.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;

@@ -337,7 +337,7 @@ fn client_rejects_unexpected_server() {
     assert_eq!(connection.listener.get_counters().handshakes_computed, 1, "a repeated hello costs no Diffie-Hellman");
 }
 
-/// Follows docs/links.md with snow's own primitives, and none of this crate's code.
+/// Follows the specification in `src/datagram.rs` with snow's own primitives, and none of this crate's code.
 #[test]
 fn independent_noise_client_interoperates() {
     let (mut listener, now) = (create_listener(1, LIMITS), get_now(0, INTERVAL));

@@ -1,4 +1,12 @@
 //! Frames between a frontend and a worker.
+//!
+//! | Kind | Direction | Frame | Fields |
+//! |---|---|---|---|
+//! | 32 | to worker | Key | Address, the first 8 bytes of the manifest digest, remaining time in ms (2), priority (1), the keys that the worker needs |
+//! | 33 | to frontend | Answer | Address, part index (1), the worker's slice of the row and proof, or a part of the whole share |
+//!
+//! An **address** is an owner tag (8 bytes), a key tag (8), the lease index (4), the sequence (4) and the slot index
+//! (2).
 
 use blindlist_link::{FrameWriter, Shape, get_max_body_size};
 use zerocopy::little_endian::{U16, U32};

@@ -1,4 +1,17 @@
 //! Frames between a client and a frontend.
+//!
+//! | Kind | Direction | Frame | Fields |
+//! |---|---|---|---|
+//! | 16 | to frontend | Request header | Sequence number, intent (join, query, release), ticket; only as the first frame of a datagram |
+//! | 17 | to frontend | Slot | Sequence (4 bytes), slot index (2), version number (8), a random byte for the priority, the keys |
+//! | 18 | to client | Status | Acknowledged sequence, ticket or "full", directory serial, up to three versions, each with its number, tag (6 bytes) and remaining validity |
+//! | 19 | to client | Fragment | Sequence (4), slot index (2), fragment index (1), a fragment of the share; empty for a refusal |
+//!
+//! A response holds the status, then the fragments, then the lane.
+//!
+//! A listed version's **tag** is a keyed BLAKE3 hash of the manifest's digest. The key is the ticket ID, or 8 random
+//! bytes beside "full". No third party knows it, so another manifest matches with probability 2^-48 and cannot be
+//! searched for. A validity counts only for the manifest that matches.
 
 use blindlist_link::Shape;
 use serde::{Deserialize, Serialize};

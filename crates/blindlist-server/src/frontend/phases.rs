@@ -5,6 +5,13 @@
 //!
 //! A reservation in a batch is never taken away. An address gets as many as its leases would need at random phases, so
 //! it cannot crowd others out of any batch. Its further sessions are unreserved: they use the room that is left.
+//!
+//! | Resource | Limit | Beyond it |
+//! |---|---|---|
+//! | Requests of a session | 16 in 15 ticks, with a burst of one lease timeout | Ignored: no slot, and no move |
+//! | Sequence numbers of a session | The same, since they determine the priority | Priority 0 |
+//! | Reservations of an address in one batch | Its leases' mean share plus three standard deviations. A reservation is never taken away | The batch's spare room, at priority 0 |
+//! | New sessions and moves of an address in one tick | Twice its leases, plus 2 | The same; new sessions share a 32nd of the batch |
 
 use std::collections::BTreeMap;
 

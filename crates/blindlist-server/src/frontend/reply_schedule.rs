@@ -2,6 +2,13 @@
 //!
 //! A session's batch follows its requests at once. Its responses follow the batch, but stay between half a tick and one
 //! and a half ticks apart.
+//!
+//! A slot's share leaves `reply_delay_ms` after its batch, plus its link's offset. If it cannot be decoded by then
+//! although enough workers are responsive, it waits for a later tick of the session, at most until `reply_timeout_ms`.
+//! Responses have room for an eighth more slots than requests, which drains the backlog behind it. With a client tick
+//! longer than that range, a share leaves at `reply_timeout_ms`. After a move to an earlier batch, a decoded share
+//! leaves early if the next response would be past that timeout. The times and sizes of datagrams do not depend on what
+//! they hold.
 
 use std::num::NonZeroU64;
 

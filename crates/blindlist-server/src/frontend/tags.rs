@@ -1,4 +1,12 @@
 //! The MACs in a slot's address, which keep every share with the client and the keys that asked for it.
+//!
+//! A member accepts an answer for a slot that the lease's current session sent with the same address. It **adopts** a
+//! slot that it never received if the session has presented the ticket of the owner tag, at most four sequences past
+//! its acknowledged one. That renews no lease and acknowledges nothing. So no share reaches another client, and answers
+//! to different keys never mix.
+//!
+//! A worker evaluates one key for each owner tag. Each member enforces the request rate by itself, so a client that
+//! sends them different requests gets at most two slots for one.
 
 use blindlist_protocol::messages::batch::SlotAddress;
 use blindlist_protocol::messages::client::SlotHeader;

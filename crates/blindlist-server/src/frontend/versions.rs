@@ -1,4 +1,10 @@
 //! The versions that a frontend lists: its freshness leases from the stores, and the objects that clients pull.
+//!
+//! A frontend lists a version while two stores vouch for it, counted from its own request. It starts to list it when
+//! every responsive worker that is not empty holds it, or 30 control ticks after `k` workers of every partition, or
+//! half of a pool, do. It stops while fewer hold it and a newer one is listed. A status has the version of the client's
+//! last slot and the newest two. Once the newest is a tick old, the successor of the client's version replaces the
+//! second newest, so that a client without static files catches up through its lanes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

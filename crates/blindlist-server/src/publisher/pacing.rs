@@ -1,4 +1,10 @@
 //! The ages of the newest versions, and when the next one may follow without retiring a version that clients use.
+//!
+//! | A version waits for | In `fleet` |
+//! |---|---|
+//! | `min_version_interval_ms` after its parent | 2 s |
+//! | 1.25, 2.5, 3.75 and 5 ticks after the fourth to seventh version before it | Four at once, then at most 38 s each; one every 30 s never waits |
+//! | Five ticks after the previous new table, if it needs one too | 150 s |
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

@@ -3,6 +3,17 @@
 //! Each operator's three stores are the acceptors of a Paxos instance per version number, and the publishers are the
 //! proposers. A store signs a receipt only for a version that both instances have chosen, so one correct operator
 //! suffices for agreement. Every node sends its whole [`State`] in every tick; there are no other messages.
+//!
+//! 1. A starting publisher hears two stores of each operator and signs a higher epoch. It leads once a quorum of each
+//!    operator has promised that epoch and it holds everything that they hold. It first proposes again what is staged.
+//! 2. A store stages the proposal with the highest epoch that any peer shows it. It votes if its recovery allows it, it
+//!    has promised no higher epoch, and two voters of the other operator have staged the version. Ballots are signed,
+//!    so stores pass them on and finish a version without the publisher.
+//! 3. A store signs a receipt when, for each operator, it sees a quorum of votes in one epoch or a receipt.
+//! 4. Any node that sees a quorum of receipts from each operator forms the certificate.
+//!
+//! A quorum is two stores of one operator that name each other's present process, so a report from before a disk loss
+//! counts for nothing. In step 1 both must be allowed to vote.
 
 #[cfg(test)]
 mod model;

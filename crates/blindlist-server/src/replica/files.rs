@@ -1,4 +1,23 @@
-//! The files in the data directory of a store or publisher. `docs/versions.md` specifies them.
+//! The files in the data directory of a store or publisher.
+//!
+//! Every file is the line `blindlist FORMAT 1\n`, a body, and the BLAKE3 hash of both. Bodies use the postcard
+//! encoding. `NUMBER` has ten digits and `KEY` is the first 8 bytes of the manifest digest in hexadecimal. Files are
+//! written under a temporary name, synced and renamed. `crates/blindlist-server/tests/versions/fixtures/format-1` is a
+//! sample directory.
+//!
+//! | File | `FORMAT` | Body |
+//! |---|---|---|
+//! | `NUMBER-KEY.delta` | `delta` | Signed manifest, size of the popular-site set (0 if unchanged), that set, the delta |
+//! | `NUMBER-KEY.snapshot` | `snapshot` | Signed manifest, size of the popular-site set, that set, the table snapshot |
+//! | `NUMBER-KEY.certificate` | `certificate` | Signed manifest and four receipts. Its presence marks the version as saved. |
+//! | `state` (stores only) | `state` | Promise, saved number, staged ballot, vote flag, latest receipt's version, and whether the disk is complete |
+//! | `seed` | `seed` | A ballot of epoch 0 or a certificate, then a whole snapshot file |
+//!
+//! A node without a version imports `seed` at its start, and later removes it. A seed without a certificate is saved
+//! once a publisher has proposed it.
+//!
+//! The manifest's `delta` is `BLAKE3(BLAKE3(popular-site set) || BLAKE3(delta))`. Version 1 has only a snapshot. The
+//! lanes carry these same delta and snapshot files.
 
 use std::{fmt, io};
 

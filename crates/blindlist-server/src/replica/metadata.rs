@@ -1,4 +1,11 @@
 //! The binding of the publisher's [`Metadata`] to a manifest.
+//!
+//! A version may carry **metadata**, a map from 32-byte keys to values that holds the publisher's feed state. Stores
+//! verify and keep it, and neither workers nor clients receive it. If the version or its parent has any, both kinds of
+//! file have a section after the popular-site size: the digests `changes` and `contents`, a size, and the changed
+//! (delta) or all (snapshot) entries. `changes` is the hash above with `BLAKE3(changed entries)` as a third part, and
+//! `contents` is `Metadata::compute_digest`. The manifest's `delta` is then the 8 bytes `metadata` and the last 24
+//! bytes of `BLAKE3(changes || contents)`, so no peer can alter or strip the section.
 
 use blindlist_protocol::{Digest, Manifest};
 use blindlist_table::Metadata;

@@ -1,4 +1,10 @@
 //! When a store's vote waits for its workers, so that they always hold a version that it vouches for.
+//!
+//! An update that would take one of a worker's lanes over half of `freshness_ms`, such as a reseed of a full pool, goes
+//! to the workers first: a store votes once every partition or pool that can serve the parent can serve the new
+//! version. Any other update is saved at once, and lookups use an older version until the workers have it. Its vote
+//! waits only if it would leave them none of the newest three versions, or replaces the table before they can serve its
+//! parent. Each wait ends after 10 s plus three times the transfer time of one lane.
 
 use std::time::Duration;
 

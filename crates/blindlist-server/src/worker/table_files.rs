@@ -1,6 +1,9 @@
 //! The files from which a restarted worker loads its table. They are a cache: losing them costs only time.
 //!
 //! `VERSION.sliceINDEX` holds one slice of a base version, and `VERSION.patches` leads from that version to the next.
+//!
+//! Each has the line `blindlist slice file 2`, the version, a keyed checksum and the object as a store sends it. The
+//! file `slice` of release 0.1.0 serves as the base until that is written again.
 
 use std::collections::BTreeSet;
 use std::io;

@@ -34,7 +34,7 @@ pub(crate) fn check_durable_copies(
     version: &SavedVersion,
     was_destroyed: impl Fn(HostId, &str) -> bool,
 ) -> Result<(), String> {
-    // The file names of docs/versions.md.
+    // The file names in a store's data directory.
     let stem = format!("{:010}-{:016x}", version.id().number, u64::from_be_bytes(version.id().get_key()));
     let names = [format!("{stem}.delta"), format!("{stem}.snapshot")];
     let has_stored_copy = |&host: &HostId| {

@@ -54,7 +54,7 @@ impl Flood {
                     }
                 }
                 3 => bytes[offset.max(1)] ^= 1,
-                // A client's hello: the flags of docs/links.md, then anything.
+                // A client's hello: its flags, then anything.
                 4 => {
                     random.fill_bytes(&mut bytes);
                     bytes[0] = 0x2c;

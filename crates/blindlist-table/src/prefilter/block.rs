@@ -1,4 +1,9 @@
 //! One block of the member set: an Elias-Fano encoding of the suffixes that share a block index.
+//!
+//! The set is split by its leading bits into the smallest power of two of blocks that averages at most 1,024 members
+//! each. A block of `n` suffixes of `b` bits is an Elias-Fano code with `h = min(ceil(log2 n), b)` high bits: a vector
+//! of `n + 2^h` bits in which entry `i` sets bit `i + (suffix >> (b - h))`, and then the low `b - h` bits of each
+//! entry. Each part is padded with zeros to 64-bit words. An empty block has no words.
 
 use std::io;
 use std::ops::{Deref, RangeInclusive};

@@ -1,5 +1,10 @@
 //! The client's local filter: a set with one member for each record, less the exempt popular sites. A member is the
 //! prefix of the record's hash, which a located filter pairs with the record's sub-table.
+//!
+//! | Digest | Definition |
+//! |---|---|
+//! | Block | Keyed BLAKE3 of the words; the key is `"blindlist prefilter block v1"` and `n` (u32) |
+//! | Filter | BLAKE3 in key derivation mode, of the block digests, the exemptions, their count (u32) and `prefix_bits` (u8). The context is `"blindlist prefilter digest v1"` or `"blindlist located prefilter digest v1"` |
 
 mod bits;
 mod block;

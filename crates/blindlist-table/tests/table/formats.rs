@@ -131,7 +131,7 @@ fn altered_prefilter_is_rejected_or_has_another_digest() {
     }
 }
 
-/// Follows `docs/table.md`, and reads only the header, one directory entry and one block.
+/// Follows the specification in `src/encoding.rs`, and reads only the header, one directory entry and one block.
 fn locate_in_snapshot(snapshot: &[u8], hash: &[u8; 32]) -> Location {
     let read_u32 = |offset: usize| u32::from_le_bytes(*snapshot[offset..].first_chunk().unwrap()) as usize;
     let directory_offset = 16 + 32 * read_u32(8);

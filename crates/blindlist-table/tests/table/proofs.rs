@@ -4,7 +4,7 @@ use blindlist_table::*;
 
 use crate::support::*;
 
-/// Computes the hashes of every level from `docs/table.md`, with the tree padded to full depth.
+/// Computes the hashes of every level as `src/merkle.rs` specifies them, with the tree padded to full depth.
 fn compute_reference_levels(table: &Table, subtable: usize) -> Vec<Vec<Node>> {
     let hash_input = |level: usize, index: usize, input: &[u8]| -> Node {
         let position = [&[subtable as u8, level as u8][..], &(index as u32).to_le_bytes()].concat();

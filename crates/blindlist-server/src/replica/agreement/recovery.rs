@@ -3,6 +3,14 @@
 //! A store cannot tell an old copy of its disk from a current one, so it always assumes that it has forgotten votes and
 //! receipts. The rules hold while at most one store of an operator has lost data. Serving may rely on the other
 //! operator. Voting never does, so that no false report can give two saved versions one number.
+//!
+//! | A store catches up from | This covers |
+//! |---|---|
+//! | Both other stores of its operator, with complete disks | The loss of one disk, and a restart of all stores |
+//! | Two stores of the other operator with complete disks, plus one store of its own or the leading publisher. The two must have caught up, unless the third or the only publisher has answered too | One dead store plus one restart, and the loss of all three disks |
+//! | All five other stores | The first start, which therefore needs all six stores once |
+//!
+//! It also waits while a quorum of the other operator reports a newer saved version.
 
 use blindlist_protocol::messages::replication::Recovery;
 use blindlist_protocol::{Operator, STORE_COUNT, STORE_QUORUM};

@@ -1,4 +1,4 @@
-//! The load on the mirrors of the static prefilter files. `docs/prefilter.md` compares the model with real clients.
+//! The load on the mirrors of the static prefilter files. `journal/prefilter-downloads.md` has the measurements.
 
 use anyhow::{Result, ensure};
 use blindlist_protocol::{Generation, MAX_DELTA_SPAN, MERGED_DELTA_SPANS, SlotKind};
