@@ -8,7 +8,7 @@ datagrams to clients in each batch, so its responses alone overflow that queue, 
 
 ## Decision
 
-Each link has a fixed offset ([docs/links.md](../docs/links.md#pacing)).
+Each link has a fixed offset ([docs/links.md](../docs/protocol.md#pacing)).
 
 - **Server links use the bit-reversed index of the peer.** It spreads any number of links evenly, a store's links keep their offsets when a cell is
   added, and the members of a group, with indices `2g` and `2g + 1`, are half a tick apart. Offsets of `index / count` have neither of the last two properties.

@@ -7,7 +7,7 @@ A slot carried a key and a row for each sub-table, because the client did not kn
 and its deltas travel in a lane of 400 bytes per 30 s. At 40 bits, one harmless link in 8,850 was also `suspected`.
 
 The figures come from `measure_table filter 16000000` and `measure_table client 16000000`, three runs each, on a Zen 5 machine
-with 32 vCPUs and a load average near 70. Sizes are deterministic; times are not. [table.md](../docs/table.md) has all of them.
+with 32 vCPUs and a load average near 70. Sizes are deterministic; times are not. [table.md](../docs/protocol.md#table) has all of them.
 
 ## The set
 

@@ -47,7 +47,7 @@ It rejected a record with one altered detail, answer time, update, provisional r
 
 Both scenarios of `upgrade-from-0.1.0` passed on `cd73e81`.
 
-`audit` passed no capture as a whole. Each of its reports has one of three causes, none of which breaks P5. [Its page](../docs/audit.md#limits) now lists them; no rule was widened.
+`audit` passed no capture as a whole. Each of its reports has one of three causes, none of which breaks P5. [Its page](../docs/testing.md#traffic-audit) now lists them; no rule was widened.
 
 1. **A client link with under 8 responses** has no measured admission, so its join requests count as surplus ticks. The first runs also gave the agent without UDP different addresses for UDP and TCP, with the same effect.
 2. **A client that joins during an outage** gets up to 59 statuses. If it then runs for only about ten ticks, `audit` takes the status for the tick's size.

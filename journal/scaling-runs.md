@@ -26,7 +26,7 @@ one link per tick, Zipf-distributed and 0.5% listed. Each range covers three run
 | With outages of 100 ms for 3% of the time, each way | 98.5 to 99.3% | | 85.7 to 85.8% |
 | For 30 s after the round trip has risen to 900 ms | 0%; 59 to 67% are verified late | | 0%; 5% are verified late |
 
-- No answer of 414 million was wrong, and the [audit](../docs/audit.md) found no violation in 29 million ticks of the servers and of 256 clients per run.
+- No answer of 414 million was wrong, and the [audit](../docs/testing.md#traffic-audit) found no violation in 29 million ticks of the servers and of 256 clients per run.
 - A check with two matching records needs two ticks for its final result. With the 1.0 to 1.3% of such checks, p99 is 39 to 46 s and p99.9 is 64 to 87 s.
 - A response leaves 2.4 s after its batch, so a round trip of 900 ms misses the 3 s deadline. From the second tick on, over 94% of those slots are verified late.
 - For one tick after a lost response a client has no spare fragment. A trial run that began its rolling restart 15 s after the outages had 99.81% on time in its worst 30 s.
@@ -99,4 +99,4 @@ a frontend and a store was destroyed after 105 s.
 | Slots on time | 99.998% |
 | Wait p99, by client | 152 to 372 ms, median 180. Eight load processes [stalled](load-generator.md) for 93 to 184 ms |
 | vCPUs per operator: scan; everything else | 81; 7.5 |
-| [Audit](../docs/audit.md) of the 63 surviving servers' captures | 34 million ticks. Two violations on one link: a stall of its machine split a tick, whose rest left with the next |
+| [Audit](../docs/testing.md#traffic-audit) of the 63 surviving servers' captures | 34 million ticks. Two violations on one link: a stall of its machine split a tick, whose rest left with the next |

@@ -70,7 +70,7 @@ a few minutes earlier.
   treated such a ticket as certainly ignored, which is wrong for a client that was only joining when the ticket appeared.
 - The response checker ignored forged copies of a pending session's datagrams (seed 12,067). A flood delivered counter 11 from
   the forged address before counter 8 came from the client, so the session opened with its replies stopped, as
-  [links.md](../docs/links.md) specifies. The checker now follows the newest datagram from the handshake on.
+  [links.md](../docs/protocol.md#links) specifies. The checker now follows the newest datagram from the handshake on.
 
 ## Runs
 
