@@ -163,7 +163,7 @@ check_planted_bug wrong-first-match blindlist-client/src/queue/mod.rs \
     'check.report_first_match(now, lookup.version);' 'check.report_first_match(now, lookup.version.max(2) - 1);' \
     every_seed_keeps 'had a wrong first match'
 
-test_target=(-p blindlist-server --test lookup_path)
+test_target=(-p blindlist-sim --test lookup_path)
 check_planted_bug adoption-by-lease-index blindlist-server/src/frontend/clients.rs \
     'self.tagger.is_owner(holder.ticket_id, address)' 'true' \
     share_never_reaches '0 passed; 2 failed'

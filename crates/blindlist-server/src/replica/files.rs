@@ -2,7 +2,7 @@
 //!
 //! Every file is the line `blindlist FORMAT 1\n`, a body, and the BLAKE3 hash of both. Bodies use the postcard
 //! encoding. `NUMBER` has ten digits and `KEY` is the first 8 bytes of the manifest digest in hexadecimal. Files are
-//! written under a temporary name, synced and renamed. `crates/blindlist-server/tests/versions/fixtures/format-1` is a
+//! written under a temporary name, synced and renamed. `crates/blindlist-sim/tests/versions/fixtures/format-1` is a
 //! sample directory.
 //!
 //! | File | `FORMAT` | Body |

@@ -1,4 +1,4 @@
-//! A pool of whole-table workers under every checker. `blindlist-server/tests/lookup_path/pool/` puts one under load.
+//! A pool of whole-table workers under every checker. `tests/lookup_path/pool/` puts one under load.
 
 use blindlist_protocol::{Operator, Role};
 use blindlist_server::FrontendReport;

@@ -1,6 +1,8 @@
 //! Measures the slots on time of profile `fleet` under packet loss and failing frontends.
 //!
 //! `experiments/slot_forms.sh` runs it for every form of the slot. The results are in journal/located-slots.md.
+//! For today's form alone, copy it to `crates/blindlist-sim/tests/lookup_path/`, add `mod slot_loss;` to `main.rs` there,
+//! and run `cargo test --release -p blindlist-sim --test lookup_path slot_loss -- --ignored --nocapture`.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

@@ -3,6 +3,7 @@
 mod admission;
 mod adoption;
 mod cluster;
+mod conflicting_versions;
 mod directories;
 mod downloads;
 mod failover;
@@ -19,9 +20,7 @@ mod pool_tables;
 mod power_loss;
 mod protection;
 mod request_flood;
-mod rival_versions;
 mod scripted_client;
-mod slot_loss;
 mod store;
 mod suspected;
 mod updates;
