@@ -4,27 +4,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use blindlist_api::agent_report::CanaryReport;
 use blindlist_api::config::CanarySection;
 use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate, Checker};
 use blindlist_runtime::{OsRandom, Random, lower_thread_priority, read_clock};
-use blindlist_url::CanonicalUrl;
-use serde::Serialize;
-
 use blindlist_service::spawn_thread;
-
-#[derive(Clone, Copy, Default, Serialize)]
-struct ResultCounts {
-    correct: u64,
-    wrong: u64,
-    refused: u64,
-}
-
-/// The results so far, by the expected result.
-#[derive(Clone, Copy, Default, Serialize)]
-pub struct CanaryReport {
-    listed: ResultCounts,
-    unlisted: ResultCounts,
-}
+use blindlist_url::CanonicalUrl;
 
 /// A running canary.
 #[derive(Clone, Default)]

@@ -5,6 +5,7 @@ mod backlog;
 mod canary;
 mod native_messaging;
 mod safe_browsing;
+mod status;
 
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
@@ -15,16 +16,12 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use blindlist_api::ProcessName;
 use blindlist_api::config::{AgentFile, read_toml};
-use blindlist_api::management::Health;
-use blindlist_client::{
-    Checker, Client, ClientConfig, ClientOptions, ClientStatus, Protection, ProtectionCause, read_clock,
-};
-use serde_json::json;
+use blindlist_client::{Client, ClientConfig, ClientOptions, read_clock};
 
 use self::canary::Canary;
 pub use self::native_messaging::relay_messages;
 pub use self::safe_browsing::FIND_PATH;
-use blindlist_service::Service;
+use blindlist_service::{Service, StatusSource};
 
 /// Without a `SIGHUP`, the configuration is read this often, or once in a tick if that is longer.
 const MIN_RELOAD_INTERVAL: Duration = Duration::from_secs(5);
@@ -68,10 +65,9 @@ pub fn run_agent(arguments: Arguments) -> Result<()> {
     }
     let canary = file.canary.map(|section| Canary::start(section, checker.clone())).transpose()?;
     let status_checker = checker.clone();
-    service.serve_management(
-        file.management_address,
-        Box::new(move || describe_status(&status_checker, canary.as_ref())),
-    )?;
+    let create_report = Box::new(move || status::create_report(&status_checker, canary.as_ref()));
+    let source = StatusSource { create_report, add_metrics: status::add_agent_metrics };
+    service.serve_management(file.management_address, source)?;
     let (stop_flag, mut reload_error) = (service.into_stop_flag(), None);
     let update_interval_ms = file.filter_update_interval_ms.map_or(DEFAULT_UPDATE_INTERVAL_MS, NonZeroU32::get);
     let update_interval = Duration::from_millis(update_interval_ms.into());
@@ -111,33 +107,4 @@ fn reload_config(client: &Client, config_path: &Path) -> Result<()> {
     let file = AgentFile::read(config_path)?;
     let config = read_client_config(&file)?;
     Ok(client.update_config(&config, Some(file.filter_source.into_iter().chain(file.filter_mirrors).collect()))?)
-}
-
-/// Leaves out `queued_lookups`: it shows the user's activity, and every local user can read the endpoint.
-fn describe_status(checker: &Checker, canary: Option<&Canary>) -> (Health, serde_json::Value) {
-    let (status, generation) = (checker.get_status(read_clock()), checker.get_generation());
-    let ClientStatus { version, is_connected, queue_capacity, filter_version, needs_filter_file, slots, .. } = &status;
-    let can_answer =
-        if generation.prefilter_bits.is_some() { filter_version == version } else { slots.on_time + slots.late > 0 };
-    let is_ready_without_links = status.protection == Protection::Degraded(ProtectionCause::LinksDisabled);
-    let health = Health {
-        is_ready: *is_connected && version.is_some() && can_answer || is_ready_without_links,
-        version: *version,
-        cause: None,
-    };
-    let details = json!({
-        "protection": status.protection,
-        "list_age_seconds": status.list_age_seconds,
-        "download_fault": status.download_fault,
-        "storage_fault": status.storage_fault,
-        "is_connected": is_connected,
-        "stream_count": status.stream_count,
-        "queue_capacity": queue_capacity,
-        "filter_version": filter_version,
-        "needs_filter_file": needs_filter_file,
-        "slots": slots,
-        "generation": generation.number,
-        "canary": canary.map(Canary::get_report),
-    });
-    (health, details)
 }

@@ -1,6 +1,7 @@
 //! The local APIs of the processes, and the agent's configuration file. `docs/configuration.md` describes them.
 
 pub mod agent_api;
+pub mod agent_report;
 pub mod config;
 pub mod error;
 pub mod local_socket;

@@ -4,6 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::{ApiError, ProcessName};
@@ -12,7 +13,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The status of one process.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StatusReport {
+pub struct ProcessReport<R> {
     /// The process.
     pub name: ProcessName,
     /// Its process ID.
@@ -24,15 +25,21 @@ pub struct StatusReport {
     pub is_partitioned: bool,
     /// The counters of its UDP sockets.
     pub traffic: Traffic,
-    /// The role's own status.
-    pub details: serde_json::Value,
+    /// The rest.
+    pub details: Details<R>,
 }
 
-impl StatusReport {
-    /// Returns the field of `details` at the JSON `pointer`. Stores and publishers nest their common fields.
-    pub fn find_detail(&self, pointer: &str) -> Option<&serde_json::Value> {
-        [&self.details, &self.details["replica"]].into_iter().find_map(|details| details.pointer(pointer))
-    }
+/// The field `details` of a [`ProcessReport`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Details<R> {
+    /// The release of the executable.
+    pub release: String,
+    /// Frames that were dropped because their tick had no room.
+    #[serde(default)]
+    pub frame_overflow_count: u64,
+    /// The fields that depend on the kind of process.
+    #[serde(flatten)]
+    pub process: R,
 }
 
 /// Whether a process does its job, and for which version.
@@ -105,8 +112,8 @@ pub struct Traffic {
 }
 
 /// Requests `/status` from the management endpoint at `address`.
-pub fn fetch_status(address: SocketAddr) -> Result<StatusReport, ApiError> {
-    let fetch = || -> Result<StatusReport, Box<dyn std::error::Error>> {
+pub fn fetch_status<R: DeserializeOwned>(address: SocketAddr) -> Result<ProcessReport<R>, ApiError> {
+    let fetch = || -> Result<ProcessReport<R>, Box<dyn std::error::Error>> {
         let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(REQUEST_TIMEOUT)).build();
         let mut response = config.new_agent().get(format!("http://{address}/status")).call()?;
         Ok(serde_json::from_slice(&response.body_mut().read_to_vec()?)?)

@@ -5,6 +5,7 @@
 pub mod config;
 pub mod durable_file;
 pub mod placement;
+pub mod reports;
 mod restart;
 mod saved_versions;
 pub mod site;

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindlist_api::management::{Health, NotReadyCause, StatusReport};
+use blindlist_api::management::{Health, NotReadyCause};
 use blindlist_protocol::{DeploymentSpec, NodeId, Role, STORE_COUNT, STORE_QUORUM};
-use blindlist_server::{DirectorySummary, ServedVersion};
-use serde::Deserialize;
+use blindlist_runtime::read_clock;
+use blindlist_server::DirectorySummary;
+
+use crate::reports::{RoleReport, StatusReport};
 
 /// One in this many of a stopping frontend's clients may be missing at a member that has run for a lease timeout.
 ///
@@ -14,11 +16,10 @@ use serde::Deserialize;
 /// What remains are clients that join or leave between the two reports, and clients that only ever reach one member.
 const LEASES_PER_TOLERATED_LEASE: usize = 1000;
 
-/// The fields of a frontend's report that the decision needs. Other fields may differ between releases.
-#[derive(Clone, Debug, Deserialize)]
+/// The fields of a frontend's report that the decision needs.
+#[derive(Clone, Debug)]
 struct FrontendView {
     directory: DirectorySummary,
-    versions: Vec<ServedVersion>,
     lease_count: usize,
     confirmed_lease_count: usize,
     oldest_used_version: Option<u64>,
@@ -26,17 +27,13 @@ struct FrontendView {
     unusable_workers: Vec<usize>,
 }
 
-/// A store as a publisher reports it.
-#[derive(Deserialize)]
-struct PeerView {
-    is_caught_up: bool,
-}
-
 /// What a node reported. A node that did not respond has the default.
 #[derive(Clone, Debug, Default)]
 struct NodeView {
     health: Health,
     uptime: Duration,
+    /// The report lacks a field that this release requires.
+    is_unreadable: bool,
     is_voter: bool,
     /// The stores of both operators that a publisher hears and that vote.
     voting_peer_count: usize,
@@ -47,21 +44,32 @@ struct NodeView {
 
 impl NodeView {
     fn new(report: &StatusReport) -> Self {
-        let frontend = FrontendView::deserialize(&report.details).ok();
-        let versions = match &frontend {
-            Some(view) => view.versions.iter().map(|version| version.number).collect(),
-            None => BTreeSet::deserialize(&report.details["held_versions"]).unwrap_or_default(),
-        };
         let uptime = Duration::from_millis(report.traffic.uptime_ms);
-        let peers = Vec::<PeerView>::deserialize(&report.details["replica"]["peers"]).unwrap_or_default();
-        Self {
-            health: report.health,
-            uptime,
-            is_voter: report.details["is_voter"] == true,
-            voting_peer_count: peers.iter().filter(|peer| peer.is_caught_up).count(),
-            versions,
-            frontend,
+        let mut view = Self { health: report.health, uptime, ..Self::default() };
+        let Some(server) = report.details.process.as_server() else { return Self { is_unreadable: true, ..view } };
+        // Release 0.2.0 reports no cause, and stays ready.
+        if view.health.cause.is_none() && server.delegation_not_after < read_clock().unix_seconds {
+            view.health = Health::new(view.health.version, Some(NotReadyCause::DelegationExpired));
         }
+        match &server.role {
+            RoleReport::Frontend(report) => {
+                view.versions = report.versions.iter().map(|version| version.number).collect();
+                view.frontend = Some(FrontendView {
+                    directory: report.directory,
+                    lease_count: report.lease_count,
+                    confirmed_lease_count: report.confirmed_lease_count,
+                    oldest_used_version: report.oldest_used_version,
+                    lease_capacity: report.lease_capacity as usize,
+                    unusable_workers: report.unusable_workers.clone(),
+                });
+            }
+            RoleReport::Worker(report) => view.versions = report.held_versions.iter().copied().collect(),
+            RoleReport::Store(status) => view.is_voter = status.is_voter,
+            RoleReport::Publisher { status, .. } => {
+                view.voting_peer_count = status.replica.peers.iter().filter(|peer| peer.is_caught_up).count();
+            }
+        }
+        view
     }
 
     fn is_drained(&self) -> bool {
@@ -95,6 +103,10 @@ impl RestartChecker {
 
     /// Returns why `stopping` must not stop together now, or `None` if they may.
     pub fn check_restart_safety(&self, stopping: &BTreeSet<NodeId>) -> Option<String> {
+        let is_affected = |node: &NodeId| stopping.iter().any(|other| other.party == node.party);
+        if let Some((node, _)) = self.nodes.iter().find(|(node, view)| view.is_unreadable && is_affected(node)) {
+            return Some(format!("this release cannot read the report of {node}"));
+        }
         let get_cause = |node: NodeId| self.nodes.get(&node)?.health.cause;
         stopping.iter().find_map(|&node| match node.role {
             // Its peers may have expired too, and then only restarts end the outage.
@@ -231,7 +243,6 @@ mod tests {
         let directory = DirectorySummary { serial: 1, not_after: 0, has_own_group: true };
         let frontend = FrontendView {
             directory,
-            versions: Vec::new(),
             lease_count: 3,
             confirmed_lease_count: 3,
             oldest_used_version: Some(4),
@@ -244,6 +255,7 @@ mod tests {
             let view = NodeView {
                 health,
                 uptime: Duration::from_secs(5),
+                is_unreadable: false,
                 is_voter: true,
                 voting_peer_count: 0,
                 versions: [4, 5].into(),
@@ -360,6 +372,39 @@ mod tests {
         assert!(checker.is_safe("a-frontend-0 a-frontend-1"));
         checker.get_frontend("a-frontend-2").directory.has_own_group = false;
         assert!(checker.is_safe("a-frontend-0") && !checker.is_safe("a-frontend-0 a-frontend-1"));
+    }
+
+    /// Returns the checker for the reports of a healthy `fleet` cluster of release 0.2.0, after `edit_details`.
+    fn read_release_0_2_0(name: &str, edit_details: impl Fn(&mut serde_json::Value)) -> RestartChecker {
+        let parse_report = |line| {
+            let mut report: serde_json::Value = serde_json::from_str(line).unwrap();
+            report["details"]["delegation_not_after"] = u64::MAX.into();
+            if report["name"] == name {
+                edit_details(&mut report["details"]);
+            }
+            serde_json::from_value::<StatusReport>(report).unwrap()
+        };
+        let reports: Vec<_> = include_str!("../fixtures/status-0.2.0.jsonl").lines().map(parse_report).collect();
+        let reports = reports.iter().map(|report| (report.name.get_node().unwrap(), Some(report)));
+        RestartChecker::new(DeploymentSpec::new(Profile::Fleet, 1000).unwrap(), reports)
+    }
+
+    #[test]
+    fn reports_of_release_0_2_0_permit_a_restart_unless_a_field_is_missing_or_the_delegation_has_expired() {
+        for (name, field, stopping) in [
+            ("a-frontend-0", "oldest_used_version", "a-frontend-0"),
+            ("a-frontend-0", "confirmed_lease_count", "a-frontend-0"),
+            ("a-frontend-0", "unusable_workers", "a-worker-0"),
+            ("a-worker-1", "held_versions", "a-worker-0"),
+            ("a-store-1", "is_voter", "a-store-0"),
+            ("publisher-0", "replica", "publisher-0"),
+        ] {
+            assert!(read_release_0_2_0(name, |_| {}).is_safe(stopping), "{stopping}");
+            let checker = read_release_0_2_0(name, |details| drop(details.as_object_mut().unwrap().remove(field)));
+            assert!(!checker.is_safe(stopping) && checker.is_safe("b-store-0"), "{name} without {field}");
+            let checker = read_release_0_2_0(stopping, |details| details["delegation_not_after"] = 1.into());
+            assert!(!checker.is_safe(stopping), "{stopping} has expired");
+        }
     }
 
     #[test]

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use blindlist_api::ProcessName;
-use blindlist_api::management::{StatusReport, fetch_status};
+use blindlist_api::management::fetch_status;
+use blindlist_deploy::reports::StatusReport;
 use blindlist_protocol::{Operator, Role};
 use blindlist_service::ProcessState;
 use serde::{Deserialize, Serialize};

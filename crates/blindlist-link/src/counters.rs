@@ -42,6 +42,23 @@ pub struct LinkCounters {
 }
 
 impl LinkCounters {
+    /// Returns each count with its name in metrics.
+    pub fn list_events(&self) -> [(&'static str, u64); 11] {
+        [
+            ("malformed", self.malformed),
+            ("unknown_session", self.unknown_session),
+            ("replayed", self.replayed),
+            ("unauthenticated", self.unauthenticated),
+            ("wrong_address", self.wrong_address),
+            ("invalid_handshake", self.invalid_handshake),
+            ("unauthorized", self.unauthorized),
+            ("rate_limited", self.rate_limited),
+            ("capacity_exceeded", self.capacity_exceeded),
+            ("handshakes_computed", self.handshakes_computed),
+            ("handshakes_completed", self.handshakes_completed),
+        ]
+    }
+
     /// Returns the value of `result`, or counts its error.
     pub(crate) fn record_drop<T>(&mut self, result: Result<T, DropCause>) -> Option<T> {
         result.map_err(|cause| self.count_drop(cause)).ok()

@@ -28,6 +28,7 @@ pub use self::connections::RequestGuard;
 pub use self::http::{HttpConnection, serve_http};
 pub use self::local_api::{LocalConnection, serve_local_api};
 pub use self::management::StatusSource;
+pub use self::metrics::{Metric, Metrics};
 pub use self::page_guard::check_request_source;
 pub use self::process::{OWNER_VARIABLE, ProcessIdentity, ProcessState};
 pub use self::uploads::UploadLimit;
@@ -71,7 +72,11 @@ impl Service {
     }
 
     /// Serves the management endpoint at `address`, by default a free loopback port.
-    pub fn serve_management(&self, address: Option<SocketAddr>, source: StatusSource) -> Result<()> {
+    pub fn serve_management(
+        &self,
+        address: Option<SocketAddr>,
+        source: StatusSource<impl serde::Serialize + 'static>,
+    ) -> Result<()> {
         let address = address.unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
         let mut router = management::create_router(self.name, &self.driver, source);
         // An agent shares its machine with a browser.

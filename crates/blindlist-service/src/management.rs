@@ -11,29 +11,35 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use blindlist_api::ProcessName;
-use blindlist_api::management::{Health, StatusReport, Traffic};
+use blindlist_api::management::{Details, Health, ProcessReport, Traffic};
 use blindlist_runtime::{Driver, DriverCounters, PartitionSwitch, Time, read_clock};
+use serde::Serialize;
 use tokio::runtime::Handle;
 
 use super::check_request_source;
-use super::metrics::{CONTENT_TYPE, encode_metrics};
+use super::metrics::{CONTENT_TYPE, Metrics};
 
-/// Returns a role's health and its own status. It runs on the management thread.
-pub type StatusSource = Box<dyn Fn() -> (Health, serde_json::Value) + Send + Sync>;
+/// What a process adds to its management endpoint. Both functions run on the management thread.
+pub struct StatusSource<R> {
+    /// Returns the health and the role's own status.
+    pub create_report: Box<dyn Fn() -> (Health, R) + Send + Sync>,
+    /// Derives the role's metrics from that status.
+    pub add_metrics: fn(&mut Metrics, &R),
+}
 
-struct Reporter {
+struct Reporter<R> {
     name: ProcessName,
     start_time: Time,
     counters: Arc<DriverCounters>,
     partition: PartitionSwitch,
-    source: StatusSource,
+    source: StatusSource<R>,
 }
 
-impl Reporter {
-    fn create_report(&self) -> StatusReport {
-        let (health, mut details) = (self.source)();
-        details["release"] = env!("CARGO_PKG_VERSION").into();
-        details["frame_overflow_count"] = blindlist_link::get_frame_overflow_count().into();
+impl<R> Reporter<R> {
+    fn create_report(&self) -> ProcessReport<R> {
+        let (health, process) = (self.source.create_report)();
+        let frame_overflow_count = blindlist_link::get_frame_overflow_count();
+        let details = Details { release: env!("CARGO_PKG_VERSION").into(), frame_overflow_count, process };
         let counters = &self.counters;
         let traffic = Traffic {
             uptime_ms: (read_clock().time - self.start_time).as_millis() as u64,
@@ -46,11 +52,15 @@ impl Reporter {
             max_lateness_microseconds: counters.max_lateness_nanoseconds.load(Relaxed) / 1000,
         };
         let is_partitioned = self.partition.is_partitioned();
-        StatusReport { name: self.name, pid: std::process::id(), health, is_partitioned, traffic, details }
+        ProcessReport { name: self.name, pid: std::process::id(), health, is_partitioned, traffic, details }
     }
 }
 
-pub(super) fn create_router(name: ProcessName, driver: &Driver, source: StatusSource) -> Router {
+pub(super) fn create_router<R: Serialize + 'static>(
+    name: ProcessName,
+    driver: &Driver,
+    source: StatusSource<R>,
+) -> Router {
     let (counters, partition) = (driver.get_counters(), driver.get_partition_switch());
     let reporter = Reporter { name, start_time: read_clock().time, counters, partition, source };
     Router::new()
@@ -65,17 +75,19 @@ pub(super) async fn reject_web_pages(request: Request) -> Result<Request, (Statu
     Ok(request)
 }
 
-async fn get_status(State(reporter): State<Arc<Reporter>>) -> Json<StatusReport> {
+async fn get_status<R>(State(reporter): State<Arc<Reporter<R>>>) -> Json<ProcessReport<R>> {
     Json(reporter.create_report())
 }
 
-async fn get_health(State(reporter): State<Arc<Reporter>>) -> (StatusCode, String) {
-    let (health, _) = (reporter.source)();
+async fn get_health<R>(State(reporter): State<Arc<Reporter<R>>>) -> (StatusCode, String) {
+    let (health, _) = (reporter.source.create_report)();
     (if health.is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, format!("{health}\n"))
 }
 
-async fn get_metrics(State(reporter): State<Arc<Reporter>>) -> Result<impl IntoResponse, StatusCode> {
-    let text = encode_metrics(reporter.create_report(), read_clock().unix_seconds);
+async fn get_metrics<R>(State(reporter): State<Arc<Reporter<R>>>) -> Result<impl IntoResponse, StatusCode> {
+    let (report, mut metrics) = (reporter.create_report(), Metrics::default());
+    (reporter.source.add_metrics)(&mut metrics, &report.details.process);
+    let text = metrics.encode_text(&report, read_clock().unix_seconds);
     Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], text.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?))
 }
 

@@ -96,6 +96,8 @@ pub struct FrontendReport {
     /// Those of `lease_count` that send slots and present the ticket of their lease, counted once a second, or ten times per tick.
     pub confirmed_lease_count: usize,
     /// The lowest of `versions` that one of those clients uses.
+    // Required even if it is `None`, which permits a restart.
+    #[serde(deserialize_with = "Option::deserialize")]
     pub oldest_used_version: Option<u64>,
     /// The most clients that the group admits.
     pub lease_capacity: u32,

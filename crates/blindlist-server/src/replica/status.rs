@@ -2,10 +2,10 @@
 
 use blindlist_link::LinkCounters;
 use blindlist_protocol::NodeId;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// A store or publisher at the other end of a replication link.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerStatus {
     /// The peer.
     pub node: NodeId,
@@ -18,7 +18,7 @@ pub struct PeerStatus {
 }
 
 /// The state of a node's copy of the version history.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     /// The version that the node holds durably and that is not saved yet.
     pub staged_version: Option<u64>,
@@ -49,6 +49,7 @@ pub struct ReplicaStatus {
     /// Files that were missing, unreadable or corrupt.
     pub damaged_file_count: u64,
     /// How often the list in memory was corrupt, so that the node loaded it again.
+    #[serde(default)]
     pub table_mismatch_count: u64,
     /// Authenticated reports and downloaded objects that were malformed or wrongly signed.
     pub rejected_message_count: u64,

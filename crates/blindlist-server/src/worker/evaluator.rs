@@ -26,7 +26,8 @@ pub struct EvaluatorCounters {
     /// Keys for a version that the worker does not hold.
     pub unknown_version: u64,
     /// Keys for a slot that the other member of the group has sent with other keys.
-    pub over_rate: u64,
+    #[serde(default)]
+    pub conflicting: u64,
     /// Keys and answers that were dropped because they could no longer be on time.
     pub expired: u64,
 }
@@ -107,7 +108,7 @@ impl Evaluator {
         };
         let (address, group_index) = (header.address, frontend_index / self.member_count);
         if let Some(key_tag) = self.seen_tags.iter().find_map(|seen_tags| seen_tags.get(&address.owner_tag)) {
-            self.counters.over_rate += u64::from(*key_tag != address.key_tag);
+            self.counters.conflicting += u64::from(*key_tag != address.key_tag);
             return;
         }
         self.seen_tags[0].insert(address.owner_tag, address.key_tag);

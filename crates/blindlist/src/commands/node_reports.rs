@@ -4,8 +4,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use blindlist_api::management::{StatusReport, fetch_status};
+use blindlist_api::management::fetch_status;
 use blindlist_deploy::RestartChecker;
+use blindlist_deploy::reports::StatusReport;
 use blindlist_deploy::site::Site;
 use blindlist_launcher::LocalCluster;
 use blindlist_protocol::{DeploymentSpec, NodeId};

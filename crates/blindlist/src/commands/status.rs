@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use blindlist_api::ProcessName;
-use blindlist_api::management::{NotReadyCause, StatusReport};
+use blindlist_api::management::NotReadyCause;
+use blindlist_deploy::reports::{RoleReport, StatusReport};
 use blindlist_protocol::NodeId;
 use blindlist_runtime::read_clock;
-use blindlist_sources::FeedsReport;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::node_reports::{NodeReport, NodeReports, POLL_INTERVAL};
 use super::selection::NodeSelection;
@@ -127,33 +127,41 @@ fn describe_state(status: &NodeStatus) -> &'static str {
 }
 
 fn describe_details(report: &StatusReport) -> Vec<String> {
-    let now = read_clock().unix_seconds as i64;
-    let get_number = |pointer: &str| report.find_detail(pointer)?.as_i64();
-    let is_draining = report.find_detail("/directory/has_own_group").is_some_and(|value| value == false);
-    let mut awaited_stores = report.details["awaited_stores"].as_object().into_iter().flatten();
-    let notes = [
-        report.health.cause.map(|cause| cause.to_string()),
-        get_number("/lease_count")
-            .zip(get_number("/lease_capacity"))
-            .map(|(used, all)| format!("{used}/{all} clients")),
-        get_number("/spare_shard_count").map(|count| format!("{count} spare workers")),
-        get_number("/directory/serial").map(|serial| format!("directory {serial}")),
-        is_draining.then(|| "not in the directory".to_owned()),
-        (report.details["is_voter"] == false).then(|| "does not vote yet".to_owned()),
-        awaited_stores
-            .find(|(_, is_awaited)| **is_awaited == true)
-            .map(|(store, _)| format!("start {store}, with its own or an empty disk")),
-        (report.details["is_vouching"] == false && report.health.cause != Some(NotReadyCause::NotVouching))
-            .then(|| "does not vouch".to_owned()),
-        get_number("/issue_time").map(|time| format!("list age {} s", now.saturating_sub(time))),
-        get_number("/lane_backlog_bytes").filter(|&size| size > 0).map(|size| format!("lane backlog {size} bytes")),
-        get_number("/delegation_not_after")
-            .filter(|&time| time >= now)
-            .map(|time| format!("key valid {} d", time.saturating_sub(now) / (24 * 3600))),
-        report.details["release"].as_str().map(|release| format!("release {release}")),
-    ];
-    let sources = FeedsReport::deserialize(&report.details["sources"]).unwrap_or_default();
-    let held_note =
-        sources.held_entries.first().map(|first| format!("{} held entries ({first})", sources.held_entries.len()));
-    notes.into_iter().flatten().chain(sources.describe_faults()).chain(held_note).collect()
+    let mut notes = Vec::from_iter(report.health.cause.map(|cause| cause.to_string()));
+    if let Some(server) = report.details.process.as_server() {
+        let (now, backlog_bytes) = (read_clock().unix_seconds, server.role.get_lane_backlog_bytes());
+        notes.extend(describe_role(&server.role, report.health.cause));
+        notes.extend(server.role.get_issue_time().map(|time| format!("list age {} s", now.saturating_sub(time))));
+        notes.extend((backlog_bytes > 0).then(|| format!("lane backlog {backlog_bytes} bytes")));
+        let valid_seconds = server.delegation_not_after.checked_sub(now);
+        notes.extend(valid_seconds.map(|seconds| format!("key valid {} d", seconds / (24 * 3600))));
+    }
+    notes.push(format!("release {}", report.details.release));
+    notes
+}
+
+fn describe_role(role: &RoleReport, cause: Option<NotReadyCause>) -> Vec<String> {
+    let mut notes = Vec::new();
+    match role {
+        RoleReport::Frontend(report) => {
+            notes.push(format!("{}/{} clients", report.lease_count, report.lease_capacity));
+            notes.push(format!("{} spare workers", report.spare_shard_count));
+            notes.push(format!("directory {}", report.directory.serial));
+            notes.extend((!report.directory.has_own_group).then(|| "not in the directory".to_owned()));
+        }
+        RoleReport::Worker(_) => {}
+        RoleReport::Store(status) => {
+            notes.extend((!status.is_voter).then(|| "does not vote yet".to_owned()));
+            let awaited_store = status.awaited_stores.iter().find(|(_, is_awaited)| **is_awaited);
+            notes.extend(awaited_store.map(|(store, _)| format!("start {store}, with its own or an empty disk")));
+            let is_unreported = !status.is_vouching && cause != Some(NotReadyCause::NotVouching);
+            notes.extend(is_unreported.then(|| NotReadyCause::NotVouching.to_string()));
+        }
+        RoleReport::Publisher { sources, .. } => {
+            notes.extend(sources.describe_faults());
+            let entries = &sources.held_entries;
+            notes.extend(entries.first().map(|first| format!("{} held entries ({first})", entries.len())));
+        }
+    }
+    notes
 }

@@ -4,6 +4,7 @@
 #![deny(clippy::disallowed_methods)]
 
 mod health;
+mod metrics;
 mod operator;
 mod publisher;
 mod publisher_requests;
@@ -16,15 +17,15 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use blindlist_api::management::Health;
 use blindlist_deploy::config::{LoadedNode, NodeFile};
+use blindlist_deploy::reports::{RoleReport, ServerReport};
 use blindlist_protocol::{NodeConfig, Role, Trust};
 use blindlist_runtime::{FileDisk, Node, Now, OsRandom, Priority, ThreadExecutor, read_clock};
 use blindlist_server::Resources;
-use serde::Serialize;
+use blindlist_service::{Service, StatusSource};
 
 use self::health::{ProcessMonitor, spawn_health_logger};
 pub use self::operator::{WorkerArguments, run_frontend, run_store, run_worker};
 pub use self::publisher::run_publisher;
-use blindlist_service::Service;
 
 /// The link thread takes status snapshots on a timer, so that management requests do not affect its timing.
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
@@ -51,7 +52,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
 
 /// A server state machine, as its process manages it.
 trait ManagedNode: Node {
-    type Status: Serialize + Send + Sync + 'static;
+    type Status: Clone + Send + Sync + 'static;
 
     fn create_snapshot(&self, now: Now) -> Self::Status;
 
@@ -94,17 +95,13 @@ impl NodeProcess {
         Ok((Self { loaded, trust, service, new_config, config_path: arguments.config }, resources))
     }
 
-    /// Runs `node` until a signal stops it.
-    fn run<N: ManagedNode>(self, node: N) -> Result<()> {
-        self.run_with_hooks(node, |_| {}, |_| {})
-    }
-
-    /// Like [`run`](Self::run). The link thread calls `between_steps`, and each status request `extend_details`.
-    fn run_with_hooks<N: ManagedNode>(
+    /// Runs `node` until a signal stops it. The link thread calls `between_steps`, and each status request
+    /// `create_role_report`.
+    fn run<N: ManagedNode>(
         self,
         mut node: N,
         mut between_steps: impl FnMut(&mut N),
-        extend_details: impl Fn(&mut serde_json::Value) + Send + Sync + 'static,
+        create_role_report: impl Fn(N::Status) -> RoleReport + Send + Sync + 'static,
     ) -> Result<()> {
         let snapshot = Arc::new(Mutex::new(Arc::new((read_clock().time, node.create_snapshot(read_clock())))));
         let shared_snapshot = Arc::clone(&snapshot);
@@ -119,16 +116,14 @@ impl NodeProcess {
         });
         let read_logged_state = Arc::clone(&read_state);
         spawn_health_logger(move || read_logged_state().0);
-        let get_status = move || {
+        let create_report = Box::new(move || {
             let (health, snapshot) = read_state();
-            let mut details = serde_json::to_value(&snapshot.1).unwrap_or_default();
-            details["delegation_not_after"] = delegation_not_after.into();
-            details["generation"] = generation.number.into();
-            details["max_records"] = generation.max_records.into();
-            extend_details(&mut details);
-            (health, details)
-        };
-        self.service.serve_management(self.loaded.file.management_address, Box::new(get_status))?;
+            let role = create_role_report(snapshot.1.clone());
+            let (generation, max_records) = (generation.number, generation.max_records);
+            (health, ServerReport { generation, max_records, delegation_not_after, role })
+        });
+        let source = StatusSource { create_report, add_metrics: metrics::add_server_metrics };
+        self.service.serve_management(self.loaded.file.management_address, source)?;
         let mut next_snapshot_time = read_clock().time;
         self.service.run_node(&mut node, |node| {
             between_steps(node);

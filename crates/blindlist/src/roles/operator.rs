@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use anyhow::{Context, Result};
 use blindlist_api::management::{Health, NotReadyCause};
 use blindlist_deploy::config::NodeFile;
+use blindlist_deploy::reports::RoleReport;
 use blindlist_protocol::messages::client::ClientLayout;
 use blindlist_protocol::{NodeConfig, Role};
 use blindlist_runtime::{
@@ -54,7 +55,7 @@ pub fn run_worker(arguments: WorkerArguments) -> Result<()> {
         (config.trust.generation.get_unverified().clone(), config.get_topology()?.settings.clone());
     let cpu_count = thread_count.min(count_cpus());
     std::thread::spawn(move || report_scan_shortfall(&generation, &settings, backend, cpu_count));
-    process.run(worker)
+    process.run(worker, |_| {}, RoleReport::Worker)
 }
 
 impl ManagedNode for Worker {
@@ -89,7 +90,7 @@ pub fn run_frontend(arguments: NodeArguments) -> Result<()> {
     let socket = (Frontend::PUBLIC_SOCKET, process.loaded.get_bind_addresses()?[Frontend::PUBLIC_SOCKET]);
     let (certificate, (_, partition)) = (load_certificate(&process.loaded.file)?, process.service.get_driver_state());
     let node = StreamNode::start(frontend, socket, certificate.as_bytes(), limits, partition)?;
-    process.run(node)
+    process.run(node, |_| {}, RoleReport::Frontend)
 }
 
 /// The default is self-signed. Clients accept any certificate, but a proxy that inspects TLS may not.
@@ -127,7 +128,7 @@ impl ManagedNode for StreamNode<Frontend> {
 pub fn run_store(arguments: NodeArguments) -> Result<()> {
     let (process, resources) = NodeProcess::open(arguments, Role::Store)?;
     let store = Store::new(&process.loaded.config, process.loaded.secret.clone(), resources, read_clock())?;
-    process.run(store)
+    process.run(store, |_| {}, RoleReport::Store)
 }
 
 impl ManagedNode for Store {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use blindlist_api::management::{Health, NotReadyCause};
+use blindlist_deploy::reports::RoleReport;
 use blindlist_feed::{ImportMode, ImportOptions, read_url_lines};
 use blindlist_protocol::{NodeConfig, Role};
 use blindlist_runtime::{FileDisk, Now, lower_thread_priority, read_clock};
@@ -64,8 +65,9 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     let handler =
         RequestHandler { uploads, editor, watcher: Arc::clone(&watcher), has_feed_directory, max_change_count };
     serve_local_api(&section.api_socket, MAX_CONNECTIONS, move |connection| handler.serve_connection(connection))?;
-    process.run_with_hooks(publisher, exchange_requests, move |details| {
-        details["sources"] = serde_json::json!(watcher.get_report());
+    process.run(publisher, exchange_requests, move |status| RoleReport::Publisher {
+        status,
+        sources: watcher.get_report(),
     })
 }
 

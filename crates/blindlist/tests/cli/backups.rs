@@ -78,7 +78,8 @@ fn restored_stores_refuse_without_the_publisher_and_heal_with_it() {
         let stores = list_processes(&cluster, &[Role::Store]);
         let iter_reports = || stores.iter().map(|&name| cluster.get_process_status(name).unwrap().report);
         wait_until("the stores have caught up with each other", || {
-            iter_reports().all(|report| report.is_some_and(|report| report.details["is_caught_up"] == true))
+            iter_reports()
+                .all(|report| report.is_some_and(|report| serde_json::json!(report.details)["is_caught_up"] == true))
         });
         let start = Instant::now();
         while start.elapsed() < 2 * FRESHNESS {

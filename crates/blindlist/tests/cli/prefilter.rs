@@ -66,7 +66,7 @@ fn agent_without_a_fresh_version_refuses_with_the_match_and_the_age_of_its_filte
     fixture.run("cluster start agent").expect_exit_code(0);
     wait_until("the agent has loaded its prefilter", || {
         let report = cluster.get_process_status(ProcessName::Agent).unwrap().report;
-        report.is_some_and(|report| report.details["filter_version"].is_u64())
+        report.is_some_and(|report| serde_json::json!(report.details)["filter_version"].is_u64())
     });
     let reports = fixture.run("check --json listed-3.example example.org").expect_exit_code(3).parse_lines();
     assert_eq!(reports.iter().map(|report| report["suspected"] == true).collect::<Vec<_>>(), [true, false]);
@@ -99,7 +99,8 @@ fn agent_loads_the_filter_over_http() {
     });
     let mut command = fixture.create_command("cluster up");
     crate::harness::run_command(command.env("NO_PROXY", "127.0.0.1"), b"").expect_exit_code(0);
-    let report = cluster.get_process_status(ProcessName::Agent).unwrap().report.unwrap();
-    assert_eq!(report.details["filter_version"], report.health.version.unwrap());
-    assert!(report.details.get("queued_lookups").is_none(), "the management endpoint must not show activity");
+    let address = cluster.get_process_status(ProcessName::Agent).unwrap().management_address;
+    let report = blindlist_api::management::fetch_status::<serde_json::Value>(address).unwrap();
+    assert_eq!(report.details.process["filter_version"], report.health.version.unwrap());
+    assert!(report.details.process.get("queued_lookups").is_none(), "the management endpoint must not show activity");
 }

@@ -27,7 +27,7 @@ fn restart_agent(fixture: &Fixture, edit_config: impl Fn(String) -> String) {
 
 fn get_agent_details(fixture: &Fixture) -> Value {
     let report = fixture.open_cluster().get_process_status(ProcessName::Agent).unwrap().report;
-    report.map(|report| report.details).unwrap_or_default()
+    report.map(|report| serde_json::json!(report.details)).unwrap_or_default()
 }
 
 #[test]

@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Mutex;
 
-use blindlist_api::management::{StatusReport, fetch_status};
+use blindlist_api::management::fetch_status;
 use blindlist_deploy::config::read_toml;
+use blindlist_deploy::reports::StatusReport;
 use blindlist_launcher::find_free_ports;
 use blindlist_protocol::ClientConfig;
 use serde_json::Value;

@@ -16,7 +16,7 @@ fn list_changes<T: PartialEq>(before: &BTreeMap<String, T>, after: &BTreeMap<Str
 }
 
 fn count_clients(rehearsal: &Rehearsal, site: &str, frontend: &str) -> u64 {
-    rehearsal.get_reports(site)[frontend].details["lease_count"].as_u64().unwrap()
+    serde_json::json!(rehearsal.get_reports(site)[frontend].details)["lease_count"].as_u64().unwrap()
 }
 
 /// Starts an agent from the present client file and checks a listed URL through it.
@@ -40,8 +40,10 @@ fn rolling_upgrade_restarts_every_node_with_renewed_delegations() {
     assert_eq!(requests, rehearsal.read_files("requests/*"));
     let reports = rehearsal.get_reports("a/g1");
     let min_expiry = Some(read_clock().unix_seconds + 119 * 24 * 3600);
-    assert!(reports.values().all(|report| report.details["delegation_not_after"].as_u64() > min_expiry));
-    assert_eq!(reports["a-frontend-0"].details["directory"]["serial"], 2);
+    assert!(
+        reports.values().all(|report| serde_json::json!(report.details)["delegation_not_after"].as_u64() > min_expiry)
+    );
+    assert_eq!(serde_json::json!(reports["a-frontend-0"].details)["directory"]["serial"], 2);
 }
 
 #[test]
@@ -85,10 +87,9 @@ fn rotated_keys_serve_after_their_predecessors_have_expired() {
         let script = "stop_nodes b b-store-0; rm -r b/data/g1/b-store-0; start_nodes b b-store-0";
         rehearsal.run_script(script).expect_exit_code(0);
         wait_until("the store has every version", || {
-            rehearsal
-                .get_reports("b/g1")
-                .get("b-store-0")
-                .is_some_and(|report| report.health.is_ready && report.details["replica"]["oldest_version"] == 1)
+            rehearsal.get_reports("b/g1").get("b-store-0").is_some_and(|report| {
+                report.health.is_ready && serde_json::json!(report.details)["replica"]["oldest_version"] == 1
+            })
         });
     });
     let expected = [
@@ -145,7 +146,7 @@ fn agent_moves_to_a_larger_generation_without_a_gap() {
     let allow = "blindlist allow --config publisher/g1/nodes/publisher-0/config.toml listed-11998.example";
     rehearsal.run_script(allow).expect_exit_code(0);
     let agent_pid = rehearsal.find_agent_report(1).unwrap().pid;
-    let get_generation = || rehearsal.find_agent_report(1).unwrap().details["generation"].clone();
+    let get_generation = || serde_json::json!(rehearsal.find_agent_report(1).unwrap().details)["generation"].clone();
     run_under_load(&rehearsal, "user", false, || {
         let run_sections = |headings: &[&str]| rehearsal.run_sections(&[&["Raise `max_records`"], headings].concat());
         run_sections(&CONFIGURATION_SECTIONS);
