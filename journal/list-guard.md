@@ -62,3 +62,16 @@ and a pool of one worker; the others 1M of 2M.
 | The same from a feed that was just written | 16.6-18.3 | 16.9-17.3 | 19.3-20.4 |
 | `allow`, 3 s after any of them | 3.5-17.6 | 3.5-15.3 | 7.6-20.1 |
 | `allow` just after another version | 1.1 | 0.8 | 2.3-6.0 |
+
+## Two falls that passed
+
+Rereading the manual's caveats found two ways in which a watched feed lost entries without a fault. Each is now a test.
+
+| Files | Lost before | Rule now |
+|---|---|---|
+| 1,000, 810, 660, 540 and 440 entries within four hours | 560, and any number with more files | A fall below half of the day's peak is held. Release 0.2.0 had this rule with a fifth, and the single guard had dropped it. Its field in the feed state is in use again |
+| 4,900 entries, then a file with 10 new ones that is cut at a line end | 800, until the next good file | The limit of 100 applied only to files that add nothing, but a feed with its newest entries first nearly always adds some. Such a fall now waits for a second, different file |
+
+A feed whose oldest entries expire looks the same as the second case, so holding it for a person would keep removed entries listed. Waiting for one file
+delays such removals by one download. A `rolling_window` is exempt from both rules, so a cut at a line end can still remove any part of it until the next file.
+The real histories above were not replayed with these rules.

@@ -94,6 +94,13 @@ pub(crate) struct FeedFlags {
     pub adds_entries: bool,
 }
 
+/// An entry count that a feed had until a file with the modification time `end_time`, in Unix seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PastCount {
+    pub entry_count: u64,
+    pub end_time: u64,
+}
+
 /// What the publisher knows of one feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FeedState {
@@ -104,7 +111,8 @@ pub(crate) struct FeedState {
     pub ending: FeedEnding,
     /// While the guard holds the file for its size, the entry count that it is compared with.
     pub count_before_hold: Option<u64>,
-    reserved: Vec<(u64, u64)>,
+    /// The accepted counts of the last day that no later one reaches, oldest and highest first.
+    pub past_counts: Vec<PastCount>,
     /// Stored under [`ReservedKey::FeedFlags`].
     #[serde(skip)]
     pub flags: FeedFlags,

@@ -4,7 +4,7 @@ use blindlist_feed::{Completeness, FileSummary};
 use blindlist_table::Change;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{FeedEnding, FeedState, Truncation};
+use crate::catalog::{FeedEnding, FeedState, PastCount, Truncation};
 use crate::state::find_change;
 use crate::{Hash, ManualMode, ManualOptions, ParsedFile, SourceError, Sources};
 
@@ -12,6 +12,10 @@ use crate::{Hash, ManualMode, ManualOptions, ParsedFile, SourceError, Sources};
 const FEW_ENTRIES: u64 = 5;
 /// A fall by more than the previous count divided by this is held.
 const FALL_DIVISOR: u64 = 5;
+/// Smaller falls of a feed are held once its count is below its peak divided by this.
+const PEAK_DIVISOR: u64 = 2;
+/// The peak is the highest count within this time.
+const PEAK_WINDOW_SECONDS: u64 = 24 * 3600;
 /// Contents that may be a prefix of the previous ones are also held if they lack more than this many entries.
 const MAX_PREFIX_FALL: u64 = 100;
 /// A list has no order. One that adds nothing counts as a prefix once it lacks the previous count divided by this.
@@ -110,6 +114,17 @@ impl Comparison {
         self.previous_count.saturating_sub(self.entry_count) > limit && !is_expected
     }
 
+    /// Returns whether the count falls by more than `limit` although the contents are neither complete nor a window.
+    fn is_unexplained_fall(&self, limit: u64) -> bool {
+        self.previous_count.saturating_sub(self.entry_count) > limit && !self.is_complete && !self.is_rolling_window
+    }
+
+    fn is_gradual_fall(&self, peak_count: u64) -> bool {
+        self.is_unexplained_fall(FEW_ENTRIES)
+            && peak_count > SHORT_LIST_ENTRIES
+            && self.entry_count < peak_count / PEAK_DIVISOR
+    }
+
     /// Returns whether entries may be absent from `file` only because it is truncated.
     fn is_truncated(&self, file: &FileEnding, is_last_line_new: bool) -> bool {
         let is_suspect = |line: LastLine| {
@@ -185,7 +200,14 @@ impl FeedState {
         let is_truncated = comparison.previous_count > 0
             && (comparison.is_truncated(&file.ending, is_line_held)
                 || (self.flags.is_complete && !file.ending.is_complete));
-        let is_size_held = comparison.is_large_fall() || comparison.is_large_rise();
+        let past_counts = self.list_past_counts(file);
+        let is_gradual_fall = comparison.is_gradual_fall(past_counts[0].entry_count);
+        // New contents can be truncated at a line end too. A second file with other contents confirms their fall.
+        let is_unconfirmed_fall = comparison.is_unexplained_fall(MAX_PREFIX_FALL)
+            && !difference.has_previous_last_entry
+            && (self.count_before_hold.is_none() || is_same_content);
+        let is_size_held =
+            comparison.is_large_fall() || comparison.is_large_rise() || is_gradual_fall || is_unconfirmed_fall;
         let may_remove = !is_truncated && !is_size_held;
 
         if may_remove {
@@ -197,6 +219,7 @@ impl FeedState {
         let line = file.ending.last_line.map(|line| line.number);
         self.ending.truncation = (is_truncated || is_line_held).then(|| Truncation::new(line, is_truncated));
         self.count_before_hold = is_size_held.then_some(comparison.previous_count);
+        self.past_counts = past_counts;
         (self.file, self.flags.adds_entries) = (file.version.clone(), comparison.adds_entries);
         let held_hash = file.ending.get_exclusive_hash().filter(|_| is_line_held);
         Verdict { may_add: !comparison.is_large_rise(), may_remove, held_hash }
@@ -208,6 +231,16 @@ impl FeedState {
         self.ending = FeedEnding { is_terminated, last_entry: file.last_entry, entry_count, truncation: None };
         (self.file, self.count_before_hold) = (file.version.clone(), None);
         self.flags.is_complete = file.ending.is_complete;
+        self.past_counts.clear();
+    }
+
+    /// Returns the value of `past_counts` after `file`. It is not empty.
+    fn list_past_counts(&self, file: &ParsedFile) -> Vec<PastCount> {
+        let (entry_count, end_time) = (self.get_accepted_count(), file.version.modification_time.0.max(0) as u64);
+        let is_kept = |past: &PastCount| {
+            past.entry_count > entry_count && end_time.saturating_sub(past.end_time) < PEAK_WINDOW_SECONDS
+        };
+        self.past_counts.iter().copied().filter(is_kept).chain([PastCount { entry_count, end_time }]).collect()
     }
 
     pub(crate) fn get_accepted_count(&self) -> u64 {
@@ -217,10 +250,12 @@ impl FeedState {
     /// Returns why the guard holds a part of the feed's file.
     pub(crate) fn describe_hold(&self) -> Option<String> {
         let (entry_count, previous_count) = (self.file.entry_count, self.get_accepted_count());
+        let peak = self.past_counts.first().filter(|peak| peak.entry_count > previous_count);
+        let peak = peak.map_or_else(String::new, |peak| format!(", and {} within a day", peak.entry_count));
         let describe_size = |direction: &str, effect: &str| {
             format!(
-                "{direction}: {entry_count} entries after {previous_count}; {effect} until it recovers or `feeds \
-                 accept` is run; if its size varies by design, set `rolling_window = true` for it in feeds.toml"
+                "{direction}: {entry_count} entries after {previous_count}{peak}; {effect} until it recovers or \
+                 `feeds accept` is run; if its size varies by design, set `rolling_window = true` for it in feeds.toml"
             )
         };
         if self.count_before_hold.is_some() && entry_count > previous_count {

@@ -1,8 +1,9 @@
 //! The watched directory under the guard.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use blindlist_sources::{EditContext, ManualMode};
 use blindlist_table::{Metadata, Record, Table};
@@ -96,6 +97,52 @@ fn large_fall_is_held_unless_the_file_is_complete() {
     encoder.write_all(format_hosts("a", 0..10).as_bytes()).unwrap();
     assert_eq!(publisher.update_feed("feed", encoder.finish().unwrap()), "ok");
     publisher.expect_list(format_hosts("a", 0..10));
+}
+
+#[test]
+fn small_falls_are_held_once_they_remove_half_of_a_feed_within_a_day() {
+    for (settings, interval_hours, expected) in
+        [("", 1, "shrunk"), ("", 7, "shrunk"), ("", 9, "ok"), (ROLLING_SETTINGS, 1, "ok")]
+    {
+        let publisher = Publisher::new();
+        publisher.write_file("feeds.toml", settings);
+        let update_feed = |file_index: u64, first_index| {
+            publisher.write_file("feed", format_hosts("a", first_index..1000));
+            let modification_time = UNIX_EPOCH + Duration::from_hours(file_index * interval_hours);
+            File::open(publisher.get_directory().join("feed")).unwrap().set_modified(modification_time).unwrap();
+            publisher.watcher.poll_directory();
+            publisher.get_fault("feed")
+        };
+        for (file_index, first_index) in (1..).zip([0, 190, 340, 460]) {
+            assert_eq!(update_feed(file_index, first_index), "ok");
+        }
+        let fault = update_feed(5, 560);
+        assert!(fault.starts_with(expected), "interval_hours={interval_hours} settings={settings:?}: {fault}");
+        if expected == "shrunk" {
+            assert!(fault.contains("440 entries after 540, and 1000 within a day"), "{fault}");
+            publisher.expect_list(format_hosts("a", 460..1000));
+            assert_eq!(publisher.accept_feed("feed").removed, 100);
+        }
+        assert_eq!(update_feed(6, 580), "ok");
+        publisher.expect_list(format_hosts("a", 580..1000));
+    }
+}
+
+#[test]
+fn new_contents_truncated_at_a_line_end_remove_many_entries_only_once_another_file_confirms_the_fall() {
+    let publisher = Publisher::new();
+    publisher.update_feed("feed", format_hosts("a", 100..5000));
+    for (indices, fault, listed) in [
+        (90..4200, "shrunk", 90..5000),
+        (90..4200, "shrunk", 90..5000),
+        (80..5000, "ok", 80..5000),
+        (70..4900, "ok", 70..4900),
+        (60..4200, "shrunk", 60..4900),
+        (50..4190, "ok", 50..4190),
+    ] {
+        assert_eq!(publisher.update_feed("feed", format_hosts("a", indices.clone())), fault, "{indices:?}");
+        publisher.expect_list(format_hosts("a", listed));
+    }
 }
 
 #[test]
