@@ -160,8 +160,16 @@ Seed 51349 found a validity 2 ms past a freshness bound of 200 s: a store counte
 A store now subtracts the same 0.4% as a frontend and a client.
 
 Seeds 5298, 5393 and 6424 had the causes of 1961, 60167 and 2112. For 60167 the provisional checker now exempts each expression whose absence may be cached, not only a whole URL.
-**Seed 50720 still fails**: one request's slots are refused, and no check. Two table replacements may be four client ticks apart, and a worker that is cut off from its stores delays the listing
-of the first by the rollout timeout, so the pool drops a version that clients still name. That needs a rollout timeout of about four ticks; in `fleet` it is 3 s of 120.
+
+Seed 50720 lost one request's slots. A pool's worker holds two tables, and the publisher kept five client ticks between two replacements, counted from the save of the first.
+But clients learn of that table only after its transfer to the workers (2.2 s) and, if a worker is cut off from its stores, the rollout timeout (5 s), so the second replacement dropped the table that they still named.
+The first guess was that only the simulator's long rollout timeout allows this. The transfer alone may take a quarter of the freshness bound, 150 s in `fleet`, so a list of medium size had the same fault.
+
+| Option | |
+|---|---|
+| The publisher adds both bounds | It knows neither operator's settings, so every second replacement would wait over 300 s, also in `small` |
+| A store waits while frontends report the old table in use | One client could hold back updates for the whole freshness bound |
+| A store counts the rollout timeout and the five ticks from the moment that its workers can serve the first table | Chosen. A restart forgets that moment, so the publisher's wait stays as the least one |
 
 ## Seeds with many clients
 

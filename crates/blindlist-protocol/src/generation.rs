@@ -102,6 +102,13 @@ impl Generation {
         (4 * self.request_interval()).max(Duration::from_secs(10))
     }
 
+    /// Returns how long clients may use a version after its successor is listed.
+    ///
+    /// A client may keep it for four ticks, so that its checks finish or its lanes carry the delta.
+    pub fn get_follow_time(&self) -> Duration {
+        5 * self.request_interval()
+    }
+
     /// Returns a remaining validity as the receiver may count it: at most `freshness_ms`, less 0.4% for clock drift.
     pub fn discount_validity(&self, validity_ms: u32) -> Duration {
         Duration::from_millis(validity_ms.min(self.freshness_ms).into()) * 255 / 256

@@ -13,10 +13,7 @@ use blindlist_protocol::messages::replication::CreationAges;
 use blindlist_protocol::{Generation, MAX_LIVE_VERSIONS, VersionId};
 use blindlist_runtime::Time;
 
-/// The client ticks for which a version stays live after its successor was saved. A client may keep it for four, so that
-/// its checks finish or its lanes carry the delta, and then takes the static files.
-const FOLLOW_TICKS: u32 = 5;
-/// The oldest live versions, over which the wait for [`FOLLOW_TICKS`] is spread. The others may follow each other at once.
+/// The oldest live versions, over which the follow time is spread. The others may follow each other at once.
 const PACED_VERSION_COUNT: u32 = 4;
 
 /// An age that was `initial_age` at `time`.
@@ -39,7 +36,7 @@ pub(super) struct VersionPacer {
 impl VersionPacer {
     pub fn new(generation: &Generation) -> Self {
         Self {
-            follow_time: generation.request_interval() * FOLLOW_TICKS,
+            follow_time: generation.get_follow_time(),
             save_times: BTreeMap::new(),
             creation_times: VecDeque::new(),
             replacement_number: None,
@@ -72,7 +69,7 @@ impl VersionPacer {
         self.save_times.get(&number).map_or(Duration::MAX, |saved| saved.initial_age.saturating_add(now - saved.time))
     }
 
-    /// Returns whether the version that the successor of `saved` retires has been superseded for [`FOLLOW_TICKS`].
+    /// Returns whether the version that the successor of `saved` retires has been superseded for the follow time.
     ///
     /// Each younger version needs a part of that, so that a burst is followed by short waits instead of a long one.
     pub fn allows_successor(&self, saved: u64, now: Time) -> bool {
@@ -84,7 +81,8 @@ impl VersionPacer {
 
     /// Returns whether the version `number`, which replaces the table, may be proposed, and records it if so.
     ///
-    /// A pool's worker holds two tables, so it drops the one before the previous replacement.
+    /// A pool's worker holds two tables, so it drops the one before the previous replacement. This is the
+    /// least wait, which holds even if the stores have restarted. They extend it by the time of the rollout.
     pub fn admit_replacement(&mut self, number: u64, now: Time) -> bool {
         let previous = self.replacement_number.filter(|&previous| previous < number);
         let is_admitted = previous.is_none_or(|previous| self.get_age(previous, now) >= self.follow_time);

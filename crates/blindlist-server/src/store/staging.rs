@@ -4,7 +4,8 @@
 //! to the workers first: a store votes once every partition or pool that can serve the parent can serve the new
 //! version. Any other update is saved at once, and lookups use an older version until the workers have it. Its vote
 //! waits only if it would leave them none of the newest three versions, or replaces the table before they can serve its
-//! parent. Each wait ends after 10 s plus three times the transfer time of one lane.
+//! parent. Each wait ends after 10 s plus three times the transfer time of one lane. In a pool, a second new table also
+//! waits until clients have had the time to follow the first.
 
 use std::time::Duration;
 
@@ -27,8 +28,16 @@ struct Wait {
     version: VersionId,
     is_large: bool,
     replaces_table: bool,
+    /// Whether the workers would drop a table that clients may still use.
+    is_held_back: bool,
     /// When the wait ends, or ended.
     deadline: Time,
+}
+
+#[derive(Clone, Copy)]
+struct Replacement {
+    parent: VersionId,
+    version: VersionId,
 }
 
 pub(super) struct Staging {
@@ -36,28 +45,36 @@ pub(super) struct Staging {
     wait: Option<Wait>,
     /// When the workers have had their time for every version so far.
     rollout_deadline: Time,
+    /// The last version that replaced the table, until it is saved and the workers can serve it.
+    replacement: Option<Replacement>,
+    /// Until this time, clients may use the table before that one.
+    old_table_deadline: Time,
 }
 
 impl Staging {
     pub fn new(now: Time) -> Self {
-        Self { start_time: now, wait: None, rollout_deadline: now }
+        Self { start_time: now, wait: None, rollout_deadline: now, replacement: None, old_table_deadline: now }
     }
 
     pub fn is_waiting(&self, now: Time) -> bool {
-        self.wait.as_ref().is_some_and(|wait| now < wait.deadline)
+        self.wait.as_ref().is_some_and(|wait| now < wait.deadline || wait.is_held_back)
     }
 
     /// Returns the staged version, if the workers should fetch it before it is saved.
     ///
     /// A worker may drop an older table for a new one, which is safe once both operators can serve the parent.
     pub fn get_announced_version(&self) -> Option<VersionId> {
-        self.wait.as_ref().filter(|wait| wait.is_large || !wait.replaces_table).map(|wait| wait.version)
+        self.wait
+            .as_ref()
+            .filter(|wait| wait.is_large && !wait.is_held_back || !wait.replaces_table)
+            .map(|wait| wait.version)
     }
 
     /// Returns whether the store may vote for `staged`.
     ///
     /// The first receipt starts the expiry of the parent, so a large update reaches the workers before that. Any other
-    /// waits only if it would retire the last live version that they hold, or replaces a table that they still fetch.
+    /// waits only if it would retire the last live version that they hold, or replaces a table that they still fetch
+    /// or that clients are still leaving.
     pub fn update_wait(
         &mut self,
         now: Now,
@@ -67,6 +84,9 @@ impl Staging {
         slices: &SliceServer,
     ) -> bool {
         self.wait.take_if(|wait| Some(wait.version) != staged);
+        self.track_replacement(now, replica, cells);
+        // The transfer of a version that was held back gets its whole time.
+        self.wait.take_if(|wait| wait.is_held_back && now.time >= self.old_table_deadline);
         let get_ancestor = |age: u64| replica.history().get_id(replica.get_saved_number().checked_sub(age)?);
         let (Some(staged), Some(parent)) = (staged, get_ancestor(0)) else { return true };
         let wait = self.wait.get_or_insert_with(|| {
@@ -79,9 +99,16 @@ impl Staging {
                 version: staged,
                 is_large,
                 replaces_table,
+                is_held_back: replaces_table && now.time < self.old_table_deadline,
                 deadline: if is_large { deadline } else { self.rollout_deadline },
             }
         });
+        if wait.is_held_back {
+            return false;
+        }
+        if wait.replaces_table && cells.settings.get_assignment().is_pool() {
+            self.replacement = Some(Replacement { parent, version: staged });
+        }
         let are_workers_ready = || {
             let can_serve = |held, successor| cells.can_serve_successor(held, successor, now);
             if wait.is_large {
@@ -99,5 +126,25 @@ impl Staging {
             wait.deadline = now.time;
         }
         now.time >= wait.deadline
+    }
+
+    /// A pool's worker holds two tables, so the next replacement drops the one before the last. Clients learn of the
+    /// last one only when the frontends list it, at most a rollout timeout after the workers can serve it.
+    fn track_replacement(&mut self, now: Now, replica: &Replica, cells: &Cells) {
+        let (history, saved_number) = (replica.history(), replica.get_saved_number());
+        let is_saved =
+            |version: VersionId| version.number <= saved_number && history.get_id(version.number) == Some(version);
+        let Some(Replacement { parent, version }) = self.replacement.filter(|last| is_saved(last.version)) else {
+            return;
+        };
+        let generation = replica.trust().generation();
+        self.old_table_deadline =
+            now.time + cells.settings.get_rollout_timeout(generation) + generation.get_follow_time();
+        let mut successors = (version.number..=saved_number).filter_map(|number| history.get_id(number));
+        if now.time >= self.rollout_deadline
+            || successors.any(|successor| cells.can_serve_successor(parent, successor, now))
+        {
+            self.replacement = None;
+        }
     }
 }

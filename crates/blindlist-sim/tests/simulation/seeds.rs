@@ -70,3 +70,9 @@ fn seed_determines_the_whole_run() {
 fn slow_clocks_of_the_stores_extend_no_validity() {
     run_seed(51_349).unwrap();
 }
+
+/// A worker without its stores delays the listing of a new table by the rollout timeout, and another table follows.
+#[test]
+fn second_table_replacement_waits_for_the_listing_of_the_first() {
+    assert!(run_seed(50_720).unwrap().get_count("reseeds") >= 2);
+}
