@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use blindlist_client::ClientStatus;
 use blindlist_link::Shape;
-use blindlist_protocol::{Deployment, Generation, NodeId, Operator, Party, Role, SocketPurpose, Trust};
+use blindlist_protocol::{Generation, NodeId, Operator, Party, Role, SocketPurpose, Trust};
 use blindlist_runtime::simulation::{HostId, HostState, START_UNIX_SECONDS, SentDatagrams, World};
 use blindlist_runtime::{Random, SocketIndex, Time};
 use blindlist_server::{FrontendReport, PublisherStatus, StoreStatus, WorkerReport};
 
+use crate::builder::{add_server, generate_deployment, get_server_address};
 use crate::observer::CleartextHeader;
 use crate::process::{ClientProcess, Environment, Process};
 use crate::{MisbehavingSessions, Parameters};
@@ -73,10 +74,6 @@ pub struct Cluster {
     running_since: Vec<Option<Time>>,
 }
 
-fn get_server_address(node: NodeId, purpose: SocketPurpose) -> SocketAddr {
-    SocketAddr::from(([10, node.party as u8, node.role as u8, node.index as u8], 7000 + purpose as u16))
-}
-
 pub(crate) fn get_client_address(host: HostId, port: u16) -> SocketAddr {
     SocketAddr::from(([192, 168, host as u8, 1 + (host >> 8) as u8], port))
 }
@@ -84,20 +81,14 @@ pub(crate) fn get_client_address(host: HostId, port: u16) -> SocketAddr {
 impl Cluster {
     /// Returns the cluster with every host down.
     pub(crate) fn new(parameters: Parameters, random: &mut dyn Random) -> Self {
-        let mut purposes = BTreeMap::new();
-        let allocate_address = |node, purpose| {
-            purposes.insert(get_server_address(node, purpose), purpose);
-            get_server_address(node, purpose)
-        };
-        let not_after = START_UNIX_SECONDS + CREDENTIAL_LIFETIME_SECONDS;
         let deployment =
-            Deployment::generate(&parameters.spec, not_after, random, allocate_address).expect("the spec is valid");
+            generate_deployment(&parameters.spec, START_UNIX_SECONDS + CREDENTIAL_LIFETIME_SECONDS, random);
         let nodes: Vec<_> = deployment.secrets.keys().copied().collect();
         let host_count = nodes.len() + parameters.client_count;
         let environment = Rc::new(Environment {
             parameters,
             trust: Arc::new(Trust::new(&deployment.trust).expect("the generated anchors are valid")),
-            deployment,
+            deployment: Rc::new(RefCell::new(deployment)),
             interception: Rc::default(),
             public_log: Rc::default(),
             faulty_workers: RefCell::default(),
@@ -105,18 +96,18 @@ impl Cluster {
         });
         let mut world = World::new(random.next_u64());
         let mut sockets = BTreeMap::new();
-        for host in 0..host_count {
-            let (node, environment) = (nodes.get(host).copied(), Rc::clone(&environment));
-            let addresses = node.map_or(vec![get_client_address(host, 1024)], |node| {
-                environment.deployment.get_node_config(node).get_addresses().expect("every node has addresses")
-            });
-            sockets.extend(addresses.iter().filter_map(|&address| Some((address, (host, *purposes.get(&address)?)))));
-            world.add_host(&addresses, move |context| {
-                match node {
-                    Some(node) => environment.start_server(node, context),
-                    None => environment.start_client(context),
-                }
-                .map_err(|error| error.to_string())
+        for &node in &nodes {
+            let shared = Rc::clone(&environment);
+            let host = add_server(&mut world, &environment.deployment, node, move |setup| shared.start_server(setup));
+            let addresses = environment.deployment.borrow().get_node_config(node).get_addresses().unwrap_or_default();
+            let candidates = [SocketPurpose::Internal, SocketPurpose::Replication, SocketPurpose::Public]
+                .map(|purpose| (get_server_address(node, purpose), (host, purpose)));
+            sockets.extend(candidates.into_iter().filter(|(address, _)| addresses.contains(address)));
+        }
+        for host in nodes.len()..host_count {
+            let shared = Rc::clone(&environment);
+            world.add_host(&[get_client_address(host, 1024)], move |context| {
+                shared.start_client(context).map_err(|error| error.to_string())
             });
         }
         // No fault and no checker applies to this host.
@@ -165,7 +156,6 @@ impl Cluster {
         &self.parameters().spec.generation
     }
 
-    /// Returns the simulation's time.
     /// Returns the simulated time.
     pub fn get_time(&self) -> Time {
         self.world.get_time()

@@ -4,6 +4,7 @@
 //! [`Simulation`] itself. `docs/testing.md` has the commands and the limits of the model.
 
 mod adversary;
+mod builder;
 mod checkers;
 mod cluster;
 mod collisions;
@@ -18,6 +19,7 @@ mod simulation;
 mod workload;
 
 pub use adversary::{Attack, MisbehavingSessions, Misbehavior};
+pub use builder::{ServerSetup, add_server, generate_deployment};
 pub use checkers::{Promise, Statistics, Trace, Violation};
 pub use cluster::Cluster;
 pub use faults::{DiskFault, Fault, FaultId, HostFault, Schedule};

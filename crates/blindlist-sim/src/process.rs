@@ -12,18 +12,17 @@ use blindlist_protocol::messages::client::{Admission, ResponseStatus};
 use blindlist_protocol::{Deployment, NodeId, Role, Trust};
 use blindlist_runtime::simulation::{HostContext, SimulatedDisk};
 use blindlist_runtime::{InlineExecutor, Node, Now, SeededRandom, SocketIndex, Time, Transmit};
-use blindlist_scan::{Backend, Scanner};
-use blindlist_server::{Frontend, Publisher, Resources, StartError, Store, Worker, WorkerOptions};
+use blindlist_server::{Frontend, Publisher, StartError, Store, Worker};
 
 use crate::adversary::{FaultyWorker, Interception, ProxiedFrontend};
 use crate::observer::{CleartextHeader, ObservedFrontend, PublicLog, find_message, observe_frames};
 use crate::planted::{RepeatingRandom, UnsyncedDisk};
-use crate::{Parameters, PlantedBug};
+use crate::{Parameters, PlantedBug, ServerSetup};
 
 /// What the hosts' factories share with the simulation.
 pub(crate) struct Environment {
     pub parameters: Parameters,
-    pub deployment: Deployment,
+    pub deployment: Rc<RefCell<Deployment>>,
     pub trust: Arc<Trust>,
     pub interception: Rc<RefCell<Interception>>,
     pub public_log: PublicLog,
@@ -44,30 +43,23 @@ pub(crate) enum Process {
 }
 
 impl Environment {
-    pub fn start_server(&self, node: NodeId, context: HostContext) -> Result<Process, StartError> {
-        let (config, secret) = (self.deployment.get_node_config(node), self.deployment.secrets[&node].clone());
-        let (disk_executor, compute_executor, now) =
-            (context.create_executor(), context.create_executor(), context.now);
-        let HostContext { mut disk, mut random, .. } = context;
+    pub fn start_server(&self, mut setup: ServerSetup) -> Result<Process, StartError> {
+        let (node, now, node_random) = (setup.config.node, setup.now, setup.resources.random.fork());
+        let random = std::mem::replace(&mut setup.resources.random, node_random);
         if let Some(bug) = self.parameters.planted_bug.filter(|_| node.role == Role::Store) {
-            disk = Arc::new(UnsyncedDisk { disk, bug });
+            setup.resources.disk = Arc::new(UnsyncedDisk { disk: setup.resources.disk, bug });
         }
-        let resources = Resources { disk, disk_executor, compute_executor, random: random.fork() };
         Ok(match node.role {
             Role::Publisher => {
-                let publisher = Publisher::new(&config, secret, resources, now)?;
-                Process::Publisher(Box::new(publisher.with_filter_disk(self.filter_disk.clone())))
+                Process::Publisher(Box::new(setup.start_publisher()?.with_filter_disk(self.filter_disk.clone())))
             }
-            Role::Store => Process::Store(Box::new(Store::new(&config, secret, resources, now)?)),
+            Role::Store => Process::Store(Box::new(setup.start_store()?)),
             Role::Worker if self.faulty_workers.borrow().contains(&node) => {
-                Process::FaultyWorker(Box::new(FaultyWorker::new(&config, &secret, random, now)?))
+                Process::FaultyWorker(Box::new(FaultyWorker::new(&setup.config, &setup.secret, random, now)?))
             }
-            Role::Worker => {
-                let options = WorkerOptions { backend: Backend::detect(), scanner: Scanner::new(1, || ()) };
-                Process::Worker(Box::new(Worker::new(&config, secret, resources, options, now)?))
-            }
+            Role::Worker => Process::Worker(Box::new(setup.start_worker()?)),
             Role::Frontend => {
-                let frontend = Frontend::new(&config, secret.clone(), resources, now)?;
+                let (secret, frontend) = (setup.secret.clone(), setup.start_frontend()?);
                 let frontend = ObservedFrontend::new(frontend, node, Rc::clone(&self.public_log), now);
                 if !self.parameters.is_intercepted {
                     return Ok(Process::Frontend(Box::new(frontend)));
@@ -83,7 +75,7 @@ impl Environment {
         if bug == Some(PlantedBug::RepeatedSeed) {
             random = Box::new(RepeatingRandom { random, previous: Vec::new() });
         }
-        let config = self.deployment.get_client_config();
+        let config = self.deployment.borrow().get_client_config();
         let (node, checker) =
             ClientNode::new(&config, ClientOptions::default(), Arc::new(InlineExecutor), random, context.now)?;
         let filter_loader = RefCell::new(FilterLoader::new(

@@ -88,7 +88,7 @@ fn prefilter_answers_until_its_successor_replaces_it() {
 
 #[test]
 fn prefilter_of_another_manifest_proves_nothing() {
-    for (number, history) in [(1, ""), (2, "rival"), (3, "")] {
+    for (number, history) in [(1, ""), (2, "conflicting"), (3, "")] {
         let mut view = ListView::default();
         view.replace_filter(create_filter(number, history.as_bytes()), false);
         set_version(&mut view, create_id(2, b""), false);

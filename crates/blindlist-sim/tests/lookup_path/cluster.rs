@@ -12,8 +12,8 @@ use blindlist_client::*;
 use blindlist_protocol::*;
 use blindlist_runtime::simulation::{HostId, World};
 use blindlist_runtime::*;
-use blindlist_scan::{Backend, Scanner};
 use blindlist_server::*;
+use blindlist_sim::{ServerSetup, add_server, generate_deployment};
 use blindlist_table::{Change, Record};
 use blindlist_url::hash_expression;
 
@@ -90,16 +90,10 @@ pub fn create_record(host: u64) -> Record {
 
 impl Cluster {
     pub fn start(spec: &DeploymentSpec, seed: u64) -> Self {
-        let mut port = 0;
-        let deployment = Deployment::generate(spec, u64::MAX, &mut SeededRandom::new(seed), |_, _| {
-            port += 1;
-            SocketAddr::from(([10, 0, 0, 1], port))
-        });
-        let (deployment, history) = (Rc::new(deployment.unwrap()), Rc::default());
         let mut cluster = Self {
             world: World::new(seed),
-            deployment,
-            history,
+            deployment: Rc::new(generate_deployment(spec, u64::MAX, &mut SeededRandom::new(seed))),
+            history: Rc::default(),
             clients: Vec::new(),
             hosts: BTreeMap::new(),
             events: mpsc::channel(),
@@ -117,26 +111,12 @@ impl Cluster {
 
     fn add_server(&mut self, node: NodeId) {
         let (deployment, history) = (Rc::clone(&self.deployment), Rc::clone(&self.history));
-        let (config, secret) = (deployment.get_node_config(node), deployment.secrets[&node].clone());
-        let addresses = config.get_addresses().unwrap();
-        let create_resources = |context: simulation::HostContext| Resources {
-            disk_executor: context.create_executor(),
-            compute_executor: context.create_executor(),
-            disk: context.disk,
-            random: context.random,
-        };
+        let (world, shared) = (&mut self.world, &Rc::new(RefCell::new((*deployment).clone())));
         let host = match node.role {
-            Role::Worker => self.world.add_host(&addresses, move |context| {
-                let (now, options) =
-                    (context.now, WorkerOptions { backend: Backend::detect(), scanner: Scanner::new(1, || ()) });
-                Ok(Worker::new(&config, secret.clone(), create_resources(context), options, now).unwrap())
-            }),
-            Role::Frontend => self.world.add_host(&addresses, move |context| {
-                let now = context.now;
-                Ok(Frontend::new(&config, secret.clone(), create_resources(context), now).unwrap())
-            }),
-            _ => self.world.add_host(&addresses, move |context| {
-                Ok(ScriptedStore::new(&deployment, node, Rc::clone(&history), context.random, context.now))
+            Role::Worker => add_server(world, shared, node, ServerSetup::start_worker),
+            Role::Frontend => add_server(world, shared, node, ServerSetup::start_frontend),
+            _ => add_server(world, shared, node, move |setup| {
+                Ok(ScriptedStore::new(&deployment, node, Rc::clone(&history), setup.resources.random, setup.now))
             }),
         };
         self.world.start_host(host);

@@ -8,16 +8,16 @@ use crate::cluster::{Cluster, SECOND, SLOT_KINDS, create_fleet_spec, create_reco
 use crate::store::History;
 
 /// Gives the client the prefilter of an empty list that has the number 1 too.
-fn install_rival_snapshot(cluster: &Cluster) {
-    let mut rival = History::default();
-    rival.publish(&cluster.deployment, Vec::new());
-    let genuine = cluster.history.replace(rival);
+fn install_conflicting_snapshot(cluster: &Cluster) {
+    let mut conflicting = History::default();
+    conflicting.publish(&cluster.deployment, Vec::new());
+    let genuine = cluster.history.replace(conflicting);
     cluster.install_snapshot(0);
     cluster.history.replace(genuine);
 }
 
 #[test]
-fn prefilter_of_a_rival_manifest_gives_no_answer_whenever_it_arrives() {
+fn prefilter_of_a_conflicting_manifest_gives_no_answer_whenever_it_arrives() {
     for kind in SLOT_KINDS {
         for is_conflicting_first in [true, false] {
             let mut cluster = Cluster::start(&create_fleet_spec(kind, 1000, 1), 14);
@@ -25,7 +25,7 @@ fn prefilter_of_a_rival_manifest_gives_no_answer_whenever_it_arrives() {
             if !is_conflicting_first {
                 cluster.wait_until_ready(1, 10 * SECOND);
             }
-            install_rival_snapshot(&cluster);
+            install_conflicting_snapshot(&cluster);
             // Host 5 is listed in the version that both operators vouch for. `collect_results` compares every answer.
             for _ in 0..30 {
                 cluster.submit_check(0, 5);

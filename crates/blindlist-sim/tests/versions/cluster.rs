@@ -2,16 +2,16 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_protocol::*;
-use blindlist_runtime::simulation::{Crash, HostContext, HostId, SimulatedDisk, World};
+use blindlist_runtime::simulation::{Crash, HostId, SimulatedDisk, World};
 use blindlist_runtime::*;
 use blindlist_server::*;
+use blindlist_sim::{ServerSetup, add_server, generate_deployment};
 use blindlist_table::{Change, PopularSites, Record, ThreatType, get_candidate_rows};
 
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -42,15 +42,6 @@ pub fn create_upserts(indices: Range<u64>, detail: &str) -> Vec<Change> {
     indices.map(create_record).map(Change::Upsert).collect()
 }
 
-pub fn create_resources(context: HostContext) -> Resources {
-    Resources {
-        disk_executor: context.create_executor(),
-        compute_executor: context.create_executor(),
-        disk: context.disk,
-        random: context.random,
-    }
-}
-
 pub struct Cluster {
     pub world: World,
     /// Read at every start of a node.
@@ -76,12 +67,7 @@ impl Cluster {
     }
 
     pub fn with_expiry(spec: &DeploymentSpec, seed: u64, not_after: u64) -> Self {
-        let mut port = 0;
-        let deployment = Deployment::generate(spec, not_after, &mut SeededRandom::new(seed), |_, _| {
-            port += 1;
-            SocketAddr::from(([10, 0, 0, 1], port))
-        });
-        let deployment = deployment.unwrap();
+        let deployment = generate_deployment(spec, not_after, &mut SeededRandom::new(seed));
         let is_replica = |node: &NodeId| matches!(node.role, Role::Store | Role::Publisher);
         let nodes: Vec<_> = deployment.secrets.keys().copied().filter(is_replica).collect();
         let mut cluster = Self {
@@ -113,22 +99,13 @@ impl Cluster {
     }
 
     fn add_replica(&mut self, node: NodeId) {
-        let addresses = self.deployment.borrow().get_node_config(node).get_addresses().unwrap();
-        let deployment = Rc::clone(&self.deployment);
-        let read_config =
-            move || (deployment.borrow().get_node_config(node), deployment.borrow().secrets[&node].clone());
-        let (filter_disk, popular_sites) = (Arc::clone(&self.filter_disk), Rc::clone(&self.popular_sites));
         if node.role == Role::Store {
-            self.world.add_host(&addresses, move |context| {
-                let ((config, secret), now) = (read_config(), context.now);
-                Store::new(&config, secret, create_resources(context), now).map_err(|error| error.to_string())
-            });
+            add_server(&mut self.world, &self.deployment, node, ServerSetup::start_store);
             return;
         }
-        self.world.add_host(&addresses, move |context| {
-            let ((config, secret), now) = (read_config(), context.now);
-            let publisher = Publisher::new(&config, secret, create_resources(context), now);
-            let publisher = publisher.map_err(|error| error.to_string())?.with_filter_disk(filter_disk.clone());
+        let (filter_disk, popular_sites) = (Arc::clone(&self.filter_disk), Rc::clone(&self.popular_sites));
+        add_server(&mut self.world, &self.deployment, node, move |setup| {
+            let publisher = setup.start_publisher()?.with_filter_disk(filter_disk.clone());
             Ok(popular_sites.borrow().iter().cloned().fold(publisher, Publisher::with_popular_sites))
         });
     }

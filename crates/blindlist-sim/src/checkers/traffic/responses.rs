@@ -164,10 +164,10 @@ impl FrontendLinks {
         let mut is_contested = false;
         for (_, other) in self.links.iter_mut().filter(|(other, _)| **other != endpoint) {
             let Some(ticket) = ticket else { break };
-            let rival = other.ticket.filter(|rival| rival.lease_index == ticket.lease_index);
-            is_contested |= rival.is_some_and(|rival| rival.id != ticket.id)
+            let conflicting = other.ticket.filter(|conflicting| conflicting.lease_index == ticket.lease_index);
+            is_contested |= conflicting.is_some_and(|conflicting| conflicting.id != ticket.id)
                 && now - other.request_time <= 2 * timing.lease_timeout;
-            if rival.is_some() || !other.is_lease_confirmed || other.has_displacing_ticket() && !is_renewal {
+            if conflicting.is_some() || !other.is_lease_confirmed || other.has_displacing_ticket() && !is_renewal {
                 other.may_have_ended = true;
                 other.displacing_ticket_ids.insert(ticket.id);
             }
