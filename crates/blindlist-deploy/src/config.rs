@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::durable_file::{PUBLIC_MODE, SECRET_MODE, create_file, replace_file};
+use crate::durable_file::{PUBLIC_MODE, SECRET_MODE, create_file, update_file};
 pub use blindlist_api::config::{AgentFile, CanarySection, read_toml, resolve_path};
 pub use blindlist_api::config::{read_text, report_invalid_file};
 
@@ -98,6 +98,18 @@ pub struct LoadedNode {
 }
 
 impl LoadedNode {
+    /// Returns whether the node should start from a seed file.
+    ///
+    /// A worker of a coded cell downloads its small slice sooner than it could build the whole table.
+    pub fn imports_seed_file(&self) -> bool {
+        match self.config.node.role {
+            Role::Worker => {
+                self.config.get_topology().is_ok_and(|topology| topology.settings.get_assignment().is_pool())
+            }
+            role => role != Role::Frontend,
+        }
+    }
+
     /// Returns the addresses that the node binds, by socket index.
     pub fn get_bind_addresses(&self) -> Result<Vec<SocketAddr>, ApiError> {
         let mut addresses = self.config.get_addresses()?;
@@ -169,18 +181,18 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), ApiError> {
 }
 
 /// Writes `value` to the new file `path` with mode 0600, creating its directory.
-pub fn write_secret_toml(path: &Path, value: &impl Serialize) -> Result<(), ApiError> {
+pub(crate) fn write_secret_toml(path: &Path, value: &impl Serialize) -> Result<(), ApiError> {
     save_toml(path, value, create_file, SECRET_MODE)
 }
 
 /// Like [`write_toml`], but atomically replaces an existing file.
 pub(crate) fn replace_toml(path: &Path, value: &impl Serialize) -> Result<(), ApiError> {
-    save_toml(path, value, replace_file, PUBLIC_MODE)
+    save_toml(path, value, update_file, PUBLIC_MODE)
 }
 
 /// Like [`write_secret_toml`], but atomically replaces an existing file.
 pub(crate) fn replace_secret_toml(path: &Path, value: &impl Serialize) -> Result<(), ApiError> {
-    save_toml(path, value, replace_file, SECRET_MODE)
+    save_toml(path, value, update_file, SECRET_MODE)
 }
 
 fn save_toml(

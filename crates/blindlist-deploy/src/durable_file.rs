@@ -5,6 +5,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
+use zeroize::Zeroizing;
+
 /// The mode of a file without secrets.
 pub const PUBLIC_MODE: u32 = 0o644;
 pub(crate) const SECRET_MODE: u32 = 0o600;
@@ -23,8 +25,19 @@ pub fn replace_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
     replace_file_with(path, |temporary_path| create_file(temporary_path, bytes, mode))
 }
 
+/// Like [`replace_file`], but leaves a file that already has these `bytes`.
+pub(crate) fn update_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+    let is_current = fs::read(path).is_ok_and(|present| *Zeroizing::new(present) == bytes);
+    if is_current { Ok(()) } else { replace_file(path, bytes, mode) }
+}
+
+/// Atomically makes `path` a hard link to `source`, or a copy on another file system.
+pub fn link_file(source: &Path, path: &Path) -> io::Result<()> {
+    replace_file_with(path, |link| fs::hard_link(source, link).or_else(|_| fs::copy(source, link).map(drop)))
+}
+
 /// Lets `create` make a temporary file, and moves that to `path`.
-pub fn replace_file_with(path: &Path, create: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+pub(crate) fn replace_file_with(path: &Path, create: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
     let (directory, temporary_path) = (create_parent_directory(path)?, path.with_added_extension("tmp"));
     let _ = fs::remove_file(&temporary_path);
     create(&temporary_path)?;

@@ -4,7 +4,7 @@
 
 pub mod config;
 pub mod durable_file;
-pub mod placement;
+mod placement;
 pub mod reports;
 mod restart;
 mod saved_versions;
@@ -13,3 +13,17 @@ pub mod site;
 pub use placement::{Host, Placement, matches_pattern};
 pub use restart::RestartChecker;
 pub use saved_versions::StoreDirectories;
+
+/// Calls `operation` for each of `items` on a thread of its own, so that unresponsive peers cost one timeout in total.
+pub fn map_in_parallel<T: Send, R: Send>(
+    items: impl IntoIterator<Item = T>,
+    operation: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| operation(item))).collect();
+        threads
+            .into_iter()
+            .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            .collect()
+    })
+}

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use blindlist_api::{ApiError, ProcessName};
-use blindlist_protocol::{Cell, Endpoint, FrontendAddresses, NodeId, Operator, Role, Topology};
+use blindlist_protocol::{Cell, DeploymentSpec, Endpoint, FrontendAddresses, NodeId, Operator, Party, Role, Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::config::NodeFile;
@@ -42,7 +42,7 @@ pub struct Host {
 
 impl Host {
     /// Returns a file for `node` with only the fields that the host decides.
-    pub fn create_node_defaults(&self, node: NodeId) -> NodeFile {
+    pub(crate) fn create_node_defaults(&self, node: NodeId) -> NodeFile {
         let is_frontend = node.role == Role::Frontend;
         NodeFile {
             bind_ip: self.bind_ip,
@@ -54,7 +54,7 @@ impl Host {
 }
 
 /// Returns the endpoints of the frontends of `topology` whose host has any, by public address.
-pub fn collect_endpoints<'a>(
+pub(crate) fn collect_endpoints<'a>(
     operator: Operator,
     topology: &Topology,
     get_host: impl Fn(NodeId) -> Option<&'a Host>,
@@ -75,10 +75,30 @@ pub fn collect_endpoints<'a>(
     Ok(endpoints)
 }
 
+pub(crate) fn create_placement_error(message: String) -> ApiError {
+    ApiError::InvalidRequest(format!("invalid placement: {message}"))
+}
+
 impl Placement {
+    /// Returns the hosts and processes of `party`, or for `None` those of the agent.
+    pub fn select_party(&self, party: Option<Party>) -> Result<Self, ApiError> {
+        let find_party = |pattern: &str| Party::ALL.into_iter().find(|party| pattern.starts_with(&format!("{party}-")));
+        let mut placement = self.clone();
+        for (name, host) in &mut placement.hosts {
+            let is_unknown =
+                |pattern: &&String| find_party(pattern).is_none() && !matches_pattern(ProcessName::Agent, pattern);
+            if let Some(pattern) = host.processes.iter().find(is_unknown) {
+                return Err(create_placement_error(format!("{pattern:?} on host {name} matches no process")));
+            }
+            host.processes.retain(|pattern| find_party(pattern) == party);
+        }
+        placement.hosts.retain(|_, host| !host.processes.is_empty());
+        Ok(placement)
+    }
+
     /// Returns the host name of each of `names`. Every node needs exactly one host; the agent needs at most one.
     pub fn assign_hosts(&self, names: &BTreeSet<ProcessName>) -> Result<BTreeMap<ProcessName, &str>, ApiError> {
-        let report = |message: String| Err(ApiError::InvalidRequest(format!("invalid placement: {message}")));
+        let report = |message: String| Err(create_placement_error(message));
         let mut assignment = BTreeMap::new();
         for (host_name, host) in &self.hosts {
             for pattern in &host.processes {
@@ -111,25 +131,29 @@ impl Placement {
     }
 }
 
-/// Fails if one host has two stores of an operator, or two of the `member_count` frontends of a group.
-///
-/// An operator with a single host is a rehearsal, which cannot survive the loss of a host in any placement.
-pub fn check_redundancy(nodes: &[(NodeId, &str)], member_count: u8) -> Result<(), ApiError> {
-    let mut first_members = BTreeMap::new();
+/// Fails if the loss of one host would stop the lookups of the operator of `nodes`.
+pub(crate) fn check_redundancy(nodes: &[(NodeId, &str)], spec: &DeploymentSpec) -> Result<(), ApiError> {
+    let mut sets = BTreeMap::<_, Vec<_>>::new();
     for &(node, host) in nodes {
-        let (set_index, limit) = match node.role {
-            Role::Store => (0, "one store of an operator"),
-            Role::Frontend => (node.index / u32::from(member_count), "one frontend of a group"),
+        let (set_size, limit, description) = match node.role {
+            Role::Store => (usize::MAX, 1, "store of an operator"),
+            Role::Frontend => (spec.generation.frontends_per_client.into(), 1, "frontend of a group"),
+            Role::Worker if spec.settings.parity_shards > 0 => (
+                spec.settings.get_assignment().get_set_size(),
+                spec.settings.parity_shards,
+                "(parity_shards) of the workers of a pool or partition",
+            ),
             Role::Worker | Role::Publisher => continue,
         };
-        if let Some(first) = first_members.insert((node.party, node.role, set_index, host), node)
-            && nodes.iter().any(|&(other, other_host)| other.party == node.party && other_host != host)
-        {
-            return Err(ApiError::InvalidRequest(format!(
-                "invalid placement: {first} and {node} are both on host {host}, whose loss would stop lookups; \
-                 expected at most {limit} on a host, or the whole operator on one"
+        let members = sets.entry((node.role, node.index as usize / set_size, host)).or_default();
+        if members.len() == limit {
+            return Err(create_placement_error(format!(
+                "{} and {node} are {} on host {host}, whose loss would stop lookups; expected at most {limit} {description} on a host",
+                members.join(", "),
+                if limit == 1 { "both" } else { "all" },
             )));
         }
+        members.push(node.to_string());
     }
     Ok(())
 }
@@ -153,17 +177,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn redundant_nodes_share_a_host_only_if_their_operator_has_no_other() {
+    fn redundant_nodes_may_not_share_a_host() {
+        let spec = DeploymentSpec::new(blindlist_protocol::Profile::Small, 1000).unwrap();
         for (hosts, expected) in [
-            (["a-store-0 a-store-1 a-frontend-0 a-frontend-1", "b-store-0 b-store-1 publisher-0"], true),
-            (["a-store-0 b-store-0 a-frontend-1 a-frontend-2", "a-store-1 a-frontend-0 a-frontend-3"], true),
+            (["a-store-0 a-frontend-1 a-frontend-2", "a-store-1 a-frontend-0 a-frontend-3"], true),
+            (["a-worker-2 a-worker-3", "a-worker-0 a-worker-5"], true),
+            (["a-worker-3 a-worker-5", "a-store-0"], false),
             (["a-store-0 a-store-2", "a-worker-0"], false),
             (["a-frontend-2 a-frontend-3", "a-store-0"], false),
         ] {
             let parse_node = |name: &str| name.parse::<ProcessName>().unwrap().get_node().unwrap();
             let nodes: Vec<_> =
                 hosts.iter().flat_map(|&host| host.split(' ').map(move |name| (parse_node(name), host))).collect();
-            assert_eq!(check_redundancy(&nodes, 2).is_ok(), expected, "{hosts:?}");
+            assert_eq!(check_redundancy(&nodes, &spec).is_ok(), expected, "{hosts:?}");
         }
     }
 

@@ -1,20 +1,20 @@
-//! Creation of a cluster directory.
+//! Creation of a cluster directory: the steps of `init`, for all three parties in one site directory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::fs;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use blindlist_api::ProcessName;
-use blindlist_deploy::config::{AgentFile, NodeFile, PublisherSection, WorkerSection, write_secret_toml, write_toml};
-use blindlist_deploy::placement::{check_redundancy, collect_endpoints};
-use blindlist_deploy::site::RootKey;
+use blindlist_deploy::config::{AgentFile, NodeFile, PublisherSection, WorkerSection, write_toml};
+use blindlist_deploy::site::{KeyMode, RootKey, Site, SiteFile, SitePlan};
 use blindlist_deploy::{Host, Placement};
-use blindlist_protocol::{Deployment, DeploymentSpec, NodeId, Operator, Party, Role};
-use blindlist_runtime::{OsRandom, read_clock};
+use blindlist_protocol::{DeploymentSpec, NodeId, Party, Role};
+use blindlist_runtime::read_clock;
 use blindlist_table::Change;
 
 use crate::ClusterError;
+use crate::error::wrap_file_error;
 use crate::layout::{ClusterFile, FORMAT_VERSION, Layout, ProcessEntry};
 use crate::ports::find_free_ports;
 
@@ -22,8 +22,8 @@ use crate::ports::find_free_ports;
 pub const LOOPBACK_DATAGRAM_SIZE: usize = 60_000;
 
 const KEY_VALIDITY_SECONDS: u64 = 10 * 365 * 24 * 3600;
-/// The UDP socket and the Safe Browsing API.
-const AGENT_SOCKET_COUNT: usize = 2;
+/// One for the UDP socket and the management endpoint, and one for the Safe Browsing API.
+const AGENT_PORT_COUNT: usize = 2;
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
 /// The first version of a cluster.
@@ -65,104 +65,52 @@ impl Default for ClusterOptions {
     }
 }
 
-/// Assigns a host and consecutive ports to each process.
-struct AddressPlan<'a> {
-    options: &'a ClusterOptions,
-    hosts: BTreeMap<ProcessName, (&'a str, IpAddr)>,
-    next_port: u16,
-}
-
-impl<'a> AddressPlan<'a> {
-    fn new(spec: &DeploymentSpec, options: &'a ClusterOptions) -> Result<Self, ClusterError> {
-        // The set of nodes is known only to `Deployment::generate`, so a trial run enumerates them.
-        let (mut names, mut socket_count) = (BTreeSet::new(), AGENT_SOCKET_COUNT);
-        Deployment::generate(spec, 0, &mut OsRandom, |node, _| {
-            names.insert(ProcessName::from(node));
-            socket_count += 1;
-            SocketAddr::new(LOOPBACK, 0)
-        })?;
-        names.insert(ProcessName::Agent);
-        let port_count = socket_count + names.len();
-        let mut hosts = BTreeMap::new();
-        if let Some(placement) = &options.placement {
-            let addresses = placement.resolve_addresses()?;
-            hosts.extend(
-                placement.assign_hosts(&names)?.into_iter().map(|(name, host)| (name, (host, addresses[host]))),
-            );
-            let nodes: Vec<_> = hosts.iter().filter_map(|(name, &(host, _))| Some((name.get_node()?, host))).collect();
-            check_redundancy(&nodes, spec.generation.frontends_per_client)?;
-        }
-        let next_port = options.base_port.map_or_else(|| find_free_ports(port_count), Ok)?;
-        if next_port == 0 || usize::from(next_port) + port_count > usize::from(u16::MAX) {
-            let limit = usize::from(u16::MAX).saturating_sub(port_count);
-            let message = format!("base_port is {next_port}; expected 1 to {limit}, for {port_count} ports");
-            return Err(ClusterError::InvalidRequest(message));
-        }
-        Ok(Self { options, hosts, next_port })
-    }
-
-    fn allocate_address(&mut self, name: ProcessName) -> SocketAddr {
-        self.next_port += 1;
-        SocketAddr::new(self.hosts.get(&name).map_or(LOOPBACK, |host| host.1), self.next_port - 1)
-    }
-
-    fn get_host(&self, name: ProcessName) -> Option<&'a Host> {
-        self.options.placement.as_ref()?.hosts.get(self.hosts.get(&name)?.0)
-    }
-
-    fn create_entry(&mut self, name: ProcessName, addresses: Vec<SocketAddr>) -> ProcessEntry {
-        let mut management_address = self.allocate_address(name);
-        if !self.options.placement.as_ref().is_some_and(|placement| placement.expose_management) {
-            management_address.set_ip(LOOPBACK);
-        }
-        ProcessEntry { name, host: self.hosts.get(&name).map(|host| host.0.to_owned()), addresses, management_address }
-    }
-
-    fn get_worker_section(&self, name: ProcessName) -> WorkerSection {
-        let threads: Option<NonZeroUsize> = self.get_host(name).and_then(|host| host.worker_threads);
-        WorkerSection { threads: threads.or(self.options.worker.threads), ..self.options.worker.clone() }
-    }
-}
-
 /// Writes the keys and the configuration of every process, but not `cluster.toml`, whose contents it returns.
 pub(crate) fn write_configuration(
     layout: &Layout,
     spec: &DeploymentSpec,
     options: &ClusterOptions,
 ) -> Result<ClusterFile, ClusterError> {
-    let mut plan = AddressPlan::new(spec, options)?;
-    let creation_time = read_clock().unix_seconds;
-    let mut deployment = Deployment::generate(spec, creation_time + KEY_VALIDITY_SECONDS, &mut OsRandom, |node, _| {
-        plan.allocate_address(node.into())
-    })?;
-    for operator in Operator::BOTH {
-        let index = operator.index();
-        let endpoints = collect_endpoints(operator, &deployment.topologies[index], |node| plan.get_host(node.into()))?;
-        let directory = deployment.directories[index].get_unverified().clone();
-        deployment.directories[index] = directory.sign_with_endpoints(endpoints, &deployment.root_secrets[index]);
-    }
-    write_shared_files(layout, &deployment)?;
-    write_toml(&layout.get_public_file("spec"), spec)?;
+    spec.validate()?;
+    let placement = options.placement.clone().unwrap_or_else(create_loopback_placement);
+    let (plans, agent_port) = plan_sites(spec, &placement, options)?;
+    let (directory, creation_time) = (layout.get_site_directory(), read_clock().unix_seconds);
+    let site = Site::new(&directory);
+    site.write_spec(spec)?;
+    plans.iter().try_for_each(|plan| sign_site(layout, &site, plan, creation_time + KEY_VALIDITY_SECONDS))?;
+    let move_file =
+        |name: &str, path: &Path| fs::rename(directory.join(name), path).map_err(wrap_file_error("write", path));
     let mut processes = Vec::new();
-    for (&node, secret) in &deployment.secrets {
-        let config = deployment.get_node_config(node);
-        config.validate(node.role, secret, creation_time)?;
-        let mut addresses = config.get_addresses()?;
-        if node.role == Role::Frontend {
-            addresses.reverse();
+    for plan in &plans {
+        site.write_node_files(plan, |node, file| relocate_node_file(node, file, options))?;
+        let ticket_key_path = site.create_ticket_key()?;
+        plan.iter_nodes().try_for_each(|(node, _)| site.install_delegation(node, creation_time).map(drop))?;
+        // These two files have the same name in each party's site.
+        fs::remove_file(&ticket_key_path).map_err(wrap_file_error("remove", &ticket_key_path))?;
+        if let Some(operator) = plan.file.party.operator() {
+            move_file("topology.toml", &directory.join(format!("public/{operator}-topology.toml")))?;
         }
-        let entry = plan.create_entry(node.into(), addresses);
-        let file = create_node_file(node, &entry, spec, &plan);
-        let path = layout.get_config_file(entry.name);
-        write_toml(&path, &file)?;
-        write_secret_toml(&path.with_file_name(&file.secret_file), secret)?;
-        processes.push(entry);
     }
-    if options.has_agent && (options.placement.is_none() || plan.hosts.contains_key(&ProcessName::Agent)) {
-        let addresses = vec![plan.allocate_address(ProcessName::Agent)];
-        let entry = plan.create_entry(ProcessName::Agent, addresses);
-        write_toml(&layout.get_config_file(entry.name), &create_agent_file(&entry, spec, &mut plan))?;
-        processes.push(entry);
+    site.write_client_file(creation_time)?;
+    move_file("replication.toml", &directory.join("public/replication.toml"))?;
+    ["public", "nodes"].into_iter().try_for_each(|name| move_file(name, &layout.root.join(name)))?;
+    for plan in &plans {
+        for (node, host) in plan.iter_nodes() {
+            let loaded = NodeFile::load(&layout.get_config_file(node.into()))?;
+            loaded.config.validate(node.role, &loaded.secret, creation_time)?;
+            let mut addresses = loaded.config.get_addresses()?;
+            if node.role == Role::Frontend {
+                addresses.reverse();
+            }
+            let management_address = plan.get_management_address(node);
+            processes.push(ProcessEntry { name: node.into(), host: Some(host.into()), addresses, management_address });
+        }
+    }
+    if options.has_agent {
+        processes.extend(write_agent_file(layout, spec, &placement.select_party(None)?, agent_port)?);
+    }
+    if options.placement.is_none() {
+        processes.iter_mut().for_each(|entry| entry.host = None);
     }
     let synthetic_count = match options.initial_list {
         InitialList::Synthetic(count) => Some(count),
@@ -171,60 +119,93 @@ pub(crate) fn write_configuration(
     Ok(ClusterFile { format_version: FORMAT_VERSION, creation_time, synthetic_count, processes })
 }
 
-fn write_shared_files(layout: &Layout, deployment: &Deployment) -> Result<(), ClusterError> {
-    write_toml(&layout.get_public_file("trust"), &deployment.trust)?;
-    write_toml(&layout.get_public_file("replication"), &deployment.replication)?;
-    write_toml(&layout.get_public_file("client"), &deployment.get_client_config())?;
-    for operator in Operator::BOTH {
-        let index = operator.index();
-        write_toml(&layout.get_public_file(&format!("{operator}-topology")), &deployment.topologies[index])?;
-        write_toml(&layout.get_public_file(&format!("{operator}-directory")), &deployment.directories[index])?;
+fn create_loopback_placement() -> Placement {
+    let patterns = "publisher-* a-store-* a-worker-* a-frontend-* b-store-* b-worker-* b-frontend-* agent";
+    let host =
+        Host { address: Some(LOOPBACK), processes: patterns.split(' ').map(String::from).collect(), ..Host::default() };
+    Placement { expose_management: false, hosts: [("localhost".into(), host)].into() }
+}
+
+/// Returns the three sites, on consecutive ports, and the agent's first port, which follows them.
+fn plan_sites(
+    spec: &DeploymentSpec,
+    placement: &Placement,
+    options: &ClusterOptions,
+) -> Result<(Vec<SitePlan>, u16), ClusterError> {
+    let create_file = |party| Ok(SiteFile::new(party, 0, spec, placement.select_party(Some(party))?));
+    let files = Party::ALL.into_iter().map(create_file).collect::<Result<Vec<_>, ClusterError>>()?;
+    let port_count = files.iter().map(|file| file.count_ports(spec)).sum::<usize>() + AGENT_PORT_COUNT;
+    let mut base_port = options.base_port.map_or_else(|| find_free_ports(port_count), Ok)?;
+    let limit = usize::from(u16::MAX).saturating_sub(port_count);
+    if !(1..=limit).contains(&base_port.into()) {
+        let message = format!("base_port is {base_port}; expected 1 to {limit}, for {port_count} ports");
+        return Err(ClusterError::InvalidRequest(message));
     }
-    for (party, root_key) in Party::ALL.into_iter().zip(deployment.root_secrets.clone()) {
-        write_secret_toml(&layout.root.join(format!("roots/{party}.toml")), &RootKey { root_key })?;
+    let mut plans = Vec::new();
+    for file in files {
+        let plan = SitePlan::new(SiteFile { base_port, worker: options.worker.clone(), ..file }, spec.clone())?;
+        // An operator on one host is a test, which cannot survive the loss of a host in any placement.
+        if plan.file.hosts.len() > 1 {
+            plan.check_placement()?;
+        }
+        base_port += plan.file.count_ports(spec) as u16;
+        plans.push(plan);
     }
+    Ok((plans, base_port))
+}
+
+fn sign_site(layout: &Layout, site: &Site, plan: &SitePlan, not_after: u64) -> Result<(), ClusterError> {
+    let key_path = layout.root.join(format!("roots/{}.toml", plan.file.party));
+    site.create_root_key(plan.file.party, &key_path)?;
+    let key = RootKey::read(&key_path)?;
+    let nodes: Vec<_> = plan.iter_nodes().map(|(node, _)| node).collect();
+    nodes.iter().try_for_each(|&node| site.request_delegation(node, KeyMode::Keep).map(drop))?;
+    site.sign_delegations(&key, plan, &nodes, not_after)?;
+    site.sign_public_file(&key, plan, not_after)?;
+    site.write_addresses(plan)?;
     Ok(())
 }
 
-fn create_node_file(node: NodeId, entry: &ProcessEntry, spec: &DeploymentSpec, plan: &AddressPlan) -> NodeFile {
-    let (paths, name) = (Layout::new_relative(), entry.name);
-    let get_operator_file = |stem| paths.get_public_file(&format!("{}-{stem}", node.party));
+/// Replaces the paths of a site by those of a cluster directory.
+fn relocate_node_file(node: NodeId, file: NodeFile, options: &ClusterOptions) -> NodeFile {
+    let (paths, name) = (Layout::new_relative(), node.into());
     NodeFile {
-        secret_file: "secret.toml".into(),
-        trust_file: paths.get_public_file("trust"),
-        replication_file: matches!(node.role, Role::Publisher | Role::Store)
-            .then(|| paths.get_public_file("replication")),
-        topology_file: (node.role != Role::Publisher).then(|| get_operator_file("topology")),
-        directory_file: (node.role == Role::Frontend).then(|| get_operator_file("directory")),
-        peer_directory_file: (node.party.operator().filter(|_| node.role == Role::Frontend))
-            .map(|operator| paths.get_public_file(&format!("{}-directory", operator.other()))),
+        replication_file: file.replication_file.map(|_| paths.get_public_file("replication")),
+        topology_file: file.topology_file.map(|_| paths.get_public_file(&format!("{}-topology", node.party))),
         data_directory: paths.get_data_directory(name),
-        management_address: Some(entry.management_address),
         partition_file: Some(paths.get_run_file(name, "partitioned")),
-        worker: (node.role == Role::Worker).then(|| plan.get_worker_section(name)),
-        publisher: (node.role == Role::Publisher).then(|| PublisherSection {
+        publisher: file.publisher.map(|section| PublisherSection {
             api_socket: paths.get_run_file(name, "sock"),
-            feed_directory: plan.options.feed_directory.clone(),
-            filter_directory: spec.generation.prefilter_bits.map(|_| paths.get_filter_directory()),
-            ..PublisherSection::default()
+            feed_directory: options.feed_directory.clone(),
+            filter_directory: section.filter_directory.map(|_| paths.get_filter_directory()),
+            ..section
         }),
-        ..plan.get_host(name).map(|host| host.create_node_defaults(node)).unwrap_or_default()
+        ..file
     }
 }
 
-fn create_agent_file(entry: &ProcessEntry, spec: &DeploymentSpec, plan: &mut AddressPlan) -> AgentFile {
-    let (paths, address) = (Layout::new_relative(), entry.addresses[0]);
-    let bind_ip = plan.get_host(entry.name).and_then(|host| host.bind_ip).unwrap_or(address.ip());
-    AgentFile {
+/// Writes nothing if `placement` has no agent.
+fn write_agent_file(
+    layout: &Layout,
+    spec: &DeploymentSpec,
+    placement: &Placement,
+    port: u16,
+) -> Result<Option<ProcessEntry>, ClusterError> {
+    let (paths, name) = (Layout::new_relative(), ProcessName::Agent);
+    let Some(host) = placement.assign_hosts(&BTreeSet::from([name]))?.remove(&name) else { return Ok(None) };
+    let ip = placement.resolve_addresses()?[host];
+    let management_address = SocketAddr::new(if placement.expose_management { ip } else { LOOPBACK }, port);
+    let file = AgentFile {
         client_file: paths.get_public_file("client"),
-        api_socket: paths.get_run_file(entry.name, "sock"),
-        safe_browsing_address: Some(SocketAddr::new(LOOPBACK, plan.allocate_address(entry.name).port())),
-        bind_address: Some(SocketAddr::new(bind_ip, address.port())),
-        management_address: Some(entry.management_address),
+        api_socket: paths.get_run_file(name, "sock"),
+        safe_browsing_address: Some(SocketAddr::new(LOOPBACK, port + 1)),
+        bind_address: Some(SocketAddr::new(placement.hosts[host].bind_ip.unwrap_or(ip), port)),
+        management_address: Some(management_address),
         filter_source: spec.generation.prefilter_bits.map(|_| paths.get_filter_directory().display().to_string()),
-        filter_mirrors: Vec::new(),
-        state_directory: Some(paths.get_data_directory(entry.name)),
-        partition_file: Some(paths.get_run_file(entry.name, "partitioned")),
+        state_directory: Some(paths.get_data_directory(name)),
+        partition_file: Some(paths.get_run_file(name, "partitioned")),
         ..AgentFile::default()
-    }
+    };
+    write_toml(&layout.get_config_file(name), &file)?;
+    Ok(Some(ProcessEntry { name, host: Some(host.into()), addresses: vec![(ip, port).into()], management_address }))
 }

@@ -88,7 +88,10 @@ impl Layout {
         let (marker, path) = (self.root.join(CREATION_MARKER), self.get_cluster_file());
         let temporary_path = marker.join("cluster.toml");
         write_toml(&temporary_path, file)?;
-        let result = fs::rename(temporary_path, &path).and_then(|()| fs::remove_dir(marker));
+        // The creation has moved files into it.
+        let public = self.root.join("public");
+        File::open(&public).and_then(|directory| directory.sync_all()).map_err(wrap_file_error("write", &public))?;
+        let result = fs::rename(temporary_path, &path).and_then(|()| fs::remove_dir_all(marker));
         result.and_then(|()| File::open(&self.root)?.sync_all()).map_err(wrap_file_error("write", &path))
     }
 
@@ -97,6 +100,11 @@ impl Layout {
         for path in self.list_owned_paths() {
             let _ = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
         }
+    }
+
+    /// Returns the temporary site directory of a creation.
+    pub fn get_site_directory(&self) -> PathBuf {
+        self.root.join(CREATION_MARKER).join("site")
     }
 
     pub fn get_seed_file(&self) -> PathBuf {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use blindlist_api::ProcessName;
 use blindlist_api::management::fetch_status;
+use blindlist_deploy::map_in_parallel;
 use blindlist_deploy::reports::StatusReport;
 use blindlist_protocol::{Operator, Role};
 use blindlist_service::ProcessState;
@@ -55,11 +56,7 @@ pub struct ProcessStatus {
 impl LocalCluster {
     /// Queries every selected process.
     pub fn get_status(&self) -> ClusterStatus {
-        // In parallel, so that unresponsive processes cost one request timeout in total.
-        let nodes: Vec<_> = std::thread::scope(|scope| {
-            let threads: Vec<_> = self.iter_entries().map(|entry| scope.spawn(|| self.query_process(entry))).collect();
-            threads.into_iter().map(|thread| thread.join().expect("a status query does not panic")).collect()
-        });
+        let nodes = map_in_parallel(self.iter_entries(), |entry| self.query_process(entry));
         let replicas =
             nodes.iter().filter(|node| node.name.has_role(Role::Store) || node.name.has_role(Role::Publisher));
         let saved_version = replicas.filter_map(|node| node.report.as_ref()?.health.version).max();

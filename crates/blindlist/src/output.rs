@@ -53,3 +53,10 @@ pub fn escape_text(text: &str) -> String {
     }
     escaped
 }
+
+/// Prints a binary file.
+pub fn print_bytes(bytes: &[u8]) -> Result<()> {
+    let mut output = io::stdout().lock();
+    anyhow::ensure!(!io::IsTerminal::is_terminal(&output), "the output is binary; redirect stdout to a file");
+    output.write_all(bytes).and_then(|()| output.flush()).map_err(convert_output_error)
+}

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use blindlist_api::{ApiError, ProcessName};
-use blindlist_protocol::{
-    DeploymentSpec, NodeId, Role, STORE_COUNT, SocketPurpose, Topology, TrustAnchors, create_topology,
-};
+use blindlist_protocol::{DeploymentSpec, NodeId, Role, STORE_COUNT, SocketPurpose, Topology, create_topology};
 
 use super::SiteFile;
 use crate::placement::check_redundancy;
@@ -30,13 +28,13 @@ pub struct SitePlan {
     pub file: SiteFile,
     /// The publisher's spec, with the site's own settings.
     pub spec: DeploymentSpec,
-    /// The root keys and the signed generation.
-    pub anchors: TrustAnchors,
     locations: BTreeMap<NodeId, Location>,
 }
 
 impl SitePlan {
-    pub(super) fn new(file: SiteFile, spec: DeploymentSpec, anchors: TrustAnchors) -> Result<Self, ApiError> {
+    /// Assigns every node of the party of `file` its host and its addresses.
+    pub fn new(file: SiteFile, spec: DeploymentSpec) -> Result<Self, ApiError> {
+        spec.validate()?;
         check_references(&file).map_err(ApiError::InvalidRequest)?;
         let port_indices = assign_port_indices(&file, &spec);
         let placement = Placement { hosts: file.hosts.clone(), ..Placement::default() };
@@ -53,7 +51,7 @@ impl SitePlan {
             Ok((node, Location { host: host.to_owned(), ip: addresses[host], port: port as u16 }))
         };
         let locations = port_indices.into_iter().map(locate).collect::<Result<_, _>>()?;
-        Ok(Self { file, spec, anchors, locations })
+        Ok(Self { file, spec, locations })
     }
 
     /// Returns each node of the site with the name of its host.
@@ -61,9 +59,18 @@ impl SitePlan {
         self.locations.iter().map(|(&node, location)| (node, location.host.as_str()))
     }
 
-    /// Fails if redundant nodes share a host. Reading a plan does not check that, so that such a site can still renew its keys.
-    pub fn check_redundancy(&self) -> Result<(), ApiError> {
-        check_redundancy(&self.iter_nodes().collect::<Vec<_>>(), self.spec.generation.frontends_per_client)
+    /// Fails if the loss of a machine would stop lookups, unless the party is a test on one loopback address.
+    ///
+    /// Reading a plan does not check that, so that such a site can still renew its keys.
+    pub fn check_placement(&self) -> Result<(), ApiError> {
+        // Two names of one address are one machine.
+        let hosts: BTreeMap<_, _> =
+            self.locations.values().map(|location| (location.ip, location.host.as_str())).collect();
+        if hosts.len() == 1 && hosts.keys().all(IpAddr::is_loopback) {
+            return Ok(());
+        }
+        let nodes: Vec<_> = self.locations.iter().map(|(&node, location)| (node, hosts[&location.ip])).collect();
+        check_redundancy(&nodes, &self.spec)
     }
 
     /// Returns the management endpoint of one of the site's nodes.
@@ -73,6 +80,19 @@ impl SitePlan {
             if self.file.expose_management { location.ip } else { Ipv4Addr::LOCALHOST.into() },
             location.port,
         )
+    }
+
+    /// Returns the nodes that `is_selected` accepts, by the name of their host.
+    pub fn group_by_host(&self, is_selected: impl Fn(NodeId) -> bool) -> BTreeMap<&str, Vec<NodeId>> {
+        let mut hosts = BTreeMap::<_, Vec<_>>::new();
+        self.iter_nodes()
+            .filter(|&(node, _)| is_selected(node))
+            .for_each(|(node, host)| hosts.entry(host).or_default().push(node));
+        hosts
+    }
+
+    pub(super) fn get_host_ip(&self, node: NodeId) -> IpAddr {
+        self.locations[&node].ip
     }
 
     pub(super) fn get_host(&self, node: NodeId) -> &Host {
@@ -97,6 +117,13 @@ impl SitePlan {
     }
 }
 
+impl SiteFile {
+    /// Returns the number of consecutive ports that the site takes from `base_port`.
+    pub fn count_ports(&self, spec: &DeploymentSpec) -> usize {
+        assign_port_indices(self, spec).into_values().max().map_or(0, |index| PORTS_PER_NODE * (index + 1))
+    }
+}
+
 fn check_references(file: &SiteFile) -> Result<(), String> {
     if file.party.operator().is_some() == file.cells.is_empty() {
         return Err(format!("cells is {:?}; an operator needs at least one, and the publisher none", file.cells));
@@ -106,6 +133,13 @@ fn check_references(file: &SiteFile) -> Result<(), String> {
     }
     if let Some(cell) = file.drained_cells.iter().find(|cell| !file.cells.contains(cell)) {
         return Err(format!("drained_cells has {cell}, which is not in cells {:?}", file.cells));
+    }
+    // A host's name becomes a file name and an argument of `remote_command`.
+    let is_valid_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.:".contains(&byte);
+    if let Some(name) =
+        file.hosts.keys().find(|name| name.is_empty() || name.starts_with('-') || !name.bytes().all(is_valid_byte))
+    {
+        return Err(format!("hosts has {name:?}; expected a host name or an IP address"));
     }
     match file.public_addresses.keys().find(|host| !file.hosts.contains_key(*host)) {
         Some(host) => Err(format!("public_addresses has {host:?}, which is not in hosts")),

@@ -37,11 +37,36 @@ impl Site {
         replace_toml(&path, &AddressFile { replication }).map(|()| path)
     }
 
-    /// Writes the topology, the replication settings and the configuration file of every node.
+    /// Returns the files that a new site still awaits from its offline machine and from the other parties.
+    pub fn list_awaited_files(&self, plan: &SitePlan) -> Vec<PathBuf> {
+        let paths = Party::ALL.into_iter().flat_map(|party| [self.get_root_file(party), self.get_address_file(party)]);
+        let directory = plan.file.party.operator().map(|operator| self.get_directory_file(operator.into()));
+        let is_new = !self.get_file("replication").exists();
+        paths
+            .chain(directory)
+            .chain([self.get_generation_file()].into_iter().filter(|_| !self.has_trust_file()))
+            .filter(|path| is_new && !path.exists())
+            .collect()
+    }
+
+    /// Writes the trust anchors, the topology, the replication settings, the inventory and the file of every node.
     pub fn write_configuration(&self, plan: &SitePlan) -> Result<(), ApiError> {
+        self.write_node_files(plan, |_, file| file)?;
+        self.write_inventory(plan)
+    }
+
+    /// Like [`write_configuration`](Self::write_configuration) without the inventory. `adjust_file` may change each file.
+    pub fn write_node_files(
+        &self,
+        plan: &SitePlan,
+        adjust_file: impl Fn(NodeId, NodeFile) -> NodeFile,
+    ) -> Result<(), ApiError> {
+        if !self.has_trust_file() {
+            self.write_trust_file(&plan.spec)?;
+        }
         let topology = plan.create_topology();
         topology.iter().try_for_each(|topology| topology.validate(&plan.spec.generation))?;
-        let create_file = |(node, _)| Ok((node, self.create_node_file(plan, node)?));
+        let create_file = |(node, _)| Ok((node, adjust_file(node, self.create_node_file(plan, node)?)));
         let files = plan.iter_nodes().map(create_file).collect::<Result<Vec<_>, ApiError>>()?;
         self.write_addresses(plan)?;
         replace_toml(&self.get_file("replication"), &self.read_replication()?)?;

@@ -5,7 +5,11 @@
 
 mod addresses;
 mod configure;
+mod creation;
+mod inventory;
 mod node_keys;
+mod receiver;
+mod remote;
 mod root;
 
 use std::collections::BTreeMap;
@@ -17,10 +21,13 @@ use blindlist_protocol::{DeploymentSpec, NodeId, OperatorSettings, Party, Profil
 use serde::{Deserialize, Serialize};
 
 pub use self::addresses::SitePlan;
+pub use self::creation::SiteOptions;
 pub use self::node_keys::KeyMode;
+pub use self::receiver::receive_request;
+pub use self::remote::NodeKeyState;
 pub use self::root::RootKey;
-use crate::Host;
 use crate::config::{PublisherSection, WorkerSection, override_worker_layout, read_toml, report_invalid_file};
+use crate::{Host, Placement};
 
 /// The contents of `site.toml`, the only file of a site that a person edits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +39,8 @@ pub struct SiteFile {
     pub base_port: u16,
     /// Each node writes to a subdirectory with its name.
     pub data_root: PathBuf,
+    /// A shell command that runs its arguments on the host `$BLINDLIST_HOST`, in the directory that holds its sites.
+    pub remote_command: Option<String>,
     /// Makes management endpoints listen on each host's address instead of loopback.
     #[serde(default)]
     pub expose_management: bool,
@@ -57,6 +66,26 @@ pub struct SiteFile {
     pub public_addresses: BTreeMap<String, IpAddr>,
 }
 
+impl SiteFile {
+    /// Returns the file of a party whose hosts are `placement`, with every cell of `spec` and an empty `data_root`.
+    pub fn new(party: Party, base_port: u16, spec: &DeploymentSpec, placement: Placement) -> Self {
+        Self {
+            party,
+            base_port,
+            data_root: PathBuf::new(),
+            remote_command: None,
+            expose_management: placement.expose_management,
+            cells: party.operator().map_or_else(Vec::new, |_| (0..spec.cell_count).collect()),
+            drained_cells: Vec::new(),
+            settings: toml::Table::new(),
+            worker: WorkerSection::default(),
+            publisher: toml::Table::new(),
+            hosts: placement.hosts,
+            public_addresses: BTreeMap::new(),
+        }
+    }
+}
+
 /// A site directory. All state is in its files.
 #[derive(Clone, Debug)]
 pub struct Site {
@@ -74,17 +103,15 @@ impl Site {
         self.get_site_file().exists()
     }
 
-    /// Reads `site.toml` and the publisher's files, and assigns every node its host and its addresses.
+    /// Reads `site.toml` and the spec, and assigns every node its host and its addresses.
     pub fn read_plan(&self) -> Result<SitePlan, ApiError> {
         let file: SiteFile = read_toml(&self.get_site_file())?;
-        let (anchors, trust) = self.read_trust()?;
         let mut spec: DeploymentSpec = read_toml(&self.get_public_file("spec"))?;
-        if spec.generation != *trust.generation() {
+        if self.has_trust_file() && spec.generation != *self.read_trust()?.1.generation() {
             return Err(report_invalid_file(&self.get_public_file("spec"), "its generation is not that of trust.toml"));
         }
         spec.settings = self.replace_fields(&get_default_settings(&spec, &file.settings)?, &file.settings)?;
-        spec.validate()?;
-        SitePlan::new(file, spec, anchors).map_err(|error| report_invalid_file(&self.get_site_file(), error))
+        SitePlan::new(file, spec).map_err(|error| report_invalid_file(&self.get_site_file(), error))
     }
 
     /// Returns the node's configuration file.
@@ -97,8 +124,12 @@ impl Site {
         self.get_node_file(node, "secret")
     }
 
+    fn has_trust_file(&self) -> bool {
+        self.get_public_file("trust").exists()
+    }
+
     /// Reads `trust.toml`, and checks it against the root keys that came from the parties themselves.
-    fn read_trust(&self) -> Result<(TrustAnchors, Trust), ApiError> {
+    pub fn read_trust(&self) -> Result<(TrustAnchors, Trust), ApiError> {
         let path = self.get_public_file("trust");
         let anchors: TrustAnchors = read_toml(&path)?;
         if anchors.roots != self.read_roots()? {
@@ -146,6 +177,11 @@ impl Site {
     fn get_file(&self, stem: &str) -> PathBuf {
         self.directory.join(format!("{stem}.toml"))
     }
+}
+
+/// Returns the name of the site directory on a host, which is also part of the name of its systemd unit.
+fn get_site_name(spec: &DeploymentSpec) -> String {
+    format!("g{}", spec.generation.number)
 }
 
 /// Returns the settings of `spec`, or those of an erasure-coded cell if `fields` asks for one in place of a pool.

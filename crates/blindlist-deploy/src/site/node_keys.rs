@@ -4,18 +4,19 @@ use std::path::PathBuf;
 
 use blindlist_api::ApiError;
 use blindlist_api::error::wrap_file_error;
-use blindlist_protocol::{Delegation, NodeId, NodeSecret, PublicKey, Role, SecretKey, Signed, Trust};
+use blindlist_protocol::{Delegation, NodeId, NodeSecret, PublicKey, Role, SecretKey, Signed};
 use blindlist_runtime::OsRandom;
 use serde::{Deserialize, Serialize};
 
+use super::Site;
 use super::root::check_absent;
-use super::{Site, SitePlan};
 use crate::config::{
     read_secret_toml, read_toml, replace_secret_toml, replace_toml, report_invalid_file, write_secret_toml,
 };
 
 /// What to do for a node that has installed keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum KeyMode {
     /// Requests a delegation of the same keys.
     Keep,
@@ -54,7 +55,7 @@ struct TicketKey {
 impl Site {
     /// Creates the key that an operator's frontends share, and returns its path. The file must not exist.
     pub fn create_ticket_key(&self) -> Result<PathBuf, ApiError> {
-        let path = self.get_file("ticket-secret");
+        let path = self.get_ticket_key_file();
         check_absent(&[&path])?;
         write_secret_toml(&path, &TicketKey { ticket_key: SecretKey::generate(&mut OsRandom) }).map(|()| path)
     }
@@ -72,10 +73,10 @@ impl Site {
     }
 
     /// Joins the node's delegation with the pending or installed keys that it names, in the node's secret file.
-    pub fn install_delegation(&self, plan: &SitePlan, node: NodeId, unix_seconds: u64) -> Result<Delegation, ApiError> {
+    pub fn install_delegation(&self, node: NodeId, unix_seconds: u64) -> Result<Delegation, ApiError> {
         let path = self.get_delegation_file(node);
         let signed: Signed<Delegation> = read_toml(&path)?;
-        let delegation = Trust::new(&plan.anchors)?.verify_delegation(&signed, unix_seconds).cloned();
+        let delegation = self.read_trust()?.1.verify_delegation(&signed, unix_seconds).cloned();
         let delegation = delegation.map_err(|error| report_invalid_file(&path, error))?;
         let expected = KeyRequest { verifying_key: delegation.verifying_key, link_key: delegation.link_key };
         let [pending, installed] = self.get_key_files(node);
@@ -99,7 +100,7 @@ impl Site {
         let installed = self.get_secret_path(node);
         Ok(match node.role {
             Role::Frontend if installed.exists() => read_secret_toml::<NodeSecret>(&installed)?.ticket_key,
-            Role::Frontend => Some(read_secret_toml::<TicketKey>(&self.get_file("ticket-secret"))?.ticket_key),
+            Role::Frontend => Some(read_secret_toml::<TicketKey>(&self.get_ticket_key_file())?.ticket_key),
             _ => None,
         })
     }
@@ -107,6 +108,10 @@ impl Site {
     /// Returns the files of the pending and of the installed keys.
     fn get_key_files(&self, node: NodeId) -> [PathBuf; 2] {
         [self.get_node_file(node, "pending-secret"), self.get_secret_path(node)]
+    }
+
+    pub(super) fn get_ticket_key_file(&self) -> PathBuf {
+        self.get_file("ticket-secret")
     }
 
     pub(super) fn get_request_file(&self, node: NodeId) -> PathBuf {

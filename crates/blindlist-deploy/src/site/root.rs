@@ -5,7 +5,8 @@ use std::path::{Component, Path, PathBuf};
 
 use blindlist_api::ApiError;
 use blindlist_protocol::{
-    Delegation, DeploymentSpec, Directory, NodeId, Party, PublicKey, Roots, SecretKey, Signed, Trust, TrustAnchors,
+    Delegation, DeploymentSpec, Directory, NodeId, Party, PublicKey, Roots, SecretKey, Signable, Signed, Trust,
+    TrustAnchors,
 };
 use blindlist_runtime::OsRandom;
 use serde::{Deserialize, Serialize};
@@ -18,8 +19,7 @@ use crate::placement::collect_endpoints;
 /// The contents of a root key file.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RootKey {
-    /// The Ed25519 secret.
-    pub root_key: SecretKey,
+    root_key: SecretKey,
 }
 
 /// The contents of `PARTY-root.toml`.
@@ -36,8 +36,8 @@ impl RootKey {
     }
 
     /// Returns the secret if it is the root of `party`.
-    fn get_secret(&self, roots: &Roots, party: Party) -> Result<&SecretKey, ApiError> {
-        let (actual, expected) = (self.root_key.derive_verifying_key(), *roots.get_key(party));
+    fn get_secret(&self, site: &Site, party: Party) -> Result<&SecretKey, ApiError> {
+        let (actual, expected) = (self.root_key.derive_verifying_key(), site.read_root(party)?);
         if actual != expected {
             let message = format!("the root key is {actual}; expected {expected}, the root of party {party}");
             return Err(ApiError::InvalidRequest(message));
@@ -65,16 +65,39 @@ impl Site {
     }
 
     /// Signs the generation of `spec` as the publisher, and returns the paths of the new trust and spec files.
-    pub fn sign_generation(&self, key: &RootKey, spec: &DeploymentSpec) -> Result<[PathBuf; 2], ApiError> {
+    pub fn create_generation(&self, key: &RootKey, spec: &DeploymentSpec) -> Result<[PathBuf; 2], ApiError> {
         let paths = ["trust", "spec"].map(|stem| self.get_public_file(stem));
         check_absent(&[&paths[0], &paths[1]])?;
-        let roots = self.read_roots()?;
-        let generation = Signed::sign(spec.generation.clone(), key.get_secret(&roots, Party::Publisher)?);
-        let anchors = TrustAnchors { roots, generation };
-        Trust::new(&anchors)?;
-        write_toml(&paths[0], &anchors)?;
+        self.sign_generation(key, spec)?;
+        self.write_trust_file(spec)?;
         write_toml(&paths[1], spec).inspect_err(|_| drop(fs::remove_file(&paths[0])))?;
         Ok(paths)
+    }
+
+    /// Signs what the site's party publishes: the generation or the next directory. It needs no file of another party.
+    pub fn sign_public_file(&self, key: &RootKey, plan: &SitePlan, not_after: u64) -> Result<PathBuf, ApiError> {
+        match plan.file.party {
+            Party::Publisher => self.sign_generation(key, &plan.spec).map(|()| self.get_generation_file()),
+            party => self.sign_directory(key, plan, not_after).map(|_| self.get_directory_file(party)),
+        }
+    }
+
+    fn sign_generation(&self, key: &RootKey, spec: &DeploymentSpec) -> Result<(), ApiError> {
+        let generation = Signed::sign(spec.generation.clone(), key.get_secret(self, Party::Publisher)?);
+        replace_toml(&self.get_generation_file(), &generation)
+    }
+
+    /// Joins the three roots and the signed generation, which must be that of `spec`, in a new `trust.toml`.
+    pub(super) fn write_trust_file(&self, spec: &DeploymentSpec) -> Result<(), ApiError> {
+        let path = self.get_generation_file();
+        let anchors = TrustAnchors { roots: self.read_roots()?, generation: read_toml(&path)? };
+        if *Trust::new(&anchors).map_err(|error| report_invalid_file(&path, error))?.generation() != spec.generation {
+            return Err(report_invalid_file(
+                &path,
+                "its generation is not that of spec.toml; all parties need one plan",
+            ));
+        }
+        write_toml(&self.get_public_file("trust"), &anchors)
     }
 
     /// Signs a directory of the cells that are not drained, with the serial after that of the present file.
@@ -95,12 +118,9 @@ impl Site {
         let previous = path.exists().then(|| read_toml::<Signed<Directory>>(&path)).transpose()?;
         let serial = previous.map_or(0, |signed| signed.get_unverified().serial).checked_add(1);
         let serial = serial.ok_or_else(|| report_invalid_file(&path, "no serial is higher"))?;
-        let directory = topology.create_directory(Trust::new(&plan.anchors)?.generation_digest(), serial, not_after);
+        let directory = topology.create_directory(plan.spec.generation.compute_digest(), serial, not_after);
         let endpoints = collect_endpoints(operator, &topology, |node| Some(plan.get_host(node)))?;
-        replace_toml(
-            &path,
-            &directory.clone().sign_with_endpoints(endpoints, key.get_secret(&plan.anchors.roots, plan.file.party)?),
-        )?;
+        replace_toml(&path, &directory.clone().sign_with_endpoints(endpoints, key.get_secret(self, plan.file.party)?))?;
         Ok(directory)
     }
 
@@ -112,7 +132,7 @@ impl Site {
         nodes: &[NodeId],
         not_after: u64,
     ) -> Result<Vec<Delegation>, ApiError> {
-        let secret = key.get_secret(&plan.anchors.roots, plan.file.party)?;
+        let secret = key.get_secret(self, plan.file.party)?;
         let read_request = |&node: &NodeId| {
             let KeyRequest { verifying_key, link_key } = read_toml(&self.get_request_file(node))?;
             Ok(Delegation { node, verifying_key, link_key, not_after })
@@ -125,11 +145,23 @@ impl Site {
     }
 
     pub(super) fn read_roots(&self) -> Result<Roots, ApiError> {
-        let read_key = |party| read_toml::<PublicRoot>(&self.get_root_file(party)).map(|root| root.public_key);
-        Ok(Roots { publisher: read_key(Party::Publisher)?, a: read_key(Party::A)?, b: read_key(Party::B)? })
+        Ok(Roots {
+            publisher: self.read_root(Party::Publisher)?,
+            a: self.read_root(Party::A)?,
+            b: self.read_root(Party::B)?,
+        })
     }
 
-    fn get_root_file(&self, party: Party) -> PathBuf {
+    /// Returns the public root key of `party`.
+    pub fn read_root(&self, party: Party) -> Result<PublicKey, ApiError> {
+        read_toml::<PublicRoot>(&self.get_root_file(party)).map(|root| root.public_key)
+    }
+
+    pub(super) fn get_generation_file(&self) -> PathBuf {
+        self.get_public_file("publisher-generation")
+    }
+
+    pub(super) fn get_root_file(&self, party: Party) -> PathBuf {
         self.get_public_file(&format!("{party}-root"))
     }
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use blindlist_api::{ApiError, ProcessName};
 use blindlist_deploy::config::NodeFile;
-use blindlist_deploy::durable_file::{PUBLIC_MODE, replace_file, replace_file_with};
+use blindlist_deploy::durable_file::{PUBLIC_MODE, link_file, replace_file};
 use blindlist_protocol::{NodeId, Role, Trust};
 use blindlist_runtime::SeededRandom;
 use blindlist_server::{SEED_FILE_NAME, create_seed_file};
@@ -26,15 +26,10 @@ impl LocalCluster {
         replace_file(path, &bytes, PUBLIC_MODE).map_err(wrap_file_error("write", path))
     }
 
-    /// A worker of a coded cell downloads its small slice sooner than it could build the whole table.
     fn imports_seed_file(&self, name: ProcessName) -> bool {
-        match name {
-            ProcessName::Node(node) if node.role == Role::Worker => NodeFile::load(&self.get_config_path(node))
-                .is_ok_and(|file| {
-                    file.config.get_topology().is_ok_and(|topology| topology.settings.get_assignment().is_pool())
-                }),
-            _ => name.has_role(Role::Store) || name.has_role(Role::Publisher),
-        }
+        // Also with an invalid file, so that the seed file is kept until that is repaired.
+        let is_replica = name.has_role(Role::Store) || name.has_role(Role::Publisher);
+        is_replica || NodeFile::load(&self.get_config_path(name)).is_ok_and(|node| node.imports_seed_file())
     }
 
     /// Puts the seed file into the data directory of each of `names` that starts for the first time.
@@ -57,8 +52,7 @@ impl LocalCluster {
             let path = self.get_data_directory(name).join(SEED_FILE_NAME);
             // Without the file, which a copy of the directory may omit, the node catches up over its links.
             if source.exists() {
-                let link = |link: &Path| fs::hard_link(&source, link).or_else(|_| fs::copy(&source, link).map(drop));
-                replace_file_with(&path, link).map_err(wrap_file_error("write", &path))?;
+                link_file(&source, &path).map_err(wrap_file_error("write", &path))?;
             }
             let marker = self.layout.get_seed_marker(name);
             replace_file(&marker, &[], PUBLIC_MODE).map_err(wrap_file_error("write", &marker))?;

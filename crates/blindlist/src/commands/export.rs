@@ -17,7 +17,7 @@ use blindlist_server::SavedContents;
 use blindlist_table::{Metadata, ThreatType};
 use serde::{Deserialize, Serialize};
 
-use crate::output::convert_output_error;
+use crate::output::{convert_output_error, print_bytes};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum OperatorArgument {
@@ -60,7 +60,7 @@ pub struct Arguments {
     /// The version [default: the newest saved one]
     #[arg(long, value_name = "N")]
     version: Option<u64>,
-    /// Write a signed seed file, from which an empty store or publisher starts, instead of printing the records
+    /// Write a signed seed file, from which an empty store or publisher starts, instead of the records; - is stdout
     #[arg(long, value_name = "FILE")]
     seed_file: Option<PathBuf>,
     /// Also write the state of the feeds and the allowlist to this new file, for `init seed --feed-state`
@@ -114,15 +114,22 @@ pub fn read_feed_state(path: &Path) -> Result<Vec<u8>> {
     Ok(encoded.to_vec())
 }
 
+pub fn is_seed_file(path: &Path) -> Result<bool> {
+    let mut prefix = Vec::new();
+    File::open(path)?.take(SEED_FILE_PREFIX.len() as u64).read_to_end(&mut prefix)?;
+    Ok(prefix == SEED_FILE_PREFIX)
+}
+
 /// Replaces nothing but an earlier seed file, which stays whole if the write fails.
 fn write_seed_file(path: &Path, bytes: &[u8]) -> Result<()> {
+    if path == "-" {
+        return print_bytes(bytes);
+    }
     let Ok(metadata) = path.metadata() else { return Ok(replace_file(path, bytes, PUBLIC_MODE)?) };
     if !metadata.is_file() || metadata.len() == 0 {
         // A pipe, a device or a file that the shell has just created has nothing to lose.
         return Ok(fs::write(path, bytes)?);
     }
-    let mut prefix = Vec::new();
-    File::open(path)?.take(SEED_FILE_PREFIX.len() as u64).read_to_end(&mut prefix)?;
-    ensure!(prefix == SEED_FILE_PREFIX, "it exists and is not a seed file");
+    ensure!(is_seed_file(path)?, "it exists and is not a seed file");
     Ok(replace_file(&path.canonicalize()?, bytes, PUBLIC_MODE)?)
 }

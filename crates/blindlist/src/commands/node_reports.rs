@@ -4,7 +4,6 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use blindlist_api::management::fetch_status;
 use blindlist_deploy::RestartChecker;
 use blindlist_deploy::reports::StatusReport;
 use blindlist_deploy::site::Site;
@@ -41,16 +40,11 @@ impl NodeReports {
         let site = Site::new(directory);
         ensure!(site.has_site_file(), "{} has neither site.toml nor cluster.toml", directory.display());
         let plan = site.read_plan()?;
-        let query_node = |node: NodeId, host: &str| {
-            let report = fetch_status(plan.get_management_address(node)).ok();
-            NodeReport { node, host: host.to_owned(), report: report.filter(|report| report.name == node.into()) }
-        };
-        // In parallel, so that unresponsive nodes cost one request timeout in total.
-        let nodes = std::thread::scope(|scope| {
-            let threads: Vec<_> =
-                plan.iter_nodes().map(|(node, host)| scope.spawn(move || query_node(node, host))).collect();
-            threads.into_iter().map(|thread| thread.join().expect("a status query does not panic")).collect()
-        });
+        let mut reports = plan.fetch_reports();
+        let nodes = plan
+            .iter_nodes()
+            .map(|(node, host)| NodeReport { node, host: host.to_owned(), report: reports.remove(&node) })
+            .collect();
         Ok(Self { spec: plan.spec, nodes })
     }
 

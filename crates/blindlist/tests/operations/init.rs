@@ -76,7 +76,7 @@ fn mistakes_are_refused_and_change_no_file() {
             "a-store-0 and a-store-1 are both on host h1",
         ),
         (
-            "sed -i '/^h1/s/worker-0/frontend-1/; /^h2/s/frontend-1/worker-0/' site.toml",
+            "sed -i 's/, .a-frontend-1.//; s/frontend-0/frontend-*/' site.toml",
             "configure",
             "a-frontend-0 and a-frontend-1 are both on host h1",
         ),
@@ -123,7 +123,7 @@ fn reload_of_an_invalid_or_incompatible_file_keeps_the_previous_configuration() 
 
 #[test]
 fn site_with_data_shards_has_erasure_coded_cells_whatever_the_spec_recommends() {
-    let rehearsal = Rehearsal::configure("--pool-workers 6");
+    let rehearsal = Rehearsal::configure("--pool-workers 6 --parity-shards 2");
     let get_settings = || rehearsal.read_files("a/g1/topology.toml").into_values().next().unwrap();
     assert!(get_settings().contains("pool_workers = 6\ndata_shards = 1\n"));
     let script = "printf '[settings]\\ndata_shards = 2\\nparity_shards = 1\\n' >>a/g1/site.toml

@@ -1,12 +1,13 @@
 //! `init`: the keys and the configuration of one party of a real deployment. `docs/operations.md` gives the order.
 
+mod deployment;
 mod seed;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use blindlist_deploy::site::{KeyMode, RootKey, Site, SitePlan};
+use blindlist_deploy::site::{KeyMode, RootKey, Site, SitePlan, receive_request};
 use blindlist_protocol::{Delegation, NodeId, Party};
 use blindlist_runtime::read_clock;
 use blindlist_table::MAX_RECORDS;
@@ -14,7 +15,7 @@ use clap::value_parser;
 
 use super::selection::NodeSelection;
 use super::spec::SpecArguments;
-use crate::output::print_line;
+use crate::output::{print_json, print_line};
 
 const SECONDS_PER_DAY: u64 = 24 * 3600;
 const DEFAULT_DELEGATION_DAYS: u32 = 90;
@@ -66,6 +67,23 @@ impl Validity {
 
 #[derive(clap::Subcommand)]
 enum Step {
+    /// Write the party's site.toml from the output of `plan`
+    Site(deployment::SiteArguments),
+    /// Configure the nodes, and send each host its files; the hosts create missing keys and install delegations
+    Push(deployment::PushArguments),
+    /// Offline: sign every node's delegation, and the generation or the next directory
+    Sign(deployment::SignArguments),
+    /// Print the lines of site.toml for a further cell, placed like the first one on hosts named HOST-cINDEX
+    Cell {
+        /// The index of the cell
+        index: u16,
+        /// The hosts' addresses, in the format of /etc/hosts [default: resolve their names]
+        #[arg(long, value_name = "FILE")]
+        addresses: Option<PathBuf>,
+    },
+    /// On a host, through remote_command: execute one request of `init push` or `status`
+    #[command(hide = true)]
+    Receive,
     /// Offline: create the party's root key
     Root {
         /// The party
@@ -137,9 +155,18 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let site = Site::new(&arguments.dir);
     let print_path = |path: PathBuf| print_line(format_args!("wrote {}", path.display()));
     if matches!(arguments.step, Step::Addresses | Step::Configure) {
-        site.read_plan()?.check_redundancy()?;
+        site.read_plan()?.check_placement()?;
     }
     match arguments.step {
+        Step::Site(arguments) => deployment::create_site(&site, arguments),
+        Step::Push(arguments) => deployment::push_site(&site, arguments),
+        Step::Sign(arguments) => deployment::sign_site(&site, arguments),
+        Step::Cell { index, addresses } => {
+            print_line(site.read_plan()?.format_cell_hosts(index, addresses.as_deref())?)
+        }
+        Step::Receive => {
+            print_json(&receive_request(&arguments.dir, std::io::stdin().lock(), read_clock().unix_seconds)?)
+        }
         Step::Root { party, key } => {
             let party = Party::ALL[party as usize];
             print_line(format_args!("root key of {party}: {}", site.create_root_key(party, &key.root_key)?))
@@ -147,7 +174,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Step::Generation { key, number, max_records, spec } => {
             let mut spec = spec.create_spec(max_records, None)?;
             spec.generation.number = number;
-            site.sign_generation(&RootKey::read(&key.root_key)?, &spec)?.into_iter().try_for_each(print_path)
+            site.create_generation(&RootKey::read(&key.root_key)?, &spec)?.into_iter().try_for_each(print_path)
         }
         Step::Addresses => print_path(site.write_addresses(&site.read_plan()?)?),
         Step::Directory { key, validity } => {
@@ -166,13 +193,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
                 site.sign_delegations(&key, &plan, &nodes, validity.get_not_after(DEFAULT_DELEGATION_DAYS)?)?;
             delegations.iter().try_for_each(|delegation| print_delegation("signed", delegation))
         }
-        Step::Install { nodes } => {
-            let (plan, nodes) = select_nodes(&site, &nodes)?;
-            nodes.into_iter().try_for_each(|node| {
-                print_delegation("installed", &site.install_delegation(&plan, node, read_clock().unix_seconds)?)
-            })
-        }
-        Step::Seed(arguments) => print_path(seed::write_seed_file(&site, arguments)?),
+        Step::Install { nodes } => select_nodes(&site, &nodes)?.1.into_iter().try_for_each(|node| {
+            print_delegation("installed", &site.install_delegation(node, read_clock().unix_seconds)?)
+        }),
+        Step::Seed(arguments) => seed::write_seed_file(&site, arguments),
         Step::Client => print_path(site.write_client_file(read_clock().unix_seconds)?),
     }?;
     Ok(ExitCode::SUCCESS)

@@ -6,16 +6,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use blindlist_api::local_socket::read_message;
-use blindlist_deploy::config::read_secret_toml;
+use blindlist_deploy::config::{NodeFile, read_secret_toml};
 use blindlist_deploy::durable_file::{PUBLIC_MODE, create_file};
 use blindlist_deploy::site::Site;
-use blindlist_protocol::{NodeId, NodeSecret, Trust};
+use blindlist_protocol::{NodeId, NodeSecret};
 use blindlist_runtime::{OsRandom, read_clock};
-use blindlist_server::{Edit, create_seed_file};
+use blindlist_server::{Edit, SEED_FILE_NAME, create_seed_file};
 use blindlist_table::{Change, Record};
 
 use crate::commands::export::{ExportLine, read_feed_state};
 use crate::import::InitialImportArguments;
+use crate::output::{print_bytes, print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -31,16 +32,16 @@ pub struct Arguments {
     /// Start from --export without an allowlist and the state of the feeds
     #[arg(long, requires = "export", conflicts_with = "feed_state")]
     without_feed_state: bool,
-    /// The new seed file
+    /// The new seed file [default: the publisher's empty data directory, with a copy on stdout]
     #[arg(long, value_name = "FILE")]
-    output: PathBuf,
+    output: Option<PathBuf>,
     #[command(flatten)]
     import: InitialImportArguments,
 }
 
-/// Signs the version as the first publisher, and returns the file's path.
-pub fn write_seed_file(site: &Site, arguments: Arguments) -> Result<PathBuf> {
-    let (trust, now) = (Trust::new(&site.read_plan()?.anchors)?, read_clock().unix_seconds);
+/// Signs the version as the first publisher.
+pub fn write_seed_file(site: &Site, arguments: Arguments) -> Result<()> {
+    let (trust, now) = (site.read_trust()?.1, read_clock().unix_seconds);
     let secret: NodeSecret = read_secret_toml(&site.get_secret_path(NodeId::new_publisher(0)))?;
     trust.verify_delegation(&secret.delegation, now)?;
     let max_records = trust.generation().max_records;
@@ -58,9 +59,18 @@ pub fn write_seed_file(site: &Site, arguments: Arguments) -> Result<PathBuf> {
         contents.metadata_changes = read_feed_state(path).with_context(|| format!("cannot use {}", path.display()))?;
     }
     let bytes = create_seed_file(&trust, &secret, contents, &mut OsRandom, now)?;
-    let result = create_file(&arguments.output, &bytes, PUBLIC_MODE);
-    result.with_context(|| format!("cannot create {}", arguments.output.display()))?;
-    Ok(arguments.output)
+    let write_file = |path: &Path| {
+        create_file(path, &bytes, PUBLIC_MODE).with_context(|| format!("cannot create {}", path.display()))
+    };
+    if let Some(path) = &arguments.output {
+        write_file(path)?;
+        return print_line(format_args!("wrote {}", path.display()));
+    }
+    let directory = NodeFile::read(&site.get_config_path(NodeId::new_publisher(0)))?.data_directory;
+    let is_empty = directory.read_dir().map_or(true, |mut entries| entries.next().is_none());
+    ensure!(is_empty, "{} already has a seed file or data; a generation has one first version", directory.display());
+    print_bytes(&bytes)?;
+    write_file(&directory.join(SEED_FILE_NAME))
 }
 
 fn read_export(path: &Path, max_records: u64) -> Result<Vec<Change>> {

@@ -62,9 +62,12 @@ pub struct Arguments {
     send_rate: NonZeroU32,
     #[command(flatten)]
     mirrors: MirrorArguments,
-    /// Write spec.toml and placement.toml for `cluster generate` to this directory
+    /// Write spec.toml and placement.toml for `init site` or `cluster generate` to this directory
     #[arg(long, value_name = "DIR")]
     output: Option<PathBuf>,
+    /// The number of the generation in spec.toml
+    #[arg(long, value_name = "N", default_value = "1")]
+    generation: NonZeroU32,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -79,6 +82,7 @@ impl Arguments {
             DeploymentSpec::with_load(profile, self.records, self.tick_ms.unwrap_or(tick_ms), 1, slots_per_client)?;
         spec.set_worker_layout(profile, self.workers.get_layout())?;
         spec.settings.datagram_size = self.datagram_size.unwrap_or(spec.settings.datagram_size);
+        spec.generation.number = self.generation.get();
         Ok(spec)
     }
 }

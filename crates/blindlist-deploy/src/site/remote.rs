@@ -1,0 +1,162 @@
+//! Requests from the master copy of a site to its hosts, through `remote_command`.
+//!
+//! The command runs `blindlist init receive` on the host. Its standard input is a [`HostRequest`] line and then the seed
+//! file, and its standard output is one line of JSON. No name or path is part of a shell command.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read};
+use std::net::UdpSocket;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use blindlist_api::ApiError;
+use blindlist_api::error::wrap_file_error;
+use blindlist_api::local_socket::{read_message, write_message};
+use blindlist_api::management::fetch_status;
+use blindlist_protocol::{NodeId, PublicKey, Role};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::node_keys::KeyRequest;
+use super::{KeyMode, Site, SitePlan, get_site_name};
+use crate::config::{read_text, replace_toml};
+use crate::map_in_parallel;
+use crate::reports::StatusReport;
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum HostRequest {
+    /// The response has a [`NodeKeyState`] for each node.
+    Update(HostUpdate),
+    /// The response has the report, or `null`, of the management endpoint at each of these loopback ports.
+    GetReports(Vec<u16>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct HostUpdate {
+    /// The site directory, relative to the working directory of the command.
+    pub site_name: PathBuf,
+    /// The text of each file, by its path within the site.
+    pub files: BTreeMap<PathBuf, String>,
+    pub nodes: Vec<NodeId>,
+    pub key_mode: KeyMode,
+    pub seed_size: Option<u64>,
+}
+
+/// The newest keys of a node, as its host reports them.
+#[derive(Serialize, Deserialize)]
+pub struct NodeKeyState {
+    pub(super) request: KeyRequest,
+    /// The expiry of their installed delegation, or `None` while they await one.
+    pub not_after: Option<u64>,
+}
+
+impl NodeKeyState {
+    /// Returns the Ed25519 key.
+    pub fn get_verifying_key(&self) -> PublicKey {
+        self.request.verifying_key
+    }
+}
+
+impl Site {
+    /// Sends `host` the files of its `nodes`, and stores the key request of each.
+    ///
+    /// The host creates missing keys, installs the delegations of its keys, and gives `seed_path` to nodes without data.
+    pub fn push_to_host(
+        &self,
+        plan: &SitePlan,
+        (host, nodes): (&str, &[NodeId]),
+        key_mode: KeyMode,
+        seed_path: Option<&Path>,
+    ) -> Result<Vec<NodeKeyState>, ApiError> {
+        let mut files = BTreeMap::new();
+        for path in self.list_host_files(host, nodes)?.into_iter().filter(|path| path.exists()) {
+            let relative_path = path.strip_prefix(&self.directory).expect("the site created the path");
+            files.insert(relative_path.to_owned(), read_text(&path)?.to_string());
+        }
+        let open_seed = |path| {
+            File::open(path).and_then(|file| Ok((file.metadata()?.len(), file))).map_err(wrap_file_error("read", path))
+        };
+        let (seed_size, seed) = seed_path.map(open_seed).transpose()?.unzip();
+        let site_name = get_site_name(&plan.spec).into();
+        let request = HostRequest::Update(HostUpdate { site_name, files, nodes: nodes.to_vec(), key_mode, seed_size });
+        let states: Vec<NodeKeyState> = plan.send_request(host, &request, seed, nodes.len())?;
+        for (&node, state) in nodes.iter().zip(&states) {
+            replace_toml(&self.get_request_file(node), &state.request)?;
+        }
+        Ok(states)
+    }
+
+    fn list_host_files(&self, host: &str, nodes: &[NodeId]) -> Result<Vec<PathBuf>, ApiError> {
+        let directory = self.directory.join("public");
+        let entries = fs::read_dir(&directory).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let mut paths: Vec<_> =
+            entries.map_err(wrap_file_error("list", &directory))?.iter().map(fs::DirEntry::path).collect();
+        paths.retain(|path| path.extension() == Some("toml".as_ref()));
+        paths.extend(["site", "topology", "replication"].map(|stem| self.get_file(stem)));
+        paths.extend([self.get_targets_file(host), self.get_firewall_file()]);
+        for &node in nodes {
+            paths.extend([self.get_config_path(node), self.get_delegation_file(node)]);
+            paths.extend((node.role == Role::Frontend).then(|| self.get_ticket_key_file()));
+        }
+        Ok(paths)
+    }
+}
+
+impl SitePlan {
+    /// Returns the report of each node that responds. Loopback endpoints of other machines need `remote_command`.
+    pub fn fetch_reports(&self) -> BTreeMap<NodeId, StatusReport> {
+        let fetch_host_reports = |(host, nodes): (&str, Vec<NodeId>)| {
+            let addresses = nodes.iter().map(|&node| self.get_management_address(node));
+            let is_local = || UdpSocket::bind((self.get_host_ip(nodes[0]), 0)).is_ok();
+            let reports = if self.file.expose_management || self.file.remote_command.is_none() || is_local() {
+                map_in_parallel(addresses, |address| fetch_status(address).ok())
+            } else {
+                let request = HostRequest::GetReports(addresses.map(|address| address.port()).collect());
+                // The command has printed the cause of a failure.
+                self.send_request(host, &request, None, nodes.len()).unwrap_or_default()
+            };
+            nodes.into_iter().zip(reports)
+        };
+        let reports = map_in_parallel(self.group_by_host(|_| true), fetch_host_reports).into_iter().flatten();
+        reports.filter_map(|(node, report)| Some((node, report.filter(|report| report.name == node.into())?))).collect()
+    }
+
+    fn send_request<T: DeserializeOwned>(
+        &self,
+        host: &str,
+        request: &HostRequest,
+        seed: Option<File>,
+        expected_count: usize,
+    ) -> Result<Vec<T>, ApiError> {
+        let exchange = || {
+            let prefix = self.file.remote_command.as_ref().ok_or(io::Error::other("site.toml does not set it"))?;
+            let mut command = Command::new("sh");
+            command.arg("-c").arg(format!("{prefix} blindlist init receive")).env("BLINDLIST_HOST", host);
+            let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+            let (mut input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
+            let response = std::thread::scope(|scope| {
+                // A write fails only if the command has ended, and its status then tells more.
+                scope.spawn(move || {
+                    write_message(&mut input, request)?;
+                    seed.map(|mut file| io::copy(&mut file, &mut input)).transpose()
+                });
+                read_response(output, expected_count)
+            });
+            match child.wait()? {
+                status if status.success() => response,
+                status => Err(io::Error::other(format!("it ended with {status}"))),
+            }
+        };
+        exchange().map_err(|error| ApiError::InvalidRequest(format!("remote_command failed: {error}")))
+    }
+}
+
+fn read_response<T: DeserializeOwned>(output: impl Read, expected_count: usize) -> io::Result<Vec<T>> {
+    let items: Vec<T> = read_message(&mut BufReader::new(output))?.unwrap_or_default();
+    if items.len() != expected_count {
+        return Err(io::Error::other(format!("its response has {} nodes; expected {expected_count}", items.len())));
+    }
+    Ok(items)
+}
