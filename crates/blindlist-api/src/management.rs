@@ -74,8 +74,10 @@ impl fmt::Display for Health {
 pub enum NotReadyCause {
     #[strum(to_string = "the delegation has expired")]
     DelegationExpired,
-    #[strum(to_string = "the renewed delegation needs a restart")]
-    RestartRequired,
+    #[strum(to_string = "the key is revoked, or its root is retired")]
+    KeyRevoked,
+    #[strum(to_string = "the renewed delegation needs a reload")]
+    ReloadRequired,
     #[strum(to_string = "the sending thread has stalled")]
     LinkThreadStalled,
     #[strum(to_string = "has not caught up")]

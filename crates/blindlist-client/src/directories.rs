@@ -29,13 +29,15 @@ pub(crate) struct DirectoryTracker {
     confirmed: Arc<Directory>,
     /// The download of the directory that the operator itself offers.
     offer: Fetcher,
+    /// The last result of that download.
+    offered: Option<Box<Signed<Directory>>>,
     confirmation: Option<Box<Confirmation>>,
     poll_time: Time,
 }
 
 impl DirectoryTracker {
     pub fn new(operator: Operator, confirmed: Arc<Directory>) -> Self {
-        Self { operator, confirmed, offer: Fetcher::default(), confirmation: None, poll_time: Time(0) }
+        Self { operator, confirmed, offer: Fetcher::default(), offered: None, confirmation: None, poll_time: Time(0) }
     }
 
     /// Forgets the downloads, and returns the directory for new links.
@@ -55,6 +57,14 @@ impl DirectoryTracker {
                 link.set_directory(Arc::clone(&directory));
             }
             self.confirmed = directory;
+        }
+    }
+
+    /// Leaves an offered directory whose root is retired, and asks again for one that a new root may have signed.
+    pub fn apply_key_statement(&mut self, trust: &Trust, link: &mut OperatorLink) {
+        self.poll_time = Time(0);
+        if self.offered.take_if(|signed| trust.verify_directory(self.operator, signed, 0).is_err()).is_some() {
+            link.set_directory(Arc::clone(&self.confirmed));
         }
     }
 
@@ -115,10 +125,12 @@ impl DirectoryTracker {
             decode(bytes).ok().filter(|signed| trust.verify_directory(operator, signed, now.unix_seconds).is_ok())
         };
         self.offer.handle_chunk(source_index, body);
-        self.offer.accept_complete(|name, bytes| {
-            let directory = verify_directory(bytes)?.get_unverified().clone();
-            (name == ObjectName::Directory(directory.serial)).then(|| link.set_directory(directory.into()))
+        let offered = self.offer.accept_complete(|name, bytes| {
+            verify_directory(bytes).filter(|signed| name == ObjectName::Directory(signed.get_unverified().serial))
         });
+        if let Some(signed) = offered {
+            link.set_directory(self.offered.insert(signed.into()).get_unverified().clone().into());
+        }
         let Confirmation { fetcher, expected, .. } = self.confirmation.as_deref_mut()?;
         fetcher.handle_chunk(source_index, body);
         let Some(expected) = *expected else {

@@ -31,6 +31,7 @@
 mod checker;
 mod config;
 mod directories;
+mod keys;
 mod listings;
 mod node;
 mod operator_link;

@@ -57,6 +57,12 @@ impl Listings {
         self.latest.extend(statuses.flat_map(iter_listings).map(|(listing, _)| listing));
     }
 
+    /// Ends the validity of `version` at `limit`, unless it ends earlier.
+    pub fn limit_expiry(&mut self, version: VersionId, limit: Time) {
+        let matching = self.expiries.iter_mut().filter(|(listing, _)| listing.is_for(version));
+        matching.for_each(|(_, expiry)| *expiry = limit.min(*expiry));
+    }
+
     pub fn get_expiry(&self, version: VersionId) -> Time {
         let matching = self.expiries.iter().filter(|(listing, _)| listing.is_for(version));
         matching.map(|(_, &expiry)| expiry).max().unwrap_or_default()

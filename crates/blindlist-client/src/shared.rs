@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, TryLockError};
 use std::time::Duration;
 
-use blindlist_protocol::{Directory, Generation, Operator, Signed, Trust};
+use blindlist_protocol::{Directory, Generation, KeyStatement, Operator, Signed, Trust};
 use blindlist_runtime::{Now, Time};
 use blindlist_url::MAX_EXPRESSION_COUNT;
 
@@ -70,6 +70,7 @@ pub(crate) struct QueueState {
     pub filter_updates: Vec<VerifiedFilterFile>,
     pub faults: Faults,
     pub unsaved_directories: Vec<(Operator, Signed<Directory>)>,
+    pub unsaved_statements: Vec<Signed<KeyStatement>>,
 }
 
 impl Shared {
@@ -86,6 +87,7 @@ impl Shared {
             filter_updates: Vec::new(),
             faults: Faults::default(),
             unsaved_directories: Vec::new(),
+            unsaved_statements: Vec::new(),
         };
         let view = ListView::new(trust.generation().get_slot_kind()).into();
         Self {

@@ -3,7 +3,7 @@
 use std::io::{Cursor, Read, Seek, Write};
 use std::sync::Arc;
 
-use blindlist_protocol::{Directory, FileId, Operator, Signed};
+use blindlist_protocol::{Directory, FileId, KeyStatement, Operator, Party, Signed, Trust};
 use blindlist_table::SnapshotStorage;
 
 use crate::prefilter::{DownloadBudget, StorageFault, VersionedFilter};
@@ -52,6 +52,23 @@ pub(crate) trait ClientStore: Send + Sync {
 
     fn load_directory(&self, _operator: Operator) -> Option<Signed<Directory>> {
         None
+    }
+
+    fn save_key_statement(&self, _statement: &Signed<KeyStatement>) {}
+
+    fn load_key_statement(&self, _party: Party) -> Option<Signed<KeyStatement>> {
+        None
+    }
+
+    /// Returns a copy of `configured` with the stored key statements that are valid and extend its own.
+    fn load_trust(&self, configured: &Trust) -> Arc<Trust> {
+        let trust = configured.fork();
+        for statement in Party::ALL.into_iter().filter_map(|party| self.load_key_statement(party)) {
+            if let Err(error) = trust.add_key_statement(&statement) {
+                tracing::warn!("ignored a stored key statement: {error}");
+            }
+        }
+        Arc::new(trust)
     }
 }
 

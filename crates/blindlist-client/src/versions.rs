@@ -14,7 +14,8 @@ use std::time::Duration;
 use blindlist_protocol::messages::ObjectName;
 use blindlist_protocol::messages::client::{ListedVersion, ResponseStatus};
 use blindlist_protocol::{
-    CertifiedManifest, IssuedVersion, MAX_LISTED_VERSIONS, Operator, SavedVersion, Trust, VersionId, decode_prefix,
+    CertifiedManifest, IssuedVersion, MAX_LISTED_VERSIONS, Operator, Party, SavedVersion, Trust, VersionId,
+    decode_prefix,
 };
 use blindlist_runtime::{Now, Time};
 
@@ -65,6 +66,10 @@ pub(crate) struct VersionTracker {
     early_files: Vec<VerifiedFilterFile>,
     /// The files that the queue must apply, in order.
     pub filter_updates: Vec<VerifiedFilterFile>,
+    /// The serial of the publisher's key statement.
+    key_serial: u16,
+    /// When the versions expire whose keys that statement revokes, whatever the operators say.
+    revocation_deadline: Time,
 }
 
 fn is_silent(link: &OperatorLink) -> bool {
@@ -84,6 +89,8 @@ fn is_conflicting_version(version: &SavedVersion, served: &SavedVersion) -> bool
 impl VersionTracker {
     pub fn new(trust: Arc<Trust>) -> Self {
         Self {
+            key_serial: trust.get_key_serial(Party::Publisher),
+            revocation_deadline: Time(0),
             trust,
             listings: Default::default(),
             common: BTreeMap::new(),
@@ -171,6 +178,26 @@ impl VersionTracker {
     pub fn handle_listing(&mut self, operator: Operator, request_time: Time, status: &ResponseStatus) {
         self.listings[operator.index()].record_validities(self.trust.generation(), request_time, status);
         self.hold.record_status(operator, request_time);
+        self.limit_revoked_versions(request_time);
+    }
+
+    /// Leaves the versions of a revoked key half the freshness bound, in which the client moves to a successor.
+    fn limit_revoked_versions(&mut self, now: Time) {
+        let serial = self.trust.get_key_serial(Party::Publisher);
+        if std::mem::replace(&mut self.key_serial, serial) != serial {
+            self.revocation_deadline = now + self.trust.generation().freshness() / 2;
+        }
+        let (filter_id, deadline) = (self.get_filter_id(), self.revocation_deadline);
+        let saved = self.manifests.values().chain(&self.current).chain(&self.filter_version);
+        let saved = saved.chain(self.early_files.iter().map(|file| &file.version));
+        let issued = self.prefetched.iter().map(|version| (version.id(), version.signer()));
+        let versions = saved.map(|version| (version.id(), version.signer())).chain(issued);
+        for (id, _) in versions.filter(|(_, signer)| serial > 0 && self.trust.is_revoked(signer)) {
+            self.listings.iter_mut().for_each(|listings| listings.limit_expiry(id, deadline));
+            if filter_id == Some(id) {
+                self.filter_expiry = self.filter_expiry.min(deadline);
+            }
+        }
     }
 
     pub fn add_filter_files(&mut self, files: impl Iterator<Item = VerifiedFilterFile>) {
@@ -198,6 +225,7 @@ impl VersionTracker {
 
     /// Moves to the newest version that both operators serve, or to the prefilter's while they serve that.
     pub fn choose_version(&mut self, now: Time, links: &[OperatorLink; 2]) {
+        self.limit_revoked_versions(now);
         self.update_common(now, links);
         if self.prefetched.clone().is_some_and(|version| self.insert_if_served(&version, now).is_some()) {
             self.prefetched = None;
@@ -303,7 +331,8 @@ impl VersionTracker {
     pub fn accept_object(&mut self, now: Now, name: ObjectName, bytes: &[u8]) -> Option<()> {
         let (ObjectName::Manifest(number) | ObjectName::FilterUpdate(number)) = name else { return None };
         let (signed, delta) = decode_prefix(bytes).ok()?;
-        let issued = IssuedVersion::verify(&signed, &self.trust, now.unix_seconds).ok()?;
+        // The delta of a version whose key is revoked may lead the prefilter to a valid one.
+        let issued = IssuedVersion::verify(&signed, &self.trust.to_historical(), now.unix_seconds).ok()?;
         if issued.id().number != number {
             return None;
         }

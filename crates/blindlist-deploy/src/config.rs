@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use blindlist_api::ApiError;
 use blindlist_api::error::wrap_file_error;
-use blindlist_protocol::{NodeConfig, NodeSecret, Role, WorkerLayout};
+use blindlist_protocol::{KeyStatement, NodeConfig, NodeSecret, Party, Role, Signed, WorkerLayout};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -123,6 +123,17 @@ impl LoadedNode {
     }
 }
 
+/// Returns the path of the key statement of `party`, which is beside `trust_file`.
+pub(crate) fn get_key_statement_file(trust_file: &Path, party: Party) -> PathBuf {
+    trust_file.with_file_name(format!("{party}-keys.toml"))
+}
+
+/// Reads the key statements that exist beside `trust_file`, without verifying them.
+pub(crate) fn read_key_statements(trust_file: &Path) -> Result<Vec<Signed<KeyStatement>>, ApiError> {
+    let paths = Party::ALL.map(|party| get_key_statement_file(trust_file, party));
+    paths.iter().filter(|path| path.exists()).map(|path| read_toml(path)).collect()
+}
+
 impl NodeFile {
     /// Reads the file at `path` and resolves its paths.
     pub fn read(path: &Path) -> Result<Self, ApiError> {
@@ -158,6 +169,7 @@ impl NodeFile {
                 .filter(|path| path.exists())
                 .map(read_toml)
                 .transpose()?,
+            key_statements: read_key_statements(&file.trust_file)?,
         };
         Ok(LoadedNode { file, config, secret })
     }

@@ -37,6 +37,9 @@ pub struct ServerReport {
     pub max_records: u64,
     /// The last Unix second at which the node's delegation is valid.
     pub delegation_not_after: u64,
+    /// The serials of the key statements of `a`, `b` and the publisher that the node holds, or 0.
+    #[serde(default)]
+    pub key_statement_serials: [u16; 3],
     /// The status of its state machine.
     #[serde(flatten)]
     pub role: RoleReport,

@@ -110,8 +110,8 @@ impl RestartChecker {
         let get_cause = |node: NodeId| self.nodes.get(&node)?.health.cause;
         stopping.iter().find_map(|&node| match node.role {
             // Its peers may have expired too, and then only restarts end the outage.
-            _ if get_cause(node) == Some(NotReadyCause::RestartRequired) => None,
-            _ if get_cause(node) == Some(NotReadyCause::DelegationExpired) => {
+            _ if get_cause(node) == Some(NotReadyCause::ReloadRequired) => None,
+            _ if matches!(get_cause(node), Some(NotReadyCause::DelegationExpired | NotReadyCause::KeyRevoked)) => {
                 Some(format!("{node} cannot start again until a renewed delegation is installed"))
             }
             Role::Publisher => self.check_publisher(node),

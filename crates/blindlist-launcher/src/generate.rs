@@ -97,7 +97,7 @@ pub(crate) fn write_configuration(
     for plan in &plans {
         for (node, host) in plan.iter_nodes() {
             let loaded = NodeFile::load(&layout.get_config_file(node.into()))?;
-            loaded.config.validate(node.role, &loaded.secret, creation_time)?;
+            loaded.config.validate(&loaded.config.create_trust()?, node.role, &loaded.secret, creation_time)?;
             let mut addresses = loaded.config.get_addresses()?;
             if node.role == Role::Frontend {
                 addresses.reverse();

@@ -13,6 +13,7 @@ use crate::datagram::{
     is_same_address,
 };
 use crate::handshake::{Ephemeral, ExpectedPeer, Handshake, Prologue, hash_prologue, is_reply_to};
+use crate::identity::PeerCredential;
 use crate::{Authorizer, FrameWriter, Frames, LinkCounters, PeerId, RekeyPolicy, Shape};
 
 /// How long the keys before a rekey still open reordered datagrams.
@@ -52,6 +53,8 @@ pub struct ClientLink {
     authorizer: Arc<dyn Authorizer>,
     rekey_policy: RekeyPolicy,
     channel: Option<ClientChannel>,
+    /// The server of `channel`.
+    peer: PeerCredential,
     previous_channel: Option<Box<ClientChannel>>,
     hello: Option<Box<Hello>>,
     has_new_cookie: bool,
@@ -62,8 +65,8 @@ pub struct ClientLink {
     is_session_confirmed: bool,
     /// Whether a probe has been sent since the session was last heard, so that it may get an unsealed reply.
     is_probe_unanswered: bool,
-    /// The session that a probe has started, and its server's incarnation. The next tick moves to it.
-    replacement: Option<Box<(ClientChannel, u64)>>,
+    /// The session that a probe has started, and its server's incarnation and credential. The next tick moves to it.
+    replacement: Option<Box<(ClientChannel, u64, PeerCredential)>>,
     /// Differs at every start of the server. It is 0 for one that takes every probe as a rekey.
     incarnation: u64,
     counters: LinkCounters,
@@ -91,6 +94,7 @@ impl ClientLink {
             authorizer,
             rekey_policy: RekeyPolicy::CLIENT,
             channel: None,
+            peer: PeerCredential::default(),
             previous_channel: None,
             hello: None,
             has_new_cookie: false,
@@ -107,6 +111,22 @@ impl ClientLink {
     /// Replaces [`RekeyPolicy::CLIENT`].
     pub fn set_rekey_policy(&mut self, policy: RekeyPolicy) {
         self.rekey_policy = policy;
+    }
+
+    /// Returns whether the link has a session whose server `authorizer` accepts at `now`.
+    pub fn is_authorized_by(&self, now: Now, authorizer: &dyn Authorizer) -> bool {
+        self.is_connected() && ExpectedPeer { id: self.expected, authorizer, now }.is_authorized(&self.peer)
+    }
+
+    /// Replaces the authorizer, and drops every session that `authorizer` does not accept at `now`.
+    pub fn set_authorizer(&mut self, now: Now, authorizer: Arc<dyn Authorizer>) {
+        let expected = ExpectedPeer { id: self.expected, authorizer: &*authorizer, now };
+        self.previous_channel = None;
+        self.replacement.take_if(|replacement| !expected.is_authorized(&replacement.2));
+        if self.is_connected() && !expected.is_authorized(&self.peer) {
+            self.reconnect();
+        }
+        self.authorizer = authorizer;
     }
 
     /// Returns whether the link has a session, so that the next tick carries frames.
@@ -174,9 +194,9 @@ impl ClientLink {
         output: &mut dyn Transmit,
         write: impl FnOnce(&mut FrameWriter),
     ) {
-        if let Some((channel, incarnation)) = self.replacement.take().map(|replacement| *replacement) {
+        if let Some((channel, incarnation, peer)) = self.replacement.take().map(|replacement| *replacement) {
             self.reconnect();
-            (self.channel, self.incarnation) = (Some(channel), incarnation);
+            (self.channel, self.incarnation, self.peer) = (Some(channel), incarnation, peer);
         }
         if let Some(channel) = &self.channel {
             if channel.is_expired(now.time, &self.rekey_policy) {
@@ -295,10 +315,10 @@ impl ClientLink {
         // A client with one slot per tick saves the memory; one with many saves a key expansion per datagram.
         let channel = if self.shape.datagram_count > 1 { channel.expand_keys() } else { channel };
         if self.is_probe_unanswered {
-            self.replacement = Some(Box::new((channel, established.incarnation)));
+            self.replacement = Some(Box::new((channel, established.incarnation, established.peer)));
         } else {
             self.previous_channel = self.channel.replace(channel).map(Box::new);
-            self.incarnation = established.incarnation;
+            (self.incarnation, self.peer) = (established.incarnation, established.peer);
         }
         self.hello = None;
         self.counters.handshakes_completed += 1;

@@ -17,6 +17,7 @@ use zeroize::Zeroizing;
 use crate::channel::SessionKeys;
 use crate::counters::DropCause;
 use crate::datagram::{ECHO_SIZE, KEY_SIZE, PAYLOAD_SIZE, TAG_SIZE, TrailerKind};
+use crate::identity::PeerCredential;
 use crate::x25519::Resolver;
 use crate::{Authorizer, Identity, PeerId};
 
@@ -78,16 +79,25 @@ pub(crate) struct ExpectedPeer<'a> {
 }
 
 impl ExpectedPeer<'_> {
+    /// Returns whether the credential of `peer` delegates its public key to this peer.
+    pub(crate) fn is_authorized(&self, peer: &PeerCredential) -> bool {
+        self.authorizer.authorize_peer(self.now, &peer.public_key, &peer.credential) == Some(self.id)
+    }
+
     /// Returns the decoded `payload` if its credential delegates `public_key` to this peer.
-    fn check_payload<'a>(&self, public_key: &[u8], payload: &'a [u8]) -> Result<Payload<'a>, DropCause> {
+    fn check_payload<'a>(
+        &self,
+        public_key: &[u8],
+        payload: &'a [u8],
+    ) -> Result<(Payload<'a>, PeerCredential), DropCause> {
         let public_key = public_key.try_into().map_err(|_| DropCause::InvalidHandshake)?;
         let payload = Payload::decode(payload).ok_or(DropCause::InvalidHandshake)?;
-        let id = self.authorizer.authorize_peer(self.now, public_key, payload.credential);
-        if id == Some(self.id) { Ok(payload) } else { Err(DropCause::Unauthorized) }
+        let peer = PeerCredential { public_key, credential: payload.credential.into() };
+        if self.is_authorized(&peer) { Ok((payload, peer)) } else { Err(DropCause::Unauthorized) }
     }
 
     /// Checks the cleartext static key and payload of an IX message 1, without Diffie-Hellman.
-    pub(crate) fn check_hello<'a>(&self, message: &'a [u8]) -> Result<Payload<'a>, DropCause> {
+    pub(crate) fn check_hello<'a>(&self, message: &'a [u8]) -> Result<(Payload<'a>, PeerCredential), DropCause> {
         self.check_payload(&message[KEY_SIZE..2 * KEY_SIZE], &message[2 * KEY_SIZE..])
     }
 }
@@ -97,6 +107,7 @@ pub(crate) struct Established {
     pub keys: SessionKeys,
     pub remote_id: u32,
     pub incarnation: u64,
+    pub peer: PeerCredential,
 }
 
 /// The secret of an initiator's ephemeral key.
@@ -143,10 +154,10 @@ impl Handshake<'_> {
         let mut state = self.write_hello(&mut [0; HELLO_SIZE]);
         let mut payload = [0; PAYLOAD_SIZE];
         state.read_message(&response[RESPONSE_PREFIX_SIZE..], &mut payload).map_err(|_| DropCause::InvalidHandshake)?;
-        let payload = expected.check_payload(state.get_remote_static().unwrap_or_default(), &payload)?;
+        let (payload, peer) = expected.check_payload(state.get_remote_static().unwrap_or_default(), &payload)?;
         let (send, receive) = state.dangerously_get_raw_split();
         let keys = SessionKeys { send: send.into(), receive: receive.into() };
-        Ok(Established { keys, remote_id: payload.connection_id, incarnation: payload.incarnation })
+        Ok(Established { keys, remote_id: payload.connection_id, incarnation: payload.incarnation, peer })
     }
 
     /// Answers the message 1 in a trailer of `kind`. `initiator_id` is the connection ID that the message names.

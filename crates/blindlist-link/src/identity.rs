@@ -15,6 +15,18 @@ pub struct PeerId(pub u64);
 pub trait Authorizer: Send + Sync {
     /// Returns the node to which `credential` delegates the X25519 `public_key` at `now`, if it is valid.
     fn authorize_peer(&self, now: Now, public_key: &[u8; 32], credential: &[u8]) -> Option<PeerId>;
+
+    /// Returns a number that changes whenever a credential of `peer` may have been revoked.
+    fn get_revision(&self, _peer: PeerId) -> u64 {
+        0
+    }
+}
+
+/// What the other end has presented in a handshake. It is checked again after a revocation.
+#[derive(Default)]
+pub(crate) struct PeerCredential {
+    pub public_key: [u8; 32],
+    pub credential: Box<[u8]>,
 }
 
 /// A node's static X25519 key and the public credential that certifies it.

@@ -7,7 +7,8 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cell, Directory, NodeId, NodeSecret, Operator, Role, STORE_COUNT, Signed, Topology, Trust, TrustAnchors, TrustError,
+    Cell, Directory, KeyStatement, NodeId, NodeSecret, Operator, Role, STORE_COUNT, Signed, Topology, Trust,
+    TrustAnchors, TrustError,
 };
 
 /// Why a configuration is not usable.
@@ -47,6 +48,26 @@ pub struct ClientConfig {
     pub trust: TrustAnchors,
     /// The frontends of operator A and of operator B.
     pub directories: [Signed<Directory>; 2],
+    /// The statements of the parties that have rotated their root. Clients of release 0.2.0 reject a file with any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub key_statements: Vec<Signed<KeyStatement>>,
+}
+
+impl ClientConfig {
+    /// Returns the configuration with those of `key_statements` that have a rotation. Clients fetch the others.
+    pub fn new(
+        trust: TrustAnchors,
+        directories: [Signed<Directory>; 2],
+        mut key_statements: Vec<Signed<KeyStatement>>,
+    ) -> Self {
+        key_statements.retain(|statement| !statement.get_unverified().rotations.is_empty());
+        Self { trust, directories, key_statements }
+    }
+
+    /// Verifies the trust anchors and the key statements.
+    pub fn create_trust(&self) -> Result<Trust, ConfigError> {
+        Trust::new(&self.trust)?.with_key_statements(&self.key_statements)
+    }
 }
 
 /// The links among the publisher and the six stores, which all three parties share.
@@ -100,12 +121,25 @@ pub struct NodeConfig {
     pub directory: Option<Signed<Directory>>,
     /// The other operator's directory, which frontends confirm to clients.
     pub peer_directory: Option<Signed<Directory>>,
+    /// At most one for each party. The node also receives them from its peers.
+    #[serde(default)]
+    pub key_statements: Vec<Signed<KeyStatement>>,
 }
 
 impl NodeConfig {
-    /// Checks the configuration and that `secret` is valid for the node at `unix_seconds`.
-    pub fn validate(&self, role: Role, secret: &NodeSecret, unix_seconds: u64) -> Result<Trust, ConfigError> {
-        let trust = Trust::new(&self.trust)?;
+    /// Verifies the trust anchors and the key statements.
+    pub fn create_trust(&self) -> Result<Trust, ConfigError> {
+        Trust::new(&self.trust)?.with_key_statements(&self.key_statements)
+    }
+
+    /// Checks the configuration, and that `trust` accepts `secret` for the node at `unix_seconds`.
+    pub fn validate(
+        &self,
+        trust: &Trust,
+        role: Role,
+        secret: &NodeSecret,
+        unix_seconds: u64,
+    ) -> Result<(), ConfigError> {
         if self.node.role != role {
             return Err(ConfigError::Invalid(format!("the configuration is for {}; expected a {role}", self.node)));
         }
@@ -132,11 +166,10 @@ impl NodeConfig {
             check_range("datagram_size", replication.datagram_size, 1200..=65_000)?;
             check_range("the number of publishers", replication.publishers.len(), 1..=4)?;
         }
-        self.get_addresses()?;
-        Ok(trust)
+        self.get_addresses().map(drop)
     }
 
-    /// Checks that a node that started with `self` can adopt `new`: only its peers and the directory may differ.
+    /// Checks that a node that started with `self` can adopt `new`: only peers, directories and key statements may differ.
     pub fn check_reload(&self, new: &Self) -> Result<(), ConfigError> {
         let get_settings = |config: &Self| config.topology.as_ref().map(|topology| topology.settings.clone());
         let get_link_settings = |config: &Self| {

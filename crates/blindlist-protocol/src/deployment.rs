@@ -6,8 +6,8 @@ use std::net::SocketAddr;
 use blindlist_runtime::Random;
 
 use crate::{
-    Cell, ClientConfig, ConfigError, DeploymentSpec, Directory, FrontendAddresses, NodeConfig, NodeId, NodeSecret,
-    Operator, Party, Replication, Role, Roots, SecretKey, Signable, Signed, Topology, TrustAnchors,
+    Cell, ClientConfig, ConfigError, DeploymentSpec, Directory, FrontendAddresses, KeyStatement, NodeConfig, NodeId,
+    NodeSecret, Operator, Party, Replication, Role, Roots, SecretKey, Signable, Signed, Topology, TrustAnchors,
 };
 
 /// Which of a node's sockets an address is for.
@@ -36,6 +36,8 @@ pub struct Deployment {
     pub directories: [Signed<Directory>; 2],
     /// The secret of every node.
     pub secrets: BTreeMap<NodeId, NodeSecret>,
+    /// The statements of the parties that have signed one.
+    pub key_statements: BTreeMap<Party, Signed<KeyStatement>>,
 }
 
 impl Deployment {
@@ -80,7 +82,7 @@ impl Deployment {
         let [a, b, publisher] = root_secrets.each_ref().map(SecretKey::derive_verifying_key);
         let generation = Signed::sign(spec.generation.clone(), &root_secrets[Party::Publisher as usize]);
         let trust = TrustAnchors { roots: Roots { publisher, a, b }, generation };
-        Ok(Self { root_secrets, trust, replication, topologies, directories, secrets })
+        Ok(Self { root_secrets, trust, replication, topologies, directories, secrets, key_statements: BTreeMap::new() })
     }
 
     /// Returns the configuration of `node`, with only the sections that its role needs.
@@ -97,12 +99,13 @@ impl Deployment {
             peer_directory: operator
                 .filter(|_| node.role == Role::Frontend)
                 .map(|operator| self.directories[operator.other().index()].clone()),
+            key_statements: Vec::from_iter(self.key_statements.get(&node.party).cloned()),
         }
     }
 
     /// Returns the configuration of every client.
     pub fn get_client_config(&self) -> ClientConfig {
-        ClientConfig { trust: self.trust.clone(), directories: self.directories.clone() }
+        ClientConfig::new(self.trust.clone(), self.directories.clone(), self.key_statements.values().cloned().collect())
     }
 }
 

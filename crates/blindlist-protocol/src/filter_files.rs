@@ -13,8 +13,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ByteArray, CertifiedManifest, DecodeError, Delegated, Digest, Role, Signable, Trust, TrustError, VersionId,
-    VersionKey, decode_prefix, encode,
+    ByteArray, CertifiedManifest, DecodeError, Delegated, Digest, KeyStatement, Role, Signable, Signed, Trust,
+    TrustError, VersionId, VersionKey, decode, decode_prefix, encode,
 };
 
 /// A snapshot is verified and resumed in this many chunks. A resumed offset thus tells a mirror at most 6 bits.
@@ -181,7 +181,7 @@ impl FilterPointer {
     /// The most elements of `ranges`: more than two weeks have at a version in 30 s.
     pub const MAX_RANGE_COUNT: usize = 192;
     /// An upper bound of the size of the file.
-    pub const MAX_SIZE: u64 = 24 << 10;
+    pub const MAX_SIZE: u64 = (24 << 10) + KeyStatement::MAX_SIZE as u64;
 
     /// Returns the issue time of `version`.
     pub fn get_issue_time(&self) -> u64 {
@@ -211,6 +211,17 @@ impl FilterPointer {
 }
 
 impl Delegated<FilterPointer> {
+    /// Returns the contents of the file: the pointer, and then the publisher's key statement if it has one.
+    pub fn encode_file(&self, statement: Option<&Signed<KeyStatement>>) -> Vec<u8> {
+        [encode(self), statement.map(encode).unwrap_or_default()].concat()
+    }
+
+    /// Splits the contents of the file into its parts, without verifying them.
+    pub fn decode_file(bytes: &[u8]) -> Result<(Self, Option<Signed<KeyStatement>>), DecodeError> {
+        let (pointer, rest) = decode_prefix(bytes)?;
+        Ok((pointer, (!rest.is_empty()).then(|| decode(rest)).transpose()?))
+    }
+
     /// Returns the pointer if a publisher signed it for the generation of `trust`.
     pub fn verify_pointer(&self, trust: &Trust, unix_seconds: u64) -> Result<&FilterPointer, TrustError> {
         let pointer = self.verify(trust, Role::Publisher, unix_seconds)?;

@@ -10,6 +10,7 @@ mod encoding;
 mod endpoint;
 mod filter_files;
 mod generation;
+mod key_statement;
 mod keys;
 pub mod messages;
 mod node_id;
@@ -31,6 +32,7 @@ pub use filter_files::{
     RangeEntry, SNAPSHOT_CHUNK_COUNT, ShortVersionId, SnapshotChunks, SnapshotEntry,
 };
 pub use generation::{CLIENT_DATAGRAM_SIZE, Generation};
+pub use key_statement::{KeyId, KeyStatement, RootRotation};
 pub use keys::{Delegation, NodeSecret, PublicKey, SecretKey};
 pub use node_id::{NodeId, Operator, Party, Role};
 pub use profile::{DEFAULT_PREFILTER_BITS, DeploymentSpec, Profile, WorkerLayout, add_spare_leases};

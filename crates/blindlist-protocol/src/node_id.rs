@@ -46,6 +46,10 @@ impl Party {
     /// All parties, in index order.
     pub const ALL: [Self; 3] = [Self::A, Self::B, Self::Publisher];
 
+    pub(crate) fn from_peer_id(id: PeerId) -> Option<Self> {
+        Self::ALL.get((id.0 >> 40) as usize).copied()
+    }
+
     /// Returns the operator, or `None` for the publisher.
     pub fn operator(self) -> Option<Operator> {
         Operator::BOTH.get(self as usize).copied()

@@ -1,6 +1,7 @@
 //! The pinned root keys and what they authorize.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use blindlist_link::{Authorizer, PeerId};
 use blindlist_runtime::Now;
@@ -9,9 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::signed::SignatureCache;
 use crate::{
-    ConfigError, Delegation, Digest, Directory, Generation, NodeId, Operator, Party, PublicKey, Role, STORE_QUORUM,
-    Signable, Signed, decode,
+    ConfigError, Delegation, Digest, Directory, Generation, KeyStatement, NodeId, Operator, Party, PublicKey, Role,
+    STORE_QUORUM, Signable, Signed, decode,
 };
+
+/// More than the delegations that a node checks repeatedly.
+const MAX_CACHED_DELEGATIONS: usize = 256;
 
 /// Why a signed value is not accepted.
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
@@ -29,6 +33,14 @@ pub enum TrustError {
     MissingReceipts { operator: Operator, count: usize },
     #[error("the directory of operator {operator} has no group, or a group without {expected} frontends")]
     BadDirectory { operator: Operator, expected: u8 },
+    #[error("the key {verifying_key} of {node} is revoked")]
+    RevokedKey { node: NodeId, verifying_key: PublicKey },
+    #[error("the root key {root} of party {party} is retired")]
+    RetiredRoot { party: Party, root: PublicKey },
+    #[error("the key statement of party {party} conflicts with its pinned root or with an earlier statement")]
+    ConflictingKeyStatement { party: Party },
+    #[error("the key statement has {count} {subject}; expected at most {limit}")]
+    OversizedKeyStatement { subject: &'static str, count: usize, limit: usize },
 }
 
 /// The public root key of each party.
@@ -60,7 +72,16 @@ pub struct TrustAnchors {
     pub generation: Signed<Generation>,
 }
 
-/// Verified [`TrustAnchors`].
+/// A key statement whose chain includes the pinned root.
+#[derive(Debug)]
+struct VerifiedStatement {
+    signed: Signed<KeyStatement>,
+    digest: Digest,
+    /// By the signature of a verified delegation, whether the statement invalidates it.
+    revocation_cache: Mutex<BTreeMap<[u8; 64], bool>>,
+}
+
+/// Verified [`TrustAnchors`], and the newest key statement of each party. Clones share the statements.
 #[derive(Clone, Debug)]
 pub struct Trust {
     roots: Roots,
@@ -68,6 +89,10 @@ pub struct Trust {
     generation_digest: Digest,
     geometry: Geometry,
     signature_cache: Option<Arc<SignatureCache>>,
+    /// Indexed by party. The lock is held only to compare and to copy pointers.
+    statements: Arc<RwLock<[Option<Arc<VerifiedStatement>>; 3]>>,
+    /// Whether revoked keys and retired roots are accepted.
+    is_historical: bool,
 }
 
 impl Trust {
@@ -79,7 +104,117 @@ impl Trust {
         }
         let generation = anchors.generation.verify(&roots.publisher)?.clone();
         let geometry = generation.validate()?;
-        Ok(Self { roots, generation_digest: generation.compute_digest(), generation, geometry, signature_cache: None })
+        let (generation_digest, statements) = (generation.compute_digest(), Arc::default());
+        Ok(Self {
+            roots,
+            generation_digest,
+            generation,
+            geometry,
+            signature_cache: None,
+            statements,
+            is_historical: false,
+        })
+    }
+
+    /// Adds all of `statements`.
+    pub fn with_key_statements(self, statements: &[Signed<KeyStatement>]) -> Result<Self, ConfigError> {
+        statements.iter().try_for_each(|statement| self.add_key_statement(statement).map(drop))?;
+        Ok(self)
+    }
+
+    /// Returns a copy whose key statements change independently.
+    pub fn fork(&self) -> Self {
+        Self { statements: Arc::new(RwLock::new(Party::ALL.map(|party| self.find_statement(party)))), ..self.clone() }
+    }
+
+    /// Returns a view that also accepts revoked keys and retired roots, for what they signed while they were valid.
+    pub fn to_historical(&self) -> Self {
+        Self { is_historical: true, ..self.clone() }
+    }
+
+    /// Returns the statement if the pinned root of its party leads to its signer.
+    pub fn verify_key_statement<'a>(&self, signed: &'a Signed<KeyStatement>) -> Result<&'a KeyStatement, TrustError> {
+        signed.verify_chain(self.roots.get_key(signed.get_unverified().party))
+    }
+
+    /// Adopts `signed` if it is valid and extends the present statement. Returns false if it is not newer than that.
+    pub fn add_key_statement(&self, signed: &Signed<KeyStatement>) -> Result<bool, TrustError> {
+        let statement = signed.get_unverified();
+        let is_newer = |present: &Option<Arc<VerifiedStatement>>| match present {
+            Some(present) if present.signed.value.extends(statement) => Ok(false),
+            Some(present) if !statement.extends(&present.signed.value) => {
+                Err(TrustError::ConflictingKeyStatement { party: statement.party })
+            }
+            _ => Ok(true),
+        };
+        if !is_newer(&self.find_statement(statement.party))? {
+            return Ok(false);
+        }
+        let digest = self.verify_key_statement(signed)?.compute_digest();
+        let verified = VerifiedStatement { signed: signed.clone(), digest, revocation_cache: Mutex::default() };
+        let present = &mut self.statements.write().unwrap_or_else(PoisonError::into_inner)[statement.party as usize];
+        // Another thread may have added a statement meanwhile.
+        Ok(is_newer(present)?.then(|| *present = Some(Arc::new(verified))).is_some())
+    }
+
+    /// Replaces the statement of `party` by that of `source`, which must have the same roots, even if it is older.
+    pub fn copy_key_statement(&self, party: Party, source: &Self) {
+        let statement = source.find_statement(party);
+        self.statements.write().unwrap_or_else(PoisonError::into_inner)[party as usize] = statement;
+    }
+
+    /// Returns the statement of `party`, if there is one.
+    pub fn get_key_statement(&self, party: Party) -> Option<Signed<KeyStatement>> {
+        self.find_statement(party).map(|statement| statement.signed.clone())
+    }
+
+    /// Returns the statements of all parties that have one.
+    pub fn list_key_statements(&self) -> Vec<Signed<KeyStatement>> {
+        Party::ALL.into_iter().filter_map(|party| self.get_key_statement(party)).collect()
+    }
+
+    /// Returns the serial of the statement of `party`, or 0.
+    pub fn get_key_serial(&self, party: Party) -> u16 {
+        self.find_statement(party).map_or(0, |statement| statement.signed.value.get_serial())
+    }
+
+    /// Returns the digest of the statement of `party`, or zeros.
+    pub fn get_key_digest(&self, party: Party) -> Digest {
+        self.find_statement(party).map(|statement| statement.digest).unwrap_or_default()
+    }
+
+    /// Returns whether the key of `signed`, which a [historical](Self::to_historical) view accepts, is revoked or its
+    /// root retired. Repeated calls check no signature.
+    pub fn is_revoked(&self, signed: &Signed<Delegation>) -> bool {
+        self.find_statement(signed.value.node.party).is_some_and(|verified| {
+            let mut cache = verified.revocation_cache.lock().unwrap_or_else(PoisonError::into_inner);
+            if cache.len() >= MAX_CACHED_DELEGATIONS {
+                cache.clear();
+            }
+            let statement = &verified.signed.value;
+            *cache.entry(signed.signature.0).or_insert_with(|| {
+                statement.is_revoked(&signed.value.verifying_key)
+                    || statement.iter_valid_roots().all(|root| self.verify_signature(signed, &root).is_err())
+            })
+        })
+    }
+
+    fn find_statement(&self, party: Party) -> Option<Arc<VerifiedStatement>> {
+        self.statements.read().unwrap_or_else(PoisonError::into_inner)[party as usize].clone()
+    }
+
+    /// Returns the value if a root of `party` signed it that is not retired.
+    fn verify_root_signature<'a, T: Signable>(&self, party: Party, signed: &'a Signed<T>) -> Result<&'a T, TrustError> {
+        let Some(verified) = self.find_statement(party) else {
+            return self.verify_signature(signed, self.roots.get_key(party));
+        };
+        let statement = &verified.signed.value;
+        let root = statement.iter_roots().find(|root| self.verify_signature(signed, root).is_ok());
+        let root = root.ok_or(TrustError::BadSignature { context: T::CONTEXT })?;
+        if !self.is_historical && statement.iter_valid_roots().all(|valid| valid != root) {
+            return Err(TrustError::RetiredRoot { party, root });
+        }
+        Ok(&signed.value)
     }
 
     /// Remembers valid signatures. Expiry and every other condition are still checked on each use.
@@ -120,14 +255,18 @@ impl Trust {
         [b"blindlist link v2".as_slice(), &self.generation_digest.0].concat()
     }
 
-    /// Returns the delegation if its party's root signed it and it is valid at `unix_seconds`.
+    /// Returns the delegation if its party's root signed it, it is not revoked and it is valid at `unix_seconds`.
     pub fn verify_delegation<'a>(
         &self,
         signed: &'a Signed<Delegation>,
         unix_seconds: u64,
     ) -> Result<&'a Delegation, TrustError> {
-        let node = signed.get_unverified().node;
-        let delegation = self.verify_signature(signed, self.roots.get_key(node.party))?;
+        let Delegation { node, verifying_key, .. } = signed.value;
+        let delegation = self.verify_root_signature(node.party, signed)?;
+        let statement = self.find_statement(node.party).filter(|_| !self.is_historical);
+        if statement.is_some_and(|statement| statement.signed.value.is_revoked(&verifying_key)) {
+            return Err(TrustError::RevokedKey { node, verifying_key });
+        }
         if (node.party == Party::Publisher) != (node.role == Role::Publisher) {
             return Err(TrustError::WrongSigner { expected: node.role, actual: node });
         }
@@ -145,7 +284,7 @@ impl Trust {
         signed: &'a Signed<Directory>,
         unix_seconds: u64,
     ) -> Result<&'a Directory, TrustError> {
-        let directory = self.verify_signature(signed, self.roots.get_key(operator.into()))?;
+        let directory = self.verify_root_signature(operator.into(), signed)?;
         self.check_generation(directory.generation)?;
         if unix_seconds > directory.not_after {
             let subject = format!("the directory of operator {operator}");
@@ -170,5 +309,9 @@ impl Authorizer for Trust {
         let signed = decode(credential).ok()?;
         let delegation = self.verify_delegation(&signed, now.unix_seconds).ok()?;
         (delegation.link_key.0 == *public_key).then(|| delegation.node.into())
+    }
+
+    fn get_revision(&self, peer: PeerId) -> u64 {
+        Party::from_peer_id(peer).map_or(0, |party| self.get_key_serial(party).into())
     }
 }

@@ -132,6 +132,11 @@ impl<T: Signable> Delegated<T> {
         self.delegation.get_unverified().node
     }
 
+    /// Returns the claimed delegation of the signer.
+    pub fn delegation(&self) -> &Signed<Delegation> {
+        &self.delegation
+    }
+
     /// Returns the last Unix second at which the signer's delegation claims to be valid.
     pub fn get_not_after(&self) -> u64 {
         self.delegation.get_unverified().not_after
@@ -184,7 +189,7 @@ impl CertifiedManifest {
                 return Err(TrustError::MissingReceipts { operator, count: store_indices.len() });
             }
         }
-        Ok(SavedVersion { id, manifest: manifest.clone() })
+        Ok(SavedVersion::new(&self.manifest))
     }
 }
 
@@ -195,15 +200,20 @@ pub struct IssuedVersion(SavedVersion);
 impl IssuedVersion {
     /// Checks the publisher's signature, with a delegation that is valid at `unix_seconds`.
     pub fn verify(signed: &Delegated<Manifest>, trust: &Trust, unix_seconds: u64) -> Result<Self, TrustError> {
-        let manifest = signed.verify_manifest(trust, unix_seconds)?;
-        Ok(Self(SavedVersion { id: manifest.compute_id(), manifest: manifest.clone() }))
+        signed.verify_manifest(trust, unix_seconds)?;
+        Ok(Self(SavedVersion::new(signed)))
     }
 
     /// Checks the publisher's signature on a stored manifest of any generation, with a delegation that was valid at its
     /// issue time.
     pub fn verify_stored(signed: &Delegated<Manifest>, trust: &Trust) -> Result<Self, TrustError> {
-        let manifest = signed.verify(trust, Role::Publisher, signed.get_unverified().issue_time)?;
-        Ok(Self(SavedVersion { id: manifest.compute_id(), manifest: manifest.clone() }))
+        signed.verify(&trust.to_historical(), Role::Publisher, signed.get_unverified().issue_time)?;
+        Ok(Self(SavedVersion::new(signed)))
+    }
+
+    /// Returns the delegation of the key that signed the manifest.
+    pub fn signer(&self) -> &Signed<Delegation> {
+        &self.0.signer
     }
 
     /// Returns the name of the version.
@@ -221,13 +231,31 @@ impl IssuedVersion {
 
 /// A version that both operators have confirmed. Only [`CertifiedManifest::verify`] and [`IssuedVersion::confirm`]
 /// construct it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Eq)]
 pub struct SavedVersion {
     id: VersionId,
     manifest: Manifest,
+    signer: Signed<Delegation>,
+}
+
+impl PartialEq for SavedVersion {
+    /// Two signatures of one manifest name the same version.
+    fn eq(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
 }
 
 impl SavedVersion {
+    fn new(signed: &Delegated<Manifest>) -> Self {
+        let manifest = signed.get_unverified().clone();
+        Self { id: manifest.compute_id(), manifest, signer: signed.delegation.clone() }
+    }
+
+    /// Returns the delegation of the key that signed the manifest.
+    pub fn signer(&self) -> &Signed<Delegation> {
+        &self.signer
+    }
+
     /// Returns the name of the version.
     pub fn id(&self) -> VersionId {
         self.id

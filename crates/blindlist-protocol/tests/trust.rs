@@ -131,8 +131,11 @@ fn node_configuration_survives_toml_and_needs_its_own_secret() {
     let other_secret = &deployment.secrets[&NodeId::new(Operator::B, Role::Store, 2)];
     for (&node, secret) in &deployment.secrets {
         let config: NodeConfig = toml::from_str(&toml::to_string(&deployment.get_node_config(node)).unwrap()).unwrap();
-        assert!(config.validate(node.role, secret, 0).is_ok(), "{node}");
-        assert_eq!(config.validate(node.role, other_secret, 0).is_ok(), node == other_secret.get_node());
+        assert!(config.validate(&config.create_trust().unwrap(), node.role, secret, 0).is_ok(), "{node}");
+        assert_eq!(
+            config.validate(&config.create_trust().unwrap(), node.role, other_secret, 0).is_ok(),
+            node == other_secret.get_node()
+        );
     }
 }
 

@@ -7,6 +7,7 @@
 #![deny(clippy::disallowed_methods)]
 
 mod frontend;
+mod keys;
 mod operator_links;
 mod publisher;
 mod replica;
@@ -18,6 +19,7 @@ mod worker;
 pub use frontend::{
     DirectorySummary, Frontend, FrontendCounters, FrontendReport, MarginHistogram, RefusalCounters, ServedVersion,
 };
+pub use keys::KeyStatus;
 pub use publisher::{
     Edit, FilterVersion, FilterWriter, Outcome, Planner, Publication, PublicationId, PublishError, Publisher,
     PublisherStatus, Query, Request, RequestMode, create_seed_file,

@@ -60,8 +60,9 @@ impl OperatorLinks {
         Ok(Self { peers, control_schedule, batch_schedule, batch_timers, coalescing_interval })
     }
 
-    /// Adopts the peer addresses of `config`.
-    pub fn update_addresses(&mut self, config: &NodeConfig) -> Result<(), ConfigError> {
+    /// Adopts the peer addresses of `config`, and `secret`.
+    pub fn reload(&mut self, config: &NodeConfig, secret: &NodeSecret) -> Result<(), ConfigError> {
+        self.peers.set_identity(secret.create_identity());
         for (peer_index, (_, address)) in list_peers(config)?.into_iter().enumerate() {
             self.peers.set_address(peer_index, address);
         }

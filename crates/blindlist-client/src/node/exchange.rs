@@ -40,8 +40,15 @@ impl ClientNode {
     pub(super) fn exchange_with_queue(&mut self, now: Time, lookup_count: usize) -> Option<Vec<Lookup>> {
         self.slots.expire_requests(now, self.links.each_ref().map(OperatorLink::get_serving_mask));
         let mut state = try_lock(&self.shared.state)?;
-        let QueueState { queue, link_status: status, protection, filter_updates, unsaved_directories, .. } =
-            &mut *state;
+        let QueueState {
+            queue,
+            link_status: status,
+            protection,
+            filter_updates,
+            unsaved_directories,
+            unsaved_statements,
+            ..
+        } = &mut *state;
         let (version, has_new_files) = (self.versions.get_fresh_version(), !self.versions.filter_updates.is_empty());
         let mut view = try_lock(&self.shared.view)?;
         view.set_filter_deadline(self.filter_deadline);
@@ -54,7 +61,8 @@ impl ClientNode {
         protection.set_link_state(cause, self.slots.counters);
         protection.report_change(now, &view);
         drop(view);
-        let has_new_directories = !self.unsaved_directories.is_empty();
+        let has_unsaved_state = !self.unsaved_directories.is_empty() || !self.keys.unsaved_statements.is_empty();
+        unsaved_statements.append(&mut self.keys.unsaved_statements);
         unsaved_directories.append(&mut self.unsaved_directories);
         filter_updates.append(&mut self.versions.filter_updates);
         if !is_filter_updating && filter_number != self.versions.get_filter_number() {
@@ -86,8 +94,7 @@ impl ClientNode {
         };
         self.exchange_time = self.get_next_exchange_time(now, version.valid_until, status.needs_filter_file);
         let lookups = std::iter::from_fn(|| queue.take_lookup(now)).take(lookup_count).collect();
-        self.has_filter_work |=
-            has_new_files || has_new_directories || !is_filter_updating && queue.needs_planning(now);
+        self.has_filter_work |= has_new_files || has_unsaved_state || !is_filter_updating && queue.needs_planning(now);
         let needs_filter_file = status.needs_filter_file;
         drop(state);
         if needs_filter_file {

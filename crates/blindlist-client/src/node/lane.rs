@@ -16,12 +16,25 @@ impl ClientNode {
         self.is_fetch_urgent = target.is_some();
         self.fetcher.set_target(target.or_else(|| self.versions.select_filter_update()));
         self.take_new_config();
+        self.links.iter().for_each(|link| self.keys.select_object(now, link));
         for directories in &mut self.directories {
             directories.select_objects(now, self.shared.trust.generation(), &self.links);
         }
     }
 
-    pub(super) fn handle_chunk(&mut self, now: Now, source_index: usize, body: &[u8]) {
+    pub(super) fn handle_chunk(
+        &mut self,
+        now: Now,
+        operator: Operator,
+        member_index: usize,
+        is_authenticated: bool,
+        body: &[u8],
+    ) {
+        let source_index = get_source_index(operator, member_index);
+        self.keys.handle_chunk(operator, source_index, is_authenticated, body);
+        if !is_authenticated {
+            return;
+        }
         self.fetcher.handle_chunk(source_index, body);
         for (directories, link) in self.directories.iter_mut().zip(&mut self.links) {
             let confirmed = directories.handle_chunk(now, &self.shared.trust, link, source_index, body);
@@ -29,9 +42,19 @@ impl ClientNode {
         }
     }
 
-    /// Takes the directories of a new configuration, if they are newer.
+    /// Checks the sessions with each operator again whose key statement has changed.
+    pub(super) fn apply_key_statements(&mut self, now: Now) {
+        for (link, directories) in self.links.iter_mut().zip(&mut self.directories) {
+            if link.apply_key_statement(now) {
+                directories.apply_key_statement(&self.shared.trust, link);
+            }
+        }
+    }
+
+    /// Takes the key statements and the directories of a new configuration, if they are newer.
     fn take_new_config(&mut self) {
         let Some(config) = self.shared.new_config.try_lock().ok().and_then(|mut config| config.take()) else { return };
+        config.trust.list_key_statements().into_iter().for_each(|statement| self.keys.add_confirmed(statement));
         for (index, directory) in config.directories.into_iter().enumerate() {
             self.directories[index].add_confirmed(directory, &mut self.links[index]);
         }

@@ -12,14 +12,15 @@ use std::time::Duration;
 use blindlist_link::{FRAME_LANE_CHUNK, Schedule};
 use blindlist_protocol::messages::client::{ClientLayout, Intent, ResponseStatus};
 use blindlist_protocol::messages::fragments::FragmentHeader;
+use blindlist_protocol::messages::keys::KeyAnnouncement;
 use blindlist_protocol::messages::{Fetcher, Message};
-use blindlist_protocol::{ClientConfig, ConfigError, Directory, Operator, Signed};
+use blindlist_protocol::{ClientConfig, ConfigError, Directory, Operator, Signed, Trust};
 use blindlist_runtime::{Executor, Node, Now, Random, SocketIndex, Time, Transmit};
 
 use self::admission::{JoinReason, Mode};
 use self::exchange::VERSION_TIMEOUT;
-use self::lane::get_source_index;
 use crate::directories::DirectoryTracker;
+use crate::keys::KeyTracker;
 use crate::operator_link::OperatorLink;
 use crate::shared::Shared;
 use crate::silence::OperatorSilence;
@@ -49,7 +50,7 @@ enum Step {
     Sending { send_times: SendTimes, keys: Option<PreparedKeys> },
 }
 
-/// When the request leaves for each frontend, by [`get_source_index`]. It is `Time::MAX` once it has.
+/// When the request leaves for each frontend, by [`lane::get_source_index`]. It is `Time::MAX` once it has.
 type SendTimes = [Time; 4];
 
 fn get_first_time(send_times: SendTimes) -> Time {
@@ -76,6 +77,7 @@ pub struct ClientNode {
     /// Whether `fetcher` waits for an object that exists, rather than for the next prefilter update.
     is_fetch_urgent: bool,
     pub(crate) directories: [DirectoryTracker; 2],
+    keys: KeyTracker,
     mode: Mode,
     step: Step,
     schedule: Schedule,
@@ -141,7 +143,7 @@ impl ClientNode {
         mut random: Box<dyn Random>,
         now: Now,
     ) -> (Self, Checker) {
-        let (trust, layout) = (Arc::clone(&config.trust), config.layout);
+        let (trust, layout) = (store.load_trust(&config.trust), config.layout);
         let mut directories = Operator::BOTH.map(|operator| {
             let (configured, stored) = (&config.directories[operator.index()], store.load_directory(operator));
             // An expired directory does not replace one that is valid for longer.
@@ -172,6 +174,7 @@ impl ClientNode {
             fetcher: Fetcher::default(),
             is_fetch_urgent: false,
             directories,
+            keys: KeyTracker::new(Arc::clone(&trust), now.time),
             mode: Mode::Querying,
             step: Step::Idle,
             schedule: Schedule::new(now.time, trust.generation().request_interval()),
@@ -195,12 +198,18 @@ impl ClientNode {
         self.restart_links(now, JoinReason::NetworkChange);
     }
 
+    /// Returns the pinned roots, and the key statements of the current links.
+    pub fn trust(&self) -> &Trust {
+        &self.shared.trust
+    }
+
     /// Returns whether the next request is the first of new links.
     pub(crate) fn is_unstarted(&self) -> bool {
         self.send_times.is_empty()
     }
 
     fn restart_links(&mut self, now: Time, reason: JoinReason) {
+        self.keys.restart(now);
         for (link, directories) in self.links.iter_mut().zip(&mut self.directories) {
             link.restart(
                 directories.restart(),
@@ -318,17 +327,22 @@ impl ClientNode {
             Mode::Releasing | Mode::Refused => 0,
         };
         let (link, member_index) = (&mut self.links[source_index % 2], source_index / 2);
-        let (operator, keys) = (link.operator, keys.filter(|_| link.has_slots(now, member_index)));
+        let (operator, is_authenticated) = (link.operator, link.update_authentication(now, member_index));
+        let keys = keys.filter(|_| is_authenticated && link.has_slots(now, member_index));
         let [own, other] = self
             .directories
             .get_disjoint_mut([operator.index(), operator.other().index()])
             .expect("the operators differ");
         let fetcher = own.find_fetcher(operator).or_else(|| other.find_fetcher(operator));
         let fetcher = fetcher.filter(|_| !self.is_fetch_urgent || link.is_spare_lane(member_index));
+        let fetcher = match self.keys.find_fetcher(operator, is_authenticated) {
+            None if is_authenticated => fetcher.or(Some(&mut self.fetcher)),
+            key_fetcher => key_fetcher,
+        };
         link.send_request(now, member_index, &mut *self.random, output, |writer| {
             keys.inspect(|keys| keys.write_slots(writer, operator));
-            if lane_bytes > 0 {
-                fetcher.unwrap_or(&mut self.fetcher).write_request(writer, source_index, lane_bytes);
+            if let Some(fetcher) = fetcher.filter(|_| lane_bytes > 0) {
+                fetcher.write_request(writer, source_index, lane_bytes);
             }
         });
     }
@@ -380,15 +394,18 @@ impl Node for ClientNode {
         self.exchange_time = self.exchange_time.min(now.time);
         let link = &mut self.links[operator.index()];
         let frames = link.open_datagram(now, member_index, source, datagram);
-        if frames.is_some() || link.has_answered(member_index) {
+        let is_authenticated = link.is_authenticated(member_index);
+        if is_authenticated && (frames.is_some() || link.has_answered(member_index)) {
             self.silence.record_response(operator);
         }
         let Some(frames) = frames else { return self.check_new_sessions(now.time) };
         let frame_source = FrameSource { operator, member_index, serving_mask: link.get_serving_mask() };
         for (kind, body) in frames {
             match kind {
+                KeyAnnouncement::KIND => self.links[operator.index()].handle_key_announcement(member_index, body),
+                FRAME_LANE_CHUNK => self.handle_chunk(now, operator, member_index, is_authenticated, body),
+                _ if !is_authenticated => {}
                 FragmentHeader::KIND => self.slots.handle_fragment(now.time, frame_source, body).unwrap_or_default(),
-                FRAME_LANE_CHUNK => self.handle_chunk(now, get_source_index(operator, member_index), body),
                 ResponseStatus::KIND => {
                     if let Ok(status) = ResponseStatus::decode_frame(body) {
                         self.handle_status(now.time, operator, member_index, status);
@@ -397,6 +414,7 @@ impl Node for ClientNode {
                 _ => {}
             }
         }
+        self.apply_key_statements(now);
         self.accept_download(now);
     }
 

@@ -14,8 +14,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use blindlist_link::{ClientLink, Frames};
-use blindlist_protocol::messages::client::{Admission, ResponseStatus};
+use blindlist_protocol::messages::client::{Admission, ResponseStatus, TagKey};
+use blindlist_protocol::messages::keys::KeyAnnouncement;
 use blindlist_runtime::{Now, Time};
+
+use super::provisional::ProvisionalSession;
 
 pub(super) struct Member {
     pub link: ClientLink,
@@ -31,6 +34,13 @@ pub(super) struct Member {
     pub is_silent: bool,
     /// Whether the last request belonged to a session.
     pub has_sent_frames: bool,
+    /// The newest announcement and the key of the status before it, unless the frontend has fallen silent since.
+    pub key_announcement: Option<(KeyAnnouncement, Option<TagKey>)>,
+    /// Whether the last handshake response had a delegation that the client does not accept.
+    pub is_unauthorized: bool,
+    pub provisional: Option<ProvisionalSession>,
+    /// No provisional session starts before this time.
+    pub provisional_retry_time: Time,
 }
 
 impl Member {
@@ -43,6 +53,10 @@ impl Member {
             is_probing: false,
             is_silent: false,
             has_sent_frames: false,
+            key_announcement: None,
+            is_unauthorized: false,
+            provisional: None,
+            provisional_retry_time: Time(0),
         }
     }
 
@@ -51,7 +65,7 @@ impl Member {
         if self.unanswered_since.take_if(|since| now - *since > timeout).is_none() {
             return;
         }
-        self.status = None;
+        (self.status, self.key_announcement) = (None, None);
         self.is_probing = self.link.is_connected() && !self.is_probing;
         self.is_silent |= !self.is_probing;
         if self.is_probing {
@@ -82,16 +96,18 @@ impl Member {
         source: SocketAddr,
         datagram: &'a mut [u8],
     ) -> Option<Frames<'a>> {
-        let handshake_count = self.link.get_counters().handshakes_completed;
+        let previous = *self.link.get_counters();
         let frames = self.link.handle_datagram(now, source, datagram);
-        let has_new_keys = self.link.get_counters().handshakes_completed > handshake_count;
+        let has_new_keys = self.link.get_counters().handshakes_completed > previous.handshakes_completed;
+        self.is_unauthorized =
+            self.is_unauthorized && !has_new_keys || self.link.get_counters().unauthorized > previous.unauthorized;
         self.is_probing &= !has_new_keys;
         let is_answer = if self.link.take_cookie_event() || has_new_keys {
             // A frontend that sends only these for a whole `lease_timeout` is overloaded, and counts as silent.
             now.time - *self.first_reply_time.get_or_insert(now.time) <= lease_timeout
         } else {
             // The datagram with the status may have been lost.
-            frames.is_some() && self.status.is_some()
+            frames.is_some() && (self.status.is_some() || self.provisional.is_some())
         };
         if is_answer {
             (self.unanswered_since, self.is_silent) = (None, false);

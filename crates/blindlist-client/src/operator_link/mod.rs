@@ -3,15 +3,17 @@
 //! Every decision here is a function of time and of received messages. None can see the queue.
 
 mod member;
+mod provisional;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{ClientLink, FrameWriter, Frames, Shape};
-use blindlist_protocol::messages::client::{Admission, Intent, RequestHeader, ResponseStatus, Ticket};
+use blindlist_protocol::messages::client::{Admission, Intent, RequestHeader, ResponseStatus, TagKey, Ticket};
+use blindlist_protocol::messages::keys::KeyAnnouncement;
 use blindlist_protocol::messages::{Message, is_sequence_after};
-use blindlist_protocol::{Directory, DirectoryGroup, NodeId, Operator, Role, Trust};
+use blindlist_protocol::{Digest, Directory, DirectoryGroup, NodeId, Operator, Role, Trust};
 use blindlist_runtime::{Now, Random, Time, Transmit};
 
 use self::member::Member;
@@ -34,6 +36,8 @@ struct Trial {
 
 pub(crate) struct OperatorLink {
     trust: Arc<Trust>,
+    /// The operator's key statement that the sessions were last checked against.
+    key_digest: Digest,
     pub operator: Operator,
     shape: Shape,
     route: u32,
@@ -64,6 +68,7 @@ impl OperatorLink {
         random: &mut dyn Random,
     ) -> Self {
         let mut link = Self {
+            key_digest: trust.get_key_digest(operator.into()),
             trust,
             operator,
             shape,
@@ -111,6 +116,36 @@ impl OperatorLink {
     /// Returns the newest status of each responding member.
     pub fn iter_statuses(&self) -> impl Iterator<Item = &ResponseStatus> {
         self.members.iter().filter_map(|member| member.status.as_ref())
+    }
+
+    /// Returns the newest announcement of each responding member, with the key of its tag if it is authenticated.
+    pub fn iter_key_announcements(&self) -> impl Iterator<Item = (KeyAnnouncement, Option<TagKey>)> {
+        self.members.iter().filter_map(|member| member.key_announcement)
+    }
+
+    pub fn handle_key_announcement(&mut self, member_index: usize, body: &[u8]) {
+        let member = &mut self.members[member_index];
+        let tag_key = member.status.as_ref().map(|status| status.admission.get_tag_key());
+        member.key_announcement = KeyAnnouncement::decode_frame(body).ok().zip(Some(tag_key));
+    }
+
+    /// Returns whether the operator's key statement has changed, and then ends the sessions that it does not authorize.
+    pub fn apply_key_statement(&mut self, now: Now) -> bool {
+        let digest = self.trust.get_key_digest(self.operator.into());
+        let is_changed = std::mem::replace(&mut self.key_digest, digest) != digest;
+        self.members.iter_mut().filter(|_| is_changed).for_each(|member| member.authenticate_session(now, &self.trust));
+        is_changed
+    }
+
+    /// Starts or ends a provisional session before a request, and returns [`is_authenticated`](Self::is_authenticated).
+    pub fn update_authentication(&mut self, now: Now, member_index: usize) -> bool {
+        self.members[member_index].update_authentication(now, &self.trust);
+        self.is_authenticated(member_index)
+    }
+
+    /// Returns whether a session with the member, if there is one, has proved to be the operator's.
+    pub fn is_authenticated(&self, member_index: usize) -> bool {
+        self.members[member_index].provisional.is_none()
     }
 
     pub fn get_directory_serial(&self) -> u32 {
@@ -266,9 +301,13 @@ impl OperatorLink {
     ) {
         let member = &mut self.members[member_index];
         member.unanswered_since.get_or_insert(now.time);
-        member.has_sent_frames = member.link.is_connected();
+        member.has_sent_frames = member.link.is_connected() && member.provisional.is_none();
+        let header = match member.provisional {
+            Some(_) => &RequestHeader { intent: Intent::Join, ticket: None, ..self.header },
+            None => &self.header,
+        };
         member.link.send_tick(now, random, 0, output, |writer| {
-            self.header.write_frame(writer);
+            header.write_frame(writer);
             write_body(writer);
         });
     }

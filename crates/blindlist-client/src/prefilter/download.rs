@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io::{Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 
-use blindlist_protocol::{Delegated, FileId, FilterPointer, SnapshotChunks, SnapshotEntry, decode};
+use blindlist_protocol::{Delegated, FileId, FilterPointer, Party, SnapshotChunks, SnapshotEntry, decode};
 use blindlist_runtime::Now;
 use serde::de::DeserializeOwned;
 
@@ -69,8 +69,15 @@ pub(super) struct Download<'a> {
 impl Download<'_> {
     pub fn fetch_pointer(&mut self, now: Now) -> Result<FilterPointer, DownloadError> {
         let reader = self.start_request(FilterPointer::NAME, FilterPointer::MAX_SIZE, None);
-        let signed: Delegated<FilterPointer> = decode(&reader.read_bytes(FilterPointer::MAX_SIZE, self.is_cancelled)?)
-            .map_err(|error| reader.create_error(DownloadFault::Invalid, format_args!("not a pointer: {error}")))?;
+        let (signed, statement) =
+            Delegated::decode_file(&reader.read_bytes(FilterPointer::MAX_SIZE, self.is_cancelled)?)
+                .map_err(|error| reader.create_error(DownloadFault::Invalid, format_args!("not a pointer: {error}")))?;
+        // This is how a client without links learns of the publisher's revocations and new roots.
+        if let Some(statement) = statement.filter(|signed| {
+            signed.get_unverified().party == Party::Publisher && self.shared.trust.add_key_statement(signed) == Ok(true)
+        }) {
+            self.shared.store.save_key_statement(&statement);
+        }
         let pointer = signed.verify_pointer(&self.shared.trust, now.unix_seconds);
         let pointer = pointer.map_err(|error| reader.create_error(DownloadFault::Invalid, error))?;
         self.budget.refill_bytes(now.unix_seconds, pointer.snapshots.last().map_or(0, |entry| entry.file.size));

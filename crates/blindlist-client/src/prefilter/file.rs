@@ -154,7 +154,7 @@ impl VersionedFilter {
     ) -> Result<Self, DownloadError> {
         // An immutable file outlives the delegations in it. That of the pointer is current.
         let version = certified
-            .verify(trust, certified.manifest.get_unverified().issue_time)
+            .verify(&trust.to_historical(), certified.manifest.get_unverified().issue_time)
             .map_err(DownloadError::new_invalid)?;
         let contents = create_contents(&version).ok_or_else(|| {
             DownloadError::new_invalid(format_args!(

@@ -11,9 +11,13 @@ use crate::shared::{Shared, lock};
 impl Shared {
     /// Does all the work that the link thread has left in the queue's state.
     pub fn run_filter_work(&self, read_clock: impl Fn() -> Now) {
-        let (files, directories) = {
+        let (files, directories, statements) = {
             let mut state = lock(&self.state);
-            (mem::take(&mut state.filter_updates), mem::take(&mut state.unsaved_directories))
+            (
+                mem::take(&mut state.filter_updates),
+                mem::take(&mut state.unsaved_directories),
+                mem::take(&mut state.unsaved_statements),
+            )
         };
         let mut filter = lock(&self.view).get_filter().cloned();
         let has_change = !files.is_empty();
@@ -40,6 +44,7 @@ impl Shared {
             let fault = self.store.save_filter(&filter).err();
             self.set_faults(|faults| faults.storage = fault);
         }
+        statements.iter().for_each(|statement| self.store.save_key_statement(statement));
         directories.iter().for_each(|(operator, directory)| self.store.save_directory(*operator, directory));
     }
 }

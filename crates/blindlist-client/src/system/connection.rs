@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use blindlist_protocol::{ClientConfig, Trust};
+use blindlist_protocol::ClientConfig;
 use blindlist_runtime::{
     DriverCounters, OsRandom, PartitionSwitch, SocketDriver, Wakeup, raise_thread_priority, read_clock,
 };
@@ -56,7 +56,7 @@ impl Connection {
             None => Arc::new(TemporaryStore),
         };
         if options.disable_links {
-            let shared = Shared::new(Trust::new(&config.trust)?.into(), client_store, &options);
+            let shared = Shared::new(client_store.load_trust(&config.create_trust()?), client_store, &options);
             let shared = Arc::new(Shared { has_links: false, ..shared });
             return Self { config: config.clone(), filter_sources, shared, store, threads: Vec::new() }
                 .start_without_links(fetcher);

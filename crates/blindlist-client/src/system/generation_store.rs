@@ -16,7 +16,9 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
-use blindlist_protocol::{Digest, Directory, FileId, IssuedVersion, Operator, Signed, Trust, decode, encode};
+use blindlist_protocol::{
+    Digest, Directory, FileId, IssuedVersion, KeyStatement, Operator, Party, Signed, Trust, decode, encode,
+};
 use blindlist_runtime::{OsRandom, Random};
 
 use super::filter_log::{LoggedFilter, decode_log, encode_record};
@@ -88,6 +90,7 @@ impl GenerationStore {
     pub fn remove_unused_files(&self) {
         let log = read_file(&self.path.join(LOG_NAME)).and_then(|log| decode_log(&log));
         let mut used_names = Vec::from(Operator::BOTH.map(get_directory_name));
+        used_names.extend(Party::ALL.map(get_key_statement_name));
         used_names.push(BUDGET_NAME.into());
         used_names.extend(log.into_iter().flat_map(|log| [get_snapshot_name(log.snapshot_id), LOG_NAME.into()]));
         for path in list_entries(&self.path).filter(|_| self.fault.is_none()) {
@@ -207,6 +210,20 @@ impl ClientStore for GenerationStore {
     fn load_directory(&self, operator: Operator) -> Option<Signed<Directory>> {
         decode(&read_file(&self.path.join(get_directory_name(operator)))?).ok()
     }
+
+    fn save_key_statement(&self, statement: &Signed<KeyStatement>) {
+        self.log_failure(
+            self.replace_file(&get_key_statement_name(statement.get_unverified().party), &encode(statement)),
+        );
+    }
+
+    fn load_key_statement(&self, party: Party) -> Option<Signed<KeyStatement>> {
+        decode(&read_file(&self.path.join(get_key_statement_name(party)))?).ok()
+    }
+}
+
+fn get_key_statement_name(party: Party) -> String {
+    format!("confirmed-{party}.keys")
 }
 
 fn get_snapshot_name(id: u64) -> String {

@@ -85,7 +85,7 @@ impl Site {
             Ok::<_, ApiError>(directory)
         });
         let path = self.get_public_file("client");
-        replace_toml(&path, &ClientConfig { trust: anchors, directories: [a?, b?] }).map(|()| path)
+        replace_toml(&path, &ClientConfig::new(anchors, [a?, b?], trust.list_key_statements())).map(|()| path)
     }
 
     pub(super) fn get_directory_file(&self, party: Party) -> PathBuf {

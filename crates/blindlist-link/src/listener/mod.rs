@@ -99,6 +99,11 @@ impl Listener {
         }
     }
 
+    /// Presents `identity` in the following handshakes. The sessions and the incarnation continue.
+    pub fn set_identity(&mut self, identity: Identity) {
+        self.responder.set_identity(identity);
+    }
+
     /// Computes the handshakes beyond 2,000 per second on `executor`, so that they delay no tick.
     pub fn set_executor(&mut self, executor: Arc<dyn Executor>) {
         self.responder.executor = Some(executor);

@@ -100,6 +100,10 @@ impl Responder {
         }
     }
 
+    pub(super) fn set_identity(&mut self, identity: Identity) {
+        self.keys = Arc::new(ResponderKeys { identity, ..*self.keys });
+    }
+
     pub(super) fn count_unfinished_jobs(&self) -> usize {
         self.unfinished_ids.len()
     }

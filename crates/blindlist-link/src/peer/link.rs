@@ -25,6 +25,7 @@ use crate::datagram::{Header, PAYLOAD_SIZE, Trailer, TrailerKind, is_same_addres
 use crate::handshake::{
     Ephemeral, ExpectedPeer, Handshake, Payload, Prologue, Response, hash_prologue, is_reply_to, read_array,
 };
+use crate::identity::PeerCredential;
 use crate::{Authorizer, FrameWriter, Identity, LinkCounters, PeerConfig, PeerId, RekeyPolicy};
 
 /// A connection ID is the link's index above this many random bits.
@@ -74,6 +75,7 @@ struct Session {
     channel: PeerChannel,
     local_id: u32,
     incarnation: u64,
+    peer: PeerCredential,
     /// The time of the last authenticated datagram, or of the handshake.
     activity_time: Time,
 }
@@ -102,6 +104,8 @@ pub(super) struct Link {
     prologue: Prologue,
     /// Newest first, all with the same incarnation.
     sessions: VecDeque<Session>,
+    /// The authorizer's revision at which the credentials of all sessions were last checked.
+    revision: u64,
     receive_time: Option<Time>,
     handshake_budgets: [u8; 3],
     /// When the first handshake message since the last authenticated datagram came from the peer's address.
@@ -127,6 +131,7 @@ impl Link {
             is_initiator: endpoint.id < config.id,
             prologue: hash_prologue(&[&endpoint.prologue, &initiator, &responder]),
             sessions: VecDeque::new(),
+            revision: 0,
             receive_time: None,
             handshake_budgets: [HANDSHAKES_PER_TICK; 3],
             handshake_start_time: None,
@@ -218,10 +223,12 @@ impl Link {
     pub(super) fn write_tick(
         &mut self,
         endpoint: &mut Endpoint,
-        now: Time,
+        now: Now,
         buffer: &mut [u8],
         write: impl FnOnce(&mut FrameWriter),
     ) {
+        self.discard_revoked_sessions(now, &*endpoint.authorizer);
+        let now = now.time;
         self.handshake_budgets = [HANDSHAKES_PER_TICK; 3];
         self.discard_expired_sessions(now, &endpoint.rekey_policy);
         self.update_hello(endpoint, now);
@@ -238,6 +245,22 @@ impl Link {
         match self.sessions.front_mut() {
             Some(session) => session.channel.seal_tick(buffer, self.config.shape, trailer, write),
             None => write_unsealed(buffer, self.config.shape.datagram_size, 0, trailer),
+        }
+    }
+
+    /// Forgets the hello, which was written with the endpoint's previous identity.
+    pub(super) fn discard_hello(&mut self) {
+        self.hello = None;
+    }
+
+    fn discard_revoked_sessions(&mut self, now: Now, authorizer: &dyn Authorizer) {
+        let revision = authorizer.get_revision(self.config.id);
+        if std::mem::replace(&mut self.revision, revision) != revision {
+            let (expected, had_session) =
+                (ExpectedPeer { id: self.config.id, authorizer, now }, !self.sessions.is_empty());
+            self.sessions.retain(|session| expected.is_authorized(&session.peer));
+            self.pending.retain(|pending| expected.is_authorized(&pending.session.peer));
+            self.incarnation.take_if(|_| had_session && self.sessions.is_empty());
         }
     }
 
@@ -303,6 +326,7 @@ impl Link {
             channel,
             local_id: hello.local_id,
             incarnation: established.incarnation,
+            peer: established.peer,
             activity_time: now.time,
         };
         self.install_session(endpoint, session);
@@ -341,7 +365,7 @@ impl Link {
     ) -> Result<PendingSession, DropCause> {
         spend_budget(&mut self.handshake_budgets, origin)?;
         let message = &hello[ID_SIZE..];
-        let remote =
+        let (remote, peer) =
             ExpectedPeer { id: self.config.id, authorizer: &*endpoint.authorizer, now }.check_hello(message)?;
         endpoint.counters.handshakes_computed += 1;
         let ephemeral = Ephemeral::generate(&mut *endpoint.random);
@@ -350,7 +374,7 @@ impl Link {
             .prepare_handshake(&endpoint.identity, &ephemeral, &endpoint.encode_payload(local_id))
             .answer_hello(TrailerKind::PeerHello, message, remote.connection_id)?;
         let channel = PeerChannel::new(keys, remote.connection_id, now.time).expand_keys();
-        let session = Session { channel, local_id, incarnation: remote.incarnation, activity_time: now.time };
+        let session = Session { channel, local_id, incarnation: remote.incarnation, peer, activity_time: now.time };
         Ok(PendingSession { session, hello, response, origin })
     }
 

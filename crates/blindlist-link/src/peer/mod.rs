@@ -69,6 +69,12 @@ impl PeerLinks {
         self.endpoint.rekey_policy = policy;
     }
 
+    /// Presents `identity` in the following handshakes. The sessions and the incarnation continue.
+    pub fn set_identity(&mut self, identity: Identity) {
+        self.endpoint.identity = identity;
+        self.links.iter_mut().flatten().for_each(|link| link.discard_hello());
+    }
+
     /// Adds a link and returns the next unused index. Indices of removed peers are reused only after 2^20 additions.
     pub fn add_peer(&mut self, config: PeerConfig) -> usize {
         config.shape.assert_valid();
@@ -131,7 +137,7 @@ impl PeerLinks {
         if let Ok(link) = get_link_mut(&mut self.links, peer_index) {
             let PeerConfig { address, shape, .. } = link.config;
             let buffer = output.allocate_datagrams(self.socket, address, shape.datagram_size, shape.datagram_count);
-            link.write_tick(&mut self.endpoint, now.time, buffer, write);
+            link.write_tick(&mut self.endpoint, now, buffer, write);
         }
     }
 
@@ -141,6 +147,8 @@ impl PeerLinks {
     }
 
     /// Returns the incarnation of the peer's latest confirmed process. No frame of an earlier one is delivered.
+    ///
+    /// It is `None` again once a revocation has ended the sessions of that process.
     pub fn get_incarnation(&self, peer_index: usize) -> Option<u64> {
         self.get_link(peer_index)?.incarnation
     }

@@ -20,7 +20,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::fragments::FragmentLayout;
 use super::{Message, ObjectName};
-use crate::{ByteArray, CLIENT_DATAGRAM_SIZE, ConfigError, Generation, SlotFormat, SlotKind, VersionId};
+use crate::{ByteArray, CLIENT_DATAGRAM_SIZE, ConfigError, Digest, Generation, SlotFormat, SlotKind, VersionId};
 
 /// A frontend group's statement that a client holds a slot lease. Only frontends can check it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,7 +109,12 @@ pub type VersionTag = [u8; 6];
 
 /// Returns the tag of `version` under `key`.
 pub fn compute_version_tag(key: &TagKey, version: VersionId) -> VersionTag {
-    let hash = blake3::keyed_hash(&std::array::from_fn(|index| key[index % key.len()]), &version.digest.0);
+    compute_tag(key, version.digest)
+}
+
+/// Returns the tag of the manifest or key statement with `digest` under `key`.
+pub fn compute_tag(key: &TagKey, digest: Digest) -> VersionTag {
+    let hash = blake3::keyed_hash(&std::array::from_fn(|index| key[index % key.len()]), &digest.0);
     std::array::from_fn(|index| hash.as_bytes()[index])
 }
 

@@ -8,6 +8,7 @@ pub mod client;
 pub mod control;
 mod fetcher;
 pub mod fragments;
+pub mod keys;
 pub mod replication;
 
 pub use fetcher::Fetcher;
@@ -18,7 +19,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes};
 
-use crate::{DecodeError, Operator, VersionId, decode, encode, encode_into};
+use crate::{DecodeError, Operator, Party, VersionId, decode, encode, encode_into};
 
 /// A control message that is one postcard-encoded frame.
 pub trait Message: Serialize + DeserializeOwned {
@@ -27,9 +28,14 @@ pub trait Message: Serialize + DeserializeOwned {
     /// An upper bound of the encoded size, which link shapes reserve.
     const MAX_SIZE: usize;
 
+    /// Returns the encoded size.
+    fn get_size(&self) -> usize {
+        postcard::serialize_with_flavor(self, Size::default()).unwrap_or(usize::MAX)
+    }
+
     /// Appends the message to the tick, and returns whether it had room. Lack of room is a frame overflow.
     fn write_frame(&self, writer: &mut FrameWriter<'_>) -> bool {
-        let size = postcard::serialize_with_flavor(self, Size::default()).unwrap_or(usize::MAX);
+        let size = self.get_size();
         if size > Self::MAX_SIZE {
             record_frame_overflow(Self::KIND, size);
             return false;
@@ -90,6 +96,8 @@ pub enum ObjectName {
     PeerDirectoryId,
     /// The encoded, signed directory of either operator with this serial, with its endpoints.
     WholeDirectory(Operator, u32),
+    /// The encoded, signed [`KeyStatement`](crate::KeyStatement) of a party with this serial.
+    KeyStatement(Party, u16),
 }
 
 impl ObjectName {

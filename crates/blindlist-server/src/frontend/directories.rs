@@ -27,8 +27,8 @@ pub(super) fn load_directories(
         (ObjectName::PeerDirectoryId, encode(&peer_id)),
     ];
     if let Some(peer_directory) = &config.peer_directory {
-        // Its expiry is the other operator's fault, and must not stop this one.
-        trust.verify_directory(operator.other(), peer_directory, 0)?;
+        // Its expiry or retired root is the other operator's fault, and must not stop this one.
+        trust.to_historical().verify_directory(operator.other(), peer_directory, 0)?;
         objects.push((ObjectName::WholeDirectory(operator.other(), peer_id.serial), encode(peer_directory)));
     }
     let group_index = config.node.index / u32::from(trust.generation().frontends_per_client);

@@ -26,8 +26,9 @@ use blindlist_link::{ClientPacer, FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, Listener
 use blindlist_protocol::messages::batch::AnswerHeader;
 use blindlist_protocol::messages::client::{ClientLayout, RequestHeader, SlotHeader};
 use blindlist_protocol::messages::control::{ControlShapes, FreshnessGrant, FreshnessRequest, WorkerStatus};
+use blindlist_protocol::messages::keys::KeyFragmentHeader;
 use blindlist_protocol::messages::{Message, ObjectName};
-use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT, Trust};
+use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT};
 use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
 use zerocopy::FromBytes;
 
@@ -40,6 +41,7 @@ pub use self::report::{DirectorySummary, FrontendCounters, FrontendReport, Refus
 use self::tags::SlotTagger;
 use self::versions::VersionSet;
 use self::workers::Workers;
+use crate::keys::{KeyStatus, NodeKeys};
 use crate::operator_links::OperatorLinks;
 use crate::{Resources, StartError};
 
@@ -49,7 +51,7 @@ const SPARE_SESSION_COUNT: usize = 4096;
 
 /// The frontend's state machine.
 pub struct Frontend {
-    trust: Arc<Trust>,
+    keys: NodeKeys,
     layout: ClientLayout,
     links: OperatorLinks,
     listener: Listener,
@@ -72,9 +74,10 @@ impl Frontend {
     /// The socket of the client links.
     pub const PUBLIC_SOCKET: SocketIndex = PUBLIC_SOCKET;
 
-    /// Starts a frontend. It stores nothing on disk.
+    /// Starts a frontend. It stores only the key statements on disk.
     pub fn new(config: &NodeConfig, secret: NodeSecret, resources: Resources, now: Now) -> Result<Self, StartError> {
-        let trust = Arc::new(config.validate(Role::Frontend, &secret, now.unix_seconds)?);
+        let keys = NodeKeys::open(config, Role::Frontend, &secret, &resources, now)?;
+        let trust = Arc::clone(keys.trust());
         let generation = trust.generation();
         let settings = &config.get_topology()?.settings;
         let layout = ClientLayout::new(generation)?;
@@ -111,14 +114,24 @@ impl Frontend {
             deadline_margin: MarginHistogram::default(),
             member_index: position.1,
             counters: FrontendCounters::default(),
-            trust,
+            keys,
         })
     }
 
-    /// Adopts the directory and the peer addresses of `config`, which [`NodeConfig::check_reload`] has accepted.
-    pub fn reload(&mut self, config: &NodeConfig, now: Now) -> Result<(), ConfigError> {
-        self.directory = load_directories(config, &self.trust, now)?;
-        self.links.update_addresses(config)
+    /// Adopts `secret` other than its ticket key, and `config`, which [`NodeConfig::check_reload`] has accepted.
+    ///
+    /// An invalid directory is an error, but does not hold back the rest.
+    pub fn reload(&mut self, config: &NodeConfig, secret: &NodeSecret, now: Now) -> Result<(), ConfigError> {
+        self.keys.reload(config, secret, now)?;
+        self.listener.set_identity(secret.create_identity());
+        self.links.reload(config, secret)?;
+        self.directory = load_directories(config, self.keys.trust(), now)?;
+        Ok(())
+    }
+
+    /// Returns the state of the node's keys.
+    pub fn get_key_status(&self) -> KeyStatus {
+        self.keys.get_status()
     }
 
     fn handle_client_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
@@ -192,6 +205,7 @@ impl Frontend {
                     self.versions.handle_grant(now, peer_index, &grant);
                 }
             }
+            (None, KeyFragmentHeader::KIND) => self.keys.handle_fragment(peer_index, body)?,
             (None, FRAME_LANE_CHUNK) => self.versions.handle_chunk(peer_index, body),
             _ => return None,
         }
@@ -242,6 +256,7 @@ impl Node for Frontend {
         self.send_keys(now, output);
         self.pacer.send_due_datagrams(now.time, output);
         if self.links.control_schedule.poll_tick(now.time).is_some() {
+            self.keys.begin_tick(now.time);
             self.versions.advance_rollouts(now, &self.workers.health);
             let request = FreshnessRequest { incarnation: self.links.peers.local_incarnation(), send_time: now.time.0 };
             for store_index in 0..STORE_COUNT {

@@ -78,6 +78,9 @@ impl Frontend {
         let shape = if session.phase.is_some() { self.layout.response_shape } else { self.layout.status_shape };
         self.listener.send_tick(now, session.id, shape, &mut self.pacer, |writer| {
             status.write_frame(writer);
+            if let Some(announcement) = self.keys.create_announcement(&admission) {
+                announcement.write_after_status(writer, &status);
+            }
             for DueSlot { slot, due_tick } in &buffers.due_slots {
                 let share = self.workers.decode_share(&slot.answers);
                 self.counters.adopted += u64::from(due_tick.is_none());
@@ -92,7 +95,12 @@ impl Frontend {
             let Some(pending) = &mut session.pending else { return };
             pending.lane.write_chunks(writer, |name| {
                 let name = decode(name).ok()?;
-                self.directory.1.get(&name).cloned().or_else(|| self.versions.find_object(name))
+                self.directory
+                    .1
+                    .get(&name)
+                    .or(self.keys.find_object(name))
+                    .cloned()
+                    .or_else(|| self.versions.find_object(name))
             });
         });
         buffers.listed_versions = status.versions;

@@ -20,6 +20,7 @@ use blindlist_protocol::{
 use blindlist_runtime::{Now, Time};
 
 use super::workers::{Coverage, WorkerHealth};
+use crate::replica::files::BEFORE_ANY_EXPIRY;
 
 /// More than the live versions, so that a client whose prefilter lags can still fetch the deltas in between.
 const MAX_KNOWN_VERSIONS: usize = MAX_LIVE_VERSIONS + 4;
@@ -147,7 +148,7 @@ impl VersionSet {
     /// Completes and starts downloads, and lists versions that have reached the workers. Runs in every control tick.
     pub fn advance_rollouts(&mut self, now: Now, workers: &WorkerHealth) {
         if let Some((name, object)) = self.fetcher.take_complete()
-            && object.verify().ok().and_then(|bytes| self.accept_object(now, name, bytes)).is_none()
+            && object.verify().ok().and_then(|bytes| self.accept_object(name, bytes)).is_none()
         {
             tracing::warn!(?name, "an object from the stores is invalid; fetching it again");
             self.fetcher.restart();
@@ -253,11 +254,12 @@ impl VersionSet {
     }
 
     /// Keeps the downloaded object, or returns `None` if it is not the named one.
-    fn accept_object(&mut self, now: Now, name: ObjectName, bytes: Vec<u8>) -> Option<()> {
+    fn accept_object(&mut self, name: ObjectName, bytes: Vec<u8>) -> Option<()> {
         match name {
             ObjectName::CertifiedManifest(number) => {
                 let certified = decode::<CertifiedManifest>(&bytes).ok()?;
-                let saved = certified.verify(&self.trust, now.unix_seconds).ok()?;
+                // The stores decide for how long a version is served whose keys were replaced since it was saved.
+                let saved = certified.verify(&self.trust.to_historical(), BEFORE_ANY_EXPIRY).ok()?;
                 let version = self.known.get_mut(&saved.id()).filter(|version| version.id.number == number)?;
                 version.manifest = Some(saved.manifest().clone());
                 version.signed_manifest = Some(Object::new(Arc::new(encode(&certified.manifest))));

@@ -46,14 +46,16 @@ impl FilterFiles {
     /// Writes the files of the newest saved version. It must run before the next version starts to be staged.
     ///
     /// Only a leader replaces a directory that is ahead of it, as after a restore. Any other may still be catching up.
-    pub fn update_files(&mut self, replica: &mut Replica, is_leader: bool, now: Time) {
+    pub fn update_files(&mut self, replica: &mut Replica, secret: &NodeSecret, is_leader: bool, now: Time) {
         if let PipelineState::Copying(number, task) = &mut self.activity
             && let Some(update) = task.take_result()
         {
             let (number, disk, writer) = (*number, Arc::clone(&self.disk), Arc::clone(&self.writer));
             self.activity = update.map_or(PipelineState::Idle(now), |(versions, filter)| {
+                let secret = secret.clone();
                 let task = replica.jobs().spawn_disk(move |_| {
                     let mut writer = writer.lock().unwrap_or_else(PoisonError::into_inner);
+                    writer.secret = secret;
                     let directory_version = writer.read_version_number()?;
                     if directory_version > number && !is_leader {
                         return Ok(directory_version);

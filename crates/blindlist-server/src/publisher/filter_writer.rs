@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use blindlist_protocol::{
     CertifiedManifest, Delegated, DeltaEntry, FileId, FilterFile, FilterFileKind, FilterPointer, MAX_DELTA_SPAN,
-    MERGED_DELTA_SPANS, NodeSecret, RangeEntry, SNAPSHOT_CHUNK_COUNT, ShortVersionId, SnapshotChunks, SnapshotEntry,
-    Trust, decode, encode,
+    MERGED_DELTA_SPANS, NodeSecret, Party, RangeEntry, SNAPSHOT_CHUNK_COUNT, ShortVersionId, SnapshotChunks,
+    SnapshotEntry, Trust, decode, encode,
 };
 use blindlist_runtime::Disk;
 use blindlist_table::{Prefilter, PrefilterDelta};
@@ -26,7 +26,7 @@ pub type FilterVersion = (Arc<CertifiedManifest>, Option<Vec<u8>>);
 pub struct FilterWriter {
     disk: Arc<dyn Disk>,
     trust: Arc<Trust>,
-    secret: NodeSecret,
+    pub(super) secret: NodeSecret,
     /// A cache of the prefilters at which the next deltas start. They share their unchanged blocks.
     filters: BTreeMap<ShortVersionId, Prefilter>,
 }
@@ -70,7 +70,9 @@ impl FilterWriter {
             pointer.snapshots.push(self.write_snapshot(newest, filter)?);
         }
         remove_expired_entries(&mut pointer, newest.manifest.get_unverified().issue_time);
-        self.disk.save_file(FilterPointer::NAME, &[&encode(&Delegated::sign(pointer.clone(), &self.secret))])?;
+        let (signed, statement) =
+            (Delegated::sign(pointer.clone(), &self.secret), self.trust.get_key_statement(Party::Publisher));
+        self.disk.save_file(FilterPointer::NAME, &[&signed.encode_file(statement.as_ref())])?;
         let is_range_start = |number| MERGED_DELTA_SPANS.iter().any(|span| number == version.number / span * span);
         self.filters.retain(|id, _| *id == version || is_range_start(id.number));
         // Caches may still serve the previous pointer, so its files stay for one more version.
@@ -89,10 +91,10 @@ impl FilterWriter {
     fn read_pointer(&self) -> io::Result<Option<FilterPointer>> {
         let signed = match self.disk.read_file(FilterPointer::NAME) {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
-            result => decode::<Delegated<FilterPointer>>(&result?).ok(),
+            result => Delegated::decode_file(&result?).ok(),
         };
-        // The delegation may have expired since.
-        Ok(signed.and_then(|signed| signed.verify_pointer(&self.trust, 0).ok().cloned()))
+        // The delegation may have expired or been revoked since.
+        Ok(signed.and_then(|(signed, _)| signed.verify_pointer(&self.trust.to_historical(), 0).ok().cloned()))
     }
 
     /// Adds the delta from the pointer's version to `certified`, and each merged delta that ends there.

@@ -35,6 +35,14 @@ impl Proposer {
         Self { secret, generation, state, fence: None, proposal: None, is_leader: false }
     }
 
+    /// Adopts `secret`, and signs the current ballots with it. The epoch continues.
+    pub fn set_secret(&mut self, secret: &NodeSecret) {
+        self.secret = secret.clone();
+        for ballot in self.fence.iter_mut().chain(&mut self.proposal) {
+            *ballot = Delegated::sign(*ballot.get_unverified(), secret);
+        }
+    }
+
     pub fn get_epoch(&self) -> Option<u64> {
         self.fence.as_ref().map(|_| self.state.promise)
     }

@@ -168,7 +168,7 @@ pub(crate) fn decode_certificate_file(
     bytes: &[u8],
 ) -> Result<(CertifiedManifest, SavedVersion), HistoryError> {
     let certified: CertifiedManifest = decode(open_file(FileKind::Certificate.as_str(), bytes)?)?;
-    let saved = certified.verify(trust, BEFORE_ANY_EXPIRY)?;
+    let saved = certified.verify(&trust.to_historical(), BEFORE_ANY_EXPIRY)?;
     Ok((certified, saved))
 }
 
@@ -203,7 +203,7 @@ impl<'a> VersionFile<'a> {
     pub fn decode(trust: &Trust, kind: FileKind, bytes: &'a [u8]) -> Result<Self, HistoryError> {
         let ((signed, popular_size), rest): ((Delegated<Manifest>, usize), _) =
             decode_prefix(open_file(kind.as_str(), bytes)?)?;
-        let manifest = signed.verify_manifest(trust, BEFORE_ANY_EXPIRY)?;
+        let manifest = signed.verify_manifest(&trust.to_historical(), BEFORE_ANY_EXPIRY)?;
         let Manifest { number, delta, .. } = *manifest;
         let split_part = |bytes: &'a [u8], size| {
             bytes.split_at_checked(size).ok_or(HistoryError::Mismatch { number, field: "size" })

@@ -54,6 +54,7 @@ use self::startup::Loaded;
 pub use self::status::{PeerStatus, ReplicaStatus};
 use self::transfer::{ReadFailure, Transfer, VerifiedObject, build_object};
 use crate::Resources;
+use crate::keys::NodeKeys;
 
 /// How often results are collected while a job runs. Nothing is sent at these times.
 const JOB_POLL_INTERVAL: Duration = Duration::from_millis(3);
@@ -66,7 +67,7 @@ fn get_retention_seconds(node: NodeId, replication: &Replication) -> u64 {
 
 pub(crate) struct Replica {
     config: NodeConfig,
-    trust: Arc<Trust>,
+    keys: NodeKeys,
     jobs: Jobs,
     peers: Peers,
     pipeline: Pipeline,
@@ -85,11 +86,11 @@ impl Replica {
     pub fn new(
         config: &NodeConfig,
         secret: &NodeSecret,
-        trust: Trust,
+        keys: NodeKeys,
         resources: &mut Resources,
         now: Now,
     ) -> Result<Self, ConfigError> {
-        let (trust, replication) = (Arc::new(trust), config.get_replication()?);
+        let (trust, replication) = (Arc::clone(keys.trust()), config.get_replication()?);
         let socket = config.get_addresses()?.len() - 1;
         let peers = Peers::new(config, secret, Arc::clone(&trust), socket, resources.random.fork(), now)?;
         let stall_timeout = 2 * peers.get_silence_timeout();
@@ -105,16 +106,16 @@ impl Replica {
             reported_staged: None,
             wake_time: now.time,
             peers,
-            trust,
+            keys,
         })
     }
 
-    /// Adopts the peer addresses, the retention and the age limit of `config`, unless it has a change that needs a restart.
+    /// Adopts `secret` and `config`, unless that has a change that needs a restart.
     pub fn reload(&mut self, config: &NodeConfig, secret: &NodeSecret, now: Now) -> Result<(), ConfigError> {
-        config.validate(self.config.node.role, secret, now.unix_seconds)?;
         self.config.check_reload(config)?;
+        self.keys.reload(config, secret, now)?;
         let replication = config.get_replication()?;
-        self.peers.update_addresses(replication);
+        self.peers.reload(replication, secret);
         self.archive.retention_seconds = get_retention_seconds(config.node, replication);
         self.max_version_age = Duration::from_secs(replication.max_version_age_seconds);
         Ok(())
@@ -137,7 +138,11 @@ impl Replica {
     }
 
     pub fn trust(&self) -> &Arc<Trust> {
-        &self.trust
+        self.keys.trust()
+    }
+
+    pub fn keys(&self) -> &NodeKeys {
+        &self.keys
     }
 
     pub fn jobs(&self) -> &Jobs {
@@ -222,7 +227,7 @@ impl Replica {
 
     pub fn handle_datagram(&mut self, now: Now, source: SocketAddr, datagram: &mut [u8]) {
         let mut has_chunk = false;
-        let is_changed = self.peers.handle_datagram(now, source, datagram, |peer_index, body| {
+        let is_changed = self.peers.handle_datagram(now, source, datagram, &mut self.keys, |peer_index, body| {
             self.downloads.handle_chunk(now.time, peer_index, body);
             has_chunk = true;
         });
@@ -249,6 +254,7 @@ impl Replica {
         create_report: impl FnOnce(&Self) -> Option<ReplicaReport>,
     ) {
         let Some(sequence) = self.peers.poll_tick(now) else { return };
+        self.keys.begin_tick(now.time);
         let mut report = create_report(self);
         if let Some(report) = &mut report {
             (report.sequence, report.incarnations) = (sequence, self.peers.get_incarnations());
@@ -262,6 +268,7 @@ impl Replica {
                 (None, None) => false,
             };
             self.downloads.write_requests(writer, peer_index);
+            self.keys.write_fragment(writer);
             let other_operator = peer.party.operator().filter(|_| peer.party != self.config.node.party);
             lane.write_chunks(writer, |name| {
                 let name = decode(name).ok()?;

@@ -65,7 +65,7 @@ pub(crate) fn unpack_seed_file(disk: &dyn Disk, trust: &Trust, now: Now) -> Resu
         }
         SeedProof::Saved(certificate) => {
             let certified = CertifiedManifest { manifest, certificate: (**certificate).clone() };
-            certified.verify(trust, BEFORE_ANY_EXPIRY)?;
+            certified.verify(&trust.to_historical(), BEFORE_ANY_EXPIRY)?;
             Some(encode_certificate_file(&certified))
         }
     };

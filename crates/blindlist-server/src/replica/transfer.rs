@@ -106,7 +106,7 @@ fn verify_object(
             let numbers = contents.certificates.iter().map(|certified| certified.manifest.get_unverified().number);
             check_field(first, "number", numbers.eq(first..=last))?;
             for certified in &contents.certificates {
-                certified.verify(trust, BEFORE_ANY_EXPIRY)?;
+                certified.verify(&trust.to_historical(), BEFORE_ANY_EXPIRY)?;
             }
         }
         HistoryObject::Deltas { first, .. } => {

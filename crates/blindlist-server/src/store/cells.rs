@@ -18,6 +18,8 @@ use blindlist_protocol::{
 };
 use blindlist_runtime::{Now, Random, Time, Transmit};
 
+use crate::keys::NodeKeys;
+
 /// The control ticks of silence after which a worker or frontend counts as unresponsive.
 const SILENCE_TICKS: u32 = 10;
 
@@ -76,6 +78,10 @@ impl Cells {
         };
         cells.set_topology(topology);
         Ok(cells)
+    }
+
+    pub fn set_secret(&mut self, secret: &NodeSecret) {
+        self.links.set_identity(secret.create_identity());
     }
 
     /// Adds and removes links to match `topology`. The remaining links keep their sessions.
@@ -150,6 +156,7 @@ impl Cells {
         &mut self,
         now: Now,
         output: &mut dyn Transmit,
+        keys: &NodeKeys,
         create_announcement: impl FnOnce(Option<u64>) -> Option<Announcement>,
         mut resolve: impl FnMut(NodeId, usize, ObjectName) -> Option<Object>,
     ) {
@@ -165,7 +172,9 @@ impl Cells {
         while let Some(node) = self.timers.poll_link(now.time) {
             let member = self.members.get_mut(&node).expect("only members have timers");
             self.links.send_tick(now, member.link_index, output, |writer| {
-                let Some(Announcement { assignment, validities }) = &announcement else { return };
+                let Some(Announcement { assignment, validities }) = &announcement else {
+                    return keys.write_fragment(writer);
+                };
                 match (node.role, member.request) {
                     (Role::Worker, _) => assignment.write_frame(writer),
                     (_, Some(request)) => {
@@ -173,6 +182,7 @@ impl Cells {
                     }
                     (_, None) => false,
                 };
+                keys.write_fragment(writer);
                 member.lane.write_chunks(writer, |name| resolve(node, member.link_index, decode(name).ok()?));
             });
         }

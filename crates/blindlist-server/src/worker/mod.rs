@@ -21,6 +21,7 @@ use blindlist_link::{FRAME_LANE_CHUNK, LinkCounters};
 use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::batch::{BatchLayout, KeyHeader};
 use blindlist_protocol::messages::control::{ControlShapes, SliceAssignment, WorkerStatus};
+use blindlist_protocol::messages::keys::KeyFragmentHeader;
 use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT};
 use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
 use blindlist_scan::{Backend, Scanner};
@@ -33,6 +34,7 @@ pub use self::evaluator::EvaluatorCounters;
 use self::slices::SliceSet;
 use self::table::TableFormat;
 use self::table_files::TableFiles;
+use crate::keys::{KeyStatus, NodeKeys};
 use crate::operator_links::{MAX_SILENT_TICKS, OperatorLinks};
 use crate::{Resources, StartError, create_coding, list_slice_specs};
 
@@ -77,6 +79,7 @@ pub struct WorkerReport {
 
 /// The worker's state machine.
 pub struct Worker {
+    keys: NodeKeys,
     links: OperatorLinks,
     slices: SliceSet,
     evaluator: Evaluator,
@@ -93,7 +96,8 @@ impl Worker {
         options: WorkerOptions,
         now: Now,
     ) -> Result<Self, StartError> {
-        let trust = config.validate(Role::Worker, &secret, now.unix_seconds)?;
+        let keys = NodeKeys::open(config, Role::Worker, &secret, &resources, now)?;
+        let trust = keys.trust().clone();
         let generation = trust.generation();
         let settings = &config.get_topology()?.settings;
         let (_, worker_index) = config.get_cell()?;
@@ -105,6 +109,7 @@ impl Worker {
         let format = TableFormat { backend: options.backend, specs: specs.clone(), has_whole_rows };
         let files = TableFiles::new(resources.disk, &config.trust, settings, worker_index, format);
         Ok(Self {
+            keys,
             links: OperatorLinks::new(
                 config,
                 &secret,
@@ -121,9 +126,15 @@ impl Worker {
         })
     }
 
-    /// Adopts the peer addresses of `config`, which [`NodeConfig::check_reload`] has accepted.
-    pub fn reload(&mut self, config: &NodeConfig) -> Result<(), ConfigError> {
-        self.links.update_addresses(config)
+    /// Adopts `secret`, and the key statements and peers of `config`, which [`NodeConfig::check_reload`] has accepted.
+    pub fn reload(&mut self, config: &NodeConfig, secret: &NodeSecret, now: Now) -> Result<(), ConfigError> {
+        self.keys.reload(config, secret, now)?;
+        self.links.reload(config, secret)
+    }
+
+    /// Returns the state of the node's keys.
+    pub fn get_key_status(&self) -> KeyStatus {
+        self.keys.get_status()
     }
 
     /// Returns the worker's state.
@@ -164,6 +175,7 @@ impl Worker {
             (None, SliceAssignment::KIND) => {
                 self.slices.handle_assignment(now, peer_index, SliceAssignment::decode_frame(body).ok()?);
             }
+            (None, KeyFragmentHeader::KIND) => self.keys.handle_fragment(peer_index, body)?,
             (None, FRAME_LANE_CHUNK) => self.slices.handle_chunk(now, peer_index, body),
             (Some(frontend_index), KeyHeader::KIND) => {
                 let (header, key) =
@@ -215,6 +227,7 @@ impl Node for Worker {
             self.evaluator.start_scan(now.time);
         }
         if self.links.control_schedule.poll_tick(now.time).is_some() {
+            self.keys.begin_tick(now.time);
             self.slices.advance_transfers(now.time);
             let status = self.create_status_frame();
             for store_index in 0..STORE_COUNT {

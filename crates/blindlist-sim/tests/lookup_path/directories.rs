@@ -29,7 +29,9 @@ fn start_cluster(directories: [(u32, u32); 2]) -> Cluster {
         deployment.directories[0] = create_directory(&cluster, serial, group_index);
         for (index, host) in cluster.list_hosts(operator, Role::Frontend).into_iter().enumerate() {
             let config = deployment.get_node_config(NodeId::new(operator, Role::Frontend, index));
-            cluster.world.with_node(host, |frontend: &mut Frontend, now| frontend.reload(&config, now).unwrap());
+            cluster.world.with_node(host, |frontend: &mut Frontend, now| {
+                frontend.reload(&config, &deployment.secrets[&config.node], now).unwrap()
+            });
         }
     }
     std::rc::Rc::make_mut(&mut cluster.deployment).directories[0] = create_directory(&cluster, 1, 0);

@@ -36,7 +36,9 @@ fn client_leaves_a_group_that_a_new_directory_omits() {
             cluster.deployment.get_node_config(blindlist_protocol::NodeId::new(Operator::A, Role::Frontend, index));
         config.directory = Some(Signed::sign(directory.clone(), &cluster.deployment.root_secrets[0]));
         let host = cluster.get_host(Operator::A, Role::Frontend, index);
-        cluster.world.with_node(host, |frontend: &mut Frontend, now| frontend.reload(&config, now).unwrap());
+        cluster.world.with_node(host, |frontend: &mut Frontend, now| {
+            frontend.reload(&config, &cluster.deployment.secrets[&config.node], now).unwrap()
+        });
     }
     cluster.run_checks(10, TICK);
     assert_eq!(cluster.collect_results(SECOND).answer_count, 10);

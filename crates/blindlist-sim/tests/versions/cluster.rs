@@ -255,10 +255,12 @@ impl Cluster {
         let deployment = self.deployment.borrow().clone();
         let nodes = deployment.secrets.keys().filter(|node| matches!(node.role, Role::Store | Role::Publisher));
         for (host, &node) in nodes.enumerate() {
-            let config = deployment.get_node_config(node);
+            let (config, secret) = (deployment.get_node_config(node), &deployment.secrets[&node]);
             let result = match node.role {
-                Role::Store => self.world.with_node(host, |store: &mut Store, now| store.reload(&config, now)),
-                _ => self.world.with_node(host, |publisher: &mut Publisher, now| publisher.reload(&config, now)),
+                Role::Store => self.world.with_node(host, |store: &mut Store, now| store.reload(&config, secret, now)),
+                _ => {
+                    self.world.with_node(host, |publisher: &mut Publisher, now| publisher.reload(&config, secret, now))
+                }
             };
             result.transpose().unwrap();
         }

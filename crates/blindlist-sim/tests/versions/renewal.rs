@@ -96,6 +96,10 @@ fn age_limit_below_two_freshness_bounds_is_refused() {
     let (deployment, node) = (cluster.deployment.borrow(), NodeId::new(Operator::A, Role::Store, 0));
     let mut config = deployment.get_node_config(node);
     config.replication.as_mut().unwrap().max_version_age_seconds = 19;
-    let error = config.validate(Role::Store, &deployment.secrets[&node], 0).err().unwrap().to_string();
+    let error = config
+        .validate(&config.create_trust().unwrap(), Role::Store, &deployment.secrets[&node], 0)
+        .err()
+        .unwrap()
+        .to_string();
     assert!(error.contains("max_version_age_seconds is 19; expected 20 to"), "{error}");
 }

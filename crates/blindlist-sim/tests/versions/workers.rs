@@ -200,5 +200,8 @@ fn reload_adds_and_removes_cells() {
     }
     let mut config = cluster.deployment.borrow().get_node_config(NodeId::new(Operator::A, Role::Store, 0));
     config.topology.as_mut().unwrap().settings.worker_lane_bytes += 1;
-    assert!(cluster.world.with_node(A[0], |store: &mut Store, now| store.reload(&config, now)).unwrap().is_err());
+    let secret = cluster.deployment.borrow().secrets[&config.node].clone();
+    assert!(
+        cluster.world.with_node(A[0], |store: &mut Store, now| store.reload(&config, &secret, now)).unwrap().is_err()
+    );
 }

@@ -4,8 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use blindlist_api::management::{Health, NotReadyCause};
-use blindlist_deploy::config::NodeFile;
+use blindlist_deploy::config::{LoadedNode, NodeFile};
 use blindlist_runtime::{Time, read_clock};
+use blindlist_server::KeyStatus;
 
 /// A node whose link thread has taken no snapshot for this long is not ready.
 const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(5);
@@ -19,17 +20,15 @@ pub(super) fn check_requirements(version: Option<u64>, requirements: &[(bool, No
 /// The requirements that all roles share.
 pub(super) struct ProcessMonitor {
     pub config_path: PathBuf,
-    /// The expiry of the delegation that the process runs with.
-    pub delegation_not_after: u64,
 }
 
 impl ProcessMonitor {
-    /// Returns the health of the process, given that of its role at `snapshot_time`.
-    pub fn check_health(&self, role_health: Health, snapshot_time: Time) -> Health {
+    /// Returns the health of the process, given that of its role and its keys at `snapshot_time`.
+    pub fn check_health(&self, role_health: Health, keys: &KeyStatus, snapshot_time: Time) -> Health {
         let now = read_clock();
-        let cause = if now.unix_seconds > self.delegation_not_after {
-            let can_restart = self.can_restart(now.unix_seconds);
-            Some(if can_restart { NotReadyCause::RestartRequired } else { NotReadyCause::DelegationExpired })
+        let cause = if keys.is_revoked || now.unix_seconds > keys.delegation_not_after {
+            let cause = if keys.is_revoked { NotReadyCause::KeyRevoked } else { NotReadyCause::DelegationExpired };
+            Some(if self.has_valid_files(now.unix_seconds) { NotReadyCause::ReloadRequired } else { cause })
         } else if now.time - snapshot_time > MAX_SNAPSHOT_AGE {
             Some(NotReadyCause::LinkThreadStalled)
         } else {
@@ -38,9 +37,13 @@ impl ProcessMonitor {
         Health::new(role_health.version, cause)
     }
 
-    fn can_restart(&self, unix_seconds: u64) -> bool {
-        NodeFile::load(&self.config_path)
-            .is_ok_and(|loaded| loaded.config.validate(loaded.config.node.role, &loaded.secret, unix_seconds).is_ok())
+    fn has_valid_files(&self, unix_seconds: u64) -> bool {
+        NodeFile::load(&self.config_path).is_ok_and(|LoadedNode { config, secret, .. }| {
+            config
+                .create_trust()
+                .and_then(|trust| config.validate(&trust, config.node.role, &secret, unix_seconds))
+                .is_ok()
+        })
     }
 }
 

@@ -18,9 +18,9 @@ use anyhow::{Context, Result};
 use blindlist_api::management::Health;
 use blindlist_deploy::config::{LoadedNode, NodeFile};
 use blindlist_deploy::reports::{RoleReport, ServerReport};
-use blindlist_protocol::{NodeConfig, Role, Trust};
+use blindlist_protocol::{NodeConfig, NodeSecret, Role, Trust};
 use blindlist_runtime::{FileDisk, Node, Now, OsRandom, Priority, ThreadExecutor, read_clock};
-use blindlist_server::Resources;
+use blindlist_server::{KeyStatus, Resources};
 use blindlist_service::{Service, StatusSource};
 
 use self::health::{ProcessMonitor, spawn_health_logger};
@@ -58,11 +58,13 @@ trait ManagedNode: Node {
 
     fn get_health(status: &Self::Status) -> Health;
 
-    fn apply_config(&mut self, config: &NodeConfig, now: Now) -> Result<()>;
+    fn get_key_status(&self) -> KeyStatus;
+
+    fn apply_config(&mut self, config: &NodeConfig, secret: &NodeSecret, now: Now) -> Result<()>;
 }
 
-/// The validated configuration that the link thread has yet to apply.
-type NewConfig = Arc<Mutex<Option<NodeConfig>>>;
+/// The configuration that the link thread has yet to apply.
+type NewConfig = Arc<Mutex<Option<LoadedNode>>>;
 
 /// A process between reading its configuration and running its node.
 struct NodeProcess {
@@ -77,7 +79,8 @@ impl NodeProcess {
     /// Validates the configuration, and then takes the sockets and the data directory.
     fn open(arguments: NodeArguments, role: Role) -> Result<(Self, Resources)> {
         let mut loaded = NodeFile::load(&arguments.config)?;
-        let trust = loaded.config.validate(role, &loaded.secret, read_clock().unix_seconds)?;
+        let trust = loaded.config.create_trust()?;
+        loaded.config.validate(&trust, role, &loaded.secret, read_clock().unix_seconds)?;
         let addresses = loaded.get_bind_addresses()?;
         let LoadedNode { file, config, .. } = &mut loaded;
         let service = Service::new(config.node.into(), &addresses, file.partition_file.clone())?;
@@ -91,7 +94,7 @@ impl NodeProcess {
             random: Box::new(OsRandom),
         };
         // Before the node reads its data: without a handler, a `SIGHUP` would end the process.
-        let new_config = watch_config(&service, arguments.config.clone(), loaded.clone())?;
+        let new_config = watch_config(&service, arguments.config.clone(), loaded.config.clone())?;
         Ok((Self { loaded, trust, service, new_config, config_path: arguments.config }, resources))
     }
 
@@ -103,16 +106,17 @@ impl NodeProcess {
         mut between_steps: impl FnMut(&mut N),
         create_role_report: impl Fn(N::Status) -> RoleReport + Send + Sync + 'static,
     ) -> Result<()> {
-        let snapshot = Arc::new(Mutex::new(Arc::new((read_clock().time, node.create_snapshot(read_clock())))));
+        let create_snapshot =
+            |node: &N, now: Now| Arc::new((now.time, node.create_snapshot(now), node.get_key_status()));
+        let snapshot = Arc::new(Mutex::new(create_snapshot(&node, read_clock())));
         let shared_snapshot = Arc::clone(&snapshot);
-        let delegation_not_after = self.loaded.secret.delegation.get_unverified().not_after;
         let generation = self.trust.generation().clone();
-        let monitor = ProcessMonitor { config_path: self.config_path, delegation_not_after };
+        let monitor = ProcessMonitor { config_path: self.config_path };
         let read_state = Arc::new(move || {
             let snapshot =
                 Arc::clone(&shared_snapshot.lock().expect("the snapshot lock is held only to copy a pointer"));
-            let (time, status) = &*snapshot;
-            (monitor.check_health(N::get_health(status), *time), snapshot)
+            let (time, status, keys) = &*snapshot;
+            (monitor.check_health(N::get_health(status), keys, *time), snapshot)
         });
         let read_logged_state = Arc::clone(&read_state);
         spawn_health_logger(move || read_logged_state().0);
@@ -120,7 +124,8 @@ impl NodeProcess {
             let (health, snapshot) = read_state();
             let role = create_role_report(snapshot.1.clone());
             let (generation, max_records) = (generation.number, generation.max_records);
-            (health, ServerReport { generation, max_records, delegation_not_after, role })
+            let KeyStatus { delegation_not_after, statement_serials: key_statement_serials, .. } = snapshot.2;
+            (health, ServerReport { generation, max_records, delegation_not_after, key_statement_serials, role })
         });
         let source = StatusSource { create_report, add_metrics: metrics::add_server_metrics };
         self.service.serve_management(self.loaded.file.management_address, source)?;
@@ -132,26 +137,24 @@ impl NodeProcess {
                 return;
             }
             next_snapshot_time = now.time + SNAPSHOT_INTERVAL;
-            if let Some(config) = self.new_config.try_lock().ok().and_then(|mut config| config.take()) {
-                log_reload_result(node.apply_config(&config, now));
+            if let Some(loaded) = self.new_config.try_lock().ok().and_then(|mut config| config.take()) {
+                log_reload_result(node.apply_config(&loaded.config, &loaded.secret, now));
             }
             if let Ok(mut snapshot) = snapshot.try_lock() {
-                *snapshot = Arc::new((now.time, node.create_snapshot(now)));
+                *snapshot = create_snapshot(node, now);
             }
         })
     }
 }
 
-/// Reads and validates the configuration at `path` after each `SIGHUP`.
-fn watch_config(service: &Service, path: PathBuf, loaded: LoadedNode) -> Result<NewConfig> {
+/// Reads the configuration at `path` and its secret after each `SIGHUP`. The node validates them.
+fn watch_config(service: &Service, path: PathBuf, initial: NodeConfig) -> Result<NewConfig> {
     let new_config = NewConfig::default();
     let output = Arc::clone(&new_config);
-    let LoadedNode { config: initial, secret, .. } = loaded;
     let load_config = move || -> Result<()> {
-        let config = NodeFile::load(&path)?.config;
-        config.validate(secret.get_node().role, &secret, read_clock().unix_seconds)?;
-        initial.check_reload(&config)?;
-        *output.lock().expect("the lock is held only to move a configuration") = Some(config);
+        let loaded = NodeFile::load(&path)?;
+        initial.check_reload(&loaded.config)?;
+        *output.lock().expect("the lock is held only to move a configuration") = Some(loaded);
         Ok(())
     };
     service.handle_reload(move || load_config().unwrap_or_else(|error| log_reload_result(Err(error))))?;

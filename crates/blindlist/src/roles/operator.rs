@@ -7,12 +7,12 @@ use blindlist_api::management::{Health, NotReadyCause};
 use blindlist_deploy::config::NodeFile;
 use blindlist_deploy::reports::RoleReport;
 use blindlist_protocol::messages::client::ClientLayout;
-use blindlist_protocol::{NodeConfig, Role};
+use blindlist_protocol::{NodeConfig, NodeSecret, Role};
 use blindlist_runtime::{
     Now, StreamLimits, StreamNode, count_cpus, lower_thread_priority, pin_thread_to_next_cpu, read_clock,
 };
 use blindlist_scan::Scanner;
-use blindlist_server::{Frontend, FrontendReport, Store, StoreStatus, Worker, WorkerOptions, WorkerReport};
+use blindlist_server::{Frontend, FrontendReport, KeyStatus, Store, StoreStatus, Worker, WorkerOptions, WorkerReport};
 
 use super::health::check_requirements;
 use super::{ManagedNode, NodeArguments, NodeProcess};
@@ -70,8 +70,12 @@ impl ManagedNode for Worker {
         check_requirements(version, &[(status.is_caught_up, NotReadyCause::CatchingUp)])
     }
 
-    fn apply_config(&mut self, config: &NodeConfig, _now: Now) -> Result<()> {
-        Ok(self.reload(config)?)
+    fn get_key_status(&self) -> KeyStatus {
+        Worker::get_key_status(self)
+    }
+
+    fn apply_config(&mut self, config: &NodeConfig, secret: &NodeSecret, now: Now) -> Result<()> {
+        Ok(self.reload(config, secret, now)?)
     }
 }
 
@@ -120,8 +124,12 @@ impl ManagedNode for StreamNode<Frontend> {
         check_requirements(version, &requirements)
     }
 
-    fn apply_config(&mut self, config: &NodeConfig, now: Now) -> Result<()> {
-        Ok(self.node.reload(config, now)?)
+    fn get_key_status(&self) -> KeyStatus {
+        self.node.get_key_status()
+    }
+
+    fn apply_config(&mut self, config: &NodeConfig, secret: &NodeSecret, now: Now) -> Result<()> {
+        Ok(self.node.reload(config, secret, now)?)
     }
 }
 
@@ -146,7 +154,11 @@ impl ManagedNode for Store {
         check_requirements(status.saved_version, &requirements)
     }
 
-    fn apply_config(&mut self, config: &NodeConfig, now: Now) -> Result<()> {
-        Ok(self.reload(config, now)?)
+    fn get_key_status(&self) -> KeyStatus {
+        Store::get_key_status(self)
+    }
+
+    fn apply_config(&mut self, config: &NodeConfig, secret: &NodeSecret, now: Now) -> Result<()> {
+        Ok(self.reload(config, secret, now)?)
     }
 }

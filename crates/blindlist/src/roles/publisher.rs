@@ -8,9 +8,9 @@ use anyhow::{Context, Result};
 use blindlist_api::management::{Health, NotReadyCause};
 use blindlist_deploy::reports::RoleReport;
 use blindlist_feed::{ImportMode, ImportOptions, read_url_lines};
-use blindlist_protocol::{NodeConfig, Role};
+use blindlist_protocol::{NodeConfig, NodeSecret, Role};
 use blindlist_runtime::{FileDisk, Now, lower_thread_priority, read_clock};
-use blindlist_server::{Publisher, PublisherStatus};
+use blindlist_server::{KeyStatus, Publisher, PublisherStatus};
 use blindlist_sources::{FeedDirectory, FeedWatcher, ListEditor, PopularHosts, list_exempt_hashes};
 use blindlist_table::PopularSites;
 use blindlist_url::{CanonicalUrl, hash_expression};
@@ -98,7 +98,11 @@ impl ManagedNode for Publisher {
         check_requirements(status.saved_version, &requirements)
     }
 
-    fn apply_config(&mut self, config: &NodeConfig, now: Now) -> Result<()> {
-        Ok(self.reload(config, now)?)
+    fn get_key_status(&self) -> KeyStatus {
+        Publisher::get_key_status(self)
+    }
+
+    fn apply_config(&mut self, config: &NodeConfig, secret: &NodeSecret, now: Now) -> Result<()> {
+        Ok(self.reload(config, secret, now)?)
     }
 }

@@ -203,7 +203,7 @@ fn node_with_an_expired_delegation_is_not_ready_and_may_stop_only_after_a_renewa
     assert_eq!(count_log_lines(), 1);
 
     install_delegation("", "blindlist status --dir a/g1 a-worker-0");
-    assert_eq!(fetch_path(address, "/health"), (503, "not ready: the renewed delegation needs a restart\n".to_owned()));
-    let script = "stop_nodes a a-worker-0; start_nodes a a-worker-0; blindlist status --dir a/g1 --wait 60";
+    assert_eq!(fetch_path(address, "/health"), (503, "not ready: the renewed delegation needs a reload\n".to_owned()));
+    let script = "reload_nodes a a-worker-0; blindlist status --dir a/g1 --wait 60";
     rehearsal.run_script(script).expect_exit_code(0);
 }

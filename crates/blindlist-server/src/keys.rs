@@ -1,0 +1,203 @@
+//! A node's own delegation, and the key statements that it stores and exchanges with its peers.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindlist_link::{FrameWriter, Object};
+use blindlist_protocol::messages::ObjectName;
+use blindlist_protocol::messages::client::{Admission, compute_tag};
+use blindlist_protocol::messages::keys::{KeyAnnouncement, KeyFragmentHeader};
+use blindlist_protocol::{
+    ConfigError, Delegation, Digest, KeyStatement, NodeConfig, NodeSecret, Party, Role, Signed, Trust, decode, encode,
+};
+use blindlist_runtime::{Disk, Executor, Now, Task, Time};
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::Resources;
+
+/// The file with the encoded statements. Their signatures detect any damage.
+const FILE_NAME: &str = "key-statements";
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The state of a node's keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyStatus {
+    /// The last Unix second at which the delegation in use is valid.
+    pub delegation_not_after: u64,
+    /// Whether that delegation's key is revoked, or its root retired.
+    pub is_revoked: bool,
+    /// The serial of each party's key statement, or 0. Indexed by party.
+    pub statement_serials: [u16; 3],
+}
+
+/// The parts of one peer's statements.
+#[derive(Default)]
+struct Assembly {
+    digest: [u8; 8],
+    /// It is empty once the statements have been checked.
+    parts: Vec<Option<Vec<u8>>>,
+}
+
+pub(crate) struct NodeKeys {
+    trust: Arc<Trust>,
+    delegation: Signed<Delegation>,
+    disk: Arc<dyn Disk>,
+    disk_executor: Arc<dyn Executor>,
+    write: Option<Task<io::Result<()>>>,
+    /// It is `Time::MAX` while the file is current.
+    write_time: Time,
+    /// By peer index.
+    assemblies: BTreeMap<usize, Assembly>,
+    /// The following fields derive from the statements with these serials.
+    serials: [u16; 3],
+    objects: BTreeMap<ObjectName, Object>,
+    /// The frame bodies of the cycle. The first is that of the current tick.
+    fragments: Vec<Vec<u8>>,
+}
+
+impl NodeKeys {
+    /// Checks `config` and `secret` against the statements of `config` and of the data directory.
+    pub fn open(
+        config: &NodeConfig,
+        role: Role,
+        secret: &NodeSecret,
+        resources: &Resources,
+        now: Now,
+    ) -> Result<Self, ConfigError> {
+        // The configured statements come first, so that a restart replaces a stored one that conflicts with them.
+        let trust = config.create_trust()?;
+        if let Ok(bytes) = resources.disk.read_file(FILE_NAME) {
+            add_statements(&trust, &bytes);
+        }
+        config.validate(&trust, role, secret, now.unix_seconds)?;
+        let mut keys = Self {
+            trust: Arc::new(trust),
+            delegation: secret.delegation.clone(),
+            disk: Arc::clone(&resources.disk),
+            disk_executor: Arc::clone(&resources.disk_executor),
+            write: None,
+            write_time: Time::MAX,
+            assemblies: BTreeMap::new(),
+            serials: [0; 3],
+            objects: BTreeMap::new(),
+            fragments: Vec::new(),
+        };
+        keys.begin_tick(now.time);
+        Ok(keys)
+    }
+
+    pub fn trust(&self) -> &Arc<Trust> {
+        &self.trust
+    }
+
+    /// Checks `config` and `secret`. It adopts the statements even if it fails, since they may revoke `secret`.
+    pub fn reload(&mut self, config: &NodeConfig, secret: &NodeSecret, now: Now) -> Result<(), ConfigError> {
+        for statement in &config.key_statements {
+            // Another party's conflicting statements must not block this party's renewals.
+            if let Err(error) = self.trust.add_key_statement(statement) {
+                tracing::error!("ignored the key statement of party {}: {error}", statement.get_unverified().party);
+            }
+        }
+        config.validate(&self.trust, self.delegation.get_unverified().node.role, secret, now.unix_seconds)?;
+        self.delegation = secret.delegation.clone();
+        Ok(())
+    }
+
+    pub fn get_status(&self) -> KeyStatus {
+        KeyStatus {
+            delegation_not_after: self.delegation.get_unverified().not_after,
+            is_revoked: self.trust.is_revoked(&self.delegation),
+            statement_serials: self.serials,
+        }
+    }
+
+    /// Stores a part of the statements of the peer `peer_index`. Returns `None` if the frame is malformed.
+    pub fn handle_fragment(&mut self, peer_index: usize, body: &[u8]) -> Option<()> {
+        let (header, part) = KeyFragmentHeader::ref_from_prefix(body).ok()?;
+        if part.len() > KeyFragmentHeader::PART_SIZE || usize::from(header.count) > KeyFragmentHeader::MAX_COUNT {
+            return None;
+        }
+        let assembly = self.assemblies.entry(peer_index).or_default();
+        if assembly.digest != header.digest {
+            *assembly = Assembly { digest: header.digest, parts: vec![None; header.count.into()] };
+        }
+        if let Some(entry) = assembly.parts.get_mut(usize::from(header.index)) {
+            entry.get_or_insert_with(|| part.to_vec());
+        }
+        Some(())
+    }
+
+    /// Adopts the statements that have arrived, and selects the next part to send. Call it once in each tick.
+    ///
+    /// Only this function checks signatures, so that a peer cannot cause more than one check of its statements per tick.
+    pub fn begin_tick(&mut self, now: Time) {
+        for Assembly { parts, .. } in self.assemblies.values_mut() {
+            if !parts.is_empty() && parts.iter().all(Option::is_some) {
+                add_statements(&self.trust, &Vec::from_iter(parts.drain(..).flatten().flatten()));
+            }
+        }
+        let serials = Party::ALL.map(|party| self.trust.get_key_serial(party));
+        if std::mem::replace(&mut self.serials, serials) != serials {
+            tracing::info!("the serials of the key statements of a, b and the publisher are {serials:?}");
+            self.encode_statements();
+            self.write_time = now;
+        } else if !self.fragments.is_empty() {
+            self.fragments.rotate_left(1);
+        }
+        self.save_statements(now);
+    }
+
+    /// Appends the part of the current tick, unless a handshake message has taken its room.
+    pub fn write_fragment(&self, writer: &mut FrameWriter<'_>) {
+        if let Some(body) = self.fragments.first() {
+            writer.push_bytes(KeyFragmentHeader::KIND, body);
+        }
+    }
+
+    /// Returns what a frontend tells a client with `admission`, unless no party has a statement.
+    pub fn create_announcement(&self, admission: &Admission) -> Option<KeyAnnouncement> {
+        let operator = self.delegation.get_unverified().node.party.operator().filter(|_| self.serials != [0; 3])?;
+        let peer_digest = self.trust.get_key_digest(operator.other().into());
+        Some(KeyAnnouncement { serials: self.serials, peer_tag: compute_tag(&admission.get_tag_key(), peer_digest) })
+    }
+
+    pub fn find_object(&self, name: ObjectName) -> Option<&Object> {
+        self.objects.get(&name)
+    }
+
+    fn encode_statements(&mut self) {
+        let statements = self.trust.list_key_statements();
+        self.objects = BTreeMap::from_iter(statements.iter().map(|signed| {
+            let statement = signed.get_unverified();
+            (ObjectName::KeyStatement(statement.party, statement.get_serial()), Object::new(Arc::new(encode(signed))))
+        }));
+        let bytes = encode(&statements);
+        let (hash, parts) = (Digest::compute(&bytes), bytes.chunks(KeyFragmentHeader::PART_SIZE));
+        let (digest, count) = (std::array::from_fn(|index| hash.0[index]), parts.len() as u8);
+        let create_body = |(index, part)| [KeyFragmentHeader { digest, index, count }.as_bytes(), part].concat();
+        self.fragments = (0..).zip(parts).map(create_body).collect();
+    }
+
+    fn save_statements(&mut self, now: Time) {
+        if let Some(Err(error)) = Task::take_finished(&mut self.write) {
+            tracing::warn!("cannot write the file {FILE_NAME}: {error}");
+            self.write_time = now + WRITE_RETRY_INTERVAL;
+        }
+        if self.write.is_none() && now >= self.write_time {
+            let (disk, bytes) = (Arc::clone(&self.disk), encode(&self.trust.list_key_statements()));
+            self.write = Some(Task::spawn(&*self.disk_executor, move || disk.save_file(FILE_NAME, &[&bytes])));
+            self.write_time = Time::MAX;
+        }
+    }
+}
+
+/// Adds those of the encoded statements that are valid and extend the present ones.
+fn add_statements(trust: &Trust, bytes: &[u8]) {
+    for statement in decode::<Vec<Signed<KeyStatement>>>(bytes).unwrap_or_default().iter().take(Party::ALL.len()) {
+        if let Err(error) = trust.add_key_statement(statement) {
+            tracing::debug!("ignored a key statement: {error}");
+        }
+    }
+}
