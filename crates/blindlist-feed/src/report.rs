@@ -115,7 +115,7 @@ pub enum SkipReason {
     #[error("Adblock rule does not block every navigation to one host or URL")]
     UnsupportedRule,
     /// An Adblock `@@` or `$badfilter` rule.
-    #[error("Adblock exception; it cancels this file's rules for the same host or URL")]
+    #[error("Adblock exception; it cancels this file's rules for the same host or URL, but no wider rule")]
     Exception,
     /// A file hash, an e-mail address or another indicator that a browser does not open.
     #[error("indicator type is not a URL, host name or IP address, and no `row_filter` names it")]
