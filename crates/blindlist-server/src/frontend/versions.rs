@@ -18,6 +18,7 @@ use blindlist_protocol::{
     STORE_QUORUM, Trust, VersionId, VersionKey, decode, encode,
 };
 use blindlist_runtime::{Now, Time};
+use blindlist_table::ROW_SIZE;
 
 use super::workers::{Coverage, WorkerHealth};
 use crate::replica::files::BEFORE_ANY_EXPIRY;
@@ -89,14 +90,20 @@ pub(super) struct VersionSet {
     fetcher: Fetcher,
     lane_bytes: usize,
     rollout_timeout: Duration,
+    /// The further wait while a version has no spare holder. Parity patches do not compress, and so arrive last.
+    parity_timeout: Duration,
     start_time: Time,
 }
 
 impl VersionSet {
     pub fn new(trust: Arc<Trust>, settings: &OperatorSettings, now: Time) -> Self {
+        let slice_size = trust.geometry().row_count() as usize * ROW_SIZE / settings.data_shards / settings.row_ranges;
+        let transfer_time = settings.control_interval() * (slice_size / settings.worker_lane_bytes) as u32;
+        let rollout_timeout = settings.get_rollout_timeout(trust.generation());
         Self {
             start_time: now,
-            rollout_timeout: settings.get_rollout_timeout(trust.generation()),
+            rollout_timeout,
+            parity_timeout: transfer_time.min(trust.generation().freshness() / 4 - rollout_timeout),
             trust,
             known: BTreeMap::new(),
             fetcher: Fetcher::default(),
@@ -165,8 +172,12 @@ impl VersionSet {
                 let waited = now.time - *version.decodable_since.get_or_insert(now.time);
                 // With frequent versions, the workers would retire each one before its timeout.
                 let has_successor = Some(version.id.number) < newest_number;
-                version.is_rolled_out |=
-                    coverage == Coverage::Complete || has_successor || waited >= self.rollout_timeout;
+                let timeout = match coverage {
+                    Coverage::Complete => Duration::ZERO,
+                    Coverage::WithoutSpare => self.rollout_timeout + self.parity_timeout,
+                    _ => self.rollout_timeout,
+                };
+                version.is_rolled_out |= has_successor || waited >= timeout;
                 is_newer_served |= version.is_served(now.time);
             }
         }

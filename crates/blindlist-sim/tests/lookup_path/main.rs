@@ -115,6 +115,31 @@ fn workers_restart_from_their_own_disks_unless_those_are_corrupt() {
 }
 
 #[test]
+fn version_is_listed_without_a_spare_holder_only_after_the_transfer_time_of_a_slice() {
+    let mut spec = create_spec(Profile::Reference, 200, 1, 8);
+    // A lane carries a slice in 13 s.
+    spec.settings.worker_lane_bytes = 4000;
+    let mut cluster = Cluster::start(&spec, 13);
+    cluster.add_clients(1);
+    cluster.wait_until_ready(1, 20 * SECOND);
+    cluster.world.run_for(10 * SECOND);
+    let [stores, workers] = [Role::Store, Role::Worker].map(|role| cluster.list_hosts(Operator::A, role));
+    let failed_before = count_failed_slots(&cluster);
+    cluster.world.partition_one_way(&stores, &workers[2..4]);
+    cluster.publish_version();
+    for _ in 0..10 {
+        cluster.world.pause_host(workers[0]);
+        cluster.run_checks(2, TICK);
+        cluster.world.resume_host(workers[0]);
+        cluster.run_checks(3, TICK);
+    }
+    assert_eq!(count_failed_slots(&cluster), failed_before);
+    assert_eq!(cluster.collect_results(SECOND).newest_version, 1);
+    cluster.run_checks(10, SECOND);
+    assert_eq!(cluster.collect_results(SECOND).newest_version, 2);
+}
+
+#[test]
 fn worker_with_wrong_data_is_named_and_left_out() {
     // One worker of each sub-table.
     for worker_index in [1, 5] {

@@ -26,11 +26,13 @@ struct WorkerState {
 }
 
 /// How far a version has spread among the responsive workers.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::frontend) enum Coverage {
     /// Some set of workers cannot serve it.
     Insufficient,
-    /// Every set can serve it.
+    /// Every set can serve it, but a partition only with the answer of each holder, while other workers lack it.
+    WithoutSpare,
+    /// Every set can serve it, also if one holder is slow.
     Decodable,
     /// Every responsive worker holds it, other than those that are still empty.
     Complete,
@@ -93,7 +95,8 @@ impl WorkerHealth {
                 return Coverage::Insufficient;
             }
             if holder_count < usable_count {
-                coverage = Coverage::Decodable;
+                let has_spare = self.assignment.is_pool() || holder_count > self.assignment.get_required_count();
+                coverage = coverage.min(if has_spare { Coverage::Decodable } else { Coverage::WithoutSpare });
             }
         }
         coverage
