@@ -171,6 +171,9 @@ The first guess was that only the simulator's long rollout timeout allows this. 
 | A store waits while frontends report the old table in use | One client could hold back updates for the whole freshness bound |
 | A store counts the rollout timeout and the five ticks from the moment that its workers can serve the first table | Chosen. A restart forgets that moment, so the publisher's wait stays as the least one |
 
+Seed 200618 never recovered, and the simulator was wrong: the operator's proxy dropped the first request of every session while it made its own handshake, also after the last fault.
+A client that has had no status for a lease timeout gives each new session one request. The proxy now delays that request instead. No checker changed.
+
 ## Seeds with many clients
 
 | Seeds 0 to 1,299 | |
