@@ -8,6 +8,8 @@ use blindlist_runtime::{Time, read_clock};
 use crate::LoadError;
 use crate::error::check_input;
 
+/// The longest run: one year.
+pub(crate) const MAX_OFFSET_MS: u64 = 365 * 24 * 3600 * 1000;
 /// How soon a sleeping thread notices its stop flag.
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Lets every thread start before time 0.

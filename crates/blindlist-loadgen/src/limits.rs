@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use crate::arguments::parse_share;
+use crate::options::parse_share;
 
 /// The default of every limit: 99.9% of the lookups get an answer, and 99.9% of the slots are on time.
 pub(crate) const DEFAULT_MAX_SHARE: f64 = 0.001;

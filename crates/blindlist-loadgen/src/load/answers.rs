@@ -10,7 +10,7 @@ use blindlist_client::{CheckResult, Match};
 use blindlist_feed::ListLine;
 use serde::{Deserialize, Serialize};
 
-use crate::measurement::Outcome;
+use crate::measurement::CheckOutcome;
 use crate::synthetic::{SyntheticList, Target};
 
 /// The steps from `first` to `last`, inclusive.
@@ -72,7 +72,7 @@ impl VersionAnswers {
 
 impl AnswerCounts {
     /// Records the result of a check for `target`. Returns the step that the answer shows to be applied, if any.
-    pub fn record_outcome(&mut self, list: &SyntheticList, target: Target, outcome: &Outcome) -> Option<u64> {
+    pub fn record_outcome(&mut self, list: &SyntheticList, target: Target, outcome: &CheckOutcome) -> Option<u64> {
         if target == Target::Unlisted {
             let is_suspected_refusal = matches!(outcome.result, CheckResult::Refused { suspected: true, .. });
             self.harmless_count += 1;

@@ -5,23 +5,23 @@ mod report;
 mod stream;
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::thread;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
+use blindlist_client::ClientConfig;
 use blindlist_deploy::config::read_toml;
 
 use self::answers::{AnswerCounts, StepRange};
-use self::report::{LoadRecord, Publications, RunParameters, SavedVersion};
+use self::report::{LoadRecord, Publications, PublishedVersion, RunParameters};
 pub use self::report::{LoadSummary, MergeOptions, merge_load_records};
 use self::stream::GeneratedStream;
 use crate::clock::RunClock;
 use crate::error::check_input;
-use crate::measurement::measure_streams;
 use crate::outputs::check_output_paths;
+use crate::runner::Runner;
 use crate::sessions::SessionPool;
 use crate::synthetic::{SyntheticList, Traffic, TrafficOptions};
-use crate::updater::{Updater, join_updater};
+use crate::updater::Updater;
 use crate::workload::{count_periodic_offsets, iter_periodic_offsets};
 use crate::{Limits, LoadError, RunOptions};
 
@@ -96,7 +96,7 @@ pub fn run_load(options: &LoadOptions, interrupt: &AtomicBool) -> Result<LoadSum
     let LoadOptions { list, initial_step, ref run, .. } = *options;
     let config_path =
         run.client_config.as_ref().ok_or(LoadError::InvalidInput("--client-config is required".into()))?;
-    let config = read_toml(config_path)?;
+    let config: ClientConfig = read_toml(config_path)?;
     check_output_paths(run.series.iter().chain(&options.record), [config_path.clone()])?;
     let update_count = count_periodic_offsets(options.update_interval_ms, options.traffic.duration_ms);
     let final_step = initial_step.saturating_add(update_count);
@@ -110,33 +110,29 @@ pub fn run_load(options: &LoadOptions, interrupt: &AtomicBool) -> Result<LoadSum
     };
     let mut updater = run.publisher_socket.clone().map(connect).transpose()?;
     let mut pool = SessionPool::new(&config, options.count_sessions(), run)?;
-    pool.add_sessions(options.clients as usize);
+    let start_sessions = pool.create_session_starter();
+    start_sessions(options.clients as usize);
     let min_version = updater.as_ref().and_then(Updater::get_newest_version).unwrap_or(1);
     let start_time = run.start_unix_ms.map(|time| RunClock::new(Some(time)).get_time(Duration::ZERO));
     pool.wait_until_ready(min_version, start_time, run, interrupt)?;
     let (clock, duration) = (RunClock::new(run.start_unix_ms), Duration::from_millis(options.traffic.duration_ms));
     let updates = (initial_step + 1..)
         .zip(iter_periodic_offsets(options.update_interval_ms, options.traffic.duration_ms))
-        .map(|(step, offset)| (clock.get_time(Duration::from_millis(offset)), list.get_update_changes(step)));
-
-    let (is_run_finished, stop_updater) = (&AtomicBool::new(false), &AtomicBool::new(false));
-    let counts = thread::scope(|scope| {
-        let thread = updater
-            .as_mut()
-            .map(|updater| scope.spawn(|| updater.publish_updates(updates, is_run_finished, interrupt, stop_updater)));
-        scope.spawn(|| add_sessions(&pool, options.add_clients.clone(), clock, is_run_finished));
-        let measurement = measure_streams(&pool, &mut streams, (clock, duration), run, interrupt);
-        is_run_finished.store(true, Ordering::Relaxed);
-        let timeout = if measurement.is_ok() { run.get_timeout() } else { Duration::ZERO };
-        thread.map(|thread| join_updater(thread, stop_updater, timeout, interrupt)).transpose()?;
-        measurement
-    })?;
-    pool.check_threads()?;
+        .map(|(step, offset)| (Duration::from_millis(offset), list.get_update_changes(step)));
+    let mut additions = options.add_clients.clone();
+    additions.sort_unstable();
+    let add_sessions = |stop: &AtomicBool| {
+        let due = additions.iter().filter(|(offset_ms, _)| clock.sleep_until(Duration::from_millis(*offset_ms), stop));
+        due.for_each(|&(_, count)| start_sessions(count as usize));
+        Ok(())
+    };
+    let runner = Runner { options: run, clock, duration, interrupt };
+    let (counts, ()) = runner.run_workload(pool, &mut streams, updater.as_mut(), updates, add_sessions)?;
     let final_step = (counts.duration >= duration).then_some(final_step);
 
     let mut answers = AnswerCounts::default();
     streams.into_iter().for_each(|stream| answers.merge(stream.answers));
-    let generation = pool.generation().clone();
+    let generation = config.trust.generation.get_unverified().clone();
     let record = LoadRecord {
         parameters: RunParameters { generation, list, initial_step, start_unix_ms: run.start_unix_ms, duration },
         counts,
@@ -147,20 +143,11 @@ pub fn run_load(options: &LoadOptions, interrupt: &AtomicBool) -> Result<LoadSum
     Ok(record.create_summary(options.limits, false))
 }
 
-fn add_sessions(pool: &SessionPool, mut additions: Vec<(u64, u32)>, clock: RunClock, stop: &AtomicBool) {
-    additions.sort_unstable();
-    for (offset_ms, count) in additions {
-        if clock.sleep_until(Duration::from_millis(offset_ms), stop) {
-            pool.add_sessions(count as usize);
-        }
-    }
-}
-
 /// `final_step` is `None` for a run that ended early.
 fn list_publications(updater: &Updater, clock: RunClock, final_step: Option<u64>) -> Publications {
     let versions = updater.versions.iter().map(|(&version, record)| {
         let steps = StepRange { first: *record.steps.start(), last: *record.steps.end() };
-        (version, SavedVersion { steps, offset: clock.get_offset(record.time) })
+        (version, PublishedVersion { steps, offset: clock.get_offset(record.time) })
     });
     Publications { versions: versions.collect(), final_step: final_step.unwrap_or(updater.started_step) }
 }

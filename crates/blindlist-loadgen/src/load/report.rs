@@ -32,7 +32,7 @@ pub(super) struct RunParameters {
 
 /// A version as the publishing process recorded it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct SavedVersion {
+pub(super) struct PublishedVersion {
     pub steps: StepRange,
     pub offset: Duration,
 }
@@ -40,7 +40,7 @@ pub(super) struct SavedVersion {
 /// The record of the process that has the publisher's socket.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Publications {
-    pub versions: BTreeMap<u64, SavedVersion>,
+    pub versions: BTreeMap<u64, PublishedVersion>,
     /// The last update that the run was to publish.
     pub final_step: u64,
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use super::answers::AnswerCounts;
-use crate::measurement::{Check, CheckStream, Outcome};
+use crate::measurement::{Check, CheckOutcome, CheckStream};
 use crate::synthetic::{SyntheticList, Target, Traffic};
 
 /// At this interval a check asks for an entry of the next update, so that the stream notices every update.
@@ -40,7 +40,7 @@ impl CheckStream for GeneratedStream<'_> {
         *target == Target::Unlisted
     }
 
-    fn handle_outcome(&mut self, check: Check<Target>, outcome: Outcome) {
+    fn handle_outcome(&mut self, check: Check<Target>, outcome: CheckOutcome) {
         if let Some(step) = self.answers.record_outcome(&self.list, check.tag, &outcome) {
             self.step.fetch_max(step, Ordering::Relaxed);
         }

@@ -59,7 +59,7 @@ struct Window {
 
 impl RunCounts {
     #[cfg(test)]
-    pub fn record_outcome(&mut self, start: Duration, is_harmless: bool, outcome: &super::Outcome) {
+    pub fn record_outcome(&mut self, start: Duration, is_harmless: bool, outcome: &super::CheckOutcome) {
         self.statistics.record_outcome(start, is_harmless, outcome);
     }
 

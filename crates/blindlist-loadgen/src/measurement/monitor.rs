@@ -17,7 +17,7 @@ use crate::error::wrap_file_error;
 use crate::history::write_json_line;
 use crate::sessions::SessionPool;
 
-pub(super) struct Monitor<'a> {
+pub(crate) struct Monitor<'a> {
     pool: &'a SessionPool,
     thread_statistics: &'a [Mutex<Statistics>],
     series: Option<(&'a Path, LineWriter<File>)>,

@@ -7,8 +7,15 @@ use blindlist_client::{CheckResult, SlotCounters};
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
-use super::submitter::Outcome;
 use crate::Milliseconds;
+
+/// How a check ended. Times are offsets from the start of the run.
+pub(crate) struct CheckOutcome {
+    pub result: CheckResult,
+    pub submitted: Duration,
+    pub end: Duration,
+    pub suspected: Option<Duration>,
+}
 
 /// Waits in microseconds, to three significant digits.
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,7 +76,7 @@ pub(super) struct UnansweredChecks {
 
 /// The results of an interval.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Statistics {
+pub(crate) struct Statistics {
     listed: Waits,
     not_listed: Waits,
     /// The waits for provisional results.
@@ -82,7 +89,7 @@ pub(super) struct Statistics {
     suspected_refusal_count: u64,
     /// `None` without a result for a URL that is known to be harmless.
     harmless_refusal_count: Option<u64>,
-    pub unanswered: UnansweredChecks,
+    pub(super) unanswered: UnansweredChecks,
 }
 
 /// The serialized form of [`Statistics`]. Waits are those of answers, from the scheduled offset.
@@ -106,7 +113,7 @@ pub(super) struct ResultSummary {
 }
 
 impl Statistics {
-    pub fn record_outcome(&mut self, start: Duration, is_harmless: bool, outcome: &Outcome) {
+    pub fn record_outcome(&mut self, start: Duration, is_harmless: bool, outcome: &CheckOutcome) {
         let is_refused = matches!(outcome.result, CheckResult::Refused { .. });
         if is_harmless {
             *self.harmless_refusal_count.get_or_insert(0) += u64::from(is_refused);
@@ -140,7 +147,7 @@ impl Statistics {
         other.refusals.iter().for_each(|(code, count)| *self.refusals.entry(code.clone()).or_default() += count);
     }
 
-    pub fn create_summary(&self) -> ResultSummary {
+    pub(super) fn create_summary(&self) -> ResultSummary {
         let answers = Waits(self.listed.0.clone() + &self.not_listed.0);
         let refused = self.refusals.values().sum();
         ResultSummary {

@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, mpsc};
 use std::time::Duration;
 
-use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate};
+use blindlist_client::{CallerId, CheckEvent, CheckUpdate};
 use blindlist_runtime::{Time, read_clock};
 
-use super::statistics::{Statistics, UnansweredChecks};
+use super::statistics::{CheckOutcome, Statistics, UnansweredChecks};
 use crate::clock::RunClock;
 use crate::sessions::SessionPool;
 
@@ -25,14 +25,6 @@ pub(crate) struct Check<Tag> {
     pub tag: Tag,
 }
 
-/// How a check ended. Times are offsets from the start of the run.
-pub(crate) struct Outcome {
-    pub result: CheckResult,
-    pub submitted: Duration,
-    pub end: Duration,
-    pub suspected: Option<Duration>,
-}
-
 /// The checks of one submitter thread, and the consumer of their results.
 pub(crate) trait CheckStream: Send {
     type Tag;
@@ -40,7 +32,7 @@ pub(crate) trait CheckStream: Send {
     /// Returns the checks in order of offset.
     fn take_check(&mut self) -> Option<Check<Self::Tag>>;
 
-    fn handle_outcome(&mut self, check: Check<Self::Tag>, outcome: Outcome);
+    fn handle_outcome(&mut self, check: Check<Self::Tag>, outcome: CheckOutcome);
 
     /// Returns whether the stream knows that no version lists the URL of a check.
     fn is_harmless(_tag: &Self::Tag) -> bool {
@@ -57,7 +49,7 @@ struct PendingCheck<Tag> {
     result_deadline: Time,
 }
 
-pub(super) struct Submitter<'a, S: CheckStream> {
+pub(crate) struct Submitter<'a, S: CheckStream> {
     stream: &'a mut S,
     clock: RunClock,
     statistics: &'a Mutex<Statistics>,
@@ -124,7 +116,7 @@ impl<'a, S: CheckStream> Submitter<'a, S> {
             }
             CheckUpdate::Final(result) => {
                 let PendingCheck { check, submitted, suspected, .. } = pending;
-                let outcome = Outcome { result, submitted, end: time, suspected };
+                let outcome = CheckOutcome { result, submitted, end: time, suspected };
                 self.lock_statistics().record_outcome(check.offset, S::is_harmless(&check.tag), &outcome);
                 self.stream.handle_outcome(check, outcome);
             }

@@ -9,7 +9,6 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
 use std::time::Duration;
 
 use blindlist_api::publisher_api::PublishOptions;
@@ -19,17 +18,17 @@ use blindlist_protocol::{DeploymentSpec, Operator, Profile};
 use blindlist_runtime::read_clock;
 use serde::Serialize;
 
-use self::faults::{FaultInjector, FaultLog};
+use self::faults::FaultInjector;
 use self::stream::RowStream;
-use crate::arguments::parse_share;
 use crate::clock::{RunClock, sleep_for};
 use crate::error::{check_input, wrap_file_error};
 use crate::history::{Event, HistoryFile};
 use crate::limits::DEFAULT_MAX_SHARE;
-use crate::measurement::measure_streams;
+use crate::options::parse_share;
 use crate::outputs::check_output_paths;
+use crate::runner::Runner;
 use crate::sessions::SessionPool;
-use crate::updater::{Updater, join_updater};
+use crate::updater::Updater;
 use crate::verify::{export_version, is_list_after_source};
 use crate::workload::Workload;
 use crate::{
@@ -127,7 +126,7 @@ pub fn run_replay(
 
     // The pool validates the client configuration, so it starts before the updater replaces the list.
     let mut pool = SessionPool::new(&config, clients.len(), &run)?;
-    pool.add_sessions(clients.len());
+    pool.create_session_starter()(clients.len());
     let list = cluster.is_none().then_some(&workload.sources[0].changes[..]);
     let overrides = PublishOptions {
         accept_size: options.allow_shrink,
@@ -140,8 +139,8 @@ pub fn run_replay(
     pool.wait_until_ready(min_version, None, &run, interrupt)?;
     let clock = RunClock::new_before_start(run.start_unix_ms)?;
     let history = HistoryFile::create(&options.history)?;
-    let replay =
-        Replay { workload: &workload, cluster: cluster.as_ref(), run: &run, clock, interrupt, updater, history };
+    let runner = Runner { options: &run, clock, duration: workload.get_duration(), interrupt };
+    let replay = Replay { workload: &workload, cluster: cluster.as_ref(), runner, updater, history };
     replay.run_and_verify(pool, clients, options)
 }
 
@@ -149,9 +148,7 @@ pub fn run_replay(
 struct Replay<'a> {
     workload: &'a Workload,
     cluster: Option<&'a LocalCluster>,
-    run: &'a RunOptions,
-    clock: RunClock,
-    interrupt: &'a AtomicBool,
+    runner: Runner<'a>,
     updater: Option<Updater>,
     history: HistoryFile,
 }
@@ -163,12 +160,21 @@ impl Replay<'_> {
         clients: Range<u32>,
         options: &ReplayOptions,
     ) -> Result<ReplaySummary, LoadError> {
-        let (workload, interrupt) = (self.workload, self.interrupt);
-        let count = self.run.get_submit_thread_count(clients.len());
+        let (workload, cluster, runner, interrupt) = (self.workload, self.cluster, self.runner, self.runner.interrupt);
+        let count = runner.options.get_submit_thread_count(clients.len());
         let create_stream =
             |index| RowStream::new(&workload.lookups, clients.clone(), (index, count), self.history.create_writer());
         let mut streams: Vec<_> = (0..count).map(create_stream).collect();
-        let result = self.run_threads(pool, &mut streams);
+        let updates = workload.sources[1..].iter().map(|source| (source.offset, source.changes.clone()));
+        let inject_faults = |stop: &AtomicBool| {
+            let log = cluster.map(|cluster| FaultInjector::new(cluster).run(&workload.faults, runner.clock, stop));
+            Ok(log.transpose()?.unwrap_or_default())
+        };
+        let result = runner.run_workload(pool, &mut streams, self.updater.as_mut(), updates, inject_faults);
+        let result = result.and_then(|(counts, faults)| {
+            let measurement = counts.create_measurement().filter(|_| !interrupt.load(Ordering::Relaxed));
+            Ok((measurement.ok_or(LoadError::Interrupted)?, faults))
+        });
         let mut first_answers = BTreeMap::new();
         for (version, offset) in streams.into_iter().flat_map(|stream| stream.first_answers) {
             first_answers
@@ -178,7 +184,7 @@ impl Replay<'_> {
         }
 
         // Stores that a fault has just wiped may still be catching up.
-        let deadline = read_clock().time + self.run.get_timeout();
+        let deadline = read_clock().time + runner.options.get_timeout();
         let export = self.cluster.filter(|_| result.is_ok()).map(|cluster| {
             move |operator, version| loop {
                 let records = export_version(cluster, operator, version);
@@ -212,38 +218,6 @@ impl Replay<'_> {
         })
     }
 
-    /// Runs the checks, the updates and the faults, each on their own threads, and stops the sessions.
-    fn run_threads(
-        &mut self,
-        mut pool: SessionPool,
-        streams: &mut [RowStream],
-    ) -> Result<(Measurement, FaultLog), LoadError> {
-        let Self { workload, cluster, run, clock, interrupt, .. } = *self;
-        let (is_run_finished, stop_updater) = (&AtomicBool::new(false), &AtomicBool::new(false));
-        let updates =
-            workload.sources[1..].iter().map(|source| (clock.get_time(source.offset), source.changes.clone()));
-        thread::scope(|scope| {
-            let updater = self.updater.as_mut();
-            let updater = updater.map(|updater| {
-                scope.spawn(|| updater.publish_updates(updates, is_run_finished, interrupt, stop_updater))
-            });
-            let injector = cluster.map(FaultInjector::new);
-            let injector =
-                injector.map(|injector| scope.spawn(move || injector.run(&workload.faults, clock, is_run_finished)));
-            let measurement = measure_streams(&pool, streams, (clock, workload.get_duration()), run, interrupt);
-            is_run_finished.store(true, Ordering::Relaxed);
-            let measurement = measurement.and_then(|counts| {
-                pool.check_threads()?;
-                counts.create_measurement().filter(|_| !interrupt.load(Ordering::Relaxed)).ok_or(LoadError::Interrupted)
-            });
-            drop(pool);
-            let faults = injector.map(|thread| thread.join().expect("the injector does not panic")).transpose();
-            let timeout = if measurement.is_ok() && faults.is_ok() { run.get_timeout() } else { Duration::ZERO };
-            updater.map(|thread| join_updater(thread, stop_updater, timeout, interrupt)).transpose()?;
-            Ok((measurement?, faults?.unwrap_or_default()))
-        })
-    }
-
     /// Writes a `saved` event for each version whose source is known. Returns whether that is every version.
     fn write_saved_events(&self, first_answers: &BTreeMap<u64, Duration>, export: Option<&ExportFunction>) -> bool {
         let mut writer = self.history.create_writer();
@@ -268,7 +242,7 @@ impl Replay<'_> {
             });
             // A client names only versions whose certificate it has verified, and may see one before the updater.
             let answer_offsets = first_answers.range(version..).map(|(_, &offset)| offset);
-            let offset = answer_offsets.fold(self.clock.get_offset(record.time), Duration::min);
+            let offset = answer_offsets.fold(self.runner.clock.get_offset(record.time), Duration::min);
             source_index.inspect(|&source_index| write_event(version, source_index, offset));
             is_complete &= source_index.is_some();
         }

@@ -8,7 +8,7 @@ use blindlist_client::CheckReport;
 
 use crate::Milliseconds;
 use crate::history::{Event, HistoryWriter};
-use crate::measurement::{Check, CheckStream, Outcome};
+use crate::measurement::{Check, CheckOutcome, CheckStream};
 use crate::workload::Lookup;
 
 /// The rows of every `stream_count`-th client of a range.
@@ -48,7 +48,7 @@ impl CheckStream for RowStream<'_> {
         self.rows.next()
     }
 
-    fn handle_outcome(&mut self, check: Check<usize>, outcome: Outcome) {
+    fn handle_outcome(&mut self, check: Check<usize>, outcome: CheckOutcome) {
         let report = CheckReport::new(check.url, &outcome.result);
         if let Some(version) = report.version {
             let first_answer = self.first_answers.entry(version).or_insert(outcome.end);

@@ -112,9 +112,10 @@ impl SessionPool {
         })
     }
 
-    /// Starts `count` more sessions at the admission rate.
-    pub fn add_sessions(&self, count: usize) {
-        self.control.session_count.fetch_add(count, Ordering::Relaxed);
+    /// Returns a function that starts the given number of further sessions at the admission rate.
+    pub fn create_session_starter(&self) -> impl Fn(usize) + use<> {
+        let control = Arc::clone(&self.control);
+        move |count| _ = control.session_count.fetch_add(count, Ordering::Relaxed)
     }
 
     fn spawn_thread(

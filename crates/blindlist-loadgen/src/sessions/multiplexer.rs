@@ -15,15 +15,15 @@ const MAX_TIMEOUTS_PER_CALL: usize = 64;
 /// Starts that are overdue by more than this are postponed, so that a stall is not followed by a burst of handshakes.
 const MAX_START_BACKLOG: Duration = Duration::from_millis(20);
 
-struct Session<N> {
+struct MultiplexedSession<N> {
     node: N,
     /// The time of the session's valid heap entry. Entries with another time are obsolete.
     scheduled_time: Time,
 }
 
-/// Runs sessions whose route is their index. Session `index` uses socket `index % socket_count`.
+/// Runs sessions whose route is their index. MultiplexedSession `index` uses socket `index % socket_count`.
 pub struct Multiplexer<N, F> {
-    sessions: Vec<Session<N>>,
+    sessions: Vec<MultiplexedSession<N>>,
     deadlines: BinaryHeap<Reverse<(Time, u32)>>,
     /// The sessions that are to run.
     target_count: usize,
@@ -80,7 +80,7 @@ impl<N: Node, F: FnMut(u32, Now) -> N> Multiplexer<N, F> {
         let route = self.sessions.len() as u32;
         self.next_start =
             self.next_start + self.start_interval + (now.time - self.next_start).saturating_sub(MAX_START_BACKLOG);
-        self.sessions.push(Session { node: (self.create_session)(route, now), scheduled_time: Time::MAX });
+        self.sessions.push(MultiplexedSession { node: (self.create_session)(route, now), scheduled_time: Time::MAX });
         self.schedule_session(route);
     }
 

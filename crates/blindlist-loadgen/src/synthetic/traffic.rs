@@ -6,8 +6,8 @@ use blindlist_runtime::{Random, SeededRandom};
 
 use super::{RECORDS_PER_GROUP, SyntheticList, Target};
 use crate::LoadError;
+use crate::clock::MAX_OFFSET_MS;
 use crate::error::check_input;
-use crate::workload::MAX_OFFSET_MS;
 
 const SITE_COUNT: u64 = 1_000_000;
 const PAGES_PER_SITE: u64 = 1000;

@@ -7,7 +7,7 @@ use blindlist_url::{CanonicalUrl, UrlError, hash_expression};
 use super::Violation;
 use super::events::{LookupEvent, Status};
 use super::model::ListModel;
-use super::versions::SavedVersion;
+use super::versions::RecordedVersion;
 use crate::workload::Workload;
 
 /// Histories record times to the microsecond.
@@ -27,7 +27,7 @@ pub(super) struct CheckedLookup {
 pub(super) struct AnswerChecker<'a> {
     pub workload: &'a Workload,
     pub model: &'a ListModel<'a>,
-    pub versions: &'a BTreeMap<u64, SavedVersion>,
+    pub versions: &'a BTreeMap<u64, RecordedVersion>,
     pub freshness_ms: f64,
     pub is_partial: bool,
 }

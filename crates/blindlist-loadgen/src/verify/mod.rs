@@ -20,10 +20,10 @@ use self::answers::{AnswerChecker, CheckedLookup};
 use self::events::{Event, process_events};
 use self::model::ListModel;
 pub use self::report::{Occurrences, Verification, Violation};
-use self::versions::{SavedVersion, index_versions};
+use self::versions::{RecordedVersion, index_versions};
 use crate::LoadError;
-use crate::arguments::{parse_range, parse_share};
 use crate::limits::DEFAULT_MAX_SHARE;
+use crate::options::{parse_range, parse_share};
 use crate::workload::Workload;
 
 const DEFAULT_FRESHNESS_MS: u32 = 600_000;
@@ -116,7 +116,7 @@ pub(crate) fn is_list_after_source(workload: &Workload, source_index: usize, rec
 
 fn record_lookup(
     lookup: CheckedLookup,
-    versions: &BTreeMap<u64, SavedVersion>,
+    versions: &BTreeMap<u64, RecordedVersion>,
     completions: &mut [Option<Completion>],
     verification: &mut Verification,
 ) {
@@ -179,7 +179,7 @@ fn check_refusals(max_share: f64, verification: &mut Verification) {
 
 fn check_exports(
     model: &ListModel,
-    versions: &BTreeMap<u64, SavedVersion>,
+    versions: &BTreeMap<u64, RecordedVersion>,
     max_version_count: usize,
     export: &ExportFunction,
     verification: &mut Verification,

@@ -6,7 +6,7 @@ use super::events::SavedEvent;
 use super::{Verification, Violation};
 use crate::workload::Source;
 
-pub(super) struct SavedVersion {
+pub(super) struct RecordedVersion {
     pub source_index: usize,
     /// The earliest time at which this version or a newer one was known to be saved.
     pub time_ms: f64,
@@ -20,7 +20,7 @@ pub(super) fn index_versions(
     sources: &[Source],
     is_partial: bool,
     verification: &mut Verification,
-) -> BTreeMap<u64, SavedVersion> {
+) -> BTreeMap<u64, RecordedVersion> {
     let mut versions = BTreeMap::new();
     let mut report = |description| verification.add_violation(Violation::InconsistentVersions, description);
     for SavedEvent { version, source, time_ms } in events {
@@ -28,7 +28,7 @@ pub(super) fn index_versions(
             report(format!("version {version} has the unknown source {source}"));
             continue;
         };
-        let saved = versions.entry(version).or_insert(SavedVersion { source_index, time_ms });
+        let saved = versions.entry(version).or_insert(RecordedVersion { source_index, time_ms });
         saved.time_ms = saved.time_ms.min(time_ms);
         if saved.source_index != source_index {
             report(format!("version {version} has the sources {} and {source}", sources[saved.source_index].name));

@@ -15,9 +15,9 @@ use super::{
     FAULT_FILE, FaultAction, LIST_FILE, LOOKUP_FILE, MAX_CLIENT_COUNT, SETTINGS_FILE, Settings, UPDATE_DIRECTORY,
 };
 use crate::LoadError;
-use crate::arguments::parse_share;
 use crate::error::{check_input, wrap_file_error};
 use crate::history::write_json_line;
+use crate::options::parse_share;
 use crate::synthetic::{SyntheticList, Traffic, TrafficOptions};
 
 /// The parameters of a generated workload.

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::generate::{WorkloadOptions, write_workload};
 pub(crate) use self::generate::{count_periodic_offsets, iter_periodic_offsets};
-pub(crate) use self::rows::MAX_OFFSET_MS;
 pub use self::rows::{Fault, FaultAction, Lookup};
 use crate::LoadError;
+use crate::clock::MAX_OFFSET_MS;
 use crate::error::{check_input, wrap_file_error};
 
 const SETTINGS_FILE: &str = "workload.json";

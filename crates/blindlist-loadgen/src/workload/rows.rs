@@ -10,12 +10,11 @@ use csv::StringRecord;
 use serde::Serialize;
 
 use crate::LoadError;
+use crate::clock::MAX_OFFSET_MS;
 use crate::error::wrap_file_error;
 
 pub(super) const LOOKUP_COLUMNS: [&str; 3] = ["offset_ms", "client_index", "url"];
 pub(super) const FAULT_COLUMNS: [&str; 6] = ["offset_ms", "action", "operator", "role", "index", "duration_ms"];
-/// One year.
-pub(crate) const MAX_OFFSET_MS: u64 = 365 * 24 * 3600 * 1000;
 
 /// One link check.
 pub struct Lookup {

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use super::*;
 use crate::load::answers::tests::{LIST, create_matches};
-use crate::measurement::{Outcome, Sample};
+use crate::measurement::{CheckOutcome, Sample};
 use crate::synthetic::Target;
 
 const LIMITS: Limits = Limits { max_refused_share: 0.001, max_missed_slot_share: 0.001 };
@@ -40,7 +40,7 @@ fn create_record(clients: u64) -> LoadRecord {
 /// Version 1 has no update, and version 2 has the first from second 10.
 fn create_publisher_record() -> LoadRecord {
     let create_version =
-        |step| SavedVersion { steps: StepRange::new_single(step), offset: Duration::from_secs(10 * step) };
+        |step| PublishedVersion { steps: StepRange::new_single(step), offset: Duration::from_secs(10 * step) };
     let versions = [(1, create_version(0)), (2, create_version(1))].into();
     LoadRecord { publications: Some(Publications { versions, final_step: 1 }), ..create_record(0) }
 }
@@ -49,7 +49,7 @@ fn create_publisher_record() -> LoadRecord {
 fn add_result(record: &mut LoadRecord, second: u64, wait_ms: u64, target: Target, result: CheckResult) {
     let start = Duration::from_secs(second);
     let end = start + Duration::from_millis(wait_ms);
-    let outcome = Outcome { result, submitted: start, end, suspected: Some(start) };
+    let outcome = CheckOutcome { result, submitted: start, end, suspected: Some(start) };
     record.counts.record_outcome(start, target == Target::Unlisted, &outcome);
     record.answers.record_outcome(&LIST, target, &outcome);
 }
