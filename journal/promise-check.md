@@ -53,6 +53,9 @@ Both scenarios of `upgrade-from-0.1.0` passed on `cd73e81`.
 2. **A client that joins during an outage** gets up to 59 statuses. If it then runs for only about ten ticks, `audit` takes the status for the tick's size.
 3. **The upgrade changes the size of all 126 server links,** each exactly once.
 
+`audit` now finds the end of a join before it infers the tick, and a link to a silent frontend takes the admission by another one. That removed the first two causes:
+new captures of `faults`, `restarts`, `partitions` and `operators` had 2, 5, 12 and 2 reported links before, and none after. A link with under 8 ticks after its join now also has its volumes checked.
+
 Until the publisher is upgraded, a new agent has no prefilter, and until the frontends are, no stream. It then answers by slots or refuses. The changelog says to upgrade the publisher first.
 The first version of the verifier reported the missing `suspected` results of that time, and now excludes them.
 

@@ -6,6 +6,7 @@
 mod capture;
 mod command;
 mod grid;
+mod join;
 mod link;
 mod packet;
 mod plot;

@@ -1,7 +1,8 @@
 //! The rules for one link.
 //!
 //! A link is one direction between two sockets. In a stream only new bytes count. Packets at most 2 ms apart form a
-//! burst, and the burst volume that carries most of the link's bytes is the expected volume of a tick.
+//! burst, and the burst volume that carries most of the link's bytes is the expected volume of a tick. A client's join
+//! does not count towards that. With under 8 ticks after it, only their volumes are checked.
 //!
 //! | Observation | Result |
 //! |---|---|
@@ -31,9 +32,11 @@ const MAX_LISTED_VIOLATION_COUNT: usize = 1000;
 impl LinkReport {
     /// Applies the rules that need only this link's `bursts`. Returns the time of its last admission burst.
     pub(crate) fn check_ticks(&mut self, bursts: &[Burst], is_reply_link: bool, is_strict: bool) -> Option<f64> {
-        let Some(ticks) = Ticks::infer(bursts) else {
+        let Some(ticks) = Ticks::infer(bursts, MIN_TICK_COUNT) else {
             if bursts.len() >= 4 * MIN_TICK_COUNT {
                 bursts.iter().for_each(|burst| self.add_changed_volume(burst));
+            } else if self.admission_burst_count > 0 {
+                self.check_short_link(bursts);
             }
             return None;
         };
@@ -71,6 +74,14 @@ impl LinkReport {
         }
     }
 
+    /// Checks the volumes of a client link that has too few `bursts` after its admission for a schedule.
+    fn check_short_link(&mut self, bursts: &[Burst]) {
+        let sealed: Vec<_> = bursts.iter().copied().filter(|burst| !burst.has_handshake).collect();
+        if let Some(ticks) = Ticks::infer(&sealed, 2) {
+            self.check_irregular_bursts(&ticks, &sealed, false);
+        }
+    }
+
     fn check_irregular_bursts(&mut self, ticks: &Ticks, bursts: &[Burst], is_reply_link: bool) -> Option<f64> {
         let mut first_admission_end = None;
         let mut handshake_time = f64::NEG_INFINITY;
@@ -88,7 +99,7 @@ impl LinkReport {
             };
             let next_burst = bursts.get(bursts.partition_point(|other| other.start <= burst.start));
             let precedes_gap = next_burst.is_none_or(|next| next.start - burst.start > MIN_GAP * ticks.interval);
-            let is_capture_start = burst.start == bursts[0].start;
+            let is_capture_start = burst.start == bursts[0].start && self.admission_burst_count == 0;
             // A TLS handshake may be larger than a tick.
             let is_stream_start = self.is_stream && bursts[0].has_handshake && previous_tick.is_none();
             let is_smaller = burst.volume.byte_count < ticks.expected.byte_count;

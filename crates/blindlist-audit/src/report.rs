@@ -1,10 +1,12 @@
 //! The audit of a whole capture, and its result. Times are seconds since the first packet.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
 
 use serde::Serialize;
 
+use crate::join::{MAX_JITTER, count_join_replies, count_retries};
 use crate::stream::list_new_bytes;
 use crate::ticks::Burst;
 use crate::{Capture, Volume};
@@ -201,10 +203,18 @@ impl Report {
     }
 }
 
-/// For each link from a frontend, the end of its first admission.
+/// For each client and frontend, in that order, the end of the first admission.
 type AdmissionTimes = BTreeMap<LinkKey, f64>;
 
-/// A client's hellos on UDP have the pace of its stream, so `stream_admissions` also end the admission of a UDP link.
+/// Returns when the first frontend admitted the client at `address` and one of `ports`.
+fn find_first_admission(times: &AdmissionTimes, address: IpAddr, ports: RangeInclusive<u16>) -> Option<f64> {
+    let following = times.range((SocketAddr::new(address, *ports.start()), SocketAddr::from(([0; 4], 0)))..);
+    let own = following.take_while(|((client, _), _)| client.ip() == address && ports.contains(&client.port()));
+    own.map(|(_, &time)| time).reduce(f64::min)
+}
+
+/// A client sends to all frontends at one pace. So if a frontend has not admitted it, the admission by another one
+/// counts, or else that in `stream_admissions`.
 fn check_links(
     links: &BTreeMap<LinkKey, Vec<Burst>>,
     is_stream: bool,
@@ -218,10 +228,19 @@ fn check_links(
     // Replies come first, because they show when a client was admitted.
     let (reply_links, other_links): (Vec<_>, Vec<_>) = links.iter().partition(|((source, _), _)| is_public(*source));
     for (&(source, destination), bursts) in reply_links.into_iter().chain(other_links) {
-        let [first, last] = [0, u16::MAX].map(|port| (destination, SocketAddr::new(source.ip(), port)));
-        let stream_time = stream_admissions.range(first..=last).map(|(_, &time)| time).reduce(f64::min);
-        let admission_time = admission_times.get(&(destination, source)).copied().or(stream_time);
-        let admission_burst_count = admission_time.map_or(0, |end| bursts.partition_point(|burst| burst.start <= end));
+        let admission_burst_count = if is_public(source) {
+            count_join_replies(bursts).unwrap_or(0)
+        } else if is_public(destination) {
+            let find_other = || find_first_admission(&admission_times, source.ip(), source.port()..=source.port());
+            let admission_time = (admission_times.get(&(source, destination)).copied())
+                .or_else(|| Some(find_other().filter(|_| bursts[0].has_handshake)? + MAX_JITTER))
+                .or_else(|| find_first_admission(stream_admissions, source.ip(), 0..=u16::MAX));
+            admission_time
+                .map_or_else(|| count_retries(bursts), |end| bursts.partition_point(|burst| burst.start <= end))
+        } else {
+            0
+        };
+        let (admission, bursts) = bursts.split_at(admission_burst_count);
         let mut report = LinkReport {
             source: get_name(source),
             destination: get_name(destination),
@@ -230,8 +249,10 @@ fn check_links(
             admission_burst_count: admission_burst_count as u64,
             ..LinkReport::default()
         };
-        let admission_time = report.check_ticks(&bursts[admission_burst_count..], is_public(source), options.is_strict);
-        admission_times.extend(admission_time.map(|time| ((source, destination), time)));
+        let admission_time = report.check_ticks(bursts, is_public(source), options.is_strict);
+        if let Some(time) = admission_time.or(admission.last().map(|burst| burst.end)).filter(|_| is_public(source)) {
+            admission_times.insert((destination, source), time);
+        }
         if is_stream {
             report.per_tick.datagram_count = report.per_tick.datagram_count.min(1);
         }

@@ -82,9 +82,9 @@ pub(crate) struct Ticks {
 }
 
 impl Ticks {
-    /// Returns `None` if `bursts`, which are in ascending order, hold too few ticks of one volume.
-    pub fn infer(bursts: &[Burst]) -> Option<Self> {
-        let expected = find_dominant_volume(bursts)?;
+    /// Returns `None` if `bursts`, which are in ascending order, hold fewer than `min_count` ticks of one volume.
+    pub fn infer(bursts: &[Burst], min_count: usize) -> Option<Self> {
+        let expected = find_dominant_volume(bursts, min_count)?;
         let starts: Vec<f64> =
             bursts.iter().filter(|burst| burst.volume == expected).map(|burst| burst.start).collect();
         let [_, interval] = estimate_interval(&starts)?;
@@ -131,13 +131,13 @@ impl Ticks {
     }
 }
 
-/// Returns the volume that accounts for the most bytes among those of at least [`MIN_TICK_COUNT`] bursts.
-fn find_dominant_volume(bursts: &[Burst]) -> Option<Volume> {
+/// Returns the volume that accounts for the most bytes among those of at least `min_count` bursts.
+fn find_dominant_volume(bursts: &[Burst], min_count: usize) -> Option<Volume> {
     let mut counts = BTreeMap::<Volume, u64>::new();
     for burst in bursts {
         *counts.entry(burst.volume).or_default() += 1;
     }
-    counts.retain(|_, count| *count >= MIN_TICK_COUNT as u64);
+    counts.retain(|_, count| *count >= min_count as u64);
     counts.into_iter().max_by_key(|(volume, count)| volume.byte_count * count).map(|(volume, _)| volume)
 }
 

@@ -165,6 +165,63 @@ fn client_link_starts_at_admission() {
     assert_eq!(audit_links(&links, &options).verdict, Verdict::Violated);
 }
 
+/// Returns the requests and the replies of a client with a 4 s tick, whose join has `status_count` statuses.
+fn create_short_link(status_count: u32, tick_count: u32) -> [Vec<Burst>; 2] {
+    let join_times = || (0..=status_count).map(|index| 5.0 * f64::from(index));
+    let tick_times = || (0..tick_count).map(|tick| f64::from(5 * status_count + 33 + 80 * tick));
+    let statuses = join_times().map(|time| (time + 1.0, 1, if time == 0.0 { HANDSHAKE_SIZE } else { 1068 }));
+    [
+        join_times().chain(tick_times()).map(|time| (time, 1, 404)).collect(),
+        statuses.chain(tick_times().map(|time| (time + 48.0, 2, 919))).collect(),
+    ]
+}
+
+fn audit_client(links: &[(u8, u8, Vec<Burst>)]) -> Report {
+    audit_links(links, &AuditOptions { public_addresses: [2, 3].map(get_address).into(), ..AuditOptions::default() })
+}
+
+#[test]
+fn join_of_any_length_is_no_violation_and_hides_none_after_it() {
+    for (status_count, tick_count) in
+        [1, 2, 7, 8, 59].into_iter().flat_map(|count| (1..40).map(move |ticks| (count, ticks)))
+    {
+        let [requests, replies] = create_short_link(status_count, tick_count);
+        let links = [(1, 2, requests), (2, 1, replies)];
+        let expected = if tick_count < 8 { Verdict::Inconclusive } else { Verdict::Constant };
+        assert_eq!(audit_client(&links).verdict, expected, "status_count={status_count} tick_count={tick_count}");
+        for tick_index in (1..tick_count as usize - 1).filter(|_| tick_count >= 4) {
+            for (link_index, size_change) in [(0, 1), (0, -1), (1, 1), (1, -1)] {
+                let mut changed = links.clone();
+                let size = &mut changed[link_index].2[status_count as usize + 1 + tick_index].2;
+                *size = size.strict_add_signed(size_change);
+                let report = audit_client(&changed);
+                assert!(matches!(get_first_violation(&report), ViolationKind::ChangedVolume(_)), "{report}");
+            }
+        }
+    }
+}
+
+#[test]
+fn statuses_beyond_the_join_timeout_and_requests_after_the_join_are_violations() {
+    let [requests, replies] = create_short_link(70, 9);
+    assert_eq!(audit_client(&[(1, 2, requests), (2, 1, replies)]).verdict, Verdict::Violated);
+    let [mut requests, replies] = create_short_link(2, 20);
+    requests.extend([(200.0, 1, 404), (205.0, 1, 404)]);
+    assert_eq!(get_first_violation(&audit_client(&[(1, 2, requests), (2, 1, replies)])), ViolationKind::SurplusTick);
+}
+
+#[test]
+fn hellos_to_a_silent_frontend_follow_the_admission_by_another_or_a_backoff() {
+    let [requests, replies] = create_short_link(7, 20);
+    let hellos: Vec<_> = requests.iter().map(|request| (request.0, 1, HANDSHAKE_SIZE)).collect();
+    assert_eq!(audit_client(&[(1, 2, requests), (2, 1, replies), (1, 3, hellos)]).verdict, Verdict::Constant);
+    let times = std::iter::successors(Some(0.0_f64), |time| Some(time + (5.0 + (time - 100.0) / 8.0).clamp(5.0, 80.0)));
+    let mut hellos: Vec<_> = times.take(70).map(|time| (time, 1, HANDSHAKE_SIZE)).collect();
+    assert_eq!(audit_client(&[(1, 2, hellos.clone())]).verdict, Verdict::Constant);
+    hellos.push((hellos[60].0 + 9.0, 1, HANDSHAKE_SIZE));
+    assert_eq!(audit_client(&[(1, 2, hellos)]).verdict, Verdict::Violated);
+}
+
 #[test]
 fn new_session_needs_a_handshake_and_a_missing_tick() {
     let options = AuditOptions { public_addresses: [get_address(2)].into(), ..accept_gaps() };
