@@ -1,7 +1,51 @@
 # shellcheck shell=bash
-# shellcheck disable=SC2154 # The sourcing shell sets $site.
-# Stand-ins for systemd and for the exchange of public files, with which docs/operations.md runs on one machine.
-# Source it in bash. Each party is a subdirectory of the working directory, and its site is PARTY/$site.
+# shellcheck disable=SC2034,SC2154 # The sourcing shell sets $site, and reads the variables of this file.
+# Stand-ins for SSH, systemd and the exchange of files, with which docs/operations.md runs on one machine. Source it in bash.
+# Each party is a subdirectory of the working directory. Its hosts share that directory, and so its site PARTY/$site.
+
+export REHEARSAL_ROOT=${REHEARSAL_ROOT:-$PWD}
+REHEARSAL=$(realpath "${REHEARSAL:-${BASH_SOURCE[0]}}")
+export REHEARSAL
+network=127.0
+# shellcheck disable=SC2016 # The shell that runs the command expands it.
+function_command='bash -c '\''source "$REHEARSAL" && "$@"'\'' bash'
+rehearsal_options=(--remote-command "$function_command on_host \"\$BLINDLIST_HOST\"" --data-root ../data)
+
+print_addresses() {
+    local index
+    echo "$network.3.1 publisher"
+    for index in 0 1 2; do
+        echo "$network.1.$((index + 1)) a-$index"
+        echo "$network.2.$((index + 1)) b-$index"
+        echo "$network.1.$((index + 4)) a-$index-c1"
+        echo "$network.2.$((index + 4)) b-$index-c1"
+    done
+}
+
+print_list() { seq -f 'listed-%.0f.example' 0 4999; }
+
+# on_host HOST COMMAND...
+on_host() { env -C "$REHEARSAL_ROOT/${1%%-*}" "${@:2}"; }
+
+# copy_site SOURCE DESTINATION
+copy_site() {
+    mkdir -p "$2"
+    env -C "$1" find . -type f ! -name '*secret.toml' -exec cp -pu --parents -t "$(realpath "$2")" {} +
+}
+
+# print_restart_command PARTY: prints the --command of `blindlist rolling-restart`.
+print_restart_command() { echo "site=$site $function_command restart_nodes $1 --host \"\$BLINDLIST_HOST\""; }
+
+# erase_data PARTY and erase_host HOST simulate the loss of a party's data, and of a host with its data and its keys.
+erase_data() { stop_nodes "$1" && rm -r "$1/data/$site"; }
+
+erase_host() {
+    local party=${1%%-*} node
+    stop_nodes "$party" --host "$1"
+    for node in $(blindlist init nodes --dir "$party/$site" --host "$1"); do
+        rm -r "$party/data/$site/$node" "$party/$site/nodes/$node"
+    done
+}
 
 # send_files PARTY FILE...: copies files from the party's public directory to those of the other two.
 send_files() {
@@ -19,6 +63,7 @@ send_files() {
 start_nodes() { run_for_nodes start_node "$@"; }
 stop_nodes() { run_for_nodes stop_node "$@"; }
 reload_nodes() { run_for_nodes reload_node "$@"; }
+restart_nodes() { stop_nodes "$@" && start_nodes "$@"; }
 
 run_for_nodes() {
     local action=$1 party=$2 names name

@@ -76,10 +76,10 @@ impl SitePlan {
     /// Returns the management endpoint of one of the site's nodes.
     pub fn get_management_address(&self, node: NodeId) -> SocketAddr {
         let location = &self.locations[&node];
-        SocketAddr::new(
-            if self.file.expose_management { location.ip } else { Ipv4Addr::LOCALHOST.into() },
-            location.port,
-        )
+        // Hosts with loopback addresses share a machine, on which another party may use the same port.
+        let has_host_address =
+            self.file.expose_management || (location.ip.is_loopback() && self.file.remote_command.is_some());
+        SocketAddr::new(if has_host_address { location.ip } else { Ipv4Addr::LOCALHOST.into() }, location.port)
     }
 
     /// Returns the nodes that `is_selected` accepts, by the name of their host.

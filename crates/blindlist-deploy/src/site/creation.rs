@@ -23,8 +23,8 @@ pub struct SiteOptions {
     pub party: Party,
     /// See [`SiteFile::base_port`].
     pub base_port: u16,
-    /// The default is the state directory of the systemd unit.
-    pub data_root: Option<PathBuf>,
+    /// The parent of each generation's [`SiteFile::data_root`].
+    pub data_root: PathBuf,
     /// See [`SiteFile::remote_command`].
     pub remote_command: String,
     /// A file in the format of `/etc/hosts`, for hosts without an address. The default is to resolve their names.
@@ -47,7 +47,7 @@ impl Site {
             return Err(create_placement_error(format!("host {name} has processes of party {party} and of another")));
         }
         let file = SiteFile {
-            data_root: options.data_root.unwrap_or_else(|| Path::new("/var/lib/blindlist").join(get_site_name(spec))),
+            data_root: options.data_root.join(get_site_name(spec)),
             remote_command: Some(options.remote_command),
             ..SiteFile::new(party, options.base_port, spec, pin_addresses(own, options.address_file.as_deref())?)
         };

@@ -32,7 +32,7 @@ fn secrets_are_private_stay_with_their_party_and_are_never_printed() {
     }
     // The servers need no root key, also when they restart.
     let script =
-        "rm -r */offline; stop_nodes a --host h3; start_nodes a --host h3; blindlist status --dir a/g1 --wait 120";
+        "rm -r */offline; stop_nodes a --host a-2; start_nodes a --host a-2; blindlist status --dir a/g1 --wait 120";
     rehearsal.run_script(script).expect_exit_code(0);
 }
 
@@ -59,28 +59,52 @@ fn mistakes_are_refused_and_change_no_file() {
             r#"init seed --dir publisher/g1 --output seed --export <(printf '{"hash":"%064d","threat_type":"other","detail":""}\n')"#,
             "pass --feed-state",
         ),
-        ("status --dir a/g1 --host h7", "no node is on host"),
+        ("status --dir a/g1 --host a-7", "no node is on host"),
+        ("init site --dir a/g1 --party a --plan plan", "site.toml exists"),
+        ("init site --dir other --party a --plan plan --addresses /dev/null", "has no host a-0"),
+        ("init site --dir other --party a --plan plan --addresses <(echo a-0 127.0.1.1)", "line 1"),
+        (
+            "init site --dir other --party a --plan plan --addresses <(echo 192.0.2.1 a-{0,1,2})",
+            "a-store-0 and a-store-1",
+        ),
+        ("init sign --dir a/g1 --new-root --root-key a/offline/new.toml", "a-root.toml exists"),
+        ("init sign --dir a/g1 --root-key b/offline/root.toml", "the root of party a"),
+        ("init push --dir a/g1 --seed plan/spec.toml", "is not a seed file"),
+        ("init receive </dev/null", "not a request"),
         ("status --dir a", "neither site.toml nor cluster.toml"),
     ];
     for (arguments, expected) in cases {
         rehearsal.run_script(&format!("blindlist {arguments}")).expect_error(expected);
     }
+    check_invalid_site_files(&rehearsal);
+    // Repeating the steps that are not refused keeps every key.
+    rehearsal
+        .run_script("rm -r a/copy; cd a/g1; for step in configure keys install; do blindlist init $step; done")
+        .expect_exit_code(0);
+    assert!(before == rehearsal.read_files(".toml"));
+}
+
+/// Makes one change at a time to a copy of a site, and expects a command to refuse it.
+fn check_invalid_site_files(rehearsal: &Rehearsal) {
     let cases = [
         ("cp public/b-root.toml public/a-root.toml", "configure", "its roots differ"),
         ("cp public/b-directory.toml public/a-directory.toml", "client", "signature"),
         ("cp delegations/a-store-1.toml delegations/a-store-0.toml", "install a-store-0", "does not have on this host"),
         ("chmod 640 nodes/a-store-0/secret.toml", "install a-store-0", "expected 0600"),
         (
-            "sed -i '/^h1/s/worker-0/store-1/; /^h2/s/store-1/worker-0/' site.toml",
+            "sed -i '/^a-0/s/worker-0/store-1/; /^a-1/s/store-1/worker-0/' site.toml",
             "addresses",
-            "a-store-0 and a-store-1 are both on host h1",
+            "a-store-0 and a-store-1 are both on host a-0",
         ),
         (
             "sed -i 's/, .a-frontend-1.//; s/frontend-0/frontend-*/' site.toml",
             "configure",
-            "a-frontend-0 and a-frontend-1 are both on host h1",
+            "a-frontend-0 and a-frontend-1 are both on host a-0",
         ),
-        ("sed -i /^h3/d site.toml", "configure", "no host runs a-store-2"),
+        ("sed -i 's/, .a-worker-4.//; s/worker-3/worker-{3..4}/' site.toml", "push", "a-worker-3 and a-worker-4"),
+        ("sed -i 's/^a-2/-a/' site.toml", "push", "expected a host name"),
+        ("sed -i 's/on_host /on_host b-/' site.toml", "push", "is a site of party \"b\""),
+        ("sed -i /^a-2/d site.toml", "configure", "no host runs a-store-2"),
         ("sed -i 's/^base_port.*/base_port = 65530/' site.toml", "configure", "base_port 65530"),
         (
             "sed -i 's/^drained_cells.*/drained_cells = [0]/' site.toml",
@@ -93,11 +117,6 @@ fn mistakes_are_refused_and_change_no_file() {
         let script = format!("rm -rf a/copy; cp -a a/g1 a/copy; cd a/copy; {change}; blindlist init {arguments}");
         rehearsal.run_script(&script).expect_error(expected);
     }
-    // Repeating the steps that are not refused keeps every key.
-    rehearsal
-        .run_script("rm -r a/copy; cd a/g1; for step in configure keys install; do blindlist init $step; done")
-        .expect_exit_code(0);
-    assert!(before == rehearsal.read_files(".toml"));
 }
 
 #[test]
@@ -138,7 +157,7 @@ fn seed_file_lists_a_popular_site_only_with_the_option() {
         let rehearsal = Rehearsal::configure("");
         std::fs::write(rehearsal.get_path("list.txt"), "google.com\nhttps://docs.google.com/forms/1\n").unwrap();
         let script = get_commands("Sign the first version");
-        let script = script.replace("--list publisher/feed.txt", &format!("--list list.txt {option}"));
+        let script = script.replace("print_list", "cat list.txt").replace("--list", &format!("{option} --list"));
         let stderr = rehearsal.run_script(&script).expect_exit_code(0).stderr;
         assert_eq!(stderr.contains("google.com/ covers a popular site"), option.is_empty(), "{stderr}");
         rehearsal.run_sections(&["Start the servers", "Start an agent"]);

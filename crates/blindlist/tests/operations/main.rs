@@ -1,5 +1,6 @@
 //! Runs `docs/operations.md` and checks `docs/metrics.md`, with real processes on loopback.
 
+mod deployment;
 #[allow(dead_code, reason = "the command line tests use the rest")]
 #[path = "../cli/harness.rs"]
 mod harness;

@@ -20,7 +20,8 @@ use crate::load::Additions;
 const MANUAL: &str = include_str!("../../../../docs/operations.md");
 /// Two generations, each with up to two cells.
 const PORT_COUNT: usize = 80;
-pub const CONFIGURATION_SECTIONS: [&str; 3] = ["Sign the generation", "Describe the hosts", "Configure the nodes"];
+/// Replaces the manual's `plan` by one of profile `small`, whose short tick keeps the tests quick.
+pub const SMALL_PLAN: &str = include_str!("small_plan.sh");
 
 /// Returns the first `sh` block after `heading`.
 pub fn get_commands(heading: &str) -> &'static str {
@@ -36,21 +37,34 @@ pub struct Rehearsal {
 }
 
 impl Rehearsal {
-    /// Creates all keys and files, and starts nothing.
-    pub fn configure(spec_options: &'static str) -> Self {
+    /// Creates an empty directory.
+    pub fn new(spec_options: &'static str) -> Self {
         reserve_cpus();
         let root = tempfile::tempdir().unwrap();
-        let rehearsal =
-            Self { root, port: find_free_ports(PORT_COUNT).unwrap(), spec_options, additions: Mutex::default() };
-        rehearsal.run_sections(&["Create the root keys"]);
-        rehearsal.run_sections(&CONFIGURATION_SECTIONS);
+        Self { root, port: find_free_ports(PORT_COUNT).unwrap(), spec_options, additions: Mutex::default() }
+    }
+
+    /// Creates all keys and files, and starts nothing.
+    pub fn configure(spec_options: &'static str) -> Self {
+        let rehearsal = Self::new(spec_options);
+        let configure_operators = "send_files publisher publisher-{root,addresses,generation}.toml
+                                   for party in a b; do blindlist init push --dir $party/g1; done";
+        rehearsal
+            .run_script(&[SMALL_PLAN, get_commands("Create the sites"), configure_operators].concat())
+            .expect_exit_code(0);
         rehearsal
     }
 
     /// Starts all servers and the agent.
     pub fn start(spec_options: &'static str) -> Self {
-        let rehearsal = Self::configure(spec_options);
-        rehearsal.run_sections(&["Sign the first version", "Start the servers", "Start an agent"]);
+        Self::start_from_plan(SMALL_PLAN, spec_options)
+    }
+
+    /// Like [`start`](Self::start), with the plan that `plan_script` writes.
+    pub fn start_from_plan(plan_script: &str, spec_options: &'static str) -> Self {
+        let rehearsal = Self::new(spec_options);
+        rehearsal.run_script(plan_script).expect_exit_code(0);
+        rehearsal.run_sections(&["Create the sites", "Sign the first version", "Start the servers", "Start an agent"]);
         wait_until("the agent is ready", || {
             rehearsal.find_agent_report(1).is_some_and(|report| report.health.is_ready)
         });

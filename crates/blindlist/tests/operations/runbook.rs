@@ -7,7 +7,7 @@ use blindlist_runtime::read_clock;
 
 use crate::harness::wait_until;
 use crate::load::{INITIAL_RECORD_COUNT, run_under_load};
-use crate::rehearsal::{CONFIGURATION_SECTIONS, Rehearsal, get_commands};
+use crate::rehearsal::{Rehearsal, SMALL_PLAN, get_commands};
 
 /// Returns the names whose values in `after` are not those in `before`, separated by spaces.
 fn list_changes<T: PartialEq>(before: &BTreeMap<String, T>, after: &BTreeMap<String, T>) -> String {
@@ -55,7 +55,7 @@ fn replaced_machine_takes_over_the_redundancy_of_its_predecessor() {
         assert_eq!(list_changes(&before, &rehearsal.get_process_ids()), "a-frontend-0 a-store-0 a-worker-0 a-worker-3");
         // From here on, every lookup and every update needs the nodes of the new machine.
         rehearsal
-            .run_script("blindlist status --dir a/g1 --host h2 --wait 60; stop_nodes a --host h2")
+            .run_script("blindlist status --dir a/g1 --host a-1 --wait 60; stop_nodes a --host a-1")
             .expect_exit_code(0);
     });
     let outcome = rehearsal.run_script("blindlist status --dir a/g1").expect_exit_code(1);
@@ -149,8 +149,8 @@ fn agent_moves_to_a_larger_generation_without_a_gap() {
     let get_generation = || serde_json::json!(rehearsal.find_agent_report(1).unwrap().details)["generation"].clone();
     run_under_load(&rehearsal, "user", false, || {
         let run_sections = |headings: &[&str]| rehearsal.run_sections(&[&["Raise `max_records`"], headings].concat());
-        run_sections(&CONFIGURATION_SECTIONS);
-        run_sections(&["Seed the generation", "Move the clients"]);
+        rehearsal.run_script(&[get_commands("Raise `max_records`"), SMALL_PLAN].concat()).expect_exit_code(0);
+        run_sections(&["Create the sites", "Seed the generation", "Move the clients"]);
         wait_until("the agent has read the file", || {
             rehearsal.read_files("agent.log").values().any(|log| log.contains("connecting to generation 2"))
         });

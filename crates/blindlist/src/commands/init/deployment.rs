@@ -34,9 +34,9 @@ pub struct SiteArguments {
     /// The first port
     #[arg(long, value_name = "PORT", default_value_t = 20_000)]
     base_port: u16,
-    /// The directory of the nodes' data on each host [default: /var/lib/blindlist/gN for generation N]
-    #[arg(long, value_name = "DIR")]
-    data_root: Option<PathBuf>,
+    /// Each host keeps the data of generation N in DIR/gN
+    #[arg(long, value_name = "DIR", default_value = "/var/lib/blindlist")]
+    data_root: PathBuf,
     /// A shell command that runs its arguments on $BLINDLIST_HOST, in the directory that holds the sites
     #[arg(long, value_name = "COMMAND", default_value = DEFAULT_REMOTE_COMMAND)]
     remote_command: String,
