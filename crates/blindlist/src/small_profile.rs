@@ -19,9 +19,6 @@ const MIN_SLOTS_PER_TICK: u32 = 32;
 /// The agent, and its successor after a crash while the old lease lasts.
 const MIN_CLIENT_COUNT: u32 = 2;
 const MAX_REQUEST_INTERVAL_MS: u32 = 12_800;
-/// The record counts of the demo, largest first.
-const DEMO_RECORD_COUNTS: [u64; 2] = [100_000, 10_000];
-const DEMO_SPARE_RECORDS: u64 = 1000;
 
 /// The core-seconds in which both operators of profile `small` scan one batch, per row of a sub-table.
 #[derive(Clone, Copy)]
@@ -88,22 +85,9 @@ impl ScanCost {
     }
 }
 
-fn get_cpu_budget() -> f64 {
-    (count_cpus() as f64 * SCAN_CPU_SHARE).min(MAX_SCAN_CPUS)
-}
-
 /// Returns profile `small`, with fewer slots or a longer tick if this machine cannot scan `max_records` in time.
 pub fn fit_small_spec(max_records: u64, backend: Backend) -> Result<DeploymentSpec> {
-    ScanCost::measure(backend)?.fit_spec(max_records, get_cpu_budget())
-}
-
-/// Returns the largest demo list that this machine serves at the default tick, with its parameters.
-pub fn choose_demo_spec(backend: Backend) -> Result<(u64, DeploymentSpec)> {
-    let cost = ScanCost::measure(backend)?;
-    let [larger, smaller] = DEMO_RECORD_COUNTS
-        .map(|count| cost.fit_spec(count + DEMO_SPARE_RECORDS, get_cpu_budget() / 2.0).map(|spec| (count, spec)));
-    let default_interval_ms = DeploymentSpec::new(Profile::Small, 1)?.generation.request_interval_ms;
-    larger.ok().filter(|(_, spec)| spec.generation.request_interval_ms == default_interval_ms).map_or(smaller, Ok)
+    ScanCost::measure(backend)?.fit_spec(max_records, (count_cpus() as f64 * SCAN_CPU_SHARE).min(MAX_SCAN_CPUS))
 }
 
 #[cfg(test)]

@@ -1,9 +1,9 @@
-//! `demo`: a whole cluster through an update and a crash, with every answer and the traffic checked.
+//! `demo`: a cluster of profile `fleet` through an update and a crash, with every answer and the traffic checked.
 
 mod traffic;
 
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use blindlist_api::ProcessName;
@@ -13,8 +13,9 @@ use blindlist_client::{CheckReport, CheckResult, Match};
 use blindlist_deploy::config::WorkerSection;
 use blindlist_launcher::synthetic::{create_synthetic_record, get_synthetic_expression};
 use blindlist_launcher::{ClusterOptions, InitialList, LOOPBACK_DATAGRAM_SIZE, LocalCluster};
-use blindlist_protocol::{NodeId, Operator, Role};
+use blindlist_protocol::{DeploymentSpec, NodeId, Operator, Profile, Role};
 use blindlist_runtime::count_cpus;
+use blindlist_service::signals::watch_interrupts;
 use blindlist_table::{Change, Record, ThreatType};
 use blindlist_url::hash_expression;
 
@@ -22,15 +23,17 @@ use self::traffic::TrafficMeter;
 use super::check::describe_report;
 use crate::machine::select_backend;
 use crate::output::{print_line, print_progress};
-use crate::small_profile::choose_demo_spec;
-use blindlist_service::signals::watch_interrupts;
 
 const TIMEOUT: Duration = Duration::from_secs(180);
 const ADDED_EXPRESSION: &str = "new-lure.example/login";
 /// The index of the synthetic record that the update removes.
 const REMOVED_INDEX: u64 = 1;
-/// The listed URLs, and the unlisted ones, that are checked in each phase besides those shown.
-const BULK_COUNT: u64 = 40;
+/// Far shorter than the profile's, because a client gets one record per tick.
+const TICK_MS: u32 = 500;
+const SPARE_RECORD_COUNT: u64 = 1000;
+/// The URLs that are checked in each phase besides those shown.
+const LISTED_COUNT: u64 = 4;
+const UNLISTED_COUNT: u64 = 996;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -42,7 +45,8 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let interrupt_flag = watch_interrupts()?;
     let backend = select_backend(arguments.backend.as_deref())?;
-    let (record_count, mut spec) = choose_demo_spec(backend)?;
+    let record_count = (5000 * count_cpus() as u64).min(100_000);
+    let mut spec = DeploymentSpec::with_load(Profile::Fleet, record_count + SPARE_RECORD_COUNT, TICK_MS, 1, 1)?;
     spec.settings.datagram_size = LOOPBACK_DATAGRAM_SIZE;
     let directory =
         tempfile::Builder::new().prefix("blindlist-demo-").tempdir().context("cannot create a temporary directory")?;
@@ -55,15 +59,18 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 
     print_line(format_args!(
         "Two operators serve {record_count} records from {} processes on {} CPUs, with the {backend} kernel.\n\
-         The agent sends {} slots, real or dummy, to each operator every {} ms.",
+         In profile fleet, the agent's prefilter answers unlisted URLs at once. For the others it sends one private\n\
+         lookup, real or dummy, in every tick: here {TICK_MS} ms, and {} s in a real deployment.",
         cluster.get_process_names().len(),
         count_cpus(),
-        spec.generation.slots_per_request,
-        spec.generation.request_interval_ms,
+        Profile::Fleet.get_default_load().0 / 1000,
     ))?;
     print_progress("starting the cluster");
     cluster.start_all()?;
     cluster.wait_until_ready(TIMEOUT)?;
+    // The responses to the first slots follow them by up to a deadline.
+    let start = Instant::now();
+    cluster.wait_until(TIMEOUT, || Ok((start.elapsed() < spec.generation.deadline()).then(String::new)))?;
     run_phases(&cluster, record_count, spec.generation.request_interval())?;
     cluster.stop_all()?;
     print_line("\nEvery answer was correct, none was refused, and the traffic did not change.")?;
@@ -125,10 +132,10 @@ impl List<'_> {
             (format!("https://{ADDED_EXPRESSION}"), added_entry),
             ("https://www.example.org/news".to_owned(), None),
         ];
-        for step in 1..=BULK_COUNT {
-            cases.push(create_listed_case((self.record_count - 1) * step / BULK_COUNT, ""));
-            cases.push((format!("https://unlisted-{step}.example/"), None));
-        }
+        cases.extend(
+            (1..=LISTED_COUNT).map(|step| create_listed_case((self.record_count - 1) * step / LISTED_COUNT, "")),
+        );
+        cases.extend((0..UNLISTED_COUNT).map(|index| (format!("https://unlisted-{index}.example/"), None)));
         cases
     }
 
@@ -137,7 +144,7 @@ impl List<'_> {
         let socket = self.cluster.get_api_socket(ProcessName::Agent);
         let reports: Vec<_> = CheckStream::from_urls(&socket, cases.iter().map(|case| case.0.as_str())).collect();
         ensure!(reports.len() == cases.len(), "{} results for {} URLs", reports.len(), cases.len());
-        let shown_count = cases.len() - 2 * BULK_COUNT as usize;
+        let shown_count = cases.len() - (LISTED_COUNT + UNLISTED_COUNT) as usize;
         reports[..shown_count]
             .iter()
             .try_for_each(|report| print_line(format_args!("   {}", describe_report(report))))?;
@@ -155,7 +162,7 @@ impl List<'_> {
                 describe_report(&expected)
             );
         }
-        print_line(format_args!("   These and {} more answers match the list.", 2 * BULK_COUNT))
+        print_line(format_args!("   These and {} more answers match the list.", LISTED_COUNT + UNLISTED_COUNT))
     }
 }
 

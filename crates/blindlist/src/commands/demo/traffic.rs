@@ -9,8 +9,7 @@ use blindlist_launcher::LocalCluster;
 
 use crate::output::print_line;
 
-const MIN_PHASE_DURATION: Duration = Duration::from_secs(3);
-const MIN_TICKS_PER_PHASE: u32 = 25;
+const MIN_TICKS_PER_PHASE: u32 = 12;
 /// A phase starts and ends inside a tick, and a process that gets no CPU skips ticks.
 const RATE_TOLERANCE: f64 = 0.15;
 const COLUMN_NAMES: [&str; 4] =
@@ -29,7 +28,7 @@ pub struct TrafficMeter<'a> {
 impl<'a> TrafficMeter<'a> {
     /// Measures every process other than `excluded`.
     pub fn new(cluster: &'a LocalCluster, excluded: ProcessName, request_interval: Duration) -> Self {
-        let phase_duration = MIN_PHASE_DURATION.max(MIN_TICKS_PER_PHASE * request_interval);
+        let phase_duration = MIN_TICKS_PER_PHASE * request_interval;
         Self { cluster, excluded, phase_duration, phases: Vec::new() }
     }
 
