@@ -18,6 +18,9 @@ use crate::durable_file::{PUBLIC_MODE, SECRET_MODE, create_file, update_file};
 pub use blindlist_api::config::{AgentFile, CanarySection, read_toml, resolve_path};
 pub use blindlist_api::config::{read_text, report_invalid_file};
 
+/// The `datagram_size` for server links on loopback, whose MTU is 65,536 bytes.
+pub const LOOPBACK_DATAGRAM_SIZE: usize = 60_000;
+
 /// The configuration file of a publisher, store, worker or frontend. The secret file determines which node it is.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -18,9 +18,6 @@ use crate::error::wrap_file_error;
 use crate::layout::{ClusterFile, FORMAT_VERSION, Layout, ProcessEntry};
 use crate::ports::find_free_ports;
 
-/// The `datagram_size` for server links on loopback, whose MTU is 65,536 bytes.
-pub const LOOPBACK_DATAGRAM_SIZE: usize = 60_000;
-
 const KEY_VALIDITY_SECONDS: u64 = 10 * 365 * 24 * 3600;
 /// One for the UDP socket and the management endpoint, and one for the Safe Browsing API.
 const AGENT_PORT_COUNT: usize = 2;

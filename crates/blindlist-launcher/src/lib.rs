@@ -10,8 +10,9 @@ mod ports;
 mod status;
 pub mod synthetic;
 
+pub use blindlist_deploy::config::LOOPBACK_DATAGRAM_SIZE;
 pub use cluster::LocalCluster;
 pub use error::ClusterError;
-pub use generate::{ClusterOptions, InitialList, LOOPBACK_DATAGRAM_SIZE};
+pub use generate::{ClusterOptions, InitialList};
 pub use ports::find_free_ports;
 pub use status::{ClusterStatus, ProcessStatus};

@@ -1,8 +1,8 @@
 //! What other threads can see and change of a running driver.
 
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
+#[cfg(feature = "fault-injection")]
+use std::sync::{Arc, atomic::AtomicBool, atomic::Ordering::Relaxed};
 
 /// Largest datagram that the driver sends or receives, in bytes.
 pub const MAX_DATAGRAM_SIZE: usize = 65_000;
@@ -27,17 +27,23 @@ pub struct DriverCounters {
 }
 
 /// Makes a driver discard all datagrams in both directions, to inject a network partition without privileges.
+///
+/// Without the feature `fault-injection` it is an empty type that never discards.
 #[derive(Clone, Debug, Default)]
-pub struct PartitionSwitch(Arc<AtomicBool>);
+pub struct PartitionSwitch(#[cfg(feature = "fault-injection")] Arc<AtomicBool>);
 
 impl PartitionSwitch {
     /// Starts or ends the partition.
+    #[cfg(feature = "fault-injection")]
     pub fn set_partitioned(&self, is_partitioned: bool) {
         self.0.store(is_partitioned, Relaxed);
     }
 
     /// Returns whether datagrams are being discarded.
     pub fn is_partitioned(&self) -> bool {
-        self.0.load(Relaxed)
+        #[cfg(feature = "fault-injection")]
+        return self.0.load(Relaxed);
+        #[cfg(not(feature = "fault-injection"))]
+        false
     }
 }

@@ -36,6 +36,7 @@ use crate::signals::{handle_signal, start_runtime, watch_interrupts_on};
 
 const OWNER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Linux's `SIGURG`, for which Tokio has no constructor.
+#[cfg(feature = "fault-injection")]
 const PARTITION_SIGNAL: SignalKind = SignalKind::from_raw(rustix::process::Signal::URG.as_raw());
 
 /// Owns a [`Node`]'s UDP driver, Tokio handle and stop flag.
@@ -54,6 +55,11 @@ impl Service {
         let runtime = start_runtime()?;
         let stop_flag = watch_interrupts_on(&runtime)?;
         let driver = Driver::bind(addresses)?;
+        #[cfg(not(feature = "fault-injection"))]
+        if partition_file.is_some() {
+            tracing::warn!("ignoring partition_file: this build has no fault injection");
+        }
+        #[cfg(feature = "fault-injection")]
         if let Some(path) = partition_file {
             let switch = driver.get_partition_switch();
             let update_switch = move || switch.set_partitioned(path.exists());

@@ -21,6 +21,7 @@ const QUICK_BATCH_SIZE: usize = 512;
 /// Refuses a loopback cluster whose links between frontends and workers alone need over twice `cpu_count` CPUs.
 ///
 /// These links run at their full rate whatever the load and the list, so such a cluster never becomes ready.
+#[cfg_attr(not(feature = "tools"), expect(dead_code))]
 pub fn check_link_cpus(spec: &DeploymentSpec, cpu_count: usize) -> Result<()> {
     let slots_per_second = spec.cell_count as f64 * get_cell_slot_rate(&spec.generation, &spec.settings);
     // Two operators, and two ends of each link.

@@ -17,6 +17,7 @@ pub fn select_backend(name: Option<&str>) -> Result<Backend> {
 }
 
 /// Refuses a loopback cluster whose copies of the table alone exceed this machine's memory.
+#[cfg_attr(not(feature = "tools"), expect(dead_code))]
 pub fn check_memory(spec: &DeploymentSpec) -> Result<()> {
     let read_total = || {
         let text = std::fs::read_to_string("/proc/meminfo").ok()?;

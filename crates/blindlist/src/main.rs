@@ -4,6 +4,7 @@ mod capacity;
 mod commands;
 mod cost_model;
 mod import;
+mod launcher;
 mod machine;
 mod output;
 mod roles;

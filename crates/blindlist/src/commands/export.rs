@@ -11,12 +11,12 @@ use blindlist_api::local_socket::write_message;
 use blindlist_deploy::StoreDirectories;
 use blindlist_deploy::config::{NodeFile, read_toml};
 use blindlist_deploy::durable_file::{PUBLIC_MODE, create_file, replace_file};
-use blindlist_launcher::LocalCluster;
 use blindlist_protocol::{Operator, Trust};
 use blindlist_server::SavedContents;
 use blindlist_table::{Metadata, ThreatType};
 use serde::{Deserialize, Serialize};
 
+use crate::launcher::LocalCluster;
 use crate::output::{convert_output_error, print_bytes};
 
 #[derive(Clone, Copy, clap::ValueEnum)]

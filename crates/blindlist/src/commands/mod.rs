@@ -1,10 +1,13 @@
 //! The subcommands. Each module has an `Arguments` type and a `run` function.
 
 mod allow;
+#[cfg(feature = "tools")]
 mod audit;
 mod bench;
 mod check;
+#[cfg(feature = "tools")]
 mod cluster;
+#[cfg(feature = "tools")]
 mod demo;
 mod explain;
 mod export;
@@ -19,7 +22,10 @@ mod rolling_restart;
 mod selection;
 mod spec;
 mod status;
+#[cfg(feature = "tools")]
+mod tools;
 mod versions;
+#[cfg(feature = "tools")]
 mod workloads;
 
 use std::process::ExitCode;
@@ -31,11 +37,9 @@ use crate::roles;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Start a cluster sized to this machine, check URLs through an update and a worker crash, and stop
-    Demo(demo::Arguments),
-    /// Run all roles as background processes
-    #[command(subcommand)]
-    Cluster(cluster::Command),
+    #[cfg(feature = "tools")]
+    #[command(flatten)]
+    Tools(tools::Command),
     /// Check URLs through the running agent
     Check(check::Arguments),
     /// Replace or update the list
@@ -62,18 +66,6 @@ pub enum Command {
     /// Measure this machine
     #[command(subcommand)]
     Bench(bench::Command),
-    /// Write a seeded workload directory
-    Workload(workloads::WorkloadArguments),
-    /// Run a workload with real clients and servers, and record and verify its history
-    Replay(workloads::ReplayArguments),
-    /// Check recorded histories against their workload
-    VerifyHistory(workloads::VerifyArguments),
-    /// Run many client sessions with generated checks against a deployment, and verify their answers
-    Load(blindlist_loadgen::LoadOptions),
-    /// Verify and summarize the records of all processes of one load run
-    MergeLoad(blindlist_loadgen::MergeOptions),
-    /// Check packet captures for constant traffic
-    Audit(audit::Arguments),
     /// Create the keys and the configuration of one party of a real deployment
     Init(init::Arguments),
     /// Show every node, and whether it is safe to restart
@@ -98,8 +90,8 @@ impl Command {
     pub fn run(self) -> Result<ExitCode> {
         let succeed = |()| ExitCode::SUCCESS;
         match self {
-            Self::Demo(arguments) => demo::run(arguments),
-            Self::Cluster(command) => cluster::run(command),
+            #[cfg(feature = "tools")]
+            Self::Tools(command) => tools::run(command),
             Self::Check(arguments) => check::run(arguments),
             Self::Publish(arguments) => publish::run(arguments),
             Self::Rollback(arguments) => publish::run_rollback(arguments),
@@ -111,12 +103,6 @@ impl Command {
             Self::Plan(arguments) => plan::run(arguments),
             Self::Extension(command) => extension::run(command),
             Self::Bench(command) => bench::run(command),
-            Self::Workload(arguments) => workloads::run_workload(arguments),
-            Self::Replay(arguments) => workloads::run_replay(arguments),
-            Self::VerifyHistory(arguments) => workloads::run_verify_history(arguments),
-            Self::Load(options) => workloads::run_load(options),
-            Self::MergeLoad(options) => workloads::run_merge_load(options),
-            Self::Audit(arguments) => audit::run(arguments),
             Self::Init(arguments) => init::run(arguments),
             Self::Status(arguments) => status::run(arguments),
             Self::RollingRestart(arguments) => rolling_restart::run(arguments),

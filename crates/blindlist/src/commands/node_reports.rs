@@ -7,12 +7,11 @@ use anyhow::{Result, ensure};
 use blindlist_deploy::RestartChecker;
 use blindlist_deploy::reports::StatusReport;
 use blindlist_deploy::site::Site;
+#[cfg(feature = "tools")]
 use blindlist_launcher::LocalCluster;
 use blindlist_protocol::{DeploymentSpec, NodeId};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// The host of every node of a cluster directory without a placement.
-pub const LOCAL_HOST: &str = "localhost";
 
 pub struct NodeReport {
     pub node: NodeId,
@@ -24,28 +23,34 @@ pub struct NodeReport {
 pub struct NodeReports {
     pub spec: DeploymentSpec,
     pub nodes: Vec<NodeReport>,
+    /// Whether the directory is a cluster without a placement.
+    pub is_loopback_cluster: bool,
 }
 
 impl NodeReports {
     /// Queries every node of the site or cluster in `directory`.
     pub fn query_nodes(directory: &Path) -> Result<Self> {
+        #[cfg(feature = "tools")]
         if LocalCluster::is_cluster_directory(directory) {
             let cluster = LocalCluster::open(directory)?;
-            let nodes = cluster.get_status().nodes.into_iter().filter_map(|process| {
-                let host = process.host.unwrap_or_else(|| LOCAL_HOST.into());
+            let processes = cluster.get_status().nodes;
+            let is_loopback_cluster = processes.iter().all(|process| process.host.is_none());
+            let nodes = processes.into_iter().filter_map(|process| {
+                let host = process.host.unwrap_or_else(|| "localhost".into());
                 Some(NodeReport { node: process.name.get_node()?, host, report: process.report })
             });
-            return Ok(Self { spec: cluster.read_spec()?, nodes: nodes.collect() });
+            return Ok(Self { spec: cluster.read_spec()?, nodes: nodes.collect(), is_loopback_cluster });
         }
         let site = Site::new(directory);
-        ensure!(site.has_site_file(), "{} has neither site.toml nor cluster.toml", directory.display());
+        let missing = if cfg!(feature = "tools") { "neither site.toml nor cluster.toml" } else { "no site.toml" };
+        ensure!(site.has_site_file(), "{} has {missing}", directory.display());
         let plan = site.read_plan()?;
         let mut reports = plan.fetch_reports();
         let nodes = plan
             .iter_nodes()
             .map(|(node, host)| NodeReport { node, host: host.to_owned(), report: reports.remove(&node) })
             .collect();
-        Ok(Self { spec: plan.spec, nodes })
+        Ok(Self { spec: plan.spec, nodes, is_loopback_cluster: false })
     }
 
     pub fn create_checker(&self) -> RestartChecker {

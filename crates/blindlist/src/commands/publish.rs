@@ -7,13 +7,13 @@ use anyhow::Result;
 use blindlist_api::publisher_api::{GuardInput, PublicationResult, RequestHeader, send_publication};
 use blindlist_deploy::StoreDirectories;
 use blindlist_feed::{FileSummary, ImportMode, SkippedEntry};
-use blindlist_launcher::LocalCluster;
 use blindlist_sources::{HoldCause, ManualMode};
 use blindlist_table::Change;
 use serde::Serialize;
 
 use super::publisher_client::{PublisherClient, Summary, WriteArguments};
 use crate::import::{ImportArguments, MAX_SHOWN_ENTRIES, import_with_progress};
+use crate::launcher::LocalCluster;
 use crate::output::{escape_text, print_json, print_progress};
 
 /// The arguments of both commands.

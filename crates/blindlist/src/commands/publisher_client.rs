@@ -7,13 +7,14 @@ use anyhow::{Context, Result, ensure};
 use blindlist_api::ApiError;
 use blindlist_api::publisher_api::{Command, PublishReport, send_command};
 use blindlist_deploy::config::{NodeFile, read_toml};
-use blindlist_launcher::{ClusterError, LocalCluster};
 use blindlist_protocol::{Trust, TrustAnchors};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::launcher::LocalCluster;
 use crate::output::{print_json, print_progress};
 
+#[cfg(feature = "tools")]
 const AGENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -52,6 +53,7 @@ pub struct PublisherClient {
     pub socket: PathBuf,
     pub trust: Trust,
     pub timeout: Duration,
+    #[cfg(feature = "tools")]
     cluster_directory: Option<PathBuf>,
 }
 
@@ -80,6 +82,7 @@ impl PublisherArguments {
             socket: section.api_socket,
             trust: Trust::new(&read_toml::<TrustAnchors>(&file.trust_file)?)?,
             timeout: Duration::from_secs(self.timeout),
+            #[cfg(feature = "tools")]
             cluster_directory: self.dir.clone(),
         })
     }
@@ -116,6 +119,7 @@ impl PublisherClient {
         if !report.has_changes() {
             print_progress("no record is added, changed or removed");
         }
+        #[cfg(feature = "tools")]
         if let Some(directory) = self.cluster_directory.as_deref().filter(|_| !dry_run) {
             self.wait_for_agent(directory, report.version);
         }
@@ -123,11 +127,12 @@ impl PublisherClient {
     }
 
     /// Lets a check that follows the command see `version`, which is saved either way.
+    #[cfg(feature = "tools")]
     fn wait_for_agent(&self, directory: &Path, version: u64) {
         let wait = |cluster: LocalCluster| cluster.wait_for_agent_version(version, AGENT_TIMEOUT);
         let cause = match LocalCluster::open(directory).and_then(wait) {
             Ok(()) => return,
-            Err(ClusterError::Timeout { .. }) => {
+            Err(blindlist_launcher::ClusterError::Timeout { .. }) => {
                 format!("clients adopt it within {} s (freshness_ms)", self.trust.generation().freshness_ms / 1000)
             }
             Err(error) => error.to_string(),

@@ -6,11 +6,9 @@ use std::process::{Command, ExitCode, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use blindlist_api::ProcessName;
-use blindlist_launcher::LocalCluster;
 use blindlist_protocol::{NodeId, Role};
 
-use super::node_reports::{LOCAL_HOST, NodeReports, POLL_INTERVAL};
+use super::node_reports::{NodeReports, POLL_INTERVAL};
 use super::selection::NodeSelection;
 use crate::output::{print_line, print_progress};
 
@@ -45,14 +43,12 @@ impl Step {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let reports = NodeReports::query_nodes(&arguments.dir)?;
-    let is_loopback_cluster =
-        LocalCluster::is_cluster_directory(&arguments.dir) && reports.nodes.iter().all(|node| node.host == LOCAL_HOST);
     ensure!(
-        is_loopback_cluster || arguments.command.is_some(),
+        reports.is_loopback_cluster || arguments.command.is_some(),
         "{} is not a loopback cluster; --command must restart the nodes of a host",
         arguments.dir.display()
     );
-    let steps = list_steps(&reports, &arguments.selection, is_loopback_cluster)?;
+    let steps = list_steps(&reports, &arguments.selection)?;
     for (index, step) in steps.iter().enumerate() {
         let description = format!("{} on {}", step.join_names(), step.host);
         print_progress(format_args!("step {} of {}: {description}", index + 1, steps.len()));
@@ -66,7 +62,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 }
 
 /// Returns a step for each host with selected nodes, or for each such node if all share one machine.
-fn list_steps(reports: &NodeReports, selection: &NodeSelection, is_loopback_cluster: bool) -> Result<Vec<Step>> {
+fn list_steps(reports: &NodeReports, selection: &NodeSelection) -> Result<Vec<Step>> {
     let hosts = reports.list_hosts();
     let selected = selection.resolve(&hosts)?;
     let mut steps = BTreeMap::<_, BTreeSet<_>>::new();
@@ -74,7 +70,7 @@ fn list_steps(reports: &NodeReports, selection: &NodeSelection, is_loopback_clus
         // A standby publisher that started would fence the active one.
         let is_standby = node.role == Role::Publisher && reports.find_report(node).is_none();
         if !is_standby && selected.as_ref().is_none_or(|selected| selected.contains(&node)) {
-            steps.entry((host, is_loopback_cluster.then_some(node))).or_default().insert(node);
+            steps.entry((host, reports.is_loopback_cluster.then_some(node))).or_default().insert(node);
         }
     }
     Ok(steps.into_iter().map(|((host, _), nodes)| Step { host: host.to_owned(), nodes }).collect())
@@ -97,12 +93,14 @@ impl Arguments {
     }
 
     fn restart_nodes(&self, step: &Step) -> Result<()> {
-        let Some(script) = &self.command else {
-            let names: Vec<_> = step.nodes.iter().copied().map(ProcessName::from).collect();
-            let cluster = LocalCluster::open(&self.dir)?;
+        #[cfg(feature = "tools")]
+        if self.command.is_none() {
+            let names: Vec<_> = step.nodes.iter().map(|&node| node.into()).collect();
+            let cluster = blindlist_launcher::LocalCluster::open(&self.dir)?;
             cluster.stop_processes(&names)?;
             return Ok(cluster.start_processes(&names).map(drop)?);
-        };
+        }
+        let script = self.command.as_ref().context("expected --command")?;
         let mut command = Command::new("sh");
         command.arg("-c").arg(script).env("BLINDLIST_HOST", &step.host).env("BLINDLIST_NODES", step.join_names());
         let status = command.stdout(Stdio::from(std::io::stderr())).status().context("cannot run sh")?;

@@ -7,8 +7,9 @@ use anyhow::{Context, Result, ensure};
 use blindlist_api::ProcessName;
 use blindlist_deploy::config::AgentFile;
 use blindlist_deploy::matches_pattern;
-use blindlist_launcher::LocalCluster;
 use blindlist_protocol::NodeId;
+
+use crate::launcher::LocalCluster;
 
 #[derive(clap::Args)]
 pub struct NodeSelection {

@@ -4,8 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use blindlist_deploy::config::{override_worker_layout, read_toml};
-use blindlist_launcher::LOOPBACK_DATAGRAM_SIZE;
+use blindlist_deploy::config::{LOOPBACK_DATAGRAM_SIZE, override_worker_layout, read_toml};
 use blindlist_protocol::{DEFAULT_PREFILTER_BITS, DeploymentSpec, Profile, WorkerLayout};
 use blindlist_scan::Backend;
 use toml::{Table, Value};
