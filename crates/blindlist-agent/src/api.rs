@@ -7,7 +7,7 @@ use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::atomic::AtomicUsize;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak, mpsc};
+use std::sync::{Arc, Mutex, Weak, mpsc};
 
 use anyhow::Result;
 use blindlist_api::agent_api::{Command, Event, Request};
@@ -16,7 +16,7 @@ use blindlist_client::{
     CallerId, CheckEvent, CheckReport, CheckResult, CheckUpdate, Checker, ClientStatus, EventSink, Protection,
     ProtectionSink, Refusal,
 };
-use blindlist_runtime::{lower_thread_priority, read_clock};
+use blindlist_runtime::{lock, lower_thread_priority, read_clock};
 use serde::Deserialize;
 
 use super::backlog::{Backlog, Reservation};
@@ -35,12 +35,6 @@ struct PendingCheck<'a> {
 /// The unanswered checks of a connection, by check ID.
 #[derive(Default)]
 struct PendingChecks<'a>(Mutex<HashMap<u64, PendingCheck<'a>>>);
-
-impl<'a> PendingChecks<'a> {
-    fn lock(&self) -> MutexGuard<'_, HashMap<u64, PendingCheck<'a>>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
 
 enum RequestLine {
     Accepted(Request),
@@ -142,7 +136,7 @@ fn read_requests<'a>(
         let guard = connection.begin_request();
         match line {
             RequestLine::Accepted(Request { id, url, caller }) => {
-                pending.lock().insert(check_id, PendingCheck { id, url: url.to_text(), reservation, guard });
+                lock(&pending.0).insert(check_id, PendingCheck { id, url: url.to_text(), reservation, guard });
                 let caller = CallerId(caller_hasher.hash_one(&caller));
                 checker.submit_check(read_clock(), caller, check_id, url.as_bytes(), &events);
             }
@@ -151,11 +145,11 @@ fn read_requests<'a>(
                 is_subscribed = true;
             }
             RequestLine::Command(Command::WatchStatus) => {
-                pending.lock().insert(check_id, PendingCheck { id: 0, url: String::new(), reservation, guard });
+                lock(&pending.0).insert(check_id, PendingCheck { id: 0, url: String::new(), reservation, guard });
                 events.0.send(Output::StatusRequest(check_id)).map_err(io::Error::other)?;
             }
             RequestLine::Discarded(RequestId { id }) => {
-                pending.lock().insert(check_id, PendingCheck { id, url: String::new(), reservation, guard });
+                lock(&pending.0).insert(check_id, PendingCheck { id, url: String::new(), reservation, guard });
                 let update = CheckUpdate::Final(CheckResult::Refused { reason: Refusal::QueueFull, suspected: false });
                 events.send_event(CheckEvent { check_id, time: read_clock().time, update });
             }
@@ -235,18 +229,18 @@ fn write_events(
             }
             Output::StatusRequest(check_id) => {
                 write_event(create_status_event(checker.get_status(read_clock())))?;
-                pending.lock().remove(&check_id);
+                lock(&pending.0).remove(&check_id);
                 continue;
             }
         };
-        let Some(id) = pending.lock().get(&check_id).map(|check| check.id) else { continue };
+        let Some(id) = lock(&pending.0).get(&check_id).map(|check| check.id) else { continue };
         match update {
             CheckUpdate::Suspected => write_event(Event::Suspected { id, version: None, matches: Vec::new() })?,
             CheckUpdate::FirstMatch { version, found } => {
                 write_event(Event::Suspected { id, version: Some(version), matches: vec![found] })?
             }
             CheckUpdate::Final(result) => {
-                let Some(PendingCheck { url, reservation, guard, .. }) = pending.lock().remove(&check_id) else {
+                let Some(PendingCheck { url, reservation, guard, .. }) = lock(&pending.0).remove(&check_id) else {
                     continue;
                 };
                 write_event(Event::Result { id, report: CheckReport::new(url, &result) })?;

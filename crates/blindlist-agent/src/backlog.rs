@@ -2,9 +2,10 @@
 
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Condvar, Mutex, PoisonError};
 
 use blindlist_api::agent_api::{MAX_PENDING_BYTES, MAX_PENDING_CHECKS};
+use blindlist_runtime::lock;
 
 /// The bytes of requests that all connections together may hold, apart from their guaranteed ones.
 const MAX_SHARED_BYTES: usize = 64 << 20;
@@ -48,7 +49,8 @@ impl<'a> Backlog<'a> {
         let is_blocked = |usage: &mut Usage| {
             !usage.is_closed && (usage.request_count >= MAX_PENDING_CHECKS || usage.byte_count >= MAX_PENDING_BYTES)
         };
-        let mut usage = self.usage_changed.wait_while(self.lock(), is_blocked).unwrap_or_else(PoisonError::into_inner);
+        let mut usage =
+            self.usage_changed.wait_while(lock(&self.usage), is_blocked).unwrap_or_else(PoisonError::into_inner);
         if usage.is_closed {
             return Err(io::ErrorKind::BrokenPipe.into());
         }
@@ -58,12 +60,8 @@ impl<'a> Backlog<'a> {
 
     /// Makes every current and later call of [`reserve_request`](Self::reserve_request) fail.
     pub fn close(&self) {
-        self.lock().is_closed = true;
+        lock(&self.usage).is_closed = true;
         self.usage_changed.notify_one();
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Usage> {
-        self.usage.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -76,7 +74,7 @@ pub(super) struct Reservation<'a> {
 impl Reservation<'_> {
     /// Adds `byte_count` bytes. Returns `false` instead of waiting for other connections, whose peers may be stopped.
     pub fn try_grow(&mut self, byte_count: usize) -> bool {
-        let mut usage = self.backlog.lock();
+        let mut usage = lock(&self.backlog.usage);
         let is_guaranteed = usage.byte_count + byte_count <= GUARANTEED_BYTES;
         let add_bytes = |total| Some(total + byte_count).filter(|&total| is_guaranteed || total <= MAX_SHARED_BYTES);
         let is_reserved =
@@ -91,14 +89,14 @@ impl Reservation<'_> {
     pub fn release_bytes(&mut self) {
         let byte_count = std::mem::take(&mut self.byte_count);
         self.backlog.total_byte_count.fetch_sub(byte_count, Ordering::Relaxed);
-        self.backlog.lock().byte_count -= byte_count;
+        lock(&self.backlog.usage).byte_count -= byte_count;
     }
 }
 
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
         self.release_bytes();
-        self.backlog.lock().request_count -= 1;
+        lock(&self.backlog.usage).request_count -= 1;
         self.backlog.usage_changed.notify_one();
     }
 }

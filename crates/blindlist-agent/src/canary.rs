@@ -1,13 +1,13 @@
 //! Checks of URLs with known results, at a constant rate. They have nothing to do with any user's activity.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use blindlist_api::agent_report::CanaryReport;
 use blindlist_api::config::CanarySection;
 use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate, Checker};
-use blindlist_runtime::{OsRandom, Random, lower_thread_priority, read_clock};
+use blindlist_runtime::{OsRandom, Random, lock, lower_thread_priority, read_clock};
 use blindlist_service::spawn_thread;
 use blindlist_url::CanonicalUrl;
 
@@ -47,7 +47,7 @@ impl Canary {
                 let needs_filter =
                     checker.get_generation().prefilter_bits.is_some() && check_id as usize >= listed_count;
                 if needs_filter && status.filter_version != status.version {
-                    refusal_recorder.lock_report().unlisted.refused += 1;
+                    lock(&refusal_recorder.0).unlisted.refused += 1;
                     continue;
                 }
                 // A new caller has an empty cache, so the check goes to the operators.
@@ -59,15 +59,11 @@ impl Canary {
     }
 
     pub fn get_report(&self) -> CanaryReport {
-        *self.lock_report()
-    }
-
-    fn lock_report(&self) -> MutexGuard<'_, CanaryReport> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        *lock(&self.0)
     }
 
     fn record_result(&self, is_listed: bool, result: &CheckResult) {
-        let mut report = self.lock_report();
+        let mut report = lock(&self.0);
         let counts = if is_listed { &mut report.listed } else { &mut report.unlisted };
         *match result {
             CheckResult::Refused { .. } => &mut counts.refused,

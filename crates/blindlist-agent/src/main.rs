@@ -1,5 +1,7 @@
 //! `blindlist agent` as a program of its own, without the servers and the tools.
 
+#![forbid(unsafe_code)]
+
 use clap::Parser;
 
 /// Shares one client of a private blocklist service among local programs.

@@ -1,5 +1,7 @@
 //! The local APIs of the processes, and the agent's configuration file. `docs/configuration.md` describes them.
 
+#![forbid(unsafe_code)]
+
 pub mod agent_api;
 pub mod agent_report;
 pub mod config;

@@ -3,6 +3,8 @@
 //! The audit needs no key, configuration or counter of the audited system: it infers each link's tick and shape from
 //! the capture. The module `link` has the rules, and `docs/testing.md` their limits.
 
+#![forbid(unsafe_code)]
+
 mod capture;
 mod command;
 mod grid;

@@ -8,12 +8,12 @@ use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
 
 use blindlist_protocol::Generation;
-use blindlist_runtime::Now;
+use blindlist_runtime::{Now, lock};
 use blindlist_url::{CheckTarget, MAX_URL_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::queue::Check;
-use crate::shared::{Shared, lock};
+use crate::shared::Shared;
 use crate::{
     CallerId, DownloadFault, EventSink, Fetcher, Protection, ProtectionSink, Refusal, SharedFilters, SlotCounters,
     StorageFault, VerifiedFilterFile,

@@ -26,6 +26,7 @@
 //! A program with its own event loop drives a [`ClientNode`] instead, runs a [`FilterLoader`], and submits checks
 //! through its [`Checker`].
 
+#![forbid(unsafe_code)]
 #![cfg_attr(not(feature = "system"), allow(dead_code, reason = "only `system` has threads and files"))]
 
 mod checker;

@@ -1,11 +1,11 @@
 //! The state that the callers, the filter worker and the link thread share.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, TryLockError};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use blindlist_protocol::{Directory, Generation, KeyStatement, Operator, Signed, Trust};
-use blindlist_runtime::{Now, Time};
+use blindlist_runtime::{Now, Time, lock};
 use blindlist_url::MAX_EXPRESSION_COUNT;
 
 use crate::prefilter::{Faults, VersionedFilter};
@@ -185,20 +185,6 @@ impl Shared {
             let is_updating = view.is_filter_updating();
             view.replace_filter(Some(filter), is_updating);
         }
-    }
-}
-
-/// Locks `mutex`. A panic of another caller does not make the client unusable.
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-/// Like [`lock`], but returns `None` if another thread holds `mutex`.
-pub(crate) fn try_lock<T>(mutex: &Mutex<T>) -> Option<MutexGuard<'_, T>> {
-    match mutex.try_lock() {
-        Ok(guard) => Some(guard),
-        Err(TryLockError::Poisoned(error)) => Some(error.into_inner()),
-        Err(TryLockError::WouldBlock) => None,
     }
 }
 

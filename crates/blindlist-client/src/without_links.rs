@@ -1,9 +1,9 @@
 //! The mode without links. The loader follows the publisher's pointer on request, and every check is refused, with
 //! `suspected` for a match: without the operators nothing proves that the prefilter is fresh, or that a match is a record.
 
-use blindlist_runtime::Time;
+use blindlist_runtime::{Time, lock};
 
-use crate::shared::{QueueState, Shared, lock};
+use crate::shared::{QueueState, Shared};
 use crate::{Checker, ProtectionCause, Refusal, SlotCounters};
 
 impl Checker {

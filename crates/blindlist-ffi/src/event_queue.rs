@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::Duration;
 
 use blindlist_client::{CheckEvent, EventSink, Protection, ProtectionSink};
@@ -26,7 +26,7 @@ pub(crate) struct EventQueue(Arc<(Mutex<QueueState>, Condvar)>);
 
 impl EventQueue {
     pub fn receive_event(&self, timeout: Duration) -> Option<QueuedEvent> {
-        let result = self.0.1.wait_timeout_while(self.lock_state(), timeout, |state| state.events.is_empty());
+        let result = self.0.1.wait_timeout_while(lock(&self.0.0), timeout, |state| state.events.is_empty());
         let (mut state, _) = result.unwrap_or_else(PoisonError::into_inner);
         let event = state.events.pop_front()?;
         state.has_protection_change &= !matches!(event, QueuedEvent::ProtectionChange);
@@ -35,7 +35,7 @@ impl EventQueue {
     }
 
     pub fn get_handle(&self) -> io::Result<isize> {
-        let mut state = self.lock_state();
+        let mut state = lock(&self.0.0);
         if let Some(signal) = &state.signal {
             return Ok(signal.get_handle());
         }
@@ -47,17 +47,13 @@ impl EventQueue {
     }
 
     fn push_event(&self, event: QueuedEvent) {
-        let mut state = self.lock_state();
+        let mut state = lock(&self.0.0);
         if matches!(event, QueuedEvent::ProtectionChange) && std::mem::replace(&mut state.has_protection_change, true) {
             return;
         }
         state.signal.as_ref().filter(|_| state.events.is_empty()).inspect(|signal| signal.set());
         state.events.push_back(event);
         self.0.1.notify_one();
-    }
-
-    fn lock_state(&self) -> MutexGuard<'_, QueueState> {
-        self.0.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -100,6 +96,7 @@ impl Signal {
 #[cfg(windows)]
 use std::os::windows::io::{AsRawHandle, HandleOrNull, OwnedHandle};
 
+use blindlist_runtime::lock;
 #[cfg(windows)]
 use windows_sys::Win32::System::Threading::{CreateEventW, ResetEvent, SetEvent};
 

@@ -4,6 +4,8 @@
 //! [`ClientLink`] and [`Listener`] join anonymous clients to a frontend. Callers exchange frames, and transfer large
 //! objects with [`Download`] and [`LaneSender`]. The modules `datagram`, `frame` and `lane` specify the wire format.
 
+#![forbid(unsafe_code)]
+
 mod channel;
 mod client;
 mod counters;
@@ -34,4 +36,4 @@ pub use listener::{AddressGroup, Listener, ListenerLimits, SessionId};
 pub use pacing::{ClientPacer, LinkTimers, compute_link_offset};
 pub use peer::{PeerConfig, PeerLinks};
 pub use schedule::Schedule;
-pub use shape::{MAX_DATAGRAM_SIZE, MIN_DATAGRAM_SIZE, Shape, ShapeError, get_max_body_size};
+pub use shape::{MIN_DATAGRAM_SIZE, Shape, ShapeError, get_max_body_size};

@@ -1,13 +1,13 @@
 //! The fixed count and size of the datagrams that a link sends in every tick.
 
+use blindlist_runtime::MAX_DATAGRAM_SIZE;
+
 use crate::datagram::{DATAGRAM_OVERHEAD, MAX_TRAILER_SIZE, TrailerKind};
 use crate::frame::FRAME_HEADER_SIZE;
 use crate::lane::CHUNK_OVERHEAD;
 
 /// The smallest datagram that holds every handshake message.
 pub const MIN_DATAGRAM_SIZE: usize = DATAGRAM_OVERHEAD + MAX_TRAILER_SIZE;
-/// The largest UDP payload over IPv4.
-pub const MAX_DATAGRAM_SIZE: usize = 65_507;
 /// What one more datagram costs, in bytes: its UDP and IP headers, and an allowance for per-datagram CPU time.
 const DATAGRAM_COST: usize = 128;
 /// How many datagram counts above the minimum are compared.

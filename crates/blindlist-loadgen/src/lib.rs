@@ -1,5 +1,7 @@
 //! Workload generation, replay, load generation and history verification. `docs/workloads.md` is the manual.
 
+#![forbid(unsafe_code)]
+
 mod clock;
 mod error;
 mod history;

@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
+use blindlist_runtime::MAX_DATAGRAM_SIZE;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -163,7 +164,7 @@ impl NodeConfig {
             )?;
             check_range("lane_bytes", replication.lane_bytes, 256..=1 << 26)?;
             check_range("publisher_lane_bytes", replication.publisher_lane_bytes, 0..=1 << 26)?;
-            check_range("datagram_size", replication.datagram_size, 1200..=65_000)?;
+            check_range("datagram_size", replication.datagram_size, 1200..=MAX_DATAGRAM_SIZE)?;
             check_range("the number of publishers", replication.publishers.len(), 1..=4)?;
         }
         self.get_addresses().map(drop)

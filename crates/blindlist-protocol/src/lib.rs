@@ -2,6 +2,8 @@
 //!
 //! `docs/protocol.md` describes the formats.
 
+#![forbid(unsafe_code)]
+
 mod assignment;
 mod config;
 mod deployment;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use blindlist_runtime::MAX_DATAGRAM_SIZE;
 use blindlist_table::SUBTABLE_COUNT;
 use serde::{Deserialize, Serialize};
 
@@ -164,7 +165,7 @@ impl OperatorSettings {
         check_range("control_interval_ms", self.control_interval_ms, 1..=generation.freshness_ms / 4)?;
         check_range("worker_lane_bytes", self.worker_lane_bytes, 256..=1 << 26)?;
         check_range("frontend_lane_bytes", self.frontend_lane_bytes, 256..=1 << 26)?;
-        check_range("datagram_size", self.datagram_size, 1200..=65_000)?;
+        check_range("datagram_size", self.datagram_size, 1200..=MAX_DATAGRAM_SIZE)?;
         if !generation.request_interval_ms.is_multiple_of(self.batch_interval_ms) {
             return Err(ConfigError::Invalid(format!(
                 "batch_interval_ms {} does not divide request_interval_ms {}",

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use blindlist_link::{Authorizer, PeerId};
-use blindlist_runtime::Now;
+use blindlist_runtime::{Now, lock};
 use blindlist_table::Geometry;
 use serde::{Deserialize, Serialize};
 
@@ -187,7 +187,7 @@ impl Trust {
     /// root retired. Repeated calls check no signature.
     pub fn is_revoked(&self, signed: &Signed<Delegation>) -> bool {
         self.find_statement(signed.value.node.party).is_some_and(|verified| {
-            let mut cache = verified.revocation_cache.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut cache = lock(&verified.revocation_cache);
             if cache.len() >= MAX_CACHED_DELEGATIONS {
                 cache.clear();
             }

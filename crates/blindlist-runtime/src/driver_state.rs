@@ -4,9 +4,6 @@ use std::sync::atomic::AtomicU64;
 #[cfg(feature = "fault-injection")]
 use std::sync::{Arc, atomic::AtomicBool, atomic::Ordering::Relaxed};
 
-/// Largest datagram that the driver sends or receives, in bytes.
-pub const MAX_DATAGRAM_SIZE: usize = 65_000;
-
 /// A driver's totals, readable from any thread.
 #[derive(Debug, Default)]
 pub struct DriverCounters {

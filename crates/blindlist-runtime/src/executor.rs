@@ -2,6 +2,8 @@
 
 use std::sync::{Arc, Mutex};
 
+use crate::lock;
+
 /// A unit of background work.
 pub type Job = Box<dyn FnOnce() + Send>;
 
@@ -31,14 +33,14 @@ impl<T: Send + 'static> Task<T> {
         let destination = Arc::clone(&result);
         executor.submit_job(Box::new(move || {
             let value = job();
-            *destination.lock().expect("no code panics while it holds the result lock") = Some(value);
+            *lock(&destination) = Some(value);
         }));
         Self(result)
     }
 
     /// Returns the result once, after the job has finished.
     pub fn take_result(&self) -> Option<T> {
-        self.0.lock().expect("no code panics while it holds the result lock").take()
+        lock(&self.0).take()
     }
 
     /// Returns the result of the task in `slot` if it has finished, and then empties `slot`.

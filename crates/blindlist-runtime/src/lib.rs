@@ -6,6 +6,8 @@
 //! Without features it has only those traits. `system` adds what a client needs of Windows, macOS, Linux, Android or
 //! iOS, and `server` adds the batching driver, the disk and the executor of Linux.
 
+#![forbid(unsafe_code)]
+
 #[cfg(feature = "system")]
 mod clock;
 mod disk;
@@ -16,6 +18,7 @@ mod driver_state;
 mod executor;
 #[cfg(feature = "server")]
 mod file_disk;
+mod mutex;
 mod node;
 #[cfg(feature = "system")]
 mod priority;
@@ -32,13 +35,14 @@ mod time;
 
 pub use disk::{Bytes, Disk};
 pub use executor::{Executor, InlineExecutor, Job, Task};
-pub use node::{Node, SocketIndex, Transmit, get_subscriber_prefix};
+pub use mutex::{lock, try_lock};
+pub use node::{MAX_DATAGRAM_SIZE, Node, SocketIndex, Transmit, get_subscriber_prefix};
 pub use random::{OsRandom, Random, SeededRandom};
 pub use time::{Now, Time};
 #[cfg(feature = "system")]
 pub use {
     clock::read_clock,
-    driver_state::{DriverCounters, MAX_DATAGRAM_SIZE, PartitionSwitch},
+    driver_state::{DriverCounters, PartitionSwitch},
     priority::{lower_thread_priority, pin_thread_to_next_cpu, raise_thread_priority},
     socket_driver::{DriverWaker, SocketDriver, Wakeup, find_local_address},
     stream::{ClientStream, HttpProxy},

@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use crate::{Now, Time};
 
+/// Largest datagram that the driver sends or receives, in bytes.
+pub const MAX_DATAGRAM_SIZE: usize = 65_000;
+
 /// Index into the list of addresses that a node is bound to.
 pub type SocketIndex = usize;
 

@@ -3,6 +3,7 @@
 //! Each role is a [`Node`](blindlist_runtime::Node) with the constructor
 //! `new(&NodeConfig, NodeSecret, Resources, Now)` and a `get_status` method.
 
+#![forbid(unsafe_code)]
 // The state machines run on a real-time thread, which must not use channels.
 #![deny(clippy::disallowed_methods)]
 

@@ -1,9 +1,10 @@
 //! A limit on the connections of a listening socket. A new connection evicts an idle one, so it never waits for a timeout.
 
 use std::os::fd::AsFd;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
+use blindlist_runtime::lock;
 use rustix::net::{Shutdown, shutdown};
 
 /// How long an accept loop waits before it tries again to accept or insert a connection.
@@ -36,18 +37,14 @@ impl<S> Connection<S> {
 
     /// Prevents eviction until the guard is dropped. Call it when the server, not the peer, has the next step.
     pub fn begin_request(self: &Arc<Self>) -> RequestGuard<S> {
-        let mut activity = self.lock_activity();
+        let mut activity = lock(&self.activity);
         (activity.active_request_count, activity.has_sent_request) = (activity.active_request_count + 1, true);
         RequestGuard(Arc::clone(self))
     }
 
     /// Restarts the idle time.
     pub(super) fn record_progress(&self) {
-        self.lock_activity().last_progress_time = Instant::now();
-    }
-
-    fn lock_activity(&self) -> MutexGuard<'_, Activity> {
-        self.activity.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.activity).last_progress_time = Instant::now();
     }
 }
 
@@ -57,7 +54,7 @@ pub struct RequestGuard<S>(Arc<Connection<S>>);
 impl<S> Drop for RequestGuard<S> {
     fn drop(&mut self) {
         self.0.record_progress();
-        self.0.lock_activity().active_request_count -= 1;
+        lock(&self.0.activity).active_request_count -= 1;
     }
 }
 
@@ -77,7 +74,7 @@ impl<S: AsFd> ConnectionTable<S> {
     pub(super) fn try_insert(&mut self, connection: &Arc<Connection<S>>) -> bool {
         self.connections.retain(|entry| entry.strong_count() > 0);
         let open = Vec::from_iter(
-            self.connections.iter().filter_map(Weak::upgrade).filter(|entry| !entry.lock_activity().is_evicted),
+            self.connections.iter().filter_map(Weak::upgrade).filter(|entry| !lock(&entry.activity).is_evicted),
         );
         let has_capacity = self.connections.len() < self.capacity + MAX_CLOSING_COUNT
             && (open.len() < self.capacity || self.evict_idle_connection(&open));
@@ -90,14 +87,14 @@ impl<S: AsFd> ConnectionTable<S> {
     /// Shuts down the one of `candidates` that has been idle longest, and returns whether there was one.
     fn evict_idle_connection(&self, candidates: &[Arc<Connection<S>>]) -> bool {
         let ranked = candidates.iter().filter_map(|candidate| {
-            let activity = candidate.lock_activity();
+            let activity = lock(&candidate.activity);
             let idle_time = activity.last_progress_time.elapsed();
             let is_unused = !activity.has_sent_request && idle_time >= FIRST_REQUEST_TIMEOUT;
             let is_idle = activity.active_request_count == 0 && idle_time >= self.min_idle_time;
             is_idle.then_some(((is_unused, idle_time), candidate))
         });
         let Some((_, evicted)) = ranked.max_by_key(|&(rank, _)| rank) else { return false };
-        evicted.lock_activity().is_evicted = true;
+        lock(&evicted.activity).is_evicted = true;
         // It fails only if the peer has already disconnected.
         let _ = shutdown(&evicted.socket, Shutdown::Both);
         true
@@ -114,12 +111,12 @@ mod tests {
     fn unused_and_then_idle_connections_are_evicted_and_active_ones_never() {
         let mut table = ConnectionTable::new(3, Duration::ZERO);
         let connections = [(); 7].map(|()| Connection::new(UnixStream::pair().unwrap().0));
-        let list_evicted = || Vec::from_iter((0..7).filter(|&index| connections[index].lock_activity().is_evicted));
+        let list_evicted = || Vec::from_iter((0..7).filter(|&index| lock(&connections[index].activity).is_evicted));
         assert!(connections[..3].iter().all(|connection| table.try_insert(connection)));
         let _guards = [0, 3, 4].map(|index| connections[index].begin_request());
         drop(connections[1].begin_request());
         for (index, idle_seconds) in [(0, 4), (1, 3), (2, 2)] {
-            connections[index].lock_activity().last_progress_time -= Duration::from_secs(idle_seconds);
+            lock(&connections[index].activity).last_progress_time -= Duration::from_secs(idle_seconds);
         }
         assert!(table.try_insert(&connections[3]));
         assert_eq!(list_evicted(), [2]);

@@ -1,5 +1,7 @@
 //! What every long-running process has: sockets, signal handlers and a management endpoint.
 
+#![forbid(unsafe_code)]
+
 mod connections;
 mod http;
 mod local_api;

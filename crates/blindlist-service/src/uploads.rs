@@ -2,8 +2,10 @@
 
 use std::io::{self, Read};
 use std::os::unix::net::UnixStream;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
+
+use blindlist_runtime::lock;
 
 use super::LocalConnection;
 use super::connections::{ConnectionTable, RETRY_INTERVAL};
@@ -29,7 +31,7 @@ impl UploadLimit {
 
     fn wait_for_capacity(&self, connection: &Arc<LocalConnection>) {
         let _guard = connection.begin_request();
-        while !self.0.lock().unwrap_or_else(PoisonError::into_inner).try_insert(connection) {
+        while !lock(&self.0).try_insert(connection) {
             std::thread::sleep(RETRY_INTERVAL);
         }
     }

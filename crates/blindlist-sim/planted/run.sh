@@ -106,9 +106,9 @@ check_planted_bug priority-follows-lookup blindlist-client/src/slots.rs \
     'map(|randomness| randomness.priority)' 'map(|randomness| randomness.priority | u8::from(!lookups.is_empty()))' \
     send_the_same_located_requests 'promise: Privacy'
 check_planted_bug stagger-follows-lookup blindlist-client/src/node/mod.rs \
-    'self.step = Step::Sending { send_times, keys };' \
-    'send_times[2] += Duration::from_nanos(crate::shared::lock(&self.shared.state).queue.count_queued_lookups().min(99) as u64);
-     self.step = Step::Sending { send_times, keys };' \
+    'self.step = TickState::Sending { send_times, keys };' \
+    'send_times[2] += Duration::from_nanos(blindlist_runtime::lock(&self.shared.state).queue.count_queued_lookups().min(99) as u64);
+     self.step = TickState::Sending { send_times, keys };' \
     send_the_same_located_requests 'promise: Privacy'
 check_planted_bug unverified-subtable blindlist-table/src/proof.rs \
     '&root.ct_eq(&roots[1]), Choice::from(subtable))' '&Choice::from(1), Choice::from(subtable))' \

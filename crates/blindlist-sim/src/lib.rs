@@ -3,6 +3,8 @@
 //! [`run_seed`] draws a topology, a workload and a fault schedule from one seed. A scenario test drives a
 //! [`Simulation`] itself. `docs/testing.md` has the commands and the limits of the model.
 
+#![forbid(unsafe_code)]
+
 mod adversary;
 mod builder;
 mod checkers;

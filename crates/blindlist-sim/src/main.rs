@@ -1,5 +1,7 @@
 //! Runs a range of simulator seeds on all cores, or one seed with the nodes' logs.
 
+#![forbid(unsafe_code)]
+
 use std::ops::ControlFlow;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};

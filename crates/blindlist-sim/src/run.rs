@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use std::thread;
 use std::time::Duration;
 
-use blindlist_runtime::{Random, SeededRandom, Time};
+use blindlist_runtime::{Random, SeededRandom, Time, lock};
 
 use crate::faults::Scheduler;
 use crate::parameters::choose;
@@ -120,16 +120,16 @@ pub fn run_seeds(
     report_failure: impl Fn(SeedFailure) -> ControlFlow<()> + Sync,
 ) -> Statistics {
     let (seeds, total) = (Mutex::new(seeds), Mutex::new(Statistics::default()));
-    let take_seed = || seeds.lock().expect("no panic holds the lock").next();
+    let take_seed = || lock(&seeds).next();
     let report_failure = |failure| {
         if report_failure(failure).is_break() {
-            *seeds.lock().expect("no panic holds the lock") = 0..0;
+            *lock(&seeds) = 0..0;
         }
     };
     let run_remaining_seeds = || {
         while let Some(seed) = take_seed() {
             match catch_unwind(AssertUnwindSafe(|| run_seed(seed))) {
-                Ok(Ok(statistics)) => total.lock().expect("no panic holds the lock").merge(&statistics),
+                Ok(Ok(statistics)) => lock(&total).merge(&statistics),
                 Ok(Err(violation)) => report_failure(SeedFailure { seed, reason: violation.to_string() }),
                 Err(panic) => {
                     let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());

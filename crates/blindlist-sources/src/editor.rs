@@ -1,8 +1,9 @@
 //! Runs operations on the [`Sources`] of the newest saved version, and puts all that are queued into one version.
 
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex};
 
+use blindlist_runtime::lock;
 use blindlist_table::{Applied, ChangeCounts, Metadata, Table};
 use serde::{Deserialize, Serialize};
 
@@ -125,7 +126,7 @@ impl ListEditor {
         let editor = Self { writer: Arc::clone(&writer), popular_hosts: Arc::clone(&popular_hosts), queue };
         let receiver: Arc<Mutex<Receiver<QueuedEdit>>> = Arc::new(Mutex::new(receiver));
         (editor, move || {
-            let wait_for_edit = || receiver.lock().unwrap_or_else(PoisonError::into_inner).recv();
+            let wait_for_edit = || lock(&receiver).recv();
             while let Ok(first_edit) = wait_for_edit() {
                 let receiver = Arc::clone(&receiver);
                 write_edits(&*writer, &popular_hosts, false, move || {

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
+use blindlist_runtime::lock;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::FeedState;
@@ -65,10 +66,6 @@ pub struct FeedWatcher {
     report: Mutex<FeedsReport>,
 }
 
-fn lock_state<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 impl FeedWatcher {
     /// Returns a watcher that has not read `directory` yet.
     pub fn new(directory: FeedDirectory, editor: ListEditor) -> Self {
@@ -89,7 +86,7 @@ impl FeedWatcher {
     /// Publishes the changed files, and refreshes the report.
     pub fn poll_directory(&self) {
         if let Err(failure) = self.publish_changed_files() {
-            lock_state(&self.file_faults).insert(FEED_DIRECTORY_NAME.into(), format!("refused: {failure}"));
+            lock(&self.file_faults).insert(FEED_DIRECTORY_NAME.into(), format!("refused: {failure}"));
         }
         if let Err(failure) = self.refresh_report() {
             tracing::warn!("cannot read the state of the feeds: {failure}");
@@ -97,7 +94,7 @@ impl FeedWatcher {
     }
 
     fn publish_changed_files(&self) -> Result<(), Failure> {
-        let mut history = lock_state(&self.history);
+        let mut history = lock(&self.history);
         let feeds = self.editor.query_list(|sources| Ok(sources.catalog.feeds.clone()))?;
         let files =
             self.directory.list_files().map_err(|error| Failure::Refused(format!("feed_directory: {error}")))?;
@@ -120,7 +117,7 @@ impl FeedWatcher {
             let (_, refusals) = self.publish_batch(batch, EditContext::default())?;
             faults.extend(refusals.into_iter().map(|(name, cause)| (name, format!("refused: {cause}"))));
         }
-        *lock_state(&self.file_faults) = faults;
+        *lock(&self.file_faults) = faults;
         Ok(())
     }
 
@@ -176,7 +173,7 @@ impl FeedWatcher {
 
     /// Makes the present file of the feed `name` its contents, or removes the feed if it has no file.
     pub fn accept_feed(&self, name: &str, context: EditContext) -> Result<PublishReport, Failure> {
-        let _history = lock_state(&self.history);
+        let _history = lock(&self.history);
         let refuse = |cause: String| Failure::Refused(format!("feed {name}: {cause}"));
         let feeds = self.editor.query_list(|sources| Ok(sources.catalog.feeds.clone()))?;
         let file = self.directory.list_files().map_err(|error| refuse(error.to_string()))?.remove(name);
@@ -196,7 +193,7 @@ impl FeedWatcher {
         let (report, mut refusals) = self.publish_batch(batch, context.clone())?;
         refusals.remove(name).map_or(Ok(()), |cause| Err(refuse(cause)))?;
         if !context.dry_run {
-            lock_state(&self.file_faults).remove(name);
+            lock(&self.file_faults).remove(name);
             self.refresh_report()?;
         }
         Ok(report)
@@ -204,12 +201,12 @@ impl FeedWatcher {
 
     /// Returns the report of the last refresh.
     pub fn get_report(&self) -> FeedsReport {
-        lock_state(&self.report).clone()
+        lock(&self.report).clone()
     }
 
     /// Follows a manual change, which may have ended a hold. If this fails, the next poll does it.
     pub fn refresh_held_entries(&self) {
-        if !lock_state(&self.report).held_entries.is_empty() {
+        if !lock(&self.report).held_entries.is_empty() {
             let _ = self.refresh_report();
         }
     }
@@ -223,13 +220,13 @@ impl FeedWatcher {
         };
         let mut report = FeedsReport { feeds: feeds.into_iter().map(create_report).collect(), held_entries };
         report.feeds.entry(FEED_DIRECTORY_NAME.into()).or_default();
-        for (name, fault) in lock_state(&self.file_faults).iter() {
+        for (name, fault) in lock(&self.file_faults).iter() {
             report.feeds.entry(name.clone()).or_default().fault = Some(fault.clone());
         }
         let list_warnings = |report: &FeedsReport| -> BTreeSet<_> {
             report.describe_faults().chain(report.held_entries.iter().map(|held| format!("held: {held}"))).collect()
         };
-        let previous = std::mem::replace(&mut *lock_state(&self.report), report.clone());
+        let previous = std::mem::replace(&mut *lock(&self.report), report.clone());
         for warning in list_warnings(&report).difference(&list_warnings(&previous)) {
             tracing::warn!("{}", warning.escape_debug());
         }

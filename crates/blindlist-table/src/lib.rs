@@ -49,7 +49,7 @@ pub use metadata::{
 };
 pub use prefilter::{
     LayeredPrefilter, Location, MAX_POPULAR_SITES, PREFIX_BITS_RANGE, PopularSites, Prefilter, PrefilterDelta,
-    PrefilterError, PrefilterFormat, SnapshotStorage, get_max_prefilter_delta_size, get_max_prefilter_size,
+    PrefilterError, PrefilterFormat, SnapshotStorage,
 };
 #[cfg(feature = "builder")]
 pub use prefilter::{PrefilterApplied, PrefilterState};

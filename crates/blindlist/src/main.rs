@@ -1,5 +1,7 @@
 //! The `blindlist` command line. `docs/commands.md` describes every command.
 
+#![forbid(unsafe_code)]
+
 mod capacity;
 mod commands;
 mod cost_model;

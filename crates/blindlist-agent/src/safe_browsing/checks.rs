@@ -1,11 +1,11 @@
 //! The checks of one request. They outlive it, so that a repeated request is answered from its caller's cache.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use blindlist_client::{CallerId, CheckBatch, CheckEvent, CheckReport, CheckResult, Checker, EventSink, Refusal};
-use blindlist_runtime::read_clock;
+use blindlist_runtime::{lock, read_clock};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
 
@@ -108,7 +108,7 @@ impl RequestChecker {
 
     /// Returns the guard that keeps `caller` active, or `None` if [`MAX_ACTIVE_CALLERS`] others are.
     fn activate_caller(&self, caller: CallerId) -> Option<Arc<()>> {
-        let mut callers = self.active_callers.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut callers = lock(&self.active_callers);
         callers.retain(|_, guard| guard.strong_count() > 0);
         let guard = callers.get(&caller).and_then(Weak::upgrade);
         let guard = guard.or_else(|| (callers.len() < MAX_ACTIVE_CALLERS).then(Arc::default))?;

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_runtime::{Now, Time};
+use blindlist_runtime::{Now, Time, try_lock};
 
 use super::ClientNode;
 use crate::operator_link::OperatorLink;
 use crate::queue::{FreshVersion, Lookup};
-use crate::shared::{QueueState, try_lock};
+use crate::shared::QueueState;
 use crate::{ClientStatus, ProtectionCause, Refusal};
 
 /// How often a client with a long tick and no other thread looks for installed prefilter files and expired checks.

@@ -41,7 +41,7 @@ const MIN_SEND_TIME_COUNT: usize = 4;
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_micros(100);
 
 /// The progress of the current tick.
-enum Step {
+enum TickState {
     /// Waits for the next tick.
     Idle,
     /// Takes lookups from the queue as soon as its lock is free, and dummies instead from `cutoff`.
@@ -79,7 +79,7 @@ pub struct ClientNode {
     pub(crate) directories: [DirectoryTracker; 2],
     keys: KeyTracker,
     mode: Mode,
-    step: Step,
+    step: TickState,
     schedule: Schedule,
     last_tick_time: Time,
     /// The sequence number of the next request to be sent.
@@ -176,7 +176,7 @@ impl ClientNode {
             directories,
             keys: KeyTracker::new(Arc::clone(&trust), now.time),
             mode: Mode::Querying,
-            step: Step::Idle,
+            step: TickState::Idle,
             schedule: Schedule::new(now.time, trust.generation().request_interval()),
             last_tick_time: now.time,
             sequence: 0,
@@ -222,7 +222,7 @@ impl ClientNode {
         // The ranges of a lane request follow from earlier chunks, with which an operator could mark the device.
         self.fetcher.set_target(None);
         self.send_times.clear();
-        (self.sequence, self.step, self.last_tick_time) = (0, Step::Idle, now);
+        (self.sequence, self.step, self.last_tick_time) = (0, TickState::Idle, now);
         (self.version_deadline, self.exchange_time, self.is_service_full) = (None, now, false);
         self.silence = OperatorSilence::new(now + VERSION_TIMEOUT);
         self.start_joining(now, reason);
@@ -271,7 +271,7 @@ impl ClientNode {
             let delay = Duration::from_nanos(self.random.next_below(window.as_nanos() as u64));
             *time = start + lead + stagger * (index / 2) + delay;
         }
-        self.step = Step::Collecting { retry_time: now, cutoff: start + lead / 2, send_times };
+        self.step = TickState::Collecting { retry_time: now, cutoff: start + lead / 2, send_times };
     }
 
     fn collect_lookups(&mut self, now: Time, cutoff: Time, send_times: SendTimes) {
@@ -279,12 +279,12 @@ impl ClientNode {
         let lookup_count = if version.is_some() { self.slots.get_slot_count() } else { 0 };
         let lookups = self.exchange_with_queue(now, lookup_count);
         self.step = if lookups.is_none() && now < cutoff {
-            Step::Collecting { retry_time: cutoff.min(now + LOCK_RETRY_INTERVAL), cutoff, send_times }
+            TickState::Collecting { retry_time: cutoff.min(now + LOCK_RETRY_INTERVAL), cutoff, send_times }
         } else {
             let (lookups, send_time) = (lookups.unwrap_or_default(), get_first_time(send_times));
             let keys = version
                 .map(|version| self.slots.prepare_keys(self.sequence, send_time, version, &lookups, &mut *self.random));
-            Step::Sending { send_times, keys }
+            TickState::Sending { send_times, keys }
         };
     }
 
@@ -363,7 +363,7 @@ impl ClientNode {
             self.send_request(now, source_index, keys.as_ref(), output);
         }
         if get_first_time(send_times) < Time::MAX {
-            self.step = Step::Sending { send_times, keys };
+            self.step = TickState::Sending { send_times, keys };
             return;
         }
         // After a pause, this request takes the place of the tick that has become due, so that there is no burst.
@@ -419,19 +419,19 @@ impl Node for ClientNode {
     }
 
     fn handle_timeout(&mut self, now: Now, output: &mut dyn Transmit) {
-        if matches!(self.step, Step::Idle)
+        if matches!(self.step, TickState::Idle)
             && let Some(tick) = self.schedule.poll_tick(now.time)
         {
             self.begin_tick(now.time, tick);
         }
-        match std::mem::replace(&mut self.step, Step::Idle) {
-            Step::Collecting { cutoff, send_times, .. } => self.collect_lookups(now.time, cutoff, send_times),
-            Step::Sending { send_times, keys } if now.time >= get_first_time(send_times) => {
+        match std::mem::replace(&mut self.step, TickState::Idle) {
+            TickState::Collecting { cutoff, send_times, .. } => self.collect_lookups(now.time, cutoff, send_times),
+            TickState::Sending { send_times, keys } if now.time >= get_first_time(send_times) => {
                 self.send_due_requests(now, send_times, keys, output);
             }
             // The queue's work depends on demand, so none is done between key generation and the last send.
-            step @ Step::Sending { .. } => self.step = step,
-            Step::Idle if now.time >= self.exchange_time => {
+            step @ TickState::Sending { .. } => self.step = step,
+            TickState::Idle if now.time >= self.exchange_time => {
                 self.update_version(now.time);
                 // The listing that a complete update waits for counts only after `update_version`.
                 if self.fetcher.is_complete() {
@@ -442,18 +442,18 @@ impl Node for ClientNode {
                     self.exchange_time = now.time + LOCK_RETRY_INTERVAL;
                 }
             }
-            Step::Idle => {}
+            TickState::Idle => {}
         }
-        if matches!(self.step, Step::Idle) {
+        if matches!(self.step, TickState::Idle) {
             self.submit_filter_work(now);
         }
     }
 
     fn get_next_deadline(&self) -> Time {
         match self.step {
-            Step::Idle => self.schedule.get_next_deadline().min(self.exchange_time),
-            Step::Collecting { retry_time, .. } => retry_time,
-            Step::Sending { send_times, .. } => get_first_time(send_times),
+            TickState::Idle => self.schedule.get_next_deadline().min(self.exchange_time),
+            TickState::Collecting { retry_time, .. } => retry_time,
+            TickState::Sending { send_times, .. } => get_first_time(send_times),
         }
     }
 }

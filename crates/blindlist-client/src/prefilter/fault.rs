@@ -3,9 +3,10 @@
 use std::time::Duration;
 use std::{fmt, io};
 
+use blindlist_runtime::lock;
 use serde::{Deserialize, Serialize};
 
-use crate::shared::{QueueState, Shared, lock};
+use crate::shared::{QueueState, Shared};
 
 /// Why the last attempt to download a needed prefilter file has failed. The client tries again by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,10 +6,9 @@ use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::Duration;
 use std::{fmt, io};
 
-use blindlist_runtime::Disk;
+use blindlist_runtime::{Disk, lock};
 
 use super::{DownloadError, DownloadFault};
-use crate::shared::lock;
 
 /// A response fails if this passes without [`MIN_PROGRESS_BYTES`], so the slowest usable link has 6.6 kbit/s.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(10);

@@ -5,10 +5,10 @@ use std::io::{BufWriter, Seek, SeekFrom};
 use std::sync::{Arc, Mutex, Weak};
 
 use blindlist_protocol::{CertifiedManifest, Delegated, Digest, Manifest, SavedVersion, Trust, VersionId};
+use blindlist_runtime::lock;
 use blindlist_table::{LayeredPrefilter, PrefilterDelta};
 
 use super::DownloadError;
-use crate::shared::lock;
 use crate::store::{ClientStore, Snapshot};
 
 const WRITE_BUFFER_SIZE: usize = 64 << 10;

@@ -17,13 +17,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use blindlist_runtime::{Now, Random, Time};
+use blindlist_runtime::{Now, Random, Time, lock};
 
 use super::catch_up::{CatchUp, Need, StepOutcome};
 use super::download::{Download, PartialSnapshot, Progress};
 use super::{DownloadBudget, DownloadError, DownloadFault, Fetcher, VerifiedFilterFile, VersionedFilter};
 use crate::Checker;
-use crate::shared::{Shared, lock};
+use crate::shared::Shared;
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(60);

@@ -4,9 +4,9 @@
 
 use std::mem;
 
-use blindlist_runtime::Now;
+use blindlist_runtime::{Now, lock};
 
-use crate::shared::{Shared, lock};
+use crate::shared::Shared;
 
 impl Shared {
     /// Does all the work that the link thread has left in the queue's state.

@@ -3,18 +3,17 @@
 //! Each connection has its own threads and socket, so the queue of one cannot delay a send of the other. When one
 //! starts, takes over and stops depends on the clock, on the configuration and on received messages, never on a check.
 
-use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, RwLock, Weak, mpsc};
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
 use blindlist_protocol::{ClientConfig, ConfigError, Trust};
-use blindlist_runtime::{DriverCounters, PartitionSwitch, Time, read_clock};
+use blindlist_runtime::{DriverCounters, PartitionSwitch, Time, lock, read_clock};
 
 use super::connection::{Connection, DaemonState};
 use super::state_directory::StateDirectory;
-use crate::shared::{Shared, lock};
+use crate::shared::Shared;
 use crate::{CallerId, CheckResult, CheckUpdate, Checker, ClientOptions, Refusal};
 
 /// A change of configuration advances this often, or eight times in a tick if that is less often.

@@ -6,12 +6,12 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
+use blindlist_runtime::lock;
 use ureq::Agent;
 use ureq::http::{HeaderValue, StatusCode, header};
 use ureq::tls::{RootCerts, TlsConfig};
 
 use crate::prefilter::STALL_TIMEOUT;
-use crate::shared::lock;
 use crate::{DownloadFault, FetchRequest, FetchResponse, Fetcher, is_url};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);

@@ -6,12 +6,12 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use blindlist_runtime::{Executor, Job, OsRandom, Random, Time, lower_thread_priority, read_clock};
+use blindlist_runtime::{Executor, Job, OsRandom, Random, Time, lock, lower_thread_priority, read_clock};
 
 use super::SystemFetcher;
 use super::generation_store::GenerationStore;
 use crate::prefilter::VersionedFilter;
-use crate::shared::{Notifier, Shared, lock};
+use crate::shared::{Notifier, Shared};
 use crate::{Checker, Fetcher, FilterLoader};
 
 /// The largest random delay of a download. It hides the latency of the threads, which depends on the checks.

@@ -19,12 +19,11 @@ use std::sync::{Arc, Mutex};
 use blindlist_protocol::{
     Digest, Directory, FileId, IssuedVersion, KeyStatement, Operator, Party, Signed, Trust, decode, encode,
 };
-use blindlist_runtime::{OsRandom, Random};
+use blindlist_runtime::{OsRandom, Random, lock};
 
 use super::filter_log::{LoggedFilter, decode_log, encode_record};
 use super::snapshot_file::{FileOutput, SnapshotPath, TemporaryStore, open_snapshot};
 use crate::prefilter::{DownloadBudget, FilterContents, StorageFault, VersionedFilter};
-use crate::shared::lock;
 use crate::store::{ClientStore, SnapshotOutput};
 
 const LOG_NAME: &str = "filter.log";

@@ -11,7 +11,7 @@ use csv::{ByteRecord, ReaderBuilder};
 
 pub(super) use self::header::Header;
 use self::padding::PaddingRemover;
-use super::table::{Cell, Layout, MAX_COLUMN_COUNT, Role, SAMPLE_ROW_COUNT};
+use super::table::{Cell, ColumnLayout, MAX_COLUMN_COUNT, Role, SAMPLE_ROW_COUNT};
 use crate::collector::Collector;
 use crate::entry::{EntryBuffer, Position};
 use crate::input::{RecordLimiter, count_newlines};
@@ -48,7 +48,7 @@ pub(super) fn parse_records(
     let mut collector = collector.start_file(file, FeedFormat::Csv, move |rows: &[Row]| {
         let records = rows.iter().filter_map(|(_, record)| record.as_ref()).take(SAMPLE_ROW_COUNT);
         let sample: Vec<_> = records.flat_map(|record| split_cells(record, &names)).collect();
-        let layout = Layout::new(FeedFormat::Csv, settings, &names, &sample)?;
+        let layout = ColumnLayout::new(FeedFormat::Csv, settings, &names, &sample)?;
         Ok(move |(line, record): &Row, buffer: &mut EntryBuffer| {
             buffer.position = Position::at_line(*line);
             let record = record.as_ref().ok_or(SkipReason::AboveHeader);
@@ -130,7 +130,7 @@ fn split_cells<'a>(record: &'a ByteRecord, names: &'a [String]) -> Result<Vec<Ce
 fn parse_record(
     record: &ByteRecord,
     names: &[String],
-    layout: &Layout,
+    layout: &ColumnLayout,
     buffer: &mut EntryBuffer,
 ) -> Result<(), SkipReason> {
     let mut cells = split_cells(record, names)?;

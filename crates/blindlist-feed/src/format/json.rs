@@ -9,7 +9,7 @@ use serde::de::{self, DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor
 use serde::{Deserialize, Deserializer};
 use serde_json::value::{RawValue, Value};
 
-use super::table::{Cell, KnownFeed, Layout, MAX_COLUMN_COUNT, Role, SAMPLE_ROW_COUNT};
+use super::table::{Cell, ColumnLayout, KnownFeed, MAX_COLUMN_COUNT, Role, SAMPLE_ROW_COUNT};
 use crate::collector::{Collector, FileCollector};
 use crate::entry::{EntryBuffer, Fields, Position};
 use crate::error::quote_names;
@@ -114,10 +114,10 @@ pub(super) fn create_layout<'a>(
     format: FeedFormat,
     settings: &FeedSettings,
     objects: impl Iterator<Item = (&'a str, &'a str)>,
-) -> Result<Layout, RefusalReason> {
+) -> Result<ColumnLayout, RefusalReason> {
     let objects = objects.filter(|(text, _)| text.starts_with('{')).take(SAMPLE_ROW_COUNT);
     let sample: Vec<_> = objects.flat_map(|(text, object_name)| parse_cells(text, object_name)).collect();
-    Layout::new(format, settings, &[], &sample)
+    ColumnLayout::new(format, settings, &[], &sample)
 }
 
 /// Returns whether `cells` have a key of the list and update formats.
@@ -129,7 +129,7 @@ fn is_list_line(cells: &[Cell<'_>]) -> bool {
 pub(super) fn parse_object(
     text: &str,
     object_name: &str,
-    layout: &Layout,
+    layout: &ColumnLayout,
     buffer: &mut EntryBuffer,
 ) -> Result<(), SkipReason> {
     let cells = parse_cells(text, object_name).map_err(|_| SkipReason::InvalidJson)?;
@@ -263,7 +263,7 @@ pub(super) fn parse_document(
     })
 }
 
-fn parse_element((position, value, object_name): &Element, layout: &Layout, buffer: &mut EntryBuffer) {
+fn parse_element((position, value, object_name): &Element, layout: &ColumnLayout, buffer: &mut EntryBuffer) {
     buffer.position = *position;
     let result = if value.get().starts_with('"') {
         let url = serde_json::from_str::<String>(value.get()).map_err(|_| SkipReason::InvalidJson);

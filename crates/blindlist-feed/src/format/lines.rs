@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
 use super::adblock::Preprocessor;
-use super::table::Layout;
+use super::table::ColumnLayout;
 use super::{adblock, is_comment, json, plain_text};
 use crate::collector::Collector;
 use crate::entry::{EntryBuffer, Position};
@@ -72,7 +72,7 @@ pub(super) fn parse_lines(
     }
 }
 
-fn parse_block(block: &Block, syntax: LineSyntax, layout: &Layout, buffer: &mut EntryBuffer) {
+fn parse_block(block: &Block, syntax: LineSyntax, layout: &ColumnLayout, buffer: &mut EntryBuffer) {
     let mut preprocessor = block.preprocessor;
     for (line, bytes) in (block.first_line..).zip(block.bytes.split_inclusive(|&byte| byte == b'\n')) {
         buffer.position = Position::at_line(line);
@@ -89,7 +89,12 @@ fn parse_block(block: &Block, syntax: LineSyntax, layout: &Layout, buffer: &mut 
     }
 }
 
-fn parse_line(bytes: &[u8], syntax: LineSyntax, layout: &Layout, buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
+fn parse_line(
+    bytes: &[u8],
+    syntax: LineSyntax,
+    layout: &ColumnLayout,
+    buffer: &mut EntryBuffer,
+) -> Result<(), SkipReason> {
     let line = match str::from_utf8(bytes) {
         Ok(line) => trim_padding(line),
         // Invalid bytes are harmless in a comment.

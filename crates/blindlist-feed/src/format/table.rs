@@ -73,14 +73,14 @@ struct Column {
 }
 
 /// How the rows of one file are read.
-pub(super) struct Layout {
+pub(super) struct ColumnLayout {
     format: FeedFormat,
     settings: FeedSettings,
     feed: Option<&'static KnownFeed>,
     columns: Vec<Column>,
 }
 
-impl Layout {
+impl ColumnLayout {
     /// `header` has the column names of a CSV file, which are their numbers if it has no header line.
     pub fn new(
         format: FeedFormat,

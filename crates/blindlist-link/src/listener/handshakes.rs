@@ -22,7 +22,7 @@ use blindlist_runtime::{Now, Time, Transmit};
 
 use super::admission::HelloDecision;
 use super::responder::{FinishedHandshake, HandshakeJob, HandshakeTarget};
-use super::session::Session;
+use super::session::ListenerSession;
 use super::{Listener, SessionId};
 use crate::MIN_DATAGRAM_SIZE;
 use crate::channel::{ClientChannel, write_unsealed};
@@ -34,7 +34,7 @@ const HELLO_DIGEST_DOMAIN: u64 = u64::MAX - 1;
 
 /// A handshake that awaits the client's first datagram.
 pub(super) struct PendingSession {
-    pub session: Session,
+    pub session: ListenerSession,
     response: Response,
     deadline: Time,
     is_reply_queued: bool,
@@ -56,7 +56,9 @@ impl Listener {
         let mut send_reply = |destination, route, trailer: Trailer| {
             // The client was admitted after its hello arrived. A datagram beside its ticks would change the link's count.
             let periodic_id = self.periodic_sessions.get(&(destination, route));
-            if periodic_id.and_then(|id| self.slots[id.index as usize].session.as_ref()).is_some_and(Session::can_send)
+            if periodic_id
+                .and_then(|id| self.slots[id.index as usize].session.as_ref())
+                .is_some_and(ListenerSession::can_send)
             {
                 return;
             }
@@ -222,7 +224,8 @@ impl Listener {
                 self.get_session_mut(id).ok_or(DropCause::UnknownSession)?.start_rekey(now, response, keys);
             }
             HandshakeTarget::NewSession { source, hello_digest } => {
-                let session = Session::new(ClientChannel::new(keys, route, now), source, connection_id, hello_digest);
+                let session =
+                    ListenerSession::new(ClientChannel::new(keys, route, now), source, connection_id, hello_digest);
                 let deadline = now + self.limits.get_handshake_timeout();
                 let pending = PendingSession { session, response, deadline, is_reply_queued: false };
                 self.pending.insert(connection_id, Box::new(pending));

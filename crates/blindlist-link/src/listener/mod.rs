@@ -21,7 +21,7 @@ use self::connection_map::ConnectionMap;
 use self::handshakes::{CookieReply, PendingSession};
 pub use self::limits::ListenerLimits;
 use self::responder::Responder;
-use self::session::Session;
+use self::session::ListenerSession;
 use crate::channel::REKEY_GRACE_PERIOD;
 use crate::counters::DropCause;
 use crate::datagram::{COOKIE_SIZE, Header, RESPONSE_PART_COUNT, STANDBY_COOKIE, TrailerKind};
@@ -41,7 +41,7 @@ pub struct SessionId {
 
 struct Slot {
     generation: u32,
-    session: Option<Session>,
+    session: Option<ListenerSession>,
 }
 
 /// Accepts [`ClientLink`](crate::ClientLink)s on one socket. The owner closes the sessions that it no longer serves.
@@ -229,11 +229,11 @@ impl Listener {
         &self.counters
     }
 
-    fn get_session(&self, id: SessionId) -> Option<&Session> {
+    fn get_session(&self, id: SessionId) -> Option<&ListenerSession> {
         self.slots.get(id.index as usize).filter(|slot| slot.generation == id.generation)?.session.as_ref()
     }
 
-    fn get_session_mut(&mut self, id: SessionId) -> Option<&mut Session> {
+    fn get_session_mut(&mut self, id: SessionId) -> Option<&mut ListenerSession> {
         self.slots.get_mut(id.index as usize).filter(|slot| slot.generation == id.generation)?.session.as_mut()
     }
 

@@ -25,7 +25,7 @@ struct OtherPhase {
     response: Option<Box<Response>>,
 }
 
-pub(super) struct Session {
+pub(super) struct ListenerSession {
     pub address: SocketAddr,
     pub connection_id: u32,
     /// Identifies the hello that created the session.
@@ -45,7 +45,7 @@ pub(super) struct Session {
     next_part_index: u8,
 }
 
-impl Session {
+impl ListenerSession {
     pub(super) fn new(channel: ClientChannel, address: SocketAddr, connection_id: u32, hello_digest: u64) -> Self {
         let receive_time = channel.creation_time;
         Self {

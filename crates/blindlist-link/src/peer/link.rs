@@ -68,10 +68,10 @@ impl Endpoint {
 enum Origin {
     OtherAddress,
     PeerAddress,
-    Session,
+    PeerSession,
 }
 
-struct Session {
+struct PeerSession {
     channel: PeerChannel,
     local_id: u32,
     incarnation: u64,
@@ -90,7 +90,7 @@ struct Hello {
 
 /// The responder's session that awaits its first datagram, which proves that the hello was no replay.
 struct PendingSession {
-    session: Session,
+    session: PeerSession,
     hello: [u8; HELLO_SIZE],
     response: Response,
     origin: Origin,
@@ -103,7 +103,7 @@ pub(super) struct Link {
     is_initiator: bool,
     prologue: Prologue,
     /// Newest first, all with the same incarnation.
-    sessions: VecDeque<Session>,
+    sessions: VecDeque<PeerSession>,
     /// The authorizer's revision at which the credentials of all sessions were last checked.
     revision: u64,
     receive_time: Option<Time>,
@@ -154,7 +154,7 @@ impl Link {
         header: &Header,
         datagram: &mut [u8],
     ) -> Result<(), DropCause> {
-        let is_addressed = |session: &Session| session.local_id == header.connection_id;
+        let is_addressed = |session: &PeerSession| session.local_id == header.connection_id;
         let index = match self.sessions.iter().position(is_addressed) {
             Some(index) => {
                 self.sessions[index].channel.open_datagram(header, datagram)?;
@@ -185,7 +185,7 @@ impl Link {
         is_authenticated: bool,
     ) -> Result<(), DropCause> {
         let origin = match (is_authenticated, is_same_address(source, self.config.address)) {
-            (true, _) => Origin::Session,
+            (true, _) => Origin::PeerSession,
             (false, true) => Origin::PeerAddress,
             (false, false) => Origin::OtherAddress,
         };
@@ -271,7 +271,7 @@ impl Link {
         self.pending.retain(|pending| !pending.session.channel.is_expired(now, policy));
     }
 
-    fn install_session(&mut self, endpoint: &mut Endpoint, session: Session) {
+    fn install_session(&mut self, endpoint: &mut Endpoint, session: PeerSession) {
         if self.incarnation.replace(session.incarnation) != Some(session.incarnation) {
             self.sessions.clear();
         }
@@ -322,7 +322,7 @@ impl Link {
             .prepare_handshake(&endpoint.identity, &hello.ephemeral, &endpoint.encode_payload(hello.local_id))
             .read_response::<{ HELLO_SIZE - ID_SIZE }>(response, &expected)?;
         let channel = PeerChannel::new(established.keys, established.remote_id, now.time).expand_keys();
-        let session = Session {
+        let session = PeerSession {
             channel,
             local_id: hello.local_id,
             incarnation: established.incarnation,
@@ -374,7 +374,7 @@ impl Link {
             .prepare_handshake(&endpoint.identity, &ephemeral, &endpoint.encode_payload(local_id))
             .answer_hello(TrailerKind::PeerHello, message, remote.connection_id)?;
         let channel = PeerChannel::new(keys, remote.connection_id, now.time).expand_keys();
-        let session = Session { channel, local_id, incarnation: remote.incarnation, peer, activity_time: now.time };
+        let session = PeerSession { channel, local_id, incarnation: remote.incarnation, peer, activity_time: now.time };
         Ok(PendingSession { session, hello, response, origin })
     }
 

@@ -159,14 +159,14 @@ fn one_lying_source_cannot_block_download() {
         (&object, |tick, chunks| chunks.iter_mut().for_each(|chunk| chunk[4] ^= tick as u8)),
     ];
     for (case, (served, tamper)) in lies.into_iter().enumerate() {
-        for liar_index in 0..3 {
+        for faulty_index in 0..3 {
             let honest_faults = Faults { delay_ticks: 5, loss_percent: 5, ..Faults::default() };
             let mut sources = [0, 1, 2].map(|seed| Source::new(seed, Some(&object), honest_faults));
-            sources[(liar_index + 1) % 3].object = None;
-            sources[liar_index] = Source { tamper, ..Source::new(0, Some(served), Faults::default()) };
+            sources[(faulty_index + 1) % 3].object = None;
+            sources[faulty_index] = Source { tamper, ..Source::new(0, Some(served), Faults::default()) };
             let (tick_count, _) = run_download(&object, &mut sources, 4_000);
-            println!("case={case} liar_index={liar_index} ticks={tick_count}");
-            assert!(tick_count < 400, "case={case} liar_index={liar_index} tick_count={tick_count}");
+            println!("case={case} faulty_index={faulty_index} ticks={tick_count}");
+            assert!(tick_count < 400, "case={case} faulty_index={faulty_index} tick_count={tick_count}");
         }
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use blindlist_runtime::lock;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::sample::{ResultCounts, SeriesLine};
@@ -69,7 +70,7 @@ impl<'a> Monitor<'a> {
     pub fn take_sample(&mut self, offset: Duration) -> Result<(), LoadError> {
         let mut statistics = Statistics::default();
         for source in self.thread_statistics {
-            let taken = std::mem::take(&mut *source.lock().expect("no holder of the lock panics"));
+            let taken = std::mem::take(&mut *lock(source));
             statistics.merge(&taken);
         }
         self.counts.statistics.merge(&statistics);

@@ -2,11 +2,11 @@
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, mpsc};
+use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
 use blindlist_client::{CallerId, CheckEvent, CheckUpdate};
-use blindlist_runtime::{Time, read_clock};
+use blindlist_runtime::{Time, lock, read_clock};
 
 use super::statistics::{CheckOutcome, Statistics, UnansweredChecks};
 use crate::clock::RunClock;
@@ -96,12 +96,8 @@ impl<'a, S: CheckStream> Submitter<'a, S> {
         let now = read_clock().time;
         let missing_results = self.pending.values().filter(|pending| now > pending.result_deadline).count() as u64;
         let interrupted_checks = self.pending.len() as u64 - missing_results;
-        self.lock_statistics().unanswered =
+        lock(self.statistics).unanswered =
             UnansweredChecks { missing_results, interrupted_checks, skipped_checks: skipped_count };
-    }
-
-    fn lock_statistics(&self) -> MutexGuard<'a, Statistics> {
-        self.statistics.lock().expect("no holder of the lock panics")
     }
 
     fn handle_event(&mut self, event: CheckEvent) {
@@ -117,7 +113,7 @@ impl<'a, S: CheckStream> Submitter<'a, S> {
             CheckUpdate::Final(result) => {
                 let PendingCheck { check, submitted, suspected, .. } = pending;
                 let outcome = CheckOutcome { result, submitted, end: time, suspected };
-                self.lock_statistics().record_outcome(check.offset, S::is_harmless(&check.tag), &outcome);
+                lock(self.statistics).record_outcome(check.offset, S::is_harmless(&check.tag), &outcome);
                 self.stream.handle_outcome(check, outcome);
             }
         }

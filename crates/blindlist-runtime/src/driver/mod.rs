@@ -24,7 +24,7 @@ use self::socket::Socket;
 use crate::clock::{convert_to_timespec, read_time};
 use crate::{DriverCounters, MAX_DATAGRAM_SIZE, Node, PartitionSwitch, SocketIndex, Time, read_clock};
 
-const DEFAULT_MAX_WAIT: Duration = Duration::from_millis(50);
+const MAX_WAIT: Duration = Duration::from_millis(50);
 /// A smaller receive buffer could overflow during a node's [coalescing interval](Node::get_coalescing_interval).
 const MIN_COALESCING_BUFFER_SIZE: usize = 4 << 20;
 /// How long a due timeout waits for queued datagrams. It is also the most that a flood delays a deadline.
@@ -48,7 +48,6 @@ pub struct Driver {
     coalescing_end: Time,
     last_receive_time: Time,
     has_backlog: bool,
-    max_wait: Duration,
     last_timeout_time: Time,
     counters: Arc<DriverCounters>,
     partition: PartitionSwitch,
@@ -77,7 +76,6 @@ impl Driver {
             coalescing_end: Time(0),
             last_receive_time: Time(0),
             has_backlog: false,
-            max_wait: DEFAULT_MAX_WAIT,
             last_timeout_time: Time::MAX,
             counters: Arc::default(),
             partition: PartitionSwitch::default(),
@@ -107,11 +105,6 @@ impl Driver {
     /// Returns the switch that discards this driver's traffic.
     pub fn get_partition_switch(&self) -> PartitionSwitch {
         self.partition.clone()
-    }
-
-    /// Sets how long [`run_once`](Self::run_once) waits if no datagram arrives and no deadline passes (default 50 ms).
-    pub fn set_max_wait(&mut self, max_wait: Duration) {
-        self.max_wait = max_wait;
     }
 
     /// Runs `node` until `stop` is set. An [exit reason](Node::get_exit_reason) is returned as an error.
@@ -155,7 +148,7 @@ impl Driver {
 
     fn wait_for_events(&mut self, deadline: Time) -> io::Result<()> {
         let now = read_time();
-        let latest_wake_time = deadline.min(now + self.max_wait);
+        let latest_wake_time = deadline.min(now + MAX_WAIT);
         let coalescing_end = self.coalescing_end.min(latest_wake_time);
         if now < coalescing_end {
             // Both calls may fail without harm: the result is 50 µs of timer slack, or an early wake-up.

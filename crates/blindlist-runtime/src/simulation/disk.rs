@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::{Disk, Random};
+use crate::{Disk, Random, lock};
 
 type Contents = Arc<Vec<u8>>;
 /// File names and their inode numbers.
@@ -88,20 +88,20 @@ pub struct SimulatedDisk {
 impl SimulatedDisk {
     /// Returns the files as a running process sees them.
     pub fn get_image(&self) -> DiskImage {
-        let state = self.lock_state();
+        let state = lock(&self.state);
         state.directory.iter().map(|(name, number)| (name.clone(), state.inodes[number].written.clone())).collect()
     }
 
     /// Returns the files as they are after a power loss that drops everything unsynced.
     pub fn get_durable_image(&self) -> DiskImage {
-        let state = self.lock_state();
+        let state = lock(&self.state);
         let entries = state.durable_directory.iter();
         entries.map(|(name, number)| (name.clone(), state.inodes[number].durable.clone())).collect()
     }
 
     /// Replaces all files, durably, with `image`.
     pub fn restore_image(&self, image: &DiskImage) {
-        let mut state = self.lock_state();
+        let mut state = lock(&self.state);
         state.directory.clear();
         for (name, contents) in image {
             state.create_file(name, Inode { written: contents.clone(), durable: contents.clone() });
@@ -126,19 +126,19 @@ impl SimulatedDisk {
             _ => bytes[offset] ^= 1 << random.next_below(8),
         }
         let contents = Arc::new(bytes);
-        let mut state = self.lock_state();
+        let mut state = lock(&self.state);
         *state.find_inode(name).ok()? = Inode { written: contents.clone(), durable: contents };
         Some(name.clone())
     }
 
     /// Makes writes fail, with a partial file, once `free_size` more bytes have been written. `None` ends the limit.
     pub fn set_free_size(&self, free_size: Option<usize>) {
-        self.lock_state().free_size = free_size;
+        lock(&self.state).free_size = free_size;
     }
 
     /// Lets `operation_count` more modifying operations succeed and fails all later operations. `None` ends this.
     pub fn fail_after(&self, operation_count: Option<u64>) {
-        self.lock_state().remaining_operation_count = operation_count;
+        lock(&self.state).remaining_operation_count = operation_count;
         self.has_failed.store(false, Relaxed);
     }
 
@@ -150,7 +150,7 @@ impl SimulatedDisk {
     /// Drops everything unsynced in half of the calls. Otherwise keeps a random subset of the unsynced directory
     /// changes, and for each unsynced file its old contents, its new contents, a prefix of them, or zeros.
     pub fn lose_power(&self, random: &mut dyn Random) {
-        let state = &mut *self.lock_state();
+        let state = &mut *lock(&self.state);
         let drops_everything = random.next_below(2) == 0;
         state.directory = state.durable_directory.clone();
         for change in &state.unsynced_changes {
@@ -175,16 +175,12 @@ impl SimulatedDisk {
         state.sync_directory();
     }
 
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("no code panics while it holds the disk lock")
-    }
-
     fn begin_read(&self) -> io::Result<MutexGuard<'_, State>> {
-        if self.has_failed() { Err(io::Error::other("simulated disk failure")) } else { Ok(self.lock_state()) }
+        if self.has_failed() { Err(io::Error::other("simulated disk failure")) } else { Ok(lock(&self.state)) }
     }
 
     fn begin_change(&self) -> io::Result<MutexGuard<'_, State>> {
-        let mut state = self.lock_state();
+        let mut state = lock(&self.state);
         match &mut state.remaining_operation_count {
             Some(0) => self.has_failed.store(true, Relaxed),
             Some(count) => *count -= 1,

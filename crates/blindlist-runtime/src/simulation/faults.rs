@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::{HostId, HostState, NetworkConditions, SentDatagrams, SimulatedDisk, World};
-use crate::{SocketIndex, Time};
+use crate::{SocketIndex, Time, lock};
 
 const MAX_BOOT_NANOSECONDS: u64 = 20_000_000_000;
 
@@ -75,7 +75,7 @@ impl World {
         host.state = state;
         host.generation += 1;
         process.timeout_time = Time::MAX;
-        for queue in process.jobs.lock_queues().iter_mut() {
+        for queue in lock(&process.jobs.queues).iter_mut() {
             queue.remaining_duration = queue.end_time.take().map(|end_time| end_time - self.time);
         }
         process.jobs.needs_scheduling.store(true, Relaxed);

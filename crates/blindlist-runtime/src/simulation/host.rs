@@ -6,13 +6,13 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use super::clock::HostClock;
 use super::network::Datagram;
 use super::{Crash, SimulatedDisk};
-use crate::{Disk, Executor, Job, Node, Now, Random, Time};
+use crate::{Disk, Executor, Job, Node, Now, Random, Time, lock};
 
 /// Index of a host, in the order of [`World::add_host`](super::World::add_host).
 pub type HostId = usize;
@@ -38,15 +38,13 @@ pub struct HostContext {
     pub random: Box<dyn Random>,
     /// The host's clocks.
     pub now: Now,
-    /// Number of earlier starts of this host.
-    pub start_index: u64,
     pub(super) jobs: Arc<JobQueues>,
 }
 
 impl HostContext {
     /// Returns a new executor. A crash drops its queued jobs.
     pub fn create_executor(&self) -> Arc<dyn Executor> {
-        let mut queues = self.jobs.lock_queues();
+        let mut queues = lock(&self.jobs.queues);
         queues.push(JobQueue::default());
         Arc::new(SimulatedExecutor { jobs: Arc::clone(&self.jobs), index: queues.len() - 1 })
     }
@@ -64,14 +62,8 @@ pub(super) struct JobQueue {
 /// The queues of one process's executors.
 #[derive(Default)]
 pub(super) struct JobQueues {
-    queues: Mutex<Vec<JobQueue>>,
+    pub queues: Mutex<Vec<JobQueue>>,
     pub needs_scheduling: AtomicBool,
-}
-
-impl JobQueues {
-    pub fn lock_queues(&self) -> MutexGuard<'_, Vec<JobQueue>> {
-        self.queues.lock().expect("no code panics while it holds the job lock")
-    }
 }
 
 struct SimulatedExecutor {
@@ -81,7 +73,7 @@ struct SimulatedExecutor {
 
 impl Executor for SimulatedExecutor {
     fn submit_job(&self, job: Job) {
-        if let Some(queue) = self.jobs.lock_queues().get_mut(self.index) {
+        if let Some(queue) = lock(&self.jobs.queues).get_mut(self.index) {
             queue.jobs.push_back(job);
             self.jobs.needs_scheduling.store(true, Relaxed);
         }
@@ -110,7 +102,7 @@ pub(super) struct Process {
 impl Drop for Process {
     fn drop(&mut self) {
         // A queued job may own its executor, which would be a reference cycle.
-        let queues = std::mem::take(&mut *self.jobs.lock_queues());
+        let queues = std::mem::take(&mut *lock(&self.jobs.queues));
         drop(queues);
     }
 }

@@ -12,7 +12,7 @@ use super::clock::HostClock;
 use super::host::{AnyNode, Host, JobQueues, Process};
 use super::network::{Datagram, Network, Outbox};
 use super::{Crash, HostContext, HostId, HostState, NetworkConditions, SentDatagrams, draw_duration};
-use crate::{Node, Now, Random, SeededRandom, Time};
+use crate::{Node, Now, Random, SeededRandom, Time, lock};
 
 /// Time that a timeout call takes, so that a node whose deadline stays in the past cannot stop the clock.
 const MIN_TIMEOUT_INTERVAL: Duration = Duration::from_micros(10);
@@ -134,7 +134,6 @@ impl World {
             disk: host.disk.clone(),
             random: host.node_random.fork(),
             now: host.clock.read(self.time),
-            start_index: host.start_count,
             jobs: Arc::clone(&jobs),
         };
         host.start_count += 1;
@@ -315,7 +314,7 @@ impl World {
     fn run_job(&mut self, id: HostId, queue_index: usize) {
         let Some(Process { jobs, .. }) = &self.hosts[id].process else { return };
         let job = {
-            let queue = &mut jobs.lock_queues()[queue_index];
+            let queue = &mut lock(&jobs.queues)[queue_index];
             queue.end_time = None;
             queue.jobs.pop_front()
         };
@@ -340,7 +339,7 @@ impl World {
         let generation = host.generation;
         if process.jobs.needs_scheduling.load(Relaxed) {
             process.jobs.needs_scheduling.store(false, Relaxed);
-            for (queue_index, queue) in process.jobs.lock_queues().iter_mut().enumerate() {
+            for (queue_index, queue) in lock(&process.jobs.queues).iter_mut().enumerate() {
                 if queue.end_time.is_none() && !queue.jobs.is_empty() {
                     let cost = host.job_cost.as_ref().map(|get_cost| get_cost(&*process.node, queue_index));
                     let duration = draw_duration(&mut *host.job_random, &host.job_duration) + cost.unwrap_or_default();

@@ -90,11 +90,6 @@ impl SocketDriver {
         })
     }
 
-    /// Returns the bound address.
-    pub fn get_local_address(&self) -> io::Result<SocketAddr> {
-        self.socket.udp.local_addr()
-    }
-
     /// Returns the handle that interrupts the wait of this driver.
     pub fn get_waker(&self) -> DriverWaker {
         self.waker.clone()

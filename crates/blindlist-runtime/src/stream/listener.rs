@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
@@ -20,7 +20,7 @@ use tungstenite::{HandshakeError, ServerHandshake};
 
 use super::{BudgetedSocket, DatagramStream, TlsStream, get_crypto_provider, get_websocket_config};
 use crate::clock::read_time;
-use crate::{PartitionSwitch, Time, get_subscriber_prefix};
+use crate::{PartitionSwitch, Time, get_subscriber_prefix, lock};
 
 /// The `flowinfo` of a stream's address, whose `scope_id` is the connection's ID. A real flow label has 20 bits.
 pub(super) const STREAM_FLOW_INFO: u32 = u32::MAX;
@@ -60,10 +60,6 @@ pub(super) struct Queues {
     pub outgoing: Mutex<Vec<OutgoingTick>>,
     pub connection_count: AtomicUsize,
     pub waker: Waker,
-}
-
-fn lock_queue<T>(queue: &Mutex<T>) -> MutexGuard<'_, T> {
-    queue.lock().expect("no code panics while it holds a queue's lock")
 }
 
 enum State {
@@ -162,7 +158,7 @@ impl Listener {
     }
 
     fn send_ticks(&mut self, now: Time) {
-        let ticks = std::mem::take(&mut *lock_queue(&self.queues.outgoing));
+        let ticks = std::mem::take(&mut *lock(&self.queues.outgoing));
         for OutgoingTick { connection_id, datagram_size, datagrams } in ticks {
             let Some(connection) = self.connections.get_mut(&connection_id) else { continue };
             let State::Open(stream) = &mut connection.state else { continue };
@@ -226,7 +222,7 @@ impl Listener {
             // A message of a few bytes costs the link thread as much as a datagram.
             let budget = &mut stream.socket_mut().read_budget;
             *budget = budget.checked_sub(datagrams.len() * 256)?;
-            let mut incoming = lock_queue(&self.queues.incoming);
+            let mut incoming = lock(&self.queues.incoming);
             datagrams.truncate(MAX_QUEUED_DATAGRAMS - incoming.len());
             incoming.extend(datagrams);
         }

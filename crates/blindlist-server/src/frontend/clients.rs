@@ -17,7 +17,7 @@ use super::phases::{PhaseRequester, PhaseTable};
 use super::reply_schedule::ReplySchedule;
 use super::request_rate::{RateClass, RequestRate, compute_priority};
 use super::requests::{DueSlot, FreeBuffers, Request, Slot};
-use super::session::{ReplyTiming, Session};
+use super::session::{ClientSession, ReplyTiming};
 use super::session_lists::SessionLists;
 use super::tags::SlotTagger;
 use super::workers::{SlotAnswers, SlotKeys, Workers};
@@ -39,7 +39,7 @@ pub(super) struct ConfirmedLeaseSummary {
 
 pub(super) struct ClientSet {
     /// Indexed by the index of the [`SessionId`].
-    sessions: Vec<Option<Session>>,
+    sessions: Vec<Option<ClientSession>>,
     pub leases: LeaseTable,
     pub phases: PhaseTable,
     pub replies: ReplySchedule,
@@ -128,7 +128,7 @@ impl ClientSet {
         self.next_tick
     }
 
-    pub fn get_session(&mut self, session_index: u32) -> Option<&mut Session> {
+    pub fn get_session(&mut self, session_index: u32) -> Option<&mut ClientSession> {
         self.sessions.get_mut(session_index as usize)?.as_mut()
     }
 
@@ -142,7 +142,7 @@ impl ClientSet {
         }
         let create_session = || {
             self.unadmitted_sessions.move_session(id.index, 0);
-            Session::new(id, get_address(), now)
+            ClientSession::new(id, get_address(), now)
         };
         self.sessions[id.index as usize].get_or_insert_with(create_session).last_heard = now;
     }
@@ -198,7 +198,7 @@ impl ClientSet {
     ) {
         // The datagram with the request's header may be lost or late.
         let sequence = header.sequence.get();
-        let is_querying = |session: &&mut Session| {
+        let is_querying = |session: &&mut ClientSession| {
             session.phase.is_some()
                 || session.acknowledged_sequence.is_some_and(|newest| is_sequence_after(sequence, newest))
         };
@@ -374,7 +374,7 @@ impl ClientSet {
             if max_queue_length.is_some_and(|length| self.forward_queue.len() >= length) {
                 break;
             }
-            if let Some(Session { pending: Some(pending), .. }) = &mut self.sessions[session_index as usize]
+            if let Some(ClientSession { pending: Some(pending), .. }) = &mut self.sessions[session_index as usize]
                 && let Some(sequence) = pending.schedule_request(tick + self.timing.delay, max_queue_length.is_some())
             {
                 self.forward_queue.push_back((session_index, sequence));

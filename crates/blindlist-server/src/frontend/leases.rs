@@ -254,14 +254,14 @@ mod tests {
     }
 
     #[test]
-    fn ticket_displaces_a_newcomer_only_during_the_grace_period_after_a_restart() {
+    fn ticket_displaces_a_new_client_only_during_the_grace_period_after_a_restart() {
         let ticket = admit_session(&mut create_table(1, (0, 0), 0), 20, 0);
-        for (newcomer_seconds, expected) in
+        for (new_client_seconds, expected) in
             [(22, Grant { lease_index: Some(0), displaced_session: Some(7) }), (32, Grant::default())]
         {
             let mut restarted = create_table(1, (0, 0), 21);
-            admit_session(&mut restarted, newcomer_seconds, 7).unwrap();
-            assert_eq!(restarted.grant_lease(get_now(newcomer_seconds), create_requester(8), None, ticket), expected);
+            admit_session(&mut restarted, new_client_seconds, 7).unwrap();
+            assert_eq!(restarted.grant_lease(get_now(new_client_seconds), create_requester(8), None, ticket), expected);
         }
     }
 

@@ -12,7 +12,7 @@
 
 use std::num::NonZeroU64;
 
-use super::session::{ReplyTiming, Session};
+use super::session::{ClientSession, ReplyTiming};
 use super::session_lists::SessionLists;
 
 pub(super) struct ReplySchedule {
@@ -32,7 +32,7 @@ impl ReplySchedule {
     }
 
     /// Returns whether the session gets a response in `tick`, and schedules the next one.
-    pub fn begin_response(&mut self, session: &mut Session, tick: u64) -> bool {
+    pub fn begin_response(&mut self, session: &mut ClientSession, tick: u64) -> bool {
         let is_due = tick >= session.next_reply_tick;
         if is_due {
             session.next_reply_tick = tick + self.timing.period.div_ceil(2);
@@ -44,7 +44,7 @@ impl ReplySchedule {
     }
 
     /// Moves the responses to the session's phase: from `next_tick` on, or else after the next response or request.
-    pub fn follow_phase(&mut self, session: &mut Session, next_tick: u64) {
+    pub fn follow_phase(&mut self, session: &mut ClientSession, next_tick: u64) {
         let (ReplyTiming { delay, period, .. }, session_index) = (self.timing, session.id.index);
         let Some(phase) = session.phase else { return self.sessions.remove_session(session_index) };
         let list_index = (u64::from(phase.index) + delay) % period;

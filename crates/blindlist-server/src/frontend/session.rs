@@ -23,7 +23,7 @@ pub(super) struct ReplyTiming {
     pub slot_count: usize,
 }
 
-pub(super) struct Session {
+pub(super) struct ClientSession {
     pub id: SessionId,
     pub address: ClientAddress,
     pub lease_index: Option<u32>,
@@ -51,7 +51,7 @@ pub(super) struct Session {
     pub pending: Option<Box<PendingRequests>>,
 }
 
-impl Session {
+impl ClientSession {
     pub fn new(id: SessionId, address: ClientAddress, now: Time) -> Self {
         Self {
             id,

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 
-use blindlist_runtime::Disk;
+use blindlist_runtime::{Disk, lock};
 
 /// Keeps in memory each file that `disk` fails to save, until the file is removed or saved again.
 pub(super) struct CacheDisk {
@@ -22,36 +22,32 @@ impl CacheDisk {
     pub fn get_error_count(&self) -> u64 {
         self.error_count.load(Ordering::Relaxed)
     }
-
-    fn lock_unsaved_files(&self) -> MutexGuard<'_, BTreeMap<String, Vec<u8>>> {
-        self.unsaved_files.lock().expect("no code panics while it holds the lock")
-    }
 }
 
 impl Disk for CacheDisk {
     fn save_file(&self, name: &str, parts: &[&[u8]]) -> io::Result<()> {
-        self.lock_unsaved_files().remove(name);
+        lock(&self.unsaved_files).remove(name);
         if let Err(error) = self.disk.save_file(name, parts) {
             self.error_count.fetch_add(1, Ordering::Relaxed);
             tracing::warn!("the file {name} cannot be saved and stays in memory: {error}");
-            self.lock_unsaved_files().insert(name.to_owned(), parts.concat());
+            lock(&self.unsaved_files).insert(name.to_owned(), parts.concat());
         }
         Ok(())
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
         let mut names = BTreeSet::from_iter(self.disk.list_files()?);
-        names.extend(self.lock_unsaved_files().keys().cloned());
+        names.extend(lock(&self.unsaved_files).keys().cloned());
         Ok(names.into_iter().collect())
     }
 
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
-        let unsaved = self.lock_unsaved_files().get(name).cloned();
+        let unsaved = lock(&self.unsaved_files).get(name).cloned();
         unsaved.map_or_else(|| self.disk.read_file(name), Ok)
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        let was_unsaved = self.lock_unsaved_files().remove(name).is_some();
+        let was_unsaved = lock(&self.unsaved_files).remove(name).is_some();
         self.disk.remove_file(name).or_else(|error| if was_unsaved { Ok(()) } else { Err(error) })
     }
 

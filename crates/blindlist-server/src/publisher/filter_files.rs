@@ -1,11 +1,11 @@
 //! Writes the static prefilter files after each saved version.
 
 use std::io;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use blindlist_protocol::{CertifiedManifest, FilterFile, FilterFileKind, NodeSecret, Trust};
-use blindlist_runtime::{Disk, Task, Time};
+use blindlist_runtime::{Disk, Task, Time, lock};
 use blindlist_table::Prefilter;
 
 use super::filter_writer::{FilterVersion, FilterWriter};
@@ -54,7 +54,7 @@ impl FilterFiles {
             self.activity = update.map_or(PipelineState::Idle(now), |(versions, filter)| {
                 let secret = secret.clone();
                 let task = replica.jobs().spawn_disk(move |_| {
-                    let mut writer = writer.lock().unwrap_or_else(PoisonError::into_inner);
+                    let mut writer = lock(&writer);
                     writer.secret = secret;
                     let directory_version = writer.read_version_number()?;
                     if directory_version > number && !is_leader {

@@ -9,7 +9,7 @@ use blindlist_protocol::messages::replication::HistoryObject;
 use blindlist_runtime::Time;
 
 use super::jobs::Jobs;
-use super::plan::Planner;
+use super::plan::DownloadPlanner;
 use super::transfer::{Transfer, VerifiedObject};
 
 /// A download whose verified contents have arrived.
@@ -82,7 +82,7 @@ impl Downloads {
     }
 
     /// Starts, replaces and ends downloads. Files are requested only while the node is ready to take them.
-    pub fn update_plan(&mut self, jobs: &Jobs, planner: &Planner<'_>, now: Time, is_ready: [bool; 2]) {
+    pub fn update_plan(&mut self, jobs: &Jobs, planner: &DownloadPlanner<'_>, now: Time, is_ready: [bool; 2]) {
         // A download keeps its progress through a network outage, and yields only to another object.
         let update_slot = |slot: &mut Option<Transfer>, is_obsolete: bool, planned: Option<HistoryObject>| {
             let is_replaced = slot.as_ref().is_some_and(|transfer| {

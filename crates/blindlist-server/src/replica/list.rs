@@ -20,7 +20,7 @@ pub(crate) const RECENT_VERSION_COUNT: u64 = SliceAssignment::MAX_PATCH_BASE_COU
 const DENSITY_SAMPLE_ROW_COUNT: usize = 64;
 
 /// A saved version and its differences from its parent.
-struct Step {
+struct VersionTransition {
     id: VersionId,
     manifest: Manifest,
     diff: Option<TableDiff>,
@@ -61,7 +61,7 @@ pub(crate) struct List {
     base: Delegated<Manifest>,
     base_metadata: VersionMetadata,
     /// Consecutive versions, never empty. An unsaved version 1 is a step too, since it has no parent to return to.
-    steps: VecDeque<Step>,
+    steps: VecDeque<VersionTransition>,
     staged: Option<StagedChange>,
 }
 
@@ -98,7 +98,13 @@ impl List {
         signed: Delegated<Manifest>,
     ) -> Self {
         let manifest = signed.get_unverified().clone();
-        let step = Step { id: manifest.compute_id(), manifest, diff: None, replacement: None, filter_delta: None };
+        let step = VersionTransition {
+            id: manifest.compute_id(),
+            manifest,
+            diff: None,
+            replacement: None,
+            filter_delta: None,
+        };
         Self { table, prefilter, base: signed, base_metadata: metadata, steps: VecDeque::from([step]), staged: None }
     }
 
@@ -194,7 +200,13 @@ impl List {
         };
         let (diff, replacement) = if table.diff().is_some() { (table.into_diff(), None) } else { (None, Some(table)) };
         let manifest = signed.get_unverified().clone();
-        self.steps.push_back(Step { id: manifest.compute_id(), manifest, diff, replacement, filter_delta });
+        self.steps.push_back(VersionTransition {
+            id: manifest.compute_id(),
+            manifest,
+            diff,
+            replacement,
+            filter_delta,
+        });
         (self.base, self.base_metadata) = (signed, metadata);
         if self.steps.len() as u64 > RECENT_VERSION_COUNT {
             self.steps.pop_front();
@@ -307,7 +319,7 @@ impl List {
         saved.or(staged).filter(|manifest| manifest.compute_id() == version)
     }
 
-    fn get_step(&self, number: u64) -> Option<&Step> {
+    fn get_step(&self, number: u64) -> Option<&VersionTransition> {
         self.steps.iter().find(|step| step.id.number == number)
     }
 
@@ -356,8 +368,9 @@ impl List {
     }
 
     pub fn summarize(&self) -> ListSummary {
-        let find_floor =
-            |is_floor: fn(&&Step) -> bool| self.steps.iter().rfind(is_floor).unwrap_or(&self.steps[0]).id.number;
+        let find_floor = |is_floor: fn(&&VersionTransition) -> bool| {
+            self.steps.iter().rfind(is_floor).unwrap_or(&self.steps[0]).id.number
+        };
         let slice_floor = find_floor(|step| step.diff.is_none() && step.replacement.is_none());
         let staged_row_count = self.staged.as_ref().and_then(|staged| Some(staged.table.diff()?.rows.len()));
         let is_table_replaced = self.staged.is_some() && staged_row_count.is_none();

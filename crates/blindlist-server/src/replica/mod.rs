@@ -47,7 +47,7 @@ use self::list::{List, ListSummary};
 use self::objects::ObjectCache;
 use self::peers::Peers;
 use self::pipeline::{Pipeline, Staging, StagingError};
-use self::plan::Planner;
+use self::plan::DownloadPlanner;
 use self::quota::{LargeObjectQuota, classify_large_object};
 pub use self::seed::SEED_FILE_NAME;
 use self::startup::Loaded;
@@ -335,7 +335,7 @@ impl Replica {
         let next = self.history().get_id(saved + 1).or(proposed.filter(|version| version.number == saved + 1));
         let next = next.filter(|&version| self.pipeline.rejected != Some(version));
         self.pipeline.start_next_step(&self.jobs, &self.archive, now.time, next);
-        let planner = Planner {
+        let planner = DownloadPlanner {
             history: &self.archive.history,
             coverage: &self.archive.coverage,
             saved,

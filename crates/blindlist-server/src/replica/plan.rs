@@ -15,7 +15,7 @@ const BATCH_SPAN: u64 = HistoryObject::MAX_VERSION_COUNT - 1;
 /// A responsive peer's index and report, and whether it belongs to this node's operator.
 pub(crate) type Source<'a> = (usize, &'a ReplicaReport, bool);
 
-pub(crate) struct Planner<'a> {
+pub(crate) struct DownloadPlanner<'a> {
     pub history: &'a History,
     pub coverage: &'a Coverage,
     pub saved: u64,
@@ -47,7 +47,7 @@ fn has_object(report: &ReplicaReport, name: HistoryObject) -> bool {
     }
 }
 
-impl Planner<'_> {
+impl DownloadPlanner<'_> {
     /// Returns the peers that claim to have the object `name`, as a bit for each peer index.
     pub fn find_sources(&self, name: HistoryObject) -> u32 {
         self.sources.iter().filter(|(_, report, _)| has_object(report, name)).map(|(index, ..)| 1 << index).sum()

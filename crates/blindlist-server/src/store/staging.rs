@@ -40,7 +40,7 @@ struct Replacement {
     version: VersionId,
 }
 
-pub(super) struct Staging {
+pub(super) struct StagingTracker {
     start_time: Time,
     wait: Option<Wait>,
     /// When the workers have had their time for every version so far.
@@ -51,7 +51,7 @@ pub(super) struct Staging {
     old_table_deadline: Time,
 }
 
-impl Staging {
+impl StagingTracker {
     pub fn new(now: Time) -> Self {
         Self { start_time: now, wait: None, rollout_deadline: now, replacement: None, old_table_deadline: now }
     }

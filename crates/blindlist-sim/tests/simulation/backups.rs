@@ -44,7 +44,7 @@ fn receipts_that_outlive_three_disks_complete_a_certificate_at_the_other_operato
     let mut simulation = Simulation::start(2, Parameters::default())?;
     let cluster = simulation.cluster();
     let [stores, other_stores] = Operator::BOTH.map(|operator| cluster.list_nodes(operator, Role::Store));
-    let outsiders = [other_stores.clone(), cluster.list_role(Role::Publisher)].concat();
+    let external_hosts = [other_stores.clone(), cluster.list_role(Role::Publisher)].concat();
     simulation.back_up_disks();
     let version = simulation.get_saved_version();
     let slow_jobs = simulation.start_fault(Fault::Hosts(other_stores.clone(), HostFault::SlowJobs(3 * SECOND)));
@@ -56,10 +56,10 @@ fn receipts_that_outlive_three_disks_complete_a_certificate_at_the_other_operato
     let separations = [(0, 1), (0, 2), (1, 2)].map(|(first, second)| {
         simulation.start_fault(Fault::Partition(vec![other_stores[first]], vec![other_stores[second]]))
     });
-    simulation.start_fault(Fault::OneWayPartition(other_stores.clone(), [&stores[..], &outsiders[3..]].concat()));
+    simulation.start_fault(Fault::OneWayPartition(other_stores.clone(), [&stores[..], &external_hosts[3..]].concat()));
     simulation.end_fault(slow_jobs);
     simulation.run_for(SECOND / 2)?;
-    simulation.start_fault(Fault::Partition(stores.clone(), outsiders));
+    simulation.start_fault(Fault::Partition(stores.clone(), external_hosts));
     simulation.run_with_fault(crash_hosts(&stores, DiskFault::Backup), SECOND)?;
     assert_eq!(simulation.get_saved_version(), version);
     separations.into_iter().for_each(|id| simulation.end_fault(id));

@@ -122,7 +122,7 @@ fn receipt_from_before_a_wipe_completes_no_certificate() -> TestResult {
     let has_receipt = |simulation: &Simulation, host| {
         simulation.cluster().get_store_status(host).unwrap().receipt_version == Some(next_version)
     };
-    let outsiders = [&stores[3..], &simulation.cluster().list_role(Role::Publisher)].concat();
+    let external_hosts = [&stores[3..], &simulation.cluster().list_role(Role::Publisher)].concat();
     // B votes only once it hears that A has staged the version.
     let partition_to_b = simulation.start_fault(Fault::OneWayPartition(stores[..3].to_vec(), stores[3..].to_vec()));
     simulation.request_update(0);
@@ -136,7 +136,7 @@ fn receipt_from_before_a_wipe_completes_no_certificate() -> TestResult {
     simulation.run_for(SECOND)?;
     assert!(has_receipt(&simulation, stores[3]) && !has_receipt(&simulation, stores[1]));
     // B and the publisher keep that receipt. Only store 0's peers meet its new process, which can store nothing.
-    simulation.start_fault(Fault::OneWayPartition(vec![stores[0]], outsiders));
+    simulation.start_fault(Fault::OneWayPartition(vec![stores[0]], external_hosts));
     simulation.start_fault(Fault::Hosts(vec![stores[0]], HostFault::FullDisk(0)));
     simulation.run_with_fault(crash_hosts(&stores[..1], DiskFault::Empty), SECOND)?;
     simulation.end_fault(separation);

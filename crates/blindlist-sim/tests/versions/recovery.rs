@@ -23,16 +23,16 @@ fn all_stores_restart_at_once_without_a_deadlock() {
 #[test]
 fn restart_with_one_dead_store_of_each_operator_needs_the_leader_or_a_replacement() {
     let mut cluster = Cluster::start(&create_spec(), 15);
-    let survivors = [A[0], A[1], B[1], B[2]];
+    let intact_stores = [A[0], A[1], B[1], B[2]];
     cluster.crash_hosts(&STORES);
-    cluster.start_hosts(&survivors);
+    cluster.start_hosts(&intact_stores);
     let number = cluster.publish_versions(1);
     cluster.crash_hosts(&[PUBLISHER]);
-    cluster.restart_hosts(&survivors);
+    cluster.restart_hosts(&intact_stores);
     // One of the two disks of each operator may be old, and the other store may have missed a version.
-    assert!(!cluster.run_until(4 * SECOND, |cluster| survivors.iter().any(|&host| cluster.is_caught_up(host))));
+    assert!(!cluster.run_until(4 * SECOND, |cluster| intact_stores.iter().any(|&host| cluster.is_caught_up(host))));
     cluster.wipe_hosts(&[A[2]]);
-    cluster.wait_for_stores(&survivors, number);
+    cluster.wait_for_stores(&intact_stores, number);
     cluster.wipe_hosts(&[B[0], PUBLISHER]);
     cluster.publish_versions(1);
     cluster.check_history(&STORES);

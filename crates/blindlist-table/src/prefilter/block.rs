@@ -17,7 +17,7 @@ pub(super) const NOT_CANONICAL: DecodeError = DecodeError::Invalid("block is not
 
 /// The sizes that follow from a block's entry count and suffix width.
 #[derive(Clone, Copy)]
-struct Layout {
+struct BlockLayout {
     /// Number of low bits that each entry stores verbatim.
     low_bits: u32,
     /// Number of words in the unary vector of the remaining, high bits.
@@ -25,7 +25,7 @@ struct Layout {
     word_count: usize,
 }
 
-impl Layout {
+impl BlockLayout {
     fn new(count: u32, suffix_bits: u32) -> Self {
         if count == 0 {
             return Self { low_bits: 0, high_word_count: 0, word_count: 0 };
@@ -57,7 +57,7 @@ impl Block {
     /// Encodes the low `suffix_bits` bits of `values`, which must be strictly increasing.
     pub(super) fn new(values: &[u64], suffix_bits: u32) -> Self {
         let count = u32::try_from(values.len()).expect("a filter has at most MAX_RECORDS members");
-        let layout = Layout::new(count, suffix_bits);
+        let layout = BlockLayout::new(count, suffix_bits);
         let mut words = vec![Word::default(); layout.word_count];
         let (high_words, low_words) = words.split_at_mut(layout.high_word_count);
         let (suffix_mask, low_mask) = (get_low_mask(suffix_bits), get_low_mask(layout.low_bits));
@@ -71,7 +71,7 @@ impl Block {
 
 /// Returns the number of words in a block of `count` entries.
 pub(super) fn count_words(count: u32, suffix_bits: u32) -> usize {
-    Layout::new(count, suffix_bits).word_count
+    BlockLayout::new(count, suffix_bits).word_count
 }
 
 impl Block<Vec<Word>> {
@@ -113,7 +113,7 @@ impl<Words: Deref<Target = [Word]>> Block<Words> {
 
     /// Appends `base | suffix` for each entry to `values`, in increasing order.
     pub(super) fn append_values(&self, suffix_bits: u32, base: u64, values: &mut Vec<u64>) {
-        let layout = Layout::new(self.count, suffix_bits);
+        let layout = BlockLayout::new(self.count, suffix_bits);
         let (high_words, low_words) = self.words.split_at(layout.high_word_count);
         let low_mask = get_low_mask(layout.low_bits);
         let mut index = 0;
@@ -132,7 +132,7 @@ impl<Words: Deref<Target = [Word]>> Block<Words> {
 
     /// Returns the entries in `range`, whose ends must be equal above their low `suffix_bits` bits.
     pub(super) fn iter_range(&self, suffix_bits: u32, range: RangeInclusive<u64>) -> impl Iterator<Item = Entry> {
-        let Layout { low_bits, high_word_count, .. } = Layout::new(self.count, suffix_bits);
+        let BlockLayout { low_bits, high_word_count, .. } = BlockLayout::new(self.count, suffix_bits);
         let (high_words, low_words) = self.words.split_at(high_word_count);
         let (suffix_mask, low_mask) = (get_low_mask(suffix_bits), get_low_mask(low_bits));
         let base = range.start() & !suffix_mask;
@@ -161,7 +161,7 @@ impl<Words: Deref<Target = [Word]>> Block<Words> {
 
     /// Returns the entry with `index`, which must be below the block's length.
     pub(super) fn get_suffix(&self, suffix_bits: u32, index: usize) -> u64 {
-        let layout = Layout::new(self.count, suffix_bits);
+        let layout = BlockLayout::new(self.count, suffix_bits);
         let (high_words, low_words) = self.words.split_at(layout.high_word_count);
         let high = select_bit(high_words, true, index).expect("each entry sets one bit") - index;
         let low = read_field(low_words, index * layout.low_bits as usize) & get_low_mask(layout.low_bits);
@@ -170,7 +170,7 @@ impl<Words: Deref<Target = [Word]>> Block<Words> {
 
     /// Returns whether `values`, which [`Block::append_values`] produced, are the entries of a valid block.
     pub(super) fn is_set(&self, suffix_bits: u32, values: &[u64]) -> bool {
-        let layout = Layout::new(self.count, suffix_bits);
+        let layout = BlockLayout::new(self.count, suffix_bits);
         let max_high = get_low_mask(suffix_bits - layout.low_bits);
         let last_bit = || select_bit(&self.words[..layout.high_word_count], true, self.len() - 1);
         values.len() == self.len()

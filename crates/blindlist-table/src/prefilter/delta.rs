@@ -2,27 +2,17 @@
 
 use std::fmt;
 
-use super::format::{HEADER_SIZE, Magics, PrefilterFormat};
+use super::format::{Magics, PrefilterFormat};
 use super::hash_list::{read_hashes, write_hashes};
-use super::rice::{SEQUENCE_HEADER_SIZE, Sequence};
+use super::rice::Sequence;
 use super::{MAX_POPULAR_SITES, PrefilterError};
 use crate::encoding::{DecodeError, Format, Reader};
-use crate::geometry::{Geometry, MAX_RECORDS};
+use crate::geometry::MAX_RECORDS;
 
 const MAGICS: Magics =
     Magics { unlocated: Format { magic: "BLPD", version: 1 }, located: Format { magic: "BLLD", version: 1 } };
 /// A new popular-site list can remove every exemption and add as many.
 const MAX_TOGGLED_EXEMPTIONS: usize = 2 * MAX_POPULAR_SITES;
-
-/// Returns an upper bound of the size of [`PrefilterDelta::encode`] between two lists that fit `geometry`.
-pub fn get_max_prefilter_delta_size(geometry: Geometry, format: PrefilterFormat) -> usize {
-    let count = geometry.max_records() as usize;
-    // A Rice code averages at most 3 bits more than the width of its values, and ranks are no wider than members.
-    let sequence_size = SEQUENCE_HEADER_SIZE + count * (format.member_bits() as usize + 3).div_ceil(8);
-    // It also takes at most 3 bits per possible value.
-    let moves_size = if format.is_located { SEQUENCE_HEADER_SIZE + (3 * count).div_ceil(8) } else { 0 };
-    HEADER_SIZE + 2 * sequence_size + moves_size + 4 + 32 * MAX_TOGGLED_EXEMPTIONS
-}
 
 /// A difference of member sets: a member that two records share is removed only with the second of them.
 #[derive(Clone, PartialEq, Eq)]

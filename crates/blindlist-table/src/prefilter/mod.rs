@@ -23,12 +23,12 @@ mod state;
 
 use std::fmt;
 
-pub use delta::{PrefilterDelta, get_max_prefilter_delta_size};
+pub use delta::PrefilterDelta;
 pub use format::{PREFIX_BITS_RANGE, PrefilterFormat};
 pub use layered::LayeredPrefilter;
 pub use popular_sites::{MAX_POPULAR_SITES, PopularSites};
 use set::MemberSet;
-pub use snapshot::{SnapshotStorage, get_max_prefilter_size};
+pub use snapshot::SnapshotStorage;
 #[cfg(feature = "builder")]
 pub use state::{PrefilterApplied, PrefilterState};
 

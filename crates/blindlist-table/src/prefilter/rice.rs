@@ -7,9 +7,6 @@
 use super::bits::{WORD_BITS, Word, get_low_mask, read_field, write_field};
 use crate::encoding::{DecodeError, Reader};
 
-/// Size of an encoded sequence without its bits.
-pub(super) const SEQUENCE_HEADER_SIZE: usize = 9;
-
 /// A strictly increasing sequence. It stays encoded, because 8 bytes per value would be 32 times a reseed's bitmap.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(super) struct Sequence {

@@ -12,7 +12,7 @@ use super::hash_list::{read_hashes, write_hashes};
 use super::set::{MemberSet, get_block_bits};
 use super::{MAX_POPULAR_SITES, Prefilter};
 use crate::encoding::{DecodeError, Format, Reader};
-use crate::geometry::{Geometry, MAX_RECORDS};
+use crate::geometry::MAX_RECORDS;
 
 const MAGICS: Magics =
     Magics { unlocated: Format { magic: "BLPF", version: 1 }, located: Format { magic: "BLLF", version: 1 } };
@@ -40,14 +40,6 @@ impl<Bytes: AsRef<[u8]> + Send + Sync> SnapshotStorage for Bytes {
         reader.set_position(offset);
         reader.read_exact(buffer)
     }
-}
-
-/// Returns an upper bound of the size of [`Prefilter::encode`] for a list that fits `geometry`.
-pub fn get_max_prefilter_size(geometry: Geometry, format: PrefilterFormat) -> usize {
-    let count = geometry.max_records() as usize;
-    // A block has a count, an offset and two partial words; an entry takes at most its own width and 3 high bits.
-    let blocks_size = (24 << get_block_bits(count)) + count * (format.member_bits() as usize + 3).div_ceil(8);
-    HEADER_SIZE + PADDING.len() + 4 + 32 * MAX_POPULAR_SITES + 4 + blocks_size
 }
 
 impl Prefilter {

@@ -215,19 +215,4 @@ fn size_limits_cover_largest_encodings() {
     let (delta, _) =
         table.compute_delta((9_000..18_000).map(create_largest).map(Change::Upsert).collect(), true).unwrap();
     assert_eq!(delta.encode().len(), get_max_delta_size(geometry));
-
-    // There are no exemptions here, so their allowance is left out of the limits.
-    let exemptions_size = 32 * MAX_POPULAR_SITES;
-    for delta in [delta, Delta::default()] {
-        let mut next_table = table.clone();
-        let applied = next_table.apply_delta(&delta, &[8; 32]).unwrap();
-        let unlocated = [1, 13, 40, 64].map(|prefix_bits| create_format(prefix_bits, false));
-        let located = [1, 12, 13, 45, 63].map(|prefix_bits| create_format(prefix_bits, true));
-        for format in unlocated.into_iter().chain(located) {
-            let mut state = PrefilterState::from_table(format, &table, &PopularSites::default()).unwrap();
-            assert!(state.filter().encode().len() + exemptions_size <= get_max_prefilter_size(geometry, format));
-            let size = state.apply_delta(&applied, &next_table, None).unwrap().delta().encode().len();
-            assert!(size + 2 * exemptions_size <= get_max_prefilter_delta_size(geometry, format));
-        }
-    }
 }

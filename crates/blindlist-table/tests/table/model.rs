@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use crate::support::*;
 
 #[derive(Clone, Debug)]
-struct Step {
+struct ModelUpdate {
     /// (record ID, revision), or no revision for a deletion.
     changes: Vec<(u64, Option<u64>)>,
     replace: bool,
@@ -14,11 +14,11 @@ struct Step {
     undo: bool,
 }
 
-fn generate_step(id_count: u64) -> impl Strategy<Value = Step> {
+fn generate_step(id_count: u64) -> impl Strategy<Value = ModelUpdate> {
     let change = (0..id_count, prop::option::weighted(0.7, 0..3u64));
     let changes = prop_oneof![prop::collection::vec(change.clone(), 0..200), prop::collection::vec(change, 0..1500)];
     (changes, prop::bool::weighted(0.08), prop::bool::weighted(0.15), prop::bool::weighted(0.3))
-        .prop_map(|(changes, replace, reseed, undo)| Step { changes, replace, reseed, undo })
+        .prop_map(|(changes, replace, reseed, undo)| ModelUpdate { changes, replace, reseed, undo })
 }
 
 fn count_changes(old: &Model, new: &Model) -> ChangeCounts {
@@ -29,7 +29,7 @@ fn count_changes(old: &Model, new: &Model) -> ChangeCounts {
     }
 }
 
-fn run_step(table: &mut Table, model: &mut Model, step: &Step) {
+fn run_step(table: &mut Table, model: &mut Model, step: &ModelUpdate) {
     let create_change = |&(id, revision): &(u64, Option<u64>)| match revision {
         Some(revision) => Change::Upsert(create_record(id, revision)),
         None => Change::Delete(create_hash(id)),
@@ -75,7 +75,7 @@ fn run_step(table: &mut Table, model: &mut Model, step: &Step) {
     }
 }
 
-fn check_steps(max_records: u64, initial_count: u64, steps: &[Step]) {
+fn check_steps(max_records: u64, initial_count: u64, steps: &[ModelUpdate]) {
     let mut table = build_table(max_records, initial_count);
     let mut model: Model = (0..initial_count).map(|id| (create_hash(id), create_record(id, 0))).collect();
     for step in steps {
@@ -107,7 +107,7 @@ proptest! {
 
 #[test]
 fn parallel_paths_match_model() {
-    let create_step = |ids: std::ops::Range<u64>, replace, reseed, undo| Step {
+    let create_step = |ids: std::ops::Range<u64>, replace, reseed, undo| ModelUpdate {
         changes: ids.map(|id| (id, (id % 5 != 0).then_some(id % 3))).collect(),
         replace,
         reseed,

@@ -30,12 +30,12 @@ pub struct Arguments {
 }
 
 /// Nodes of one host that restart together.
-struct Step {
+struct RestartStep {
     host: String,
     nodes: BTreeSet<NodeId>,
 }
 
-impl Step {
+impl RestartStep {
     fn join_names(&self) -> String {
         self.nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(" ")
     }
@@ -62,7 +62,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 }
 
 /// Returns a step for each host with selected nodes, or for each such node if all share one machine.
-fn list_steps(reports: &NodeReports, selection: &NodeSelection) -> Result<Vec<Step>> {
+fn list_steps(reports: &NodeReports, selection: &NodeSelection) -> Result<Vec<RestartStep>> {
     let hosts = reports.list_hosts();
     let selected = selection.resolve(&hosts)?;
     let mut steps = BTreeMap::<_, BTreeSet<_>>::new();
@@ -73,11 +73,11 @@ fn list_steps(reports: &NodeReports, selection: &NodeSelection) -> Result<Vec<St
             steps.entry((host, reports.is_loopback_cluster.then_some(node))).or_default().insert(node);
         }
     }
-    Ok(steps.into_iter().map(|((host, _), nodes)| Step { host: host.to_owned(), nodes }).collect())
+    Ok(steps.into_iter().map(|((host, _), nodes)| RestartStep { host: host.to_owned(), nodes }).collect())
 }
 
 impl Arguments {
-    fn run_step(&self, step: &Step) -> Result<()> {
+    fn run_step(&self, step: &RestartStep) -> Result<()> {
         self.wait_until("not safe to stop", |reports| reports.create_checker().check_restart_safety(&step.nodes))?;
         let restart_time = Instant::now();
         self.restart_nodes(step)?;
@@ -92,7 +92,7 @@ impl Arguments {
         })
     }
 
-    fn restart_nodes(&self, step: &Step) -> Result<()> {
+    fn restart_nodes(&self, step: &RestartStep) -> Result<()> {
         #[cfg(feature = "tools")]
         if self.command.is_none() {
             let names: Vec<_> = step.nodes.iter().map(|&node| node.into()).collect();
@@ -111,8 +111,8 @@ impl Arguments {
     /// Queries the nodes until `get_unmet_condition` returns `None`, for at most `--timeout`.
     fn wait_until(&self, failure: &str, get_unmet_condition: impl Fn(&NodeReports) -> Option<String>) -> Result<()> {
         let deadline = Instant::now() + Duration::from_secs(self.timeout.into());
-        while let Some(obstacle) = get_unmet_condition(&NodeReports::query_nodes(&self.dir)?) {
-            ensure!(Instant::now() < deadline, "{failure} after {} s: {obstacle}", self.timeout);
+        while let Some(unmet_condition) = get_unmet_condition(&NodeReports::query_nodes(&self.dir)?) {
+            ensure!(Instant::now() < deadline, "{failure} after {} s: {unmet_condition}", self.timeout);
             std::thread::sleep(POLL_INTERVAL);
         }
         Ok(())

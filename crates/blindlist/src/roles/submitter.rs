@@ -1,8 +1,9 @@
 //! The hand-over of requests from the publisher's API and feed threads to its link thread.
 
 use std::mem;
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock};
 
+use blindlist_runtime::lock;
 use blindlist_server::{Edit, PublishError, Publisher, Request, RequestMode};
 use blindlist_sources::{Failure, Planner, Query, Update, VersionWriter};
 
@@ -54,13 +55,13 @@ impl Submitter {
     }
 
     fn push_submission(&self, submission: Submission) {
-        self.queue.lock().unwrap_or_else(PoisonError::into_inner).push(submission);
+        lock(&self.queue).push(submission);
     }
 }
 
 impl VersionWriter for Submitter {
     fn write_version(&self, planner: Planner, dry_run: bool) -> Result<u64, Failure> {
-        let _guard = dry_run.then(|| self.dry_run_lock.lock().unwrap_or_else(PoisonError::into_inner));
+        let _guard = dry_run.then(|| lock(&self.dry_run_lock));
         let request = Request {
             planner: Box::new(move |table, metadata| {
                 let Update { changes, metadata_changes } = planner(table, metadata)?;

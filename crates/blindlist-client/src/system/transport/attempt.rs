@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use blindlist_protocol::Endpoint;
-use blindlist_runtime::{ClientStream, DriverWaker, HttpProxy, find_local_address, lower_thread_priority};
+use blindlist_runtime::{
+    ClientStream, DriverWaker, HttpProxy, find_local_address, lock, lower_thread_priority, try_lock,
+};
 use percent_encoding::percent_decode_str;
 use ureq::{Proxy, ProxyProtocol};
-
-use crate::shared::{lock, try_lock};
 
 /// The time between the starts of two endpoints of one frontend, as in RFC 8305.
 const ENDPOINT_DELAY: Duration = Duration::from_millis(250);

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use blindlist_url::CanonicalUrl;
 
 use super::vocabulary::{Keyword, Verdict, is_location_type, is_url_type, parse_threat_type};
-use super::{Cell, Layout, Role};
+use super::{Cell, ColumnLayout, Role};
 use crate::entry::{EntryBuffer, Fields};
 use crate::location::{contains_any, parse_url, trim_padding};
 use crate::{FeedFormat, ImportMode, SkipReason};
@@ -52,7 +52,7 @@ impl<'a> Row<'a> {
     }
 }
 
-impl Layout {
+impl ColumnLayout {
     pub fn add_row(&self, cells: &[Cell<'_>], buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
         let row = self.read_row(cells).map_err(|error| error.reason)?;
         if row.verdict > Verdict::Threat {

@@ -50,7 +50,7 @@ struct ResponseLink {
 }
 
 #[derive(Default)]
-struct Session {
+struct ObservedSession {
     /// `None` while every datagram was a copy from the forged address, which opens no session.
     endpoint: Option<Endpoint>,
     /// The rekeys before its newest datagram, and that datagram's counter, which each rekey resets.
@@ -66,7 +66,7 @@ struct FrontendLinks {
     resume_time: Time,
     links: BTreeMap<Endpoint, ResponseLink>,
     /// By connection ID.
-    sessions: BTreeMap<u32, Session>,
+    sessions: BTreeMap<u32, ObservedSession>,
     /// The hellos from each address that have had no reply.
     hello_counts: BTreeMap<SocketAddr, u64>,
 }
