@@ -1,8 +1,6 @@
 //! The callers' handle to a client.
 
 use std::borrow::Cow;
-use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
@@ -10,99 +8,10 @@ use std::time::Duration;
 use blindlist_protocol::Generation;
 use blindlist_runtime::{Now, lock};
 use blindlist_url::{CheckTarget, MAX_URL_BYTES};
-use serde::{Deserialize, Serialize};
 
 use crate::queue::Check;
 use crate::shared::Shared;
-use crate::{
-    CallerId, DownloadFault, EventSink, Fetcher, Protection, ProtectionSink, Refusal, SharedFilters, SlotCounters,
-    StorageFault, VerifiedFilterFile,
-};
-
-/// Settings that concern one client only.
-#[derive(Clone, Debug)]
-pub struct ClientOptions {
-    /// A check is refused this long after its submission. The queue holds what the slots carry in half of it.
-    ///
-    /// The default is 3 s, or longer if the client has too few slots for the largest URL, a tick above 300 ms, or a
-    /// deadline that leaves no time to repeat a lost slot.
-    /// Without a fresh version, or while an operator is silent, a check is refused within 3 s, whatever this value.
-    pub check_timeout: Option<Duration>,
-    /// The verified answers that are cached for each caller until the version changes.
-    pub cache_capacity: usize,
-    /// The connection ID of the client's links, for a program that runs many clients on one socket. Random if `None`.
-    pub route: Option<u32>,
-    /// Clients that get clones of one value share the memory of their prefilters.
-    pub shared_filters: SharedFilters,
-    /// Where a [`Client`](crate::Client) keeps the prefilter and the operators' directories between runs. It holds only
-    /// public data, and may be deleted while no client uses it. Without one, every start needs a snapshot.
-    pub state_directory: Option<PathBuf>,
-    /// The `http(s)` URLs or directories from which a [`Client`](crate::Client) loads static prefilter files, in order of
-    /// preference. `{generation}` stands for the generation's number. A generation with a prefilter needs one.
-    pub filter_sources: Vec<String>,
-    /// Fetches the URLs of `filter_sources` in place of the built-in HTTP client.
-    pub fetcher: Option<Arc<dyn Fetcher>>,
-    /// Runs a [`Client`](crate::Client) without links, for a device that cannot send in every tick.
-    ///
-    /// It saves the links' 1.35 MB an hour and their wake-ups. It is off because every check then ends with
-    /// [`Refusal::LinksDisabled`], suspected or not, and because the times of [`Checker::update_prefilter`] follow the
-    /// user's activity. See `journal/protection-state.md`.
-    pub disable_links: bool,
-    /// The UDP address of a [`Client`](crate::Client). The default is a free port, and a new one on each network.
-    pub bind_address: Option<SocketAddr>,
-    /// `http://[USER:PASSWORD@]HOST:PORT`, for the streams that replace blocked UDP. The default is the system's proxy.
-    pub proxy: Option<String>,
-}
-
-impl Default for ClientOptions {
-    fn default() -> Self {
-        Self {
-            check_timeout: None,
-            cache_capacity: 2048,
-            route: None,
-            shared_filters: SharedFilters::default(),
-            state_directory: None,
-            filter_sources: Vec::new(),
-            fetcher: None,
-            disable_links: false,
-            bind_address: None,
-            proxy: None,
-        }
-    }
-}
-
-/// A client's state. `queued_lookups` depends on the user's activity and must stay on the device.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ClientStatus {
-    /// What the client can do for its user. The other fields are its details.
-    pub protection: Protection,
-    /// The version that checks are answered from, if there is a fresh one.
-    pub version: Option<u64>,
-    /// The Unix time at which the publisher issued the version that slots name, or else the prefilter's.
-    pub issue_time: Option<u64>,
-    /// The time since `issue_time`, by the wall clocks. It grows while an operator holds back new versions.
-    pub list_age_seconds: Option<u64>,
-    /// Whether every frontend of the client's groups has admitted it and is responding.
-    pub is_connected: bool,
-    /// The frontends that the client reaches by a stream, because UDP is not answered.
-    pub stream_count: usize,
-    /// The lookups that wait for a slot.
-    pub queued_lookups: usize,
-    /// The most lookups that may wait.
-    pub queue_capacity: usize,
-    /// The newest version that both operators serve.
-    pub served_version: Option<u64>,
-    /// The version of the prefilter.
-    pub filter_version: Option<u64>,
-    /// Whether the lane cannot bring the prefilter up to date, so that the client downloads static files.
-    pub needs_filter_file: bool,
-    /// Why the last attempt at a needed download has failed.
-    pub download_fault: Option<DownloadFault>,
-    /// Why the state directory is not written.
-    pub storage_fault: Option<StorageFault>,
-    /// What became of the slots, real and dummy.
-    pub slots: SlotCounters,
-}
+use crate::{CallerId, ClientStatus, EventSink, ProtectionSink, Refusal, VerifiedFilterFile};
 
 /// Submits checks to a client. It is cheap to clone and may be used from any thread other than the link thread.
 ///

@@ -33,9 +33,10 @@ mod checker;
 mod config;
 mod directories;
 mod keys;
-mod listings;
+mod loader;
 mod node;
 mod operator_link;
+mod options;
 mod prefilter;
 mod protection;
 mod queue;
@@ -43,12 +44,11 @@ mod result;
 mod shared;
 mod silence;
 mod slots;
-mod store;
+mod status;
 #[cfg(feature = "system")]
 mod system;
 #[cfg(test)]
 mod test_deployment;
-mod version_hold;
 mod versions;
 mod view;
 mod without_links;
@@ -57,17 +57,20 @@ pub use blindlist_protocol::ClientConfig;
 #[cfg(feature = "system")]
 pub use blindlist_runtime::read_clock;
 pub use blindlist_table::ThreatType;
-pub use checker::{Checker, ClientOptions, ClientStatus};
+pub use checker::Checker;
 pub use config::VerifiedConfig;
+pub use loader::{FilterLoader, is_url};
 pub use node::ClientNode;
+pub use options::ClientOptions;
 pub use prefilter::{
-    DiskFetcher, DownloadError, DownloadFault, FetchRequest, FetchResponse, Fetcher, FilterLoader, SharedFilters,
-    StorageFault, VerifiedFilterFile, is_url,
+    DiskFetcher, DownloadError, DownloadFault, FetchRequest, FetchResponse, Fetcher, SharedFilters, StorageFault,
+    VerifiedFilterFile,
 };
 pub use protection::{Protection, ProtectionCause, ProtectionSink};
 pub use result::{
     CallerId, CheckEvent, CheckReport, CheckResult, CheckStatus, CheckUpdate, EventSink, Match, Refusal, RefusalCode,
 };
 pub use slots::SlotCounters;
+pub use status::ClientStatus;
 #[cfg(feature = "system")]
 pub use system::{CheckBatch, Client, StartError, SystemFetcher};

@@ -186,7 +186,18 @@ impl SlotTracker {
     }
 
     /// Adds the body of a fragment frame to its slot, and verifies the slot once both shares are complete.
-    pub fn handle_fragment(&mut self, now: Time, source: FrameSource, body: &[u8]) -> Option<()> {
+    pub fn handle_fragment(&mut self, now: Time, source: FrameSource, body: &[u8]) {
+        let outcome = self.complete_slot(now, source, body);
+        self.outcomes.extend(outcome);
+    }
+
+    /// Returns the lookup that the fragment `body` ends, if any, with its outcome.
+    fn complete_slot(
+        &mut self,
+        now: Time,
+        source: FrameSource,
+        body: &[u8],
+    ) -> Option<(Lookup, Result<Answer, Refusal>)> {
         let (header, fragment) = FragmentHeader::ref_from_prefix(body).ok()?;
         self.answered_sequences[source.operator.index()][source.member_index] = header.sequence.get();
         let request = self.requests.iter_mut().find(|request| request.sequence == header.sequence.get())?;
@@ -212,8 +223,7 @@ impl SlotTracker {
             } += 1;
             verified.map_err(|_| Refusal::VerificationFailed)
         };
-        self.outcomes.extend(entry.take()?.lookup.map(|lookup| (lookup, outcome)));
-        Some(())
+        Some((entry.take()?.lookup?, outcome))
     }
 
     /// Gives up every slot in flight, before the sequence numbers start again.

@@ -3,45 +3,13 @@
 use std::io::{self, Read};
 
 use crate::input::count_newlines;
-use crate::{FeedFormat, FileSummary};
+use crate::{Completeness, FeedFormat, FileSummary, UnterminatedLine};
 
 /// The bytes at the end of a file in which a trailer must lie.
 const TAIL_BYTES: usize = 256;
 
 /// The words of a trailer, as in `# END 2 entries` (Feodo Tracker) and `# Number of entries: 2` (ThreatFox, URLhaus).
 const TRAILER_WORDS: [&str; 8] = ["end", "number", "of", "entries", "rows", "records", "total", "count"];
-
-/// What the content of a file shows about a truncation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Completeness {
-    /// The file is a JSON document or a gzip stream, or its last line is a comment that states its number of entries.
-    Complete,
-    /// A truncation at the end of a line would not show.
-    Unknown,
-    /// The file is a known export that ends in a trailer, and has none.
-    MissingTrailer,
-}
-
-/// The last valid entry of a file, in input order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LastEntry {
-    /// The hash of its expression.
-    pub hash: [u8; 32],
-    /// The line on which it ends, from 1.
-    pub line: u64,
-}
-
-/// A last line that is not blank and has no line terminator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct UnterminatedLine {
-    /// The line number, from 1.
-    pub line: u64,
-    /// Whether the syntax shows that the line is complete, as the closing brace of a JSON object does.
-    pub is_delimited: bool,
-    /// The hash of the change that is wrong if the line is truncated. `None` if the line has no entry, its syntax shows
-    /// that it is complete, or a terminated line of the import has the same entry.
-    pub exclusive_hash: Option<[u8; 32]>,
-}
 
 /// Tracks the last line of the text that is read through it.
 pub(crate) struct LastLineTracker<Reader> {

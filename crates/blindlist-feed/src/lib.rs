@@ -33,12 +33,11 @@ use std::path::{Path, PathBuf};
 
 use collector::Collector;
 use ending::LastLineTracker;
-pub use ending::{Completeness, LastEntry, UnterminatedLine};
 pub use entry::get_specificity;
 pub use error::{ImportError, RefusalReason};
 pub use list_line::{ListLine, Operation};
 pub use location::{Location, list_url_columns, parse_location};
-pub use report::{FileSummary, Import, SkipReason, SkippedEntry};
+pub use report::{Completeness, FileSummary, Import, LastEntry, SkipReason, SkippedEntry, UnterminatedLine};
 pub use settings::{ColumnName, FeedFormat, FeedSettings, RowCondition, RowConditionError, SettingHint};
 pub use url_lines::read_url_lines;
 

@@ -182,7 +182,7 @@ impl ClientLink {
         let header = self.counters.record_drop(header)?;
         let handled = self.handle_trailer(now, &header, header.get_trailer(datagram));
         self.counters.record_drop(handled);
-        header.is_sealed.then(|| header.get_frames(datagram))
+        header.is_sealed.then(|| Frames::new(&datagram[header.get_frame_range(datagram.len())]))
     }
 
     /// Sends exactly the link's shape. `write` is not called without a session.

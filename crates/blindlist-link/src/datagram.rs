@@ -32,8 +32,6 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use crate::Frames;
-
 /// Flags (1), the receiver's connection ID (4) and the counter (8).
 pub(crate) const HEADER_SIZE: usize = 13;
 pub(crate) const TAG_SIZE: usize = 16;
@@ -160,11 +158,6 @@ impl Header {
     /// Returns the position of the frames in a datagram of `datagram_size` bytes.
     pub(crate) fn get_frame_range(&self, datagram_size: usize) -> Range<usize> {
         HEADER_SIZE..datagram_size - self.trailer_kind.get_size() - TAG_SIZE
-    }
-
-    /// Returns the frames of the decrypted `datagram`.
-    pub(crate) fn get_frames<'a>(&self, datagram: &'a [u8]) -> Frames<'a> {
-        Frames::new(&datagram[self.get_frame_range(datagram.len())])
     }
 
     /// Returns the trailer of `datagram`.

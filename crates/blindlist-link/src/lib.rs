@@ -20,6 +20,7 @@ mod peer;
 mod replay;
 mod schedule;
 mod shape;
+mod sizing;
 mod x25519;
 
 pub use channel::RekeyPolicy;
@@ -36,4 +37,5 @@ pub use listener::{AddressGroup, Listener, ListenerLimits, SessionId};
 pub use pacing::{ClientPacer, LinkTimers, compute_link_offset};
 pub use peer::{PeerConfig, PeerLinks};
 pub use schedule::Schedule;
-pub use shape::{MIN_DATAGRAM_SIZE, Shape, ShapeError, get_max_body_size};
+pub use shape::{MIN_DATAGRAM_SIZE, Shape};
+pub use sizing::{ShapeError, get_max_body_size};

@@ -1,45 +1,15 @@
 //! The complete configuration of a client and of a node.
 
-use std::fmt::Display;
 use std::net::SocketAddr;
-use std::ops::RangeInclusive;
 
 use blindlist_runtime::MAX_DATAGRAM_SIZE;
 use serde::{Deserialize, Serialize};
 
+use crate::error::check_range;
 use crate::{
-    Cell, Directory, KeyStatement, NodeId, NodeSecret, Operator, Role, STORE_COUNT, Signed, Topology, Trust,
-    TrustAnchors, TrustError,
+    Cell, ConfigError, Directory, KeyStatement, NodeId, NodeSecret, Operator, Role, STORE_COUNT, Signed, Topology,
+    Trust, TrustAnchors,
 };
-
-/// Why a configuration is not usable.
-#[derive(Debug, thiserror::Error)]
-pub enum ConfigError {
-    /// A value is out of range or contradicts another.
-    #[error("invalid configuration: {0}")]
-    Invalid(String),
-    /// A signed part is not accepted.
-    #[error("invalid configuration: {0}")]
-    Trust(#[from] TrustError),
-}
-
-impl ConfigError {
-    /// Wraps the message of a lower-level `error`.
-    pub fn from_cause(error: impl Display) -> Self {
-        Self::Invalid(error.to_string())
-    }
-}
-
-pub(crate) fn check_range<T: PartialOrd + Display>(
-    name: &str,
-    value: T,
-    range: RangeInclusive<T>,
-) -> Result<(), ConfigError> {
-    if range.contains(&value) {
-        return Ok(());
-    }
-    Err(ConfigError::Invalid(format!("{name} is {value}; expected {} to {}", range.start(), range.end())))
-}
 
 /// Everything that a client needs. All of it is public.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

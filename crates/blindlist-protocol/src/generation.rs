@@ -5,7 +5,7 @@ use std::time::Duration;
 use blindlist_table::{CELLS_PER_ROW, Geometry, PrefilterFormat};
 use serde::{Deserialize, Serialize};
 
-use crate::config::check_range;
+use crate::error::check_range;
 use crate::{ConfigError, Signable, SlotFormat, SlotKind};
 
 /// The largest UDP payload on a client link.

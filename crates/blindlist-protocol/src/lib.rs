@@ -6,10 +6,12 @@
 
 mod assignment;
 mod config;
+mod delegation;
 mod deployment;
 mod directory;
 mod encoding;
 mod endpoint;
+mod error;
 mod filter_files;
 mod generation;
 mod key_statement;
@@ -24,25 +26,27 @@ mod trust;
 mod version;
 
 pub use assignment::WorkerAssignment;
-pub use config::{ClientConfig, ConfigError, NodeConfig, Replication};
+pub use config::{ClientConfig, NodeConfig, Replication};
+pub use delegation::{Delegation, NodeSecret};
 pub use deployment::{Deployment, SocketPurpose, create_topology};
 pub use directory::{Directory, DirectoryEndpoints, DirectoryGroup, DirectoryId};
 pub use encoding::{ByteArray, DecodeError, Digest, decode, decode_prefix, encode, encode_into};
 pub use endpoint::{Endpoint, EndpointHost, Transport};
+pub use error::{ConfigError, TrustError};
 pub use filter_files::{
     DeltaEntry, FileDigest, FileId, FilterFile, FilterFileKind, FilterPointer, MAX_DELTA_SPAN, MERGED_DELTA_SPANS,
     RangeEntry, SNAPSHOT_CHUNK_COUNT, ShortVersionId, SnapshotChunks, SnapshotEntry,
 };
 pub use generation::{CLIENT_DATAGRAM_SIZE, Generation};
 pub use key_statement::{KeyId, KeyStatement, RootRotation};
-pub use keys::{Delegation, NodeSecret, PublicKey, SecretKey};
-pub use node_id::{NodeId, Operator, Party, Role};
-pub use profile::{DEFAULT_PREFILTER_BITS, DeploymentSpec, Profile, WorkerLayout, add_spare_leases};
+pub use keys::{PublicKey, SecretKey};
+pub use node_id::{NodeId, Operator, Party, Role, STORE_COUNT, STORE_QUORUM};
+pub use profile::{DEFAULT_PREFILTER_BITS, DefaultLoad, DeploymentSpec, Profile, WorkerLayout, add_spare_leases};
 pub use signed::{Signable, Signed};
 pub use slot_format::{SlotFormat, SlotKind};
 pub use topology::{Cell, FrontendAddresses, OperatorSettings, Topology};
-pub use trust::{Roots, Trust, TrustAnchors, TrustError};
+pub use trust::{Roots, Trust, TrustAnchors};
 pub use version::{
     Certificate, CertifiedManifest, Delegated, FilterDigests, IssuedVersion, MAX_LISTED_VERSIONS, MAX_LIVE_VERSIONS,
-    MIN_LIVE_VERSIONS, Manifest, Receipt, STORE_COUNT, STORE_QUORUM, SavedVersion, VersionId, VersionKey,
+    MIN_LIVE_VERSIONS, Manifest, Receipt, SavedVersion, VersionId, VersionKey,
 };

@@ -5,6 +5,11 @@ use std::fmt;
 use blindlist_link::PeerId;
 use serde::{Deserialize, Serialize};
 
+/// The stores of each operator.
+pub const STORE_COUNT: usize = 3;
+/// The stores of one operator whose receipts confirm a version, and whose grants form a freshness lease.
+pub const STORE_QUORUM: usize = 2;
+
 /// One of the two operators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use blindlist_table::{MAX_DETAIL_SIZE, RECORD_SIZE};
 use serde::{Deserialize, Serialize};
 
-use crate::config::check_range;
 use crate::config::get_default_max_version_age_seconds;
+use crate::error::check_range;
 use crate::{ConfigError, Generation, OperatorSettings, Replication, STORE_COUNT};
 
 /// The width of a prefilter's prefixes unless the spec sets another.
@@ -39,19 +39,31 @@ pub enum Profile {
     Fleet,
 }
 
+/// The load that a profile is sized for unless another is given.
+#[derive(Clone, Copy, Debug)]
+pub struct DefaultLoad {
+    /// The period in which `slots_per_tick` are sent.
+    pub tick_ms: u32,
+    /// The number of clients.
+    pub client_count: u32,
+    /// The slots of all clients together.
+    pub slots_per_tick: u32,
+}
+
 impl Profile {
     /// Returns the profile's tick in milliseconds, its client count and its total slots per tick.
-    pub fn get_default_load(self) -> (u32, u32, u32) {
+    pub fn get_default_load(self) -> DefaultLoad {
         match self {
-            Self::Small => (200, 4, 512),
-            Self::Reference => (200, 16, 4096),
-            Self::Fleet => (30_000, 30_000, 30_000),
+            Self::Small => DefaultLoad { tick_ms: 200, client_count: 4, slots_per_tick: 512 },
+            Self::Reference => DefaultLoad { tick_ms: 200, client_count: 16, slots_per_tick: 4096 },
+            Self::Fleet => DefaultLoad { tick_ms: 30_000, client_count: 30_000, slots_per_tick: 30_000 },
         }
     }
 
     /// Returns the total slots per tick that give each of `client_count` clients as many as in the default load.
     pub fn get_default_slot_count(self, client_count: u32) -> u32 {
-        let (_, default_client_count, default_slot_count) = self.get_default_load();
+        let DefaultLoad { client_count: default_client_count, slots_per_tick: default_slot_count, .. } =
+            self.get_default_load();
         client_count.saturating_mul(default_slot_count / default_client_count)
     }
 
@@ -127,7 +139,7 @@ pub struct DeploymentSpec {
 impl DeploymentSpec {
     /// Returns the parameters of `profile` for its default load.
     pub fn new(profile: Profile, max_records: u64) -> Result<Self, ConfigError> {
-        let (tick_ms, client_count, slots_per_tick) = profile.get_default_load();
+        let DefaultLoad { tick_ms, client_count, slots_per_tick } = profile.get_default_load();
         Self::with_load(profile, max_records, tick_ms, client_count, slots_per_tick)
     }
 

@@ -8,7 +8,7 @@ use blindlist_runtime::MAX_DATAGRAM_SIZE;
 use blindlist_table::SUBTABLE_COUNT;
 use serde::{Deserialize, Serialize};
 
-use crate::config::check_range;
+use crate::error::check_range;
 use crate::{ConfigError, Digest, Directory, DirectoryGroup, Generation, STORE_COUNT, WorkerAssignment};
 
 /// The settings that all nodes of one operator share. Operators choose them independently.

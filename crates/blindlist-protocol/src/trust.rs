@@ -10,38 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::signed::SignatureCache;
 use crate::{
-    ConfigError, Delegation, Digest, Directory, Generation, KeyStatement, NodeId, Operator, Party, PublicKey, Role,
-    STORE_QUORUM, Signable, Signed, decode,
+    ConfigError, Delegation, Digest, Directory, Generation, KeyStatement, Operator, Party, PublicKey, Role, Signable,
+    Signed, TrustError, decode,
 };
 
 /// More than the delegations that a node checks repeatedly.
 const MAX_CACHED_DELEGATIONS: usize = 256;
-
-/// Why a signed value is not accepted.
-#[derive(Debug, thiserror::Error, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the messages describe the variants")]
-pub enum TrustError {
-    #[error("the signature of a {context:?} value is invalid")]
-    BadSignature { context: &'static str },
-    #[error("{subject} expired at Unix time {not_after}; the time is {unix_seconds}")]
-    Expired { subject: String, not_after: u64, unix_seconds: u64 },
-    #[error("the signer is {actual}; expected a {expected}")]
-    WrongSigner { expected: Role, actual: NodeId },
-    #[error("the value belongs to configuration generation {actual}; expected {expected}")]
-    WrongGeneration { expected: Digest, actual: Digest },
-    #[error("the certificate has valid receipts from {count} stores of operator {operator}; expected {STORE_QUORUM}")]
-    MissingReceipts { operator: Operator, count: usize },
-    #[error("the directory of operator {operator} has no group, or a group without {expected} frontends")]
-    BadDirectory { operator: Operator, expected: u8 },
-    #[error("the key {verifying_key} of {node} is revoked")]
-    RevokedKey { node: NodeId, verifying_key: PublicKey },
-    #[error("the root key {root} of party {party} is retired")]
-    RetiredRoot { party: Party, root: PublicKey },
-    #[error("the key statement of party {party} conflicts with its pinned root or with an earlier statement")]
-    ConflictingKeyStatement { party: Party },
-    #[error("the key statement has {count} {subject}; expected at most {limit}")]
-    OversizedKeyStatement { subject: &'static str, count: usize, limit: usize },
-}
 
 /// The public root key of each party.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,12 +4,11 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteArray, Delegation, Digest, NodeId, NodeSecret, Operator, Role, Signable, Signed, Trust, TrustError};
+use crate::{
+    ByteArray, Delegation, Digest, NodeId, NodeSecret, Operator, Role, STORE_QUORUM, Signable, Signed, Trust,
+    TrustError,
+};
 
-/// The stores of each operator.
-pub const STORE_COUNT: usize = 3;
-/// The stores of one operator whose receipts confirm a version, and whose grants form a freshness lease.
-pub const STORE_QUORUM: usize = 2;
 /// The most saved versions that an operator serves at once.
 pub const MAX_LIVE_VERSIONS: usize = 8;
 /// The newest saved versions that workers hold even if no client uses them.

@@ -50,7 +50,7 @@ check_planted_bug key-bit-follows-row blindlist-dpf/src/key.rs \
 check_planted_bug ignored-lease blindlist-client/src/view/mod.rs \
     'now < self.filter_valid_until' 'now.0 > 0' \
     prefilter_of_an_isolated_client_expires 'promise: Freshness'
-check_planted_bug longer-lease-wins blindlist-client/src/versions.rs \
+check_planted_bug longer-lease-wins blindlist-client/src/versions/mod.rs \
     'get_expiry(version)).min()' 'get_expiry(version)).max()' \
     inflated_validity 'promise: Freshness'
 check_planted_bug unbounded-queue blindlist-client/src/queue/mod.rs \
@@ -105,7 +105,7 @@ check_planted_bug key-shows-subtable blindlist-client/src/slots.rs \
 check_planted_bug priority-follows-lookup blindlist-client/src/slots.rs \
     'map(|randomness| randomness.priority)' 'map(|randomness| randomness.priority | u8::from(!lookups.is_empty()))' \
     send_the_same_located_requests 'promise: Privacy'
-check_planted_bug stagger-follows-lookup blindlist-client/src/node/mod.rs \
+check_planted_bug stagger-follows-lookup blindlist-client/src/node/tick.rs \
     'self.step = TickState::Sending { send_times, keys };' \
     'send_times[2] += Duration::from_nanos(blindlist_runtime::lock(&self.shared.state).queue.count_queued_lookups().min(99) as u64);
      self.step = TickState::Sending { send_times, keys };' \
@@ -147,7 +147,7 @@ check_planted_bug keys-never-repeated blindlist-server/src/frontend/workers/pool
 check_planted_bug worker-without-version blindlist-server/src/frontend/workers/pool.rs \
     'status.held.contains(&header.version)' '!status.held.is_empty()' \
     every_seed_keeps 'Liveness violated'
-check_planted_bug ignored-version-tag blindlist-client/src/listings.rs \
+check_planted_bug ignored-version-tag blindlist-client/src/versions/listings.rs \
     ' && self.tag == compute_version_tag(&self.key, version)' '' \
     every_seed_keeps 'one operator has never listed'
 check_planted_bug missing-suspected blindlist-client/src/queue/mod.rs \
@@ -164,13 +164,13 @@ check_planted_bug wrong-first-match blindlist-client/src/queue/mod.rs \
     every_seed_keeps 'had a wrong first match'
 
 test_target=(-p blindlist-sim --test lookup_path)
-check_planted_bug adoption-by-lease-index blindlist-server/src/frontend/clients.rs \
+check_planted_bug adoption-by-lease-index blindlist-server/src/frontend/clients/slots.rs \
     'self.tagger.is_owner(holder.ticket_id, address)' 'true' \
     share_never_reaches '0 passed; 2 failed'
 check_planted_bug adoption-of-fifth-sequence blindlist-server/src/frontend/requests.rs \
     'MAX_ADOPTION_DISTANCE: u32 = 4' 'MAX_ADOPTION_DISTANCE: u32 = 5' \
     member_adopts_up_to_four 'assertion'
-check_planted_bug adoption-renews-lease blindlist-server/src/frontend/clients.rs \
+check_planted_bug adoption-renews-lease blindlist-server/src/frontend/clients/slots.rs \
     'let is_owner =' 'session.last_heard = session.last_heard + Duration::from_secs(5); let is_owner =' \
     renews_no_lease 'assertion'
 check_planted_bug different-keys-mix blindlist-server/src/frontend/tags.rs \
@@ -182,22 +182,22 @@ check_planted_bug second-key-for-one-slot blindlist-server/src/worker/evaluator.
 check_planted_bug unlimited-reservations blindlist-server/src/frontend/phases.rs \
     '(count as usize) < share' '(count as usize) < 1000 * share' \
     each_misbehavior 'CrowdedBatches'
-check_planted_bug unlimited-requests blindlist-server/src/frontend/clients.rs \
+check_planted_bug unlimited-requests blindlist-server/src/frontend/clients/admission.rs \
     'if class == RateClass::OverRate {' 'if false {' \
     slots_beyond_the_rate 'assertion'
-check_planted_bug chosen-priority blindlist-server/src/frontend/clients.rs \
+check_planted_bug chosen-priority blindlist-server/src/frontend/clients/slots.rs \
     'priority: compute_priority(header)' 'priority: header.priority' \
     chosen_priority_gains 'on_time_share'
-check_planted_bug new-session-postpones-response blindlist-server/src/frontend/clients.rs \
+check_planted_bug new-session-postpones-response blindlist-server/src/frontend/clients/mod.rs \
     'if let (None, Some(phase)) = (new.phase, old.phase)' 'if let (Some(_), Some(phase)) = (new.phase, old.phase)' \
     when_a_client_replaces_its_session 'gaps='
-check_planted_bug unnoticed-pause blindlist-server/src/frontend/clients.rs \
+check_planted_bug unnoticed-pause blindlist-server/src/frontend/clients/admission.rs \
     'due_tick_count.saturating_sub(1)' 'due_tick_count.min(0)' \
     repeated_pauses 'is_tick_first=false'
-check_planted_bug pause-ends-leases blindlist-server/src/frontend/clients.rs \
+check_planted_bug pause-ends-leases blindlist-server/src/frontend/clients/admission.rs \
     '} else if !is_frontend_late && next_tick >= self.recovery_end_tick {' '} else {' \
     repeated_pauses 'is_tick_first=true'
-check_planted_bug no-stagger blindlist-client/src/node/mod.rs \
+check_planted_bug no-stagger blindlist-client/src/node/tick.rs \
     'if self.get_intent() == Intent::Join { window }' 'if true { window }' \
     burst_of_loss 'assertion'
 check_planted_bug independent-shedding blindlist-server/src/worker/rotation.rs \

@@ -4,13 +4,8 @@ use blindlist_table::Metadata;
 use blindlist_url::{CanonicalUrl, hash_expression};
 
 use crate::catalog::Catalog;
-use crate::rewrite::{Effect, Resolver, Scope};
+use crate::rewrite::{Effect, Resolver, Scope, list_expressions};
 use crate::{Hash, HeldEntry, HoldCause, SourceError, Sources, Update, parse_argument};
-
-/// Returns the expressions that a visit to the allowlisted `expression` looks up.
-pub(crate) fn list_expressions(expression: &str) -> Vec<String> {
-    CanonicalUrl::parse(format!("http://{expression}").as_bytes()).map(|url| url.get_expressions()).unwrap_or_default()
-}
 
 /// Returns the other entries that a person takes for `expression`: with `www.`, and with or without a closing slash.
 fn list_variants(expression: &str) -> [String; 3] {

@@ -5,35 +5,12 @@ use std::collections::BTreeMap;
 use blindlist_table::{Change, ThreatType, get_metadata_shard_index};
 use rayon::prelude::*;
 
-use crate::catalog::{FeedState, FileVersion};
+use crate::catalog::FeedState;
 use crate::entry::{Entry, Listing};
 use crate::guard::{FeedDifference, Verdict};
 use crate::rewrite::{Effect, Item, Scope};
 use crate::state::get_upsert;
-use crate::{FileEnding, Hash, Override, SourceError, Sources, Update};
-
-/// A feed's file without its entries.
-#[derive(Clone, Debug)]
-pub struct ParsedFile {
-    pub(crate) version: FileVersion,
-    pub(crate) ending: FileEnding,
-    pub(crate) last_entry: Option<Hash>,
-    pub(crate) is_rolling_window: bool,
-}
-
-impl ParsedFile {
-    /// Describes a file with `changes` that ends in a line terminator.
-    pub fn new(changes: &[Change]) -> Self {
-        let mut hasher = blake3::Hasher::new();
-        for record in changes.iter().filter_map(get_upsert) {
-            let detail = record.detail().as_bytes();
-            hasher.update(&record.hash()).update(&[record.threat_type() as u8, detail.len() as u8]).update(detail);
-        }
-        let (content_digest, entry_count) = (hasher.finalize().into(), changes.len() as u64);
-        let version = FileVersion { content_digest, entry_count, ..FileVersion::default() };
-        Self { version, ending: FileEnding::default(), last_entry: None, is_rolling_window: false }
-    }
-}
+use crate::{Hash, Override, ParsedFile, SourceError, Sources, Update};
 
 /// What happens to one feed.
 #[derive(Clone, Debug)]

@@ -1,12 +1,10 @@
 //! The guard against truncated and mistaken input. Every publication and every file of a watched feed passes it.
 
-use blindlist_feed::{Completeness, FileSummary};
 use blindlist_table::Change;
-use serde::{Deserialize, Serialize};
 
 use crate::catalog::{FeedEnding, FeedState, PastCount, Truncation};
 use crate::state::find_change;
-use crate::{Hash, ManualMode, ManualOptions, ParsedFile, SourceError, Sources};
+use crate::{FileEnding, Hash, LastLine, ManualMode, ManualOptions, ParsedFile, SourceError, Sources};
 
 /// A removal of this many entries is an ordinary edit of a list of any size.
 const FEW_ENTRIES: u64 = 5;
@@ -26,64 +24,6 @@ const RISE_FACTOR: u64 = 20;
 const SHORT_LIST_ENTRIES: u64 = 100;
 /// Complete files with under the saved count divided by this are more likely one feed or an update than the whole list.
 const PARTIAL_LIST_DIVISOR: u64 = 10;
-
-/// A last line without a line terminator.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct LastLine {
-    /// From 1.
-    pub number: u64,
-    /// Whether the line has an entry.
-    pub has_entry: bool,
-    /// Whether its syntax shows that the line is complete.
-    pub is_delimited: bool,
-    /// The hash of the change that is wrong if the line is truncated.
-    pub exclusive_hash: Option<Hash>,
-}
-
-/// What a file shows about its own completeness.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct FileEnding {
-    /// The file's path, for messages.
-    pub name: String,
-    /// Whether its format or its trailer proves that it is not truncated.
-    pub is_complete: bool,
-    /// Whether it lacks the trailer of its format.
-    pub lacks_trailer: bool,
-    /// Present if it ends within a line.
-    pub last_line: Option<LastLine>,
-}
-
-impl From<&FileSummary> for FileEnding {
-    fn from(file: &FileSummary) -> Self {
-        Self {
-            name: file.file.display().to_string(),
-            is_complete: file.completeness == Completeness::Complete,
-            lacks_trailer: file.completeness == Completeness::MissingTrailer,
-            last_line: file.unterminated_line.map(|line| LastLine {
-                number: line.line,
-                has_entry: line.exclusive_hash.is_some()
-                    || file.last_entry.is_some_and(|entry| entry.line == line.line),
-                is_delimited: line.is_delimited,
-                exclusive_hash: line.exclusive_hash,
-            }),
-        }
-    }
-}
-
-impl FileEnding {
-    pub(crate) fn get_exclusive_hash(&self) -> Option<Hash> {
-        self.last_line?.exclusive_hash
-    }
-
-    fn create_error(&self) -> SourceError {
-        match self.last_line {
-            Some(line) => SourceError::UnterminatedLine { file: self.name.clone(), line: line.number },
-            None => SourceError::MissingTrailer { file: self.name.clone() },
-        }
-    }
-}
 
 /// New contents in comparison with those that they replace.
 #[derive(Default)]

@@ -6,35 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::rewrite::{Effect, Item, Resolver, Scope};
 use crate::state::{find_change, get_upsert};
-use crate::{FileEnding, Hash, HeldEntry, HoldCause, Override, SourceError, Sources, Update};
-
-/// What the changes of a manual publication are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ManualMode {
-    /// Decisions on single entries.
-    Update,
-    /// The whole list.
-    Replace,
-    /// The whole list of an earlier version.
-    Rollback,
-}
-
-/// How to apply a manual publication.
-#[derive(Clone, Debug)]
-pub struct ManualOptions {
-    /// What the changes are.
-    pub mode: ManualMode,
-    /// Leaves out additions that cover a popular site.
-    pub hold_popular_sites: bool,
-    /// Records overrides even though no feed has been imported yet.
-    pub has_feed_directory: bool,
-    /// Accepts a list whose size falls or rises by any amount.
-    pub accept_size: bool,
-    /// Whether the list holds only recent entries, so that its size varies.
-    pub is_rolling_window: bool,
-    /// The files that the changes come from.
-    pub files: Vec<FileEnding>,
-}
+use crate::{Hash, HeldEntry, HoldCause, ManualMode, ManualOptions, Override, SourceError, Sources, Update};
 
 /// The additions that a manual publication leaves out.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -5,13 +5,17 @@ use std::collections::HashMap;
 use blindlist_table::{
     Change, METADATA_SHARD_COUNT, Record, ThreatType, get_metadata_shard_index, write_metadata_entry,
 };
-use blindlist_url::hash_expression;
+use blindlist_url::{CanonicalUrl, hash_expression};
 use rayon::prelude::*;
 
-use crate::allowlist::list_expressions;
 use crate::catalog::{Catalog, is_reserved_key};
 use crate::entry::Entry;
 use crate::{Hash, HeldEntry, HoldCause, Override, SourceError, Sources, Update};
+
+/// Returns the expressions that a visit to the allowlisted `expression` looks up.
+pub(crate) fn list_expressions(expression: &str) -> Vec<String> {
+    CanonicalUrl::parse(format!("http://{expression}").as_bytes()).map(|url| url.get_expressions()).unwrap_or_default()
+}
 
 /// The input of an operation for one entry.
 pub(crate) trait Item: Sync {

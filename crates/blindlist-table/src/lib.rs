@@ -42,6 +42,8 @@ pub use geometry::{
 };
 pub use merkle::{Node, Roots};
 #[cfg(feature = "builder")]
+pub use merkle_tree::NodeDiff;
+#[cfg(feature = "builder")]
 pub use merkle_tree::compute_root;
 #[cfg(feature = "builder")]
 pub use metadata::{
@@ -60,4 +62,4 @@ pub use snapshot::get_max_snapshot_size;
 #[cfg(feature = "builder")]
 pub use table::{Table, TableError};
 #[cfg(feature = "builder")]
-pub use update::{Applied, NodeDiff, RowDiff, TableDiff};
+pub use update::{Applied, RowDiff, TableDiff};

@@ -5,7 +5,19 @@ use crate::encoding::xor_arrays;
 use crate::geometry::{Geometry, LEAF_ROWS, ROW_SIZE, Row, get_child_indices, get_parent_index};
 use crate::merkle::{EMPTY_HASH, Node, hash_position};
 use crate::parallel;
-use crate::update::NodeDiff;
+
+/// The change of one stored Merkle value.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeDiff {
+    /// The sub-table, 0 or 1.
+    pub subtable: usize,
+    /// The level, 1 to `depth`.
+    pub level: u32,
+    /// Index of the node in its level.
+    pub index: u32,
+    /// Old stored value XOR new stored value.
+    pub difference: Node,
+}
 
 /// Returns the root of `subtable` that follows from some of its `rows`, with their indices, and their ancestors.
 ///

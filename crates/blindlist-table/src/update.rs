@@ -5,7 +5,8 @@ use std::fmt;
 use crate::delta::{Delta, Operation, sort_by_hash};
 use crate::encoding::{xor_arrays, xor_into};
 use crate::geometry::{CELLS_PER_ROW, LEAF_ROWS, ROW_SIZE, Row, SUBTABLE_COUNT, Seed};
-use crate::merkle::{Node, Roots};
+use crate::merkle::Roots;
+use crate::merkle_tree::NodeDiff;
 use crate::parallel;
 use crate::placement::{CellId, PlacementEdit, RowSummary, Source, UndoLog, get_cell_id};
 use crate::record::{CompactRecord, RECORD_SIZE, Record, get_cell_hash};
@@ -28,19 +29,6 @@ pub struct RowDiff {
     pub index: u32,
     /// Old row XOR new row.
     pub difference: [u8; ROW_SIZE],
-}
-
-/// The change of one stored Merkle value.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct NodeDiff {
-    /// The sub-table, 0 or 1.
-    pub subtable: usize,
-    /// The level, 1 to `depth`.
-    pub level: u32,
-    /// Index of the node in its level.
-    pub index: u32,
-    /// Old stored value XOR new stored value.
-    pub difference: Node,
 }
 
 /// The XOR of everything that the scan reads in two consecutive tables.

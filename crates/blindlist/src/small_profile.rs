@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use blindlist_protocol::{DeploymentSpec, Profile};
+use blindlist_protocol::{DefaultLoad, DeploymentSpec, Profile};
 use blindlist_runtime::count_cpus;
 use blindlist_scan::{Backend, BenchmarkOptions, run_benchmark};
 use blindlist_table::Geometry;
@@ -52,7 +52,7 @@ impl ScanCost {
     /// Returns profile `small` with the shortest tick, and then the most slots, whose scan fits `cpu_budget`.
     fn fit_spec(self, max_records: u64, cpu_budget: f64) -> Result<DeploymentSpec> {
         let mut spec = DeploymentSpec::new(Profile::Small, max_records)?;
-        let (tick_ms, max_client_count, _) = Profile::Small.get_default_load();
+        let DefaultLoad { tick_ms, client_count: max_client_count, .. } = Profile::Small.get_default_load();
         let row_count = f64::from(Geometry::new(max_records)?.row_count());
         let (base_interval_ms, base_slot_count) =
             (spec.generation.request_interval_ms, u32::from(spec.generation.slots_per_request));

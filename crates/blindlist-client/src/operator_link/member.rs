@@ -18,7 +18,11 @@ use blindlist_protocol::messages::client::{Admission, ResponseStatus, TagKey};
 use blindlist_protocol::messages::keys::KeyAnnouncement;
 use blindlist_runtime::{Now, Time};
 
-use super::provisional::ProvisionalSession;
+/// A session whose delegation is not verified yet. Its requests and its time are limited, so that an impostor cannot hold the client.
+pub(super) struct ProvisionalSession {
+    pub start_time: Time,
+    pub request_count: u32,
+}
 
 pub(super) struct Member {
     pub link: ClientLink,

@@ -7,18 +7,12 @@ use std::sync::Arc;
 
 use blindlist_link::{Authorizer, PeerId};
 use blindlist_protocol::{Delegation, Signed, Trust, TrustError, decode};
-use blindlist_runtime::{Now, Time};
+use blindlist_runtime::Now;
 
-use super::member::Member;
+use super::member::{Member, ProvisionalSession};
 
 /// The requests that suffice for a handshake and the largest statement in the smallest lane.
 const MIN_REQUEST_COUNT: u32 = 24;
-
-/// It fails after [`MIN_REQUEST_COUNT`] requests and eight deadlines, so that an impostor cannot hold the client.
-pub(super) struct ProvisionalSession {
-    start_time: Time,
-    request_count: u32,
-}
 
 /// Also accepts a delegation that no known root has signed. It rejects revoked and expired ones.
 struct ProvisionalAuthorizer(Arc<Trust>);

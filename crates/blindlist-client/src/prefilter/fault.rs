@@ -3,10 +3,7 @@
 use std::time::Duration;
 use std::{fmt, io};
 
-use blindlist_runtime::lock;
 use serde::{Deserialize, Serialize};
-
-use crate::shared::{QueueState, Shared};
 
 /// Why the last attempt to download a needed prefilter file has failed. The client tries again by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,21 +41,21 @@ impl From<&io::Error> for DownloadFault {
 pub struct DownloadError {
     /// The kind of the failure.
     pub fault: DownloadFault,
-    pub(super) cause: String,
-    pub(super) retry_after: Option<Duration>,
+    pub(crate) cause: String,
+    pub(crate) retry_after: Option<Duration>,
 }
 
 impl DownloadError {
-    pub(super) fn new(fault: DownloadFault, cause: impl fmt::Display) -> Self {
+    pub(crate) fn new(fault: DownloadFault, cause: impl fmt::Display) -> Self {
         Self { fault, cause: cause.to_string(), retry_after: None }
     }
 
-    pub(super) fn new_invalid(cause: impl fmt::Display) -> Self {
+    pub(crate) fn new_invalid(cause: impl fmt::Display) -> Self {
         Self::new(DownloadFault::Invalid, cause)
     }
 
     /// Returns whether the source has answered, but not with the file.
-    pub(super) fn is_answer(&self) -> bool {
+    pub(crate) fn is_answer(&self) -> bool {
         matches!(self.fault, DownloadFault::Missing | DownloadFault::Invalid | DownloadFault::Rejected)
     }
 }
@@ -81,13 +78,4 @@ pub enum StorageFault {
 pub(crate) struct Faults {
     pub download: Option<DownloadFault>,
     pub storage: Option<StorageFault>,
-}
-
-impl Shared {
-    pub fn set_faults(&self, update: impl FnOnce(&mut Faults)) {
-        let QueueState { faults, protection, .. } = &mut *lock(&self.state);
-        update(faults);
-        protection.set_download_fault(faults.download);
-        protection.report_change(protection.report_time, &lock(&self.view));
-    }
 }

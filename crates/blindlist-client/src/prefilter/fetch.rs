@@ -152,7 +152,7 @@ impl Drop for FetchResponse {
 }
 
 /// The loader's end of a [`FetchResponse`]. Dropping it cancels the request.
-pub(super) struct ResponseReader {
+pub(crate) struct ResponseReader {
     pipe: Arc<Pipe>,
     url: String,
 }

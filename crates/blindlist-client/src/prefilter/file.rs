@@ -9,7 +9,7 @@ use blindlist_runtime::lock;
 use blindlist_table::{LayeredPrefilter, PrefilterDelta};
 
 use super::DownloadError;
-use crate::store::{ClientStore, Snapshot};
+use crate::prefilter::{ClientStore, Snapshot};
 
 const WRITE_BUFFER_SIZE: usize = 64 << 10;
 
@@ -147,7 +147,7 @@ pub(crate) struct VersionedFilter {
 
 impl VersionedFilter {
     /// Returns the prefilter that `create_contents` makes for `certified`, which a verified pointer has led to.
-    pub(super) fn verify(
+    pub(crate) fn verify(
         trust: &Trust,
         certified: CertifiedManifest,
         create_contents: impl FnOnce(&SavedVersion) -> Option<FilterContents>,

@@ -1,20 +1,20 @@
-//! The prefilter: its verified form, its updates and its downloads.
+//! The prefilter: its verified form, its updates, and the interfaces that fetch and store it.
 
 mod budget;
-mod catch_up;
-mod download;
 mod fault;
 mod fetch;
 mod file;
-mod loader;
-mod worker;
+mod store;
 
 pub(crate) use budget::DownloadBudget;
 pub(crate) use fault::Faults;
 pub use fault::{DownloadError, DownloadFault, StorageFault};
+pub(crate) use fetch::ResponseReader;
 #[cfg(feature = "system")]
 pub(crate) use fetch::STALL_TIMEOUT;
 pub use fetch::{DiskFetcher, FetchRequest, FetchResponse, Fetcher};
 pub(crate) use file::{FilterContents, VersionedFilter};
 pub use file::{SharedFilters, VerifiedFilterFile};
-pub use loader::{FilterLoader, is_url};
+#[cfg(any(test, feature = "system"))]
+pub(crate) use store::Snapshot;
+pub(crate) use store::{ClientStore, MemoryStore, SnapshotOutput};

@@ -5,12 +5,13 @@
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, RwLock, Weak, mpsc};
+use std::thread;
 use std::time::Duration;
-use std::{io, thread};
 
-use blindlist_protocol::{ClientConfig, ConfigError, Trust};
+use blindlist_protocol::{ClientConfig, Trust};
 use blindlist_runtime::{DriverCounters, PartitionSwitch, Time, lock, read_clock};
 
+use super::StartError;
 use super::connection::{Connection, DaemonState};
 use super::state_directory::StateDirectory;
 use crate::shared::Shared;
@@ -18,23 +19,6 @@ use crate::{CallerId, CheckResult, CheckUpdate, Checker, ClientOptions, Refusal}
 
 /// A change of configuration advances this often, or eight times in a tick if that is less often.
 const MIN_CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(250);
-
-/// Why a client cannot start.
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    /// The configuration is not usable.
-    #[error(transparent)]
-    Config(#[from] ConfigError),
-    /// The generation has a prefilter, and the client has nowhere to get it.
-    #[error("the service has a prefilter, so filter_sources must name its URL or directory")]
-    NoFilterSource,
-    /// Without links and without a prefilter the client could match nothing.
-    #[error("disable_links is set, but the service has no prefilter")]
-    NoPrefilter,
-    /// The socket or a thread cannot be created.
-    #[error("cannot start the client: {0}")]
-    Io(#[from] io::Error),
-}
 
 /// A running client. Dropping it stops its links and refuses its unfinished checks.
 pub struct Client {

@@ -16,8 +16,8 @@ use super::filter_threads::{LoaderTask, WorkerExecutor, spawn_worker};
 use super::generation_store::GenerationStore;
 use super::snapshot_file::TemporaryStore;
 use super::transport::{TransportNode, select_proxy};
+use crate::prefilter::ClientStore;
 use crate::shared::{Notifier, Shared};
-use crate::store::ClientStore;
 use crate::{Checker, ClientNode, ClientOptions, ClientStatus, Fetcher};
 
 /// In a filter source, stands for the number of the generation.

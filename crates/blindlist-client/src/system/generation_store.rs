@@ -23,8 +23,7 @@ use blindlist_runtime::{OsRandom, Random, lock};
 
 use super::filter_log::{LoggedFilter, decode_log, encode_record};
 use super::snapshot_file::{FileOutput, SnapshotPath, TemporaryStore, open_snapshot};
-use crate::prefilter::{DownloadBudget, FilterContents, StorageFault, VersionedFilter};
-use crate::store::{ClientStore, SnapshotOutput};
+use crate::prefilter::{ClientStore, DownloadBudget, FilterContents, SnapshotOutput, StorageFault, VersionedFilter};
 
 const LOG_NAME: &str = "filter.log";
 const BUDGET_NAME: &str = "download.budget";

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use blindlist_protocol::FileId;
 use blindlist_table::SnapshotStorage;
 
-use crate::store::{ClientStore, MemoryStore, Snapshot, SnapshotOutput};
+use crate::prefilter::{ClientStore, MemoryStore, Snapshot, SnapshotOutput};
 
 /// The name of a snapshot in a state directory. Dropping it removes the file, unless the log names it.
 pub(super) struct SnapshotPath {

@@ -122,7 +122,7 @@ mod tests {
     use blindlist_runtime::{Node, Now, SeededRandom, SocketIndex, Transmit};
 
     use super::*;
-    use crate::store::ClientStore;
+    use crate::prefilter::ClientStore;
     use crate::test_deployment::DEPLOYMENT;
     use crate::{ClientNode, ClientOptions};
 

@@ -18,8 +18,7 @@ use blindlist_url::hash_expression;
 use super::generation_store::list_entries;
 use super::snapshot_file::FileOutput;
 use super::state_directory::StateDirectory;
-use crate::prefilter::VersionedFilter;
-use crate::store::{ClientStore, SnapshotOutput};
+use crate::prefilter::{ClientStore, SnapshotOutput, VersionedFilter};
 use crate::*;
 
 const RECORD_COUNT: u64 = 5000;

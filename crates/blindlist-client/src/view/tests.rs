@@ -5,8 +5,7 @@ use blindlist_table::Prefilter;
 use blindlist_url::{CheckTarget, hash_expression};
 
 use super::*;
-use crate::prefilter::FilterContents;
-use crate::store::Snapshot;
+use crate::prefilter::{FilterContents, Snapshot};
 use crate::test_deployment::DEPLOYMENT;
 use crate::{CallerId, CheckUpdate};
 

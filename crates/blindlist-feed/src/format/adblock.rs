@@ -6,9 +6,8 @@
 //! `$important` yields only to `$important`. An exception below a listed host has no effect, because the table has no
 //! negative records.
 
-use super::plain_text;
 use crate::entry::EntryBuffer;
-use crate::location::{contains_any, has_prefix, is_ip_address, parse_location};
+use crate::location::{contains_any, has_prefix, parse_location};
 use crate::{Location, SkipReason};
 
 /// Options that apply a rule to navigations.
@@ -61,14 +60,6 @@ impl Preprocessor {
             self.disabled_depth = self.disabled_depth.saturating_sub(1);
         }
     }
-}
-
-/// Returns whether `line`, in an Adblock list, is a name or a hosts-file line and not a substring pattern.
-///
-/// That is uBlock Origin's reading. Below an `[Adblock]` header, `banner.zip` is a pattern.
-pub(super) fn is_plain_entry(line: &str, has_header: bool) -> bool {
-    let may_be_name = !has_header && !line.starts_with(['.', '-', '_', '/']);
-    !contains_any(line, b"|^$") && ((may_be_name && plain_text::is_entry(line)) || is_ip_address(line))
 }
 
 pub(super) fn is_header(line: &str) -> bool {

@@ -9,7 +9,7 @@ use super::{adblock, is_comment, json, plain_text};
 use crate::collector::Collector;
 use crate::entry::{EntryBuffer, Position};
 use crate::input::{count_newlines, read_up_to};
-use crate::location::{has_prefix, trim_padding};
+use crate::location::{contains_any, has_prefix, is_ip_address, trim_padding};
 use crate::{FeedFormat, MAX_LINE_BYTES, RefusalReason, SkipReason};
 
 const BLOCK_BYTES: usize = 64 << 10;
@@ -114,9 +114,15 @@ fn parse_line(
         LineSyntax::Jsonl => json::parse_object(line, "", layout, buffer),
         LineSyntax::PlainText { .. } => plain_text::parse_line(line, buffer),
         LineSyntax::Adblock { .. } if adblock::is_header(line) => Ok(()),
-        LineSyntax::Adblock { has_header } if adblock::is_plain_entry(line, has_header) => {
-            plain_text::parse_line(line, buffer)
-        }
+        LineSyntax::Adblock { has_header } if is_plain_entry(line, has_header) => plain_text::parse_line(line, buffer),
         LineSyntax::Adblock { .. } => adblock::parse_rule(line, buffer),
     }
+}
+
+/// Returns whether `line`, in an Adblock list, is a name or a hosts-file line and not a substring pattern.
+///
+/// That is uBlock Origin's reading. Below an `[Adblock]` header, `banner.zip` is a pattern.
+fn is_plain_entry(line: &str, has_header: bool) -> bool {
+    let may_be_name = !has_header && !line.starts_with(['.', '-', '_', '/']);
+    !contains_any(line, b"|^$") && ((may_be_name && plain_text::is_entry(line)) || is_ip_address(line))
 }

@@ -148,7 +148,7 @@ impl Listener {
             let handled = self.handle_rekey(now.time, id, &header, &header.get_trailer(datagram)[COOKIE_SIZE..]);
             self.counters.record_drop(handled);
         }
-        Some((id, header.get_frames(datagram)))
+        Some((id, Frames::new(&datagram[header.get_frame_range(datagram.len())])))
     }
 
     /// Sends exactly `shape` and returns true, unless the session is closed or its client has left the validated IP

@@ -123,7 +123,7 @@ impl PeerLinks {
                 self.handle_trailer(now, source, header.trailer_kind, header.get_trailer(datagram), peer_index);
             self.endpoint.counters.record_drop(handled);
         }
-        Some((peer_index?, header.get_frames(datagram)))
+        Some((peer_index?, Frames::new(&datagram[header.get_frame_range(datagram.len())])))
     }
 
     /// Sends exactly the peer's shape. `write` is not called without a session.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use blindlist_launcher::{ClusterOptions, InitialList, LOOPBACK_DATAGRAM_SIZE, LocalCluster};
-use blindlist_protocol::{ConfigError, DEFAULT_PREFILTER_BITS, DeploymentSpec, Profile};
+use blindlist_protocol::{ConfigError, DEFAULT_PREFILTER_BITS, DefaultLoad, DeploymentSpec, Profile};
 use blindlist_table::Change;
 
 use super::ReplayOptions;
@@ -41,7 +41,7 @@ pub(super) fn create_spec(
     has_prefilter: bool,
 ) -> Result<DeploymentSpec, ConfigError> {
     let settings = &workload.settings;
-    let (tick_ms, ..) = profile.get_default_load();
+    let DefaultLoad { tick_ms, .. } = profile.get_default_load();
     let changes = workload.sources.iter().flat_map(|source| &source.changes);
     let mut spec = DeploymentSpec::with_load(
         profile,

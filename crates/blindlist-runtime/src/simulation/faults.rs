@@ -7,19 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::{HostId, HostState, NetworkConditions, SentDatagrams, SimulatedDisk, World};
+use super::{Crash, HostId, HostState, NetworkConditions, SentDatagrams, SimulatedDisk, World};
 use crate::{SocketIndex, Time, lock};
 
 const MAX_BOOT_NANOSECONDS: u64 = 20_000_000_000;
-
-/// How a process dies. Its memory, queued jobs and queued datagrams are lost in both cases.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Crash {
-    /// `SIGKILL`: unsynced writes stay readable, and stay unsynced.
-    Kill,
-    /// The machine reboots: unsynced writes may be lost, and the monotonic clock restarts near zero.
-    PowerLoss,
-}
 
 impl World {
     /// Ends the process of host `id`. A power loss also affects the disk of a host that is already down.

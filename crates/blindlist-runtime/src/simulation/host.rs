@@ -9,13 +9,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use super::SimulatedDisk;
 use super::clock::HostClock;
 use super::network::Datagram;
-use super::{Crash, SimulatedDisk};
 use crate::{Disk, Executor, Job, Node, Now, Random, Time, lock};
 
-/// Index of a host, in the order of [`World::add_host`](super::World::add_host).
-pub type HostId = usize;
+/// How a process dies. Its memory, queued jobs and queued datagrams are lost in both cases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Crash {
+    /// `SIGKILL`: unsynced writes stay readable, and stay unsynced.
+    Kill,
+    /// The machine reboots: unsynced writes may be lost, and the monotonic clock restarts near zero.
+    PowerLoss,
+}
 
 /// What a host's process is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -14,9 +14,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 pub use disk::{DiskImage, SimulatedDisk};
-pub use faults::Crash;
-pub use host::{HostContext, HostId, HostState};
-pub use network::{NetworkConditions, SentDatagrams};
+pub use host::{Crash, HostContext, HostState};
+pub use network::{HostId, NetworkConditions, SentDatagrams};
 pub use world::World;
 
 use crate::Random;

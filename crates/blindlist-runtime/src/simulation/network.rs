@@ -5,8 +5,11 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use super::{HostId, draw_bool, draw_duration};
+use super::{draw_bool, draw_duration};
 use crate::{Now, Random, SocketIndex, Time, Transmit};
+
+/// Index of a host, in the order of [`World::add_host`](super::World::add_host).
+pub type HostId = usize;
 
 /// Applies to each datagram independently.
 #[derive(Clone, Debug)]

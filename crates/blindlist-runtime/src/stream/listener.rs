@@ -148,7 +148,9 @@ impl Listener {
             }
             has_backlog = (0..MAX_ACCEPT_COUNT).all(|_| match self.socket.accept() {
                 Ok((tcp, peer)) => {
-                    self.add_connection(now, tcp, peer);
+                    if let Some(connection) = self.admit_connection(now, tcp, peer) {
+                        self.connections.insert(self.next_id, connection);
+                    }
                     true
                 }
                 Err(error) => error.kind() == ErrorKind::ConnectionAborted,
@@ -181,7 +183,7 @@ impl Listener {
     }
 
     /// Returns `None` if the connection is refused.
-    fn add_connection(&mut self, now: Time, mut tcp: TcpStream, peer: SocketAddr) -> Option<()> {
+    fn admit_connection(&mut self, now: Time, mut tcp: TcpStream, peer: SocketAddr) -> Option<Box<Connection>> {
         let free_count = self.limits.max_connections.checked_sub(self.connections.len() + 1)?;
         let counts = self.address_counts.entry(get_subscriber_prefix(peer.ip())).or_default();
         let is_crowded = free_count < self.limits.max_connections / 2;
@@ -200,8 +202,7 @@ impl Listener {
             IpAddr::V6(ip) => ip,
         };
         let address = SocketAddrV6::new(ip, peer.port(), STREAM_FLOW_INFO, id).into();
-        self.connections.insert(id, Box::new(Connection { state, address, deadline: now + HANDSHAKE_TIMEOUT }));
-        Some(())
+        Some(Box::new(Connection { state, address, deadline: now + HANDSHAKE_TIMEOUT }))
     }
 
     /// Continues the handshake or reads datagrams. Returns `None` if the connection has ended.

@@ -12,7 +12,8 @@
 
 use std::num::NonZeroU64;
 
-use super::session::{ClientSession, ReplyTiming};
+use super::requests::ReplyTiming;
+use super::session::ClientSession;
 use super::session_lists::SessionLists;
 
 pub(super) struct ReplySchedule {

@@ -6,11 +6,23 @@ use blindlist_link::LaneSender;
 use blindlist_protocol::messages::batch::SlotAddress;
 use smallvec::SmallVec;
 
-use super::session::ReplyTiming;
 use super::workers::{SlotAnswers, SlotKeys, Workers};
 
 /// A member accepts the share of a request that it has not received up to this far past its newest one.
 const MAX_ADOPTION_DISTANCE: u32 = 4;
+
+/// The timing of responses, in batch ticks, and their size.
+#[derive(Clone, Copy)]
+pub(super) struct ReplyTiming {
+    /// From forwarding to the earliest response.
+    pub delay: u64,
+    /// From the earliest response to the latest.
+    pub slack: u64,
+    /// Between two responses.
+    pub period: u64,
+    /// The slots that one response has room for.
+    pub slot_count: usize,
+}
 
 /// A slot that the frontend has received, or that it knows from the workers' answers to the other member.
 pub(super) struct Slot {

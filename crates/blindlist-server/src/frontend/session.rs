@@ -10,19 +10,6 @@ use super::phases::Phase;
 use super::request_rate::{RateClass, RequestLimiter};
 use super::requests::{FreeBuffers, PendingRequests};
 
-/// The timing of responses, in batch ticks, and their size.
-#[derive(Clone, Copy)]
-pub(super) struct ReplyTiming {
-    /// From forwarding to the earliest response.
-    pub delay: u64,
-    /// From the earliest response to the latest.
-    pub slack: u64,
-    /// Between two responses.
-    pub period: u64,
-    /// The slots that one response has room for.
-    pub slot_count: usize,
-}
-
 pub(super) struct ClientSession {
     pub id: SessionId,
     pub address: ClientAddress,

@@ -35,6 +35,15 @@ const CHECKSUM_SIZE: usize = 32;
 /// The time at which history is verified, so that it outlives the delegations that signed it.
 pub(crate) const BEFORE_ANY_EXPIRY: u64 = 0;
 
+/// A version that the list holds and that is not saved at this node.
+#[derive(Clone)]
+pub(crate) struct Staged {
+    pub id: VersionId,
+    pub signed: Delegated<Manifest>,
+    pub file: FileName,
+    pub file_size: usize,
+}
+
 /// Why a stored or downloaded version cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]

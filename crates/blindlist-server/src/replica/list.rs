@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use blindlist_protocol::messages::control::SliceAssignment;
 use blindlist_protocol::{
@@ -18,6 +19,16 @@ use super::metadata::VersionMetadata;
 /// The saved versions whose table and prefilter differences are kept.
 pub(crate) const RECENT_VERSION_COUNT: u64 = SliceAssignment::MAX_PATCH_BASE_COUNT as u64;
 const DENSITY_SAMPLE_ROW_COUNT: usize = 64;
+
+/// The list, which only the jobs of the compute executor lock.
+#[derive(Clone, Default)]
+pub(crate) struct SharedList(Arc<Mutex<Option<List>>>);
+
+impl SharedList {
+    pub fn lock_list(&self) -> MutexGuard<'_, Option<List>> {
+        self.0.lock().expect("no job panics while it holds the list")
+    }
+}
 
 /// A saved version and its differences from its parent.
 struct VersionTransition {

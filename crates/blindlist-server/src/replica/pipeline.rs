@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 use blindlist_protocol::{Delegated, Manifest, Trust, VersionId};
 use blindlist_runtime::{Task, Time};
 use blindlist_table::RECORD_SIZE;
 
 use super::archive::{Archive, HistoryWrite};
-use super::files::{FileKind, FileName, HistoryError, VersionFile, encode_certificate_file};
+use super::files::{FileKind, FileName, HistoryError, Staged, VersionFile, encode_certificate_file};
 use super::jobs::Jobs;
-use super::list::{List, ListSummary};
+use super::list::{List, ListSummary, SharedList};
 use super::scrub::MemoryScrub;
 use super::startup::reload_list;
 use super::transfer::VerifiedFile;
@@ -20,25 +20,6 @@ use super::transfer::VerifiedFile;
 const SNAPSHOT_INTERVAL: u64 = 512;
 /// A snapshot is also taken when the deltas since the last one reach the size of a full table divided by this.
 const REPLAY_SIZE_DIVISOR: u64 = 4;
-
-/// The list, which only the jobs of the compute executor lock.
-#[derive(Clone, Default)]
-pub(crate) struct SharedList(Arc<Mutex<Option<List>>>);
-
-impl SharedList {
-    pub fn lock_list(&self) -> MutexGuard<'_, Option<List>> {
-        self.0.lock().expect("no job panics while it holds the list")
-    }
-}
-
-/// A version that the list holds and that is not saved at this node.
-#[derive(Clone)]
-pub(crate) struct Staged {
-    pub id: VersionId,
-    pub signed: Delegated<Manifest>,
-    pub file: FileName,
-    pub file_size: usize,
-}
 
 /// A version that a job has staged in the list, and the contents of its file.
 pub(crate) struct Staging {

@@ -3,10 +3,9 @@
 use blindlist_protocol::messages::replication::HistoryObject;
 use blindlist_runtime::Time;
 
-use super::files::FileKind;
+use super::files::{FileKind, Staged};
 use super::history::History;
 use super::objects::IDLE_TIMEOUT;
-use super::pipeline::Staged;
 
 /// Returns the highest version number in the object `name` if it is a snapshot or may contain a large delta.
 pub(crate) fn classify_large_object(name: HistoryObject, history: &History, staged: Option<&Staged>) -> Option<u64> {

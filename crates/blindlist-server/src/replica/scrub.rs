@@ -6,7 +6,7 @@ use blindlist_runtime::{Task, Time};
 
 use super::files::HistoryError;
 use super::jobs::Jobs;
-use super::pipeline::SharedList;
+use super::list::SharedList;
 
 const JOB_INTERVAL: Duration = Duration::from_secs(2);
 /// The jobs in which every part is verified, at most. That takes four minutes.

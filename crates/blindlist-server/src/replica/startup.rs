@@ -4,12 +4,11 @@ use blindlist_protocol::messages::replication::Ballot;
 use blindlist_protocol::{Delegated, Trust, VersionId};
 use blindlist_runtime::{Disk, Now};
 
-use super::files::{FileKind, FileName, HistoryError};
+use super::files::{FileKind, FileName, HistoryError, Staged};
 use super::history::History;
 use super::list::{List, ListSummary, RECENT_VERSION_COUNT};
 use super::load::Loader;
 use super::peers::get_proposal;
-use super::pipeline::Staged;
 use super::seed::{SEED_FILE_NAME, SeedProof, unpack_seed_file};
 use super::transfer::ReadFailure;
 

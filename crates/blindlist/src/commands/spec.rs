@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use blindlist_deploy::config::{LOOPBACK_DATAGRAM_SIZE, override_worker_layout, read_toml};
-use blindlist_protocol::{DEFAULT_PREFILTER_BITS, DeploymentSpec, Profile, WorkerLayout};
+use blindlist_protocol::{DEFAULT_PREFILTER_BITS, DefaultLoad, DeploymentSpec, Profile, WorkerLayout};
 use blindlist_scan::Backend;
 use toml::{Table, Value};
 
@@ -89,7 +89,7 @@ impl SpecArguments {
         let mut spec = match loopback_backend {
             Some(backend) if profile == Profile::Small && has_default_load => fit_small_spec(max_records, backend)?,
             _ => {
-                let (tick_ms, default_clients, _) = profile.get_default_load();
+                let DefaultLoad { tick_ms, client_count: default_clients, .. } = profile.get_default_load();
                 let clients = self.clients.unwrap_or(default_clients);
                 let slots = self.slots_per_tick.unwrap_or(profile.get_default_slot_count(clients));
                 DeploymentSpec::with_load(profile, max_records, self.tick_ms.unwrap_or(tick_ms), clients, slots)?

@@ -63,7 +63,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
          lookup, real or dummy, in every tick: here {TICK_MS} ms, and {} s in a real deployment.",
         cluster.get_process_names().len(),
         count_cpus(),
-        Profile::Fleet.get_default_load().0 / 1000,
+        Profile::Fleet.get_default_load().tick_ms / 1000,
     ))?;
     print_progress("starting the cluster");
     cluster.start_all()?;

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use blindlist_protocol::{DeploymentSpec, Profile};
+use blindlist_protocol::{DefaultLoad, DeploymentSpec, Profile};
 use blindlist_runtime::count_cpus;
 use blindlist_table::MAX_RECORDS;
 
@@ -76,7 +76,8 @@ pub struct Arguments {
 impl Arguments {
     fn create_spec(&self) -> Result<DeploymentSpec> {
         let profile = Profile::from(self.profile);
-        let (tick_ms, default_clients, default_slots) = profile.get_default_load();
+        let DefaultLoad { tick_ms, client_count: default_clients, slots_per_tick: default_slots } =
+            profile.get_default_load();
         let slots_per_client = self.slots_per_client.map_or(default_slots / default_clients, NonZeroU32::get);
         let mut spec =
             DeploymentSpec::with_load(profile, self.records, self.tick_ms.unwrap_or(tick_ms), 1, slots_per_client)?;

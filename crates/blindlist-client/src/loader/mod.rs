@@ -13,16 +13,19 @@
 //! | A pointer that is more than eight versions behind the operators or, without them, an hour old | Advances only to a multiple of 256, so that a mirror cannot leave one device at a version of its own, and tries the next source |
 //! | Snapshots and failed downloads reach two snapshots' bytes | Waits. The budget refills by half a snapshot a day, and survives a restart. Deltas may overdraw it by an eighth |
 
+mod catch_up;
+mod download;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use blindlist_runtime::{Now, Random, Time, lock};
 
-use super::catch_up::{CatchUp, Need, StepOutcome};
-use super::download::{Download, PartialSnapshot, Progress};
-use super::{DownloadBudget, DownloadError, DownloadFault, Fetcher, VerifiedFilterFile, VersionedFilter};
+use self::catch_up::{CatchUp, Need, StepOutcome};
+use self::download::{Download, PartialSnapshot, Progress};
 use crate::Checker;
+use crate::prefilter::{DownloadBudget, DownloadError, DownloadFault, Fetcher, VerifiedFilterFile, VersionedFilter};
 use crate::shared::Shared;
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);

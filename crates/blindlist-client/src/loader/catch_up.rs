@@ -10,7 +10,7 @@ use blindlist_runtime::{Now, Time};
 use blindlist_table::PrefilterDelta;
 
 use super::download::Download;
-use super::{DownloadError, DownloadFault, VersionedFilter};
+use crate::prefilter::{DownloadError, DownloadFault, VersionedFilter};
 
 /// How long sources may answer without a delta that their pointer names before a snapshot replaces it.
 const MISSING_DELTA_TIMEOUT: Duration = Duration::from_secs(600);

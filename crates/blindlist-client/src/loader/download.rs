@@ -8,10 +8,11 @@ use blindlist_protocol::{Delegated, FileId, FilterPointer, Party, SnapshotChunks
 use blindlist_runtime::Now;
 use serde::de::DeserializeOwned;
 
-use super::fetch::{FetchRequest, Fetcher, ResponseReader};
-use super::{DownloadBudget, DownloadError, DownloadFault, FilterContents, VersionedFilter};
+use crate::prefilter::{
+    DownloadBudget, DownloadError, DownloadFault, FetchRequest, Fetcher, FilterContents, ResponseReader,
+    SnapshotOutput, VersionedFilter,
+};
 use crate::shared::Shared;
-use crate::store::SnapshotOutput;
 
 const MAX_PARALLEL_REQUESTS: usize = 8;
 const MAX_CACHED_INDEX_COUNT: usize = 16;

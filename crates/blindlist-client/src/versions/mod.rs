@@ -1,4 +1,4 @@
-//! The choice of the version that slots name, its freshness, and the objects that the client pulls for it.
+//! The choice of the version that slots name, and its freshness.
 //!
 //! Every decision here is a function of time, of received messages and of the public list history.
 //!
@@ -7,23 +7,23 @@
 //! valid. It waits up to 1 s for all responding frontends to list a version. With a prefilter it names the prefilter's
 //! version for as long as both operators list that, and moves on when the next delta is complete.
 
+mod hold;
+mod listings;
+mod objects;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_protocol::messages::ObjectName;
 use blindlist_protocol::messages::client::{ListedVersion, ResponseStatus};
-use blindlist_protocol::{
-    CertifiedManifest, IssuedVersion, MAX_LISTED_VERSIONS, Operator, Party, SavedVersion, Trust, VersionId,
-    decode_prefix,
-};
-use blindlist_runtime::{Now, Time};
+use blindlist_protocol::{IssuedVersion, MAX_LISTED_VERSIONS, Operator, Party, SavedVersion, Trust, VersionId};
+use blindlist_runtime::Time;
 
+use self::hold::VersionHold;
+use self::listings::Listings;
 use crate::VerifiedFilterFile;
-use crate::listings::Listings;
 use crate::operator_link::OperatorLink;
 use crate::queue::FreshVersion;
-use crate::version_hold::VersionHold;
 
 /// How long a version that only some responding frontends list waits for the others, whose redundancy it would lose.
 const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -291,81 +291,10 @@ impl VersionTracker {
         }
     }
 
-    /// Returns the most urgent object to pull from both operators, and its largest size.
-    pub fn select_object(&self) -> Option<(ObjectName, usize)> {
-        let newest = self.common.keys().next_back().copied();
-        let newest = newest.filter(|&number| number > self.get_current_number() || !self.is_current_served());
-        let successor = self.find_filter_successor();
-        let is_on_filter = self.is_current_served() && self.is_filter_current();
-        let prefetched_number = self.prefetched.as_ref().map(|version| version.id().number);
-        let select_manifest = |number: Option<u64>| {
-            let missing =
-                number.filter(|&number| !self.manifests.contains_key(&number) || !self.is_nameable(number))?;
-            Some((ObjectName::Manifest(missing), CertifiedManifest::MAX_SIZE))
-        };
-        select_manifest(newest.filter(|_| !is_on_filter))
-            .or_else(|| successor.and_then(|_| self.select_filter_update()))
-            .or_else(|| select_manifest(successor))
-            // The manifest is at hand when the prefilter's version retires before a static file arrives.
-            .or_else(|| select_manifest(newest))
-            .or_else(|| select_manifest(self.prefetch_number.filter(|&number| Some(number) != prefetched_number)))
-    }
-
-    /// Returns the prefilter's next update and its largest size, unless the lanes are known not to carry it.
-    ///
-    /// A client with nothing else to fetch asks for it before it exists, and so gets the first part with the listing.
-    pub fn select_filter_update(&self) -> Option<(ObjectName, usize)> {
-        let number = self.get_filter_number()?.checked_add(1)?;
-        let is_next = (self.is_nameable(number - 1) || self.is_nameable(number))
-            && self.find_filter_successor().is_none_or(|successor| successor == number);
-        let is_in_lane = !self.manifests.contains_key(&number) || self.get_lane_delta_size().is_some();
-        let is_fetched = self
-            .early_files
-            .iter()
-            .any(|file| file.get_version_number() == number && file.can_follow(self.get_filter_id()));
-        let max_size = CertifiedManifest::MAX_SIZE + self.trust.generation().get_max_lane_delta_size() as usize;
-        (is_next && is_in_lane && !is_fetched).then_some((ObjectName::FilterUpdate(number), max_size))
-    }
-
-    /// Keeps a downloaded object, or returns `None` if it is not the named one or not of a served version.
-    pub fn accept_object(&mut self, now: Now, name: ObjectName, bytes: &[u8]) -> Option<()> {
-        let (ObjectName::Manifest(number) | ObjectName::FilterUpdate(number)) = name else { return None };
-        let (signed, delta) = decode_prefix(bytes).ok()?;
-        // The delta of a version whose key is revoked may lead the prefilter to a valid one.
-        let issued = IssuedVersion::verify(&signed, &self.trust.to_historical(), now.unix_seconds).ok()?;
-        if issued.id().number != number {
-            return None;
-        }
-        if name == ObjectName::Manifest(number) && self.prefetch_number == Some(number) {
-            self.prefetched = Some(issued);
-            return Some(());
-        }
-        let saved = self.insert_if_served(&issued, now.time)?;
-        let max_size = self.trust.generation().get_max_lane_delta_size();
-        if name == ObjectName::FilterUpdate(number) && saved.manifest().filter?.delta_size <= max_size {
-            self.add_filter_files(std::iter::once(VerifiedFilterFile::from_delta(saved, signed, delta)?));
-        }
-        Some(())
-    }
-
     fn insert_if_served(&mut self, issued: &IssuedVersion, now: Time) -> Option<Arc<SavedVersion>> {
         let saved = Arc::new(issued.confirm(|operator, id| self.listings[operator.index()].is_served(id, now))?);
         self.manifests.insert(saved.id().number, Arc::clone(&saved));
         Some(saved)
-    }
-
-    /// Returns whether the lane cannot bring the prefilter up to date, or not before its version retires.
-    pub fn needs_filter_file(&self) -> bool {
-        let is_stuck = self.find_filter_successor().is_some_and(|number| self.manifests.contains_key(&number))
-            && self.get_lane_delta_size().is_none();
-        // Versions may follow each other faster than the lane carries their deltas.
-        let newest_number = self.common.keys().next_back().copied().unwrap_or(0);
-        let is_lagging = |number: u64| number < self.get_current_number().max(newest_number.saturating_sub(1));
-        // The lanes start a delta only after the previous one, so their delays would add up.
-        let is_late = self.find_filter_successor().is_some_and(|number| self.common[&number] < self.switch_time);
-        self.trust.generation().prefilter_bits.is_some()
-            && !self.is_held
-            && (self.get_filter_number().is_none_or(is_lagging) || is_stuck || is_late)
     }
 
     fn get_filter_id(&self) -> Option<VersionId> {
@@ -383,19 +312,6 @@ impl VersionTracker {
 
     fn get_current_number(&self) -> u64 {
         self.current.as_ref().map_or(0, |version| version.id().number)
-    }
-
-    /// Returns the oldest served version after the prefilter's.
-    fn find_filter_successor(&self) -> Option<u64> {
-        self.common.range(self.get_filter_number()?.saturating_add(1)..).next().map(|(&number, _)| number)
-    }
-
-    /// Returns the size of the prefilter's next delta, if its manifest is known and the lane can carry it.
-    fn get_lane_delta_size(&self) -> Option<usize> {
-        let manifest = self.manifests.get(&self.find_filter_successor()?)?.manifest();
-        let size = manifest.filter?.delta_size;
-        (Some(manifest.parent) == self.get_filter_id() && size <= self.trust.generation().get_max_lane_delta_size())
-            .then_some(size as usize)
     }
 
     fn update_common(&mut self, now: Time, links: &[OperatorLink; 2]) {

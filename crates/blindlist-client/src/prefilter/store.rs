@@ -6,7 +6,7 @@ use std::sync::Arc;
 use blindlist_protocol::{Directory, FileId, KeyStatement, Operator, Party, Signed, Trust};
 use blindlist_table::SnapshotStorage;
 
-use crate::prefilter::{DownloadBudget, StorageFault, VersionedFilter};
+use super::{DownloadBudget, StorageFault, VersionedFilter};
 
 /// The encoding of a whole prefilter, not yet verified.
 pub(crate) struct Snapshot {

@@ -1,5 +1,7 @@
 //! The state that the callers, the filter worker and the link thread share.
 
+mod filter_work;
+
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -8,10 +10,9 @@ use blindlist_protocol::{Directory, Generation, KeyStatement, Operator, Signed, 
 use blindlist_runtime::{Now, Time, lock};
 use blindlist_url::MAX_EXPRESSION_COUNT;
 
-use crate::prefilter::{Faults, VersionedFilter};
+use crate::prefilter::{ClientStore, Faults, VersionedFilter};
 use crate::protection::ProtectionMonitor;
 use crate::queue::{Check, CheckQueue, FreshVersion};
-use crate::store::ClientStore;
 use crate::view::{CheckPlan, ListView};
 use crate::{
     ClientOptions, ClientStatus, ProtectionCause, Refusal, SharedFilters, SlotCounters, VerifiedConfig,
@@ -160,6 +161,13 @@ impl Shared {
                 return;
             }
         }
+    }
+
+    pub fn set_faults(&self, update: impl FnOnce(&mut Faults)) {
+        let QueueState { faults, protection, .. } = &mut *lock(&self.state);
+        update(faults);
+        protection.set_download_fault(faults.download);
+        protection.report_change(protection.report_time, &lock(&self.view));
     }
 
     /// Reports the protection after a change of the prefilter. The link thread must not call this.

@@ -6,7 +6,7 @@ use std::mem;
 
 use blindlist_runtime::{Now, lock};
 
-use crate::shared::Shared;
+use super::Shared;
 
 impl Shared {
     /// Does all the work that the link thread has left in the queue's state.

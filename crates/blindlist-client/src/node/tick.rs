@@ -1,0 +1,174 @@
+//! The request of one tick: its send times, its keys, and each frontend's copy.
+
+use std::time::Duration;
+
+use blindlist_protocol::messages::client::{ClientLayout, Intent};
+use blindlist_runtime::{Now, Time, Transmit};
+
+use super::admission::{JoinReason, Mode};
+use super::exchange::VERSION_TIMEOUT;
+use super::{ClientNode, LOCK_RETRY_INTERVAL, MAX_ROUND_TRIP_TIME};
+use crate::operator_link::OperatorLink;
+use crate::slots::PreparedKeys;
+
+/// A tick that is later than this, after a short suspend, is skipped. Its request would move the session's responses.
+const MAX_TICK_LATENESS: Duration = Duration::from_millis(250);
+/// The largest random delay of a request. It hides the wake-up latency of the thread, which depends on CPU load.
+const MAX_SEND_WINDOW: Duration = Duration::from_millis(20);
+/// The send times of this many requests are kept however old they are.
+const MIN_SEND_TIME_COUNT: usize = 4;
+
+/// The progress of the current tick.
+pub(super) enum TickState {
+    /// Waits for the next tick.
+    Idle,
+    /// Takes lookups from the queue as soon as its lock is free, and dummies instead from `cutoff`.
+    Collecting { retry_time: Time, cutoff: Time, send_times: SendTimes },
+    /// Waits for the next send time.
+    Sending { send_times: SendTimes, keys: Option<PreparedKeys> },
+}
+
+/// When the request leaves for each frontend, by [`lane::get_source_index`]. It is `Time::MAX` once it has.
+pub(super) type SendTimes = [Time; 4];
+
+pub(super) fn get_first_time(send_times: SendTimes) -> Time {
+    send_times.into_iter().fold(Time::MAX, Time::min)
+}
+
+impl ClientNode {
+    /// Decides everything about the request of `tick` other than the rows inside its keys.
+    pub(super) fn begin_tick(&mut self, now: Time, tick: u64) {
+        let generation = self.shared.trust.generation();
+        let deadline = generation.deadline();
+        let (tick_time, interval) = (self.schedule.get_deadline(tick), self.schedule.get_interval());
+        if self.mode != Mode::Refused && now - self.last_tick_time > generation.get_lease_timeout()
+            || now - tick_time > generation.get_lease_timeout()
+        {
+            return self.restart_links(now, JoinReason::Start);
+        }
+        if now - tick_time > MAX_TICK_LATENESS && self.mode != Mode::Refused {
+            return;
+        }
+        let pause = (now - std::mem::replace(&mut self.last_tick_time, now)).saturating_sub(interval);
+        if self.mode == Mode::Refused {
+            self.links.iter_mut().for_each(OperatorLink::reconnect);
+            return self.start_joining(now, JoinReason::Start);
+        }
+        // With a long tick, one missed response is enough. With a short one, a frontend may pause briefly.
+        let silence_timeout = (2 * deadline).max(Duration::from_secs(1));
+        for link in &mut self.links {
+            link.extend_timeouts(pause);
+            link.check_members(now, silence_timeout, &mut *self.random);
+        }
+        self.update_version(now);
+        if self.update_mode(now) {
+            return;
+        }
+        // Keys are ready before the send time, which is drawn before the queue is read.
+        let lead = (Duration::from_millis(2) + Duration::from_micros(20) * self.slots.get_slot_count() as u32)
+            .min(interval / 8);
+        let window = (interval / 8).min(MAX_SEND_WINDOW);
+        // The wake-up latency depends on CPU load, so it moves the send time only if the keys would be late otherwise.
+        let start = if now - tick_time <= lead / 2 { tick_time } else { now };
+        let generation = self.shared.trust.generation();
+        let stagger = if self.get_intent() == Intent::Join { window } else { generation.get_member_stagger() };
+        let mut send_times = [Time::MAX; 4];
+        // A common delay would cancel in the difference of two arrival times, and leave the wake-up latencies.
+        for (index, time) in (0..2 * u32::from(generation.frontends_per_client)).zip(&mut send_times) {
+            let window = if stagger.is_zero() { window } else { window.min(stagger) };
+            let delay = Duration::from_nanos(self.random.next_below(window.as_nanos() as u64));
+            *time = start + lead + stagger * (index / 2) + delay;
+        }
+        self.step = TickState::Collecting { retry_time: now, cutoff: start + lead / 2, send_times };
+    }
+
+    pub(super) fn collect_lookups(&mut self, now: Time, cutoff: Time, send_times: SendTimes) {
+        let version = self.versions.get_nameable().filter(|_| self.mode == Mode::Querying).cloned();
+        let lookup_count = if version.is_some() { self.slots.get_slot_count() } else { 0 };
+        let lookups = self.exchange_with_queue(now, lookup_count);
+        self.step = if lookups.is_none() && now < cutoff {
+            TickState::Collecting { retry_time: cutoff.min(now + LOCK_RETRY_INTERVAL), cutoff, send_times }
+        } else {
+            let (lookups, send_time) = (lookups.unwrap_or_default(), get_first_time(send_times));
+            let keys = version
+                .map(|version| self.slots.prepare_keys(self.sequence, send_time, version, &lookups, &mut *self.random));
+            TickState::Sending { send_times, keys }
+        };
+    }
+
+    pub(super) fn get_intent(&self) -> Intent {
+        match self.mode {
+            Mode::Joining { .. } | Mode::Retrying { .. } => Intent::Join,
+            Mode::Querying => Intent::Query,
+            Mode::Releasing | Mode::Refused => Intent::Release,
+        }
+    }
+
+    /// Starts the request of this tick.
+    fn begin_request(&mut self, now: Time) {
+        let (generation, intent) = (self.shared.trust.generation(), self.get_intent());
+        self.links.iter_mut().for_each(|link| link.begin_request(now, self.sequence, intent));
+        self.sequence = self.sequence.wrapping_add(1);
+        self.send_times.push_back(now);
+        self.silence.record_request(now, (2 * generation.deadline()).max(VERSION_TIMEOUT));
+        self.exchange_time = self.exchange_time.min(self.silence.get_deadline().max(now));
+        let history_time = (2 * generation.deadline()).max(MAX_ROUND_TRIP_TIME);
+        if self.send_times.len() > MIN_SEND_TIME_COUNT && now - self.send_times[0] > history_time {
+            self.send_times.pop_front();
+        }
+    }
+
+    /// Sends the current request to the frontend with `source_index`.
+    fn send_request(&mut self, now: Now, source_index: usize, keys: Option<&PreparedKeys>, output: &mut dyn Transmit) {
+        let lane_bytes = match self.mode {
+            Mode::Joining { .. } | Mode::Retrying { .. } => ClientLayout::JOIN_LANE_BYTES,
+            Mode::Querying => self.shared.trust.generation().client_lane_bytes as usize,
+            Mode::Releasing | Mode::Refused => 0,
+        };
+        let (link, member_index) = (&mut self.links[source_index % 2], source_index / 2);
+        let (operator, is_authenticated) = (link.operator, link.update_authentication(now, member_index));
+        let keys = keys.filter(|_| is_authenticated && link.has_slots(now, member_index));
+        let [own, other] = self
+            .directories
+            .get_disjoint_mut([operator.index(), operator.other().index()])
+            .expect("the operators differ");
+        let fetcher = own.find_fetcher(operator).or_else(|| other.find_fetcher(operator));
+        let fetcher = fetcher.filter(|_| !self.is_fetch_urgent || link.is_spare_lane(member_index));
+        let fetcher = match self.keys.find_fetcher(operator, is_authenticated) {
+            None if is_authenticated => fetcher.or(Some(&mut self.fetcher)),
+            key_fetcher => key_fetcher,
+        };
+        link.send_request(now, member_index, &mut *self.random, output, |writer| {
+            keys.inspect(|keys| keys.write_slots(writer, operator));
+            if let Some(fetcher) = fetcher.filter(|_| lane_bytes > 0) {
+                fetcher.write_request(writer, source_index, lane_bytes);
+            }
+        });
+    }
+
+    /// Sends the current request to the frontends whose time has come, and ends the tick after the last.
+    pub(super) fn send_due_requests(
+        &mut self,
+        now: Now,
+        mut send_times: SendTimes,
+        keys: Option<PreparedKeys>,
+        output: &mut dyn Transmit,
+    ) {
+        if !send_times[..2].contains(&Time::MAX) {
+            self.begin_request(now.time);
+        }
+        for (source_index, time) in send_times.iter_mut().enumerate().filter(|(_, time)| now.time >= **time) {
+            *time = Time::MAX;
+            self.send_request(now, source_index, keys.as_ref(), output);
+        }
+        if get_first_time(send_times) < Time::MAX {
+            self.step = TickState::Sending { send_times, keys };
+            return;
+        }
+        // After a pause, this request takes the place of the tick that has become due, so that there is no burst.
+        self.schedule.poll_tick(now.time);
+        if self.mode == Mode::Releasing {
+            self.start_backoff(now.time);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The manifests and prefilter deltas that the client pulls through its lanes, and when it needs static files instead.
+
+use blindlist_protocol::messages::ObjectName;
+use blindlist_protocol::{CertifiedManifest, IssuedVersion, VersionId, decode_prefix};
+use blindlist_runtime::Now;
+
+use super::VersionTracker;
+use crate::VerifiedFilterFile;
+
+impl VersionTracker {
+    /// Returns the most urgent object to pull from both operators, and its largest size.
+    pub fn select_object(&self) -> Option<(ObjectName, usize)> {
+        let newest = self.common.keys().next_back().copied();
+        let newest = newest.filter(|&number| number > self.get_current_number() || !self.is_current_served());
+        let successor = self.find_filter_successor();
+        let is_on_filter = self.is_current_served() && self.is_filter_current();
+        let prefetched_number = self.prefetched.as_ref().map(|version| version.id().number);
+        let select_manifest = |number: Option<u64>| {
+            let missing =
+                number.filter(|&number| !self.manifests.contains_key(&number) || !self.is_nameable(number))?;
+            Some((ObjectName::Manifest(missing), CertifiedManifest::MAX_SIZE))
+        };
+        select_manifest(newest.filter(|_| !is_on_filter))
+            .or_else(|| successor.and_then(|_| self.select_filter_update()))
+            .or_else(|| select_manifest(successor))
+            // The manifest is at hand when the prefilter's version retires before a static file arrives.
+            .or_else(|| select_manifest(newest))
+            .or_else(|| select_manifest(self.prefetch_number.filter(|&number| Some(number) != prefetched_number)))
+    }
+
+    /// Returns the prefilter's next update and its largest size, unless the lanes are known not to carry it.
+    ///
+    /// A client with nothing else to fetch asks for it before it exists, and so gets the first part with the listing.
+    pub fn select_filter_update(&self) -> Option<(ObjectName, usize)> {
+        let number = self.get_filter_number()?.checked_add(1)?;
+        let is_next = (self.is_nameable(number - 1) || self.is_nameable(number))
+            && self.find_filter_successor().is_none_or(|successor| successor == number);
+        let is_in_lane = !self.manifests.contains_key(&number) || self.get_lane_delta_size().is_some();
+        let is_fetched = self
+            .early_files
+            .iter()
+            .any(|file| file.get_version_number() == number && file.can_follow(self.get_filter_id()));
+        let max_size = CertifiedManifest::MAX_SIZE + self.trust.generation().get_max_lane_delta_size() as usize;
+        (is_next && is_in_lane && !is_fetched).then_some((ObjectName::FilterUpdate(number), max_size))
+    }
+
+    /// Keeps a downloaded object and returns its version, or `None` if it is not the named one or not of a served version.
+    pub fn accept_object(&mut self, now: Now, name: ObjectName, bytes: &[u8]) -> Option<VersionId> {
+        let (ObjectName::Manifest(number) | ObjectName::FilterUpdate(number)) = name else { return None };
+        let (signed, delta) = decode_prefix(bytes).ok()?;
+        // The delta of a version whose key is revoked may lead the prefilter to a valid one.
+        let issued = IssuedVersion::verify(&signed, &self.trust.to_historical(), now.unix_seconds).ok()?;
+        if issued.id().number != number {
+            return None;
+        }
+        if name == ObjectName::Manifest(number) && self.prefetch_number == Some(number) {
+            return Some(self.prefetched.insert(issued).id());
+        }
+        let saved = self.insert_if_served(&issued, now.time)?;
+        let max_size = self.trust.generation().get_max_lane_delta_size();
+        if name == ObjectName::FilterUpdate(number) && saved.manifest().filter?.delta_size <= max_size {
+            self.add_filter_files(std::iter::once(VerifiedFilterFile::from_delta(saved, signed, delta)?));
+        }
+        Some(issued.id())
+    }
+
+    /// Returns whether the lane cannot bring the prefilter up to date, or not before its version retires.
+    pub fn needs_filter_file(&self) -> bool {
+        let is_stuck = self.find_filter_successor().is_some_and(|number| self.manifests.contains_key(&number))
+            && self.get_lane_delta_size().is_none();
+        // Versions may follow each other faster than the lane carries their deltas.
+        let newest_number = self.common.keys().next_back().copied().unwrap_or(0);
+        let is_lagging = |number: u64| number < self.get_current_number().max(newest_number.saturating_sub(1));
+        // The lanes start a delta only after the previous one, so their delays would add up.
+        let is_late = self.find_filter_successor().is_some_and(|number| self.common[&number] < self.switch_time);
+        self.trust.generation().prefilter_bits.is_some()
+            && !self.is_held
+            && (self.get_filter_number().is_none_or(is_lagging) || is_stuck || is_late)
+    }
+
+    /// Returns the oldest served version after the prefilter's.
+    fn find_filter_successor(&self) -> Option<u64> {
+        self.common.range(self.get_filter_number()?.saturating_add(1)..).next().map(|(&number, _)| number)
+    }
+
+    /// Returns the size of the prefilter's next delta, if its manifest is known and the lane can carry it.
+    fn get_lane_delta_size(&self) -> Option<usize> {
+        let manifest = self.manifests.get(&self.find_filter_successor()?)?.manifest();
+        let size = manifest.filter?.delta_size;
+        (Some(manifest.parent) == self.get_filter_id() && size <= self.trust.generation().get_max_lane_delta_size())
+            .then_some(size as usize)
+    }
+}

@@ -1,0 +1,194 @@
+//! The sessions' slots, from their arrival through a batch to their response.
+
+use std::num::NonZeroU64;
+
+use blindlist_protocol::VersionKey;
+use blindlist_protocol::messages::batch::{KeyHeader, SlotAddress};
+use blindlist_protocol::messages::client::SlotHeader;
+use blindlist_protocol::messages::is_sequence_after;
+use blindlist_runtime::Time;
+
+use super::ClientSet;
+use crate::frontend::request_rate::{RateClass, compute_priority};
+use crate::frontend::requests::{DueSlot, Request, Slot};
+use crate::frontend::session::ClientSession;
+use crate::frontend::workers::{SlotAnswers, SlotKeys, Workers};
+
+impl ClientSet {
+    /// Stores a slot, unless it is repeated, its request is answered or over the rate, or its session has no batch.
+    pub fn handle_slot(
+        &mut self,
+        now: Time,
+        session_index: u32,
+        header: &SlotHeader,
+        version: Option<VersionKey>,
+        keys: Vec<u8>,
+    ) {
+        // The datagram with the request's header may be lost or late.
+        let sequence = header.sequence.get();
+        let is_querying = |session: &&mut ClientSession| {
+            session.phase.is_some()
+                || session.acknowledged_sequence.is_some_and(|newest| is_sequence_after(sequence, newest))
+        };
+        let lease_index = self.get_session(session_index).filter(is_querying).and_then(|session| session.lease_index);
+        let holder = lease_index.and_then(|lease_index| self.leases.get_holder(lease_index));
+        let (Some(holder), Some(lease_index)) = (holder, lease_index) else { return };
+        self.begin_request(now, session_index, sequence);
+        let Some(session) = self.sessions[session_index as usize].as_mut().filter(|session| session.phase.is_some())
+        else {
+            return;
+        };
+        session.version_number = version.and(NonZeroU64::new(header.version.get()));
+        let max_requests = ((self.timing.delay + self.timing.slack) / self.timing.period) as usize + 4;
+        let unopened = session.unopened_request.take_if(|unopened| unopened.0 == sequence);
+        let pending = session.get_or_create_pending(&mut self.buffers);
+        if let Some((_, class)) = unopened {
+            if self.phases.is_tick_past_deadline() {
+                // A request that missed its batch would take the batch of this one, and so on for ever.
+                pending.requests.retain(|request| request.due_tick.is_some());
+            }
+            let request = Request::new(sequence, self.slot_count, class != RateClass::Conforming);
+            pending.add_request(request, max_requests);
+        }
+        if pending.find_request(sequence).is_none() {
+            return;
+        }
+        let address = self.tagger.create_address(holder.ticket_id, lease_index, header, &keys);
+        let answers = pending.take_adopted_answers(&address, &mut self.buffers);
+        let Some(request) = pending.find_request(sequence) else { return };
+        let slot_index = usize::from(header.slot_index.get());
+        let entry = request.slots.get_mut(slot_index).filter(|_| slot_index >= request.next_slot_index);
+        let Some(slot @ None) = entry else { return };
+        let keys = version.map(|version| SlotKeys {
+            header: KeyHeader {
+                address,
+                version,
+                timeout_ms: self.timeout_ms.into(),
+                priority: compute_priority(header),
+            },
+            keys,
+        });
+        *slot = Some(Slot { address, is_served: version.is_some(), keys, answers });
+        // The rest of a request whose first datagrams left with the previous batch.
+        if request.due_tick.is_some() && !std::mem::replace(&mut request.is_in_forward_queue, true) {
+            self.forward_queue.push_back((session_index, sequence));
+        }
+    }
+
+    /// Returns where the answers for `address` go, if the slot is that of the session that holds its lease.
+    ///
+    /// A lease index alone could name another client by now, which may be the other operator. So the address must be
+    /// that of a received slot, or carry the MAC of a ticket that the session has presented.
+    pub fn find_answers(&mut self, address: &SlotAddress) -> Option<&mut SlotAnswers> {
+        let holder = self.leases.get_holder(address.lease_index.get())?;
+        let session = self.sessions.get_mut(holder.requester.session_index as usize)?.as_mut()?;
+        if session.pending.as_mut().is_some_and(|pending| pending.find_slot(address).is_some()) {
+            return session.pending.as_mut()?.find_slot(address).map(|slot| &mut slot.answers);
+        }
+        let is_owner = holder.has_presented_ticket() && self.tagger.is_owner(holder.ticket_id, address);
+        let acknowledged_sequence = session.acknowledged_sequence.filter(|_| is_owner && session.phase.is_some())?;
+        let pending = session.get_or_create_pending(&mut self.buffers);
+        pending.find_or_adopt_slot(address, acknowledged_sequence, self.slot_count, &mut self.buffers)
+    }
+
+    /// Queues the ranges in the `body` of a lane request for the session's next response or status.
+    pub fn handle_lane_request(&mut self, session_index: u32, body: &[u8]) {
+        if let Some(session) = &mut self.sessions[session_index as usize] {
+            session.get_or_create_pending(&mut self.buffers).lane.handle_request(body);
+        }
+    }
+
+    /// Returns whether a session waits for the answer to its slot at `address`.
+    pub fn is_answer_awaited(&mut self, address: &SlotAddress) -> bool {
+        let holder = self.leases.get_holder(address.lease_index.get());
+        let slot = holder
+            .and_then(|holder| self.get_session(holder.requester.session_index)?.pending.as_mut()?.find_slot(address));
+        slot.is_some_and(|slot| slot.answers.decodable_time.is_none())
+    }
+
+    /// Returns the slots to forward in `tick`, at most `batch_slot_count`.
+    pub fn take_batch(&mut self, now: Time, tick: u64) -> Vec<SlotKeys> {
+        if tick > self.next_tick {
+            self.recovery_end_tick = tick + self.timing.delay;
+        }
+        // After skipped ticks, the requests of their phases still go out if they can be on time.
+        let first_tick = self.next_tick.max(tick.saturating_sub(self.timing.delay / 2 + self.timing.slack));
+        (self.next_tick, self.last_tick_time) = (tick + 1, Some(now));
+        let request_capacity = self.batch_slot_count.div_ceil(self.slot_count);
+        for batch_tick in first_tick..=tick {
+            self.schedule_requests(batch_tick, true, None);
+        }
+        for batch_tick in first_tick..=tick {
+            self.schedule_requests(batch_tick, false, Some(request_capacity * (tick - first_tick + 1) as usize));
+        }
+        // A second request of a session, which drains its backlog.
+        for is_reserved in [true, false] {
+            self.schedule_requests(tick, is_reserved, Some(request_capacity));
+        }
+        let mut batch = Vec::with_capacity(self.batch_slot_count.min(self.forward_queue.len() * self.slot_count));
+        while let Some(&(session_index, sequence)) = self.forward_queue.front() {
+            if self.forward_request(session_index, sequence, &mut batch) == Some(false) {
+                break;
+            }
+            self.forward_queue.pop_front();
+        }
+        batch
+    }
+
+    /// Returns whether the session gets a response in `tick`, and moves that response's slots to the empty `due_slots`.
+    pub fn begin_response(
+        &mut self,
+        session_index: u32,
+        tick: u64,
+        workers: &Workers,
+        due_slots: &mut Vec<DueSlot>,
+    ) -> bool {
+        let Some(session) = &mut self.sessions[session_index as usize] else { return false };
+        let is_due = self.replies.begin_response(session, tick);
+        if let Some(pending) = session.pending.as_mut().filter(|_| is_due) {
+            pending.take_due_slots(tick, self.timing, workers, due_slots);
+        }
+        is_due
+    }
+
+    /// Empties `due_slots` after a response or a status, and keeps the buffers that the session no longer needs.
+    pub fn finish_response(&mut self, session_index: u32, due_slots: &mut Vec<DueSlot>) {
+        due_slots.drain(..).for_each(|due| self.buffers.return_answers(due.slot.answers));
+        if let Some(session) = &mut self.sessions[session_index as usize] {
+            self.buffers.pending_requests.extend(session.pending.take_if(|pending| pending.is_empty()));
+        }
+    }
+
+    /// Queues one waiting request of each reserved or unreserved session in the phase of `tick`.
+    ///
+    /// With a `max_queue_length`, the requests use spare capacity only.
+    fn schedule_requests(&mut self, tick: u64, is_reserved: bool, max_queue_length: Option<usize>) {
+        for &session_index in self.phases.get_sessions(tick, is_reserved) {
+            if max_queue_length.is_some_and(|length| self.forward_queue.len() >= length) {
+                break;
+            }
+            if let Some(ClientSession { pending: Some(pending), .. }) = &mut self.sessions[session_index as usize]
+                && let Some(sequence) = pending.schedule_request(tick + self.timing.delay, max_queue_length.is_some())
+            {
+                self.forward_queue.push_back((session_index, sequence));
+            }
+        }
+    }
+
+    /// Moves a request's keys to `batch`. Returns whether all had room, or `None` if the request is gone.
+    fn forward_request(&mut self, session_index: u32, sequence: u32, batch: &mut Vec<SlotKeys>) -> Option<bool> {
+        let session = self.sessions[session_index as usize].as_mut()?;
+        let request = session.pending.as_mut()?.find_request(sequence)?;
+        for slot in request.slots.iter_mut().flatten().filter(|slot| slot.keys.is_some()) {
+            if batch.len() == self.batch_slot_count {
+                return Some(false);
+            }
+            if let Some(keys) = slot.keys.as_mut().filter(|_| request.uses_spare_capacity) {
+                keys.header.priority = KeyHeader::SPARE_PRIORITY;
+            }
+            batch.extend(slot.keys.take());
+        }
+        request.is_in_forward_queue = false;
+        Some(true)
+    }
+}

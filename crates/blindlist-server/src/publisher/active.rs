@@ -1,0 +1,106 @@
+//! The one publication in progress: when it starts, its staging job, its proposal and its outcome.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use blindlist_protocol::VersionId;
+use blindlist_runtime::{Now, Time, lock};
+
+use super::builder::VersionBuilder;
+use super::{Outcome, Publication, PublicationId, PublishError, Publisher, RequestMode};
+use crate::replica::agreement::View;
+use crate::replica::files::{FileKind, check_field};
+use crate::replica::pipeline::{Staging, StagingError};
+
+/// What the job of a publication yields. The version is `None` in a dry run.
+type Preparation = Result<(Outcome, Option<VersionId>), PublishError>;
+
+/// The publication that is being built or saved.
+pub(super) struct ActivePublication {
+    /// `None` for an unchanged version that the publisher issues by itself.
+    pub id: Option<PublicationId>,
+    start_time: Time,
+    preparation: Arc<Mutex<Option<Preparation>>>,
+    prepared: Option<(Outcome, VersionId)>,
+}
+
+impl Publisher {
+    pub(super) fn start_next_publication(&mut self, now: Now, epoch: u64) {
+        let (generation, saved) = (self.replica.trust().generation(), self.replica.get_saved_number());
+        let (age, has_room) = (self.pacer.get_age(saved, now.time), self.pacer.allows_successor(saved, now.time));
+        let has_passed = |interval_ms: u32| has_room && age >= Duration::from_millis(interval_ms.into());
+        let has_old_signer = (self.replica.history().get_entry(saved).filter(|_| self.has_replaced_secret))
+            .is_some_and(|entry| *entry.certified.manifest.delegation() != self.secret.delegation);
+        let is_unvouched = has_old_signer || saved > 0 && self.replica.peers().lacks_vouching_quorum(saved, now);
+        let is_dry_run_next = self.queue.front().is_some_and(|(_, request)| request.mode != RequestMode::Write);
+        let is_renewal =
+            has_room && !is_dry_run_next && self.renewal_timer.poll_renewal(is_unvouched.then_some(saved), now.time);
+        // A renewal restarts the least interval between versions, so a publication that it left waiting could starve.
+        let may_write = is_renewal || has_passed(generation.min_version_interval_ms);
+        let (id, request) = match self.queue.pop_front_if(|_| may_write || is_dry_run_next) {
+            Some((id, request)) => (Some(id), request),
+            None if is_renewal || (saved > 0 && has_passed(generation.publish_interval_ms)) => {
+                (None, Publication::default().into())
+            }
+            None => return,
+        };
+        let mut builder = VersionBuilder {
+            trust: Arc::clone(self.replica.trust()),
+            secret: self.secret.clone(),
+            random: self.random.fork(),
+            epoch,
+            unix_seconds: now.unix_seconds,
+            popular_sites: self.popular_sites.clone(),
+            list_exempt_hashes: self.list_exempt_hashes,
+        };
+        let preparation = Arc::<Mutex<Option<Preparation>>>::default();
+        self.active =
+            Some(ActivePublication { id, start_time: now.time, preparation: Arc::clone(&preparation), prepared: None });
+        self.replica.start_staging(move |list| {
+            let mut staging = None;
+            let result = builder.stage_publication(list, request).map(|(outcome, proposed)| {
+                let version = proposed.as_ref().map(|proposed| proposed.signed.get_unverified().compute_id());
+                staging = proposed.map(|proposed| {
+                    Staging::new(proposed.signed, FileKind::select_staged(outcome.version), proposed.bytes)
+                });
+                (outcome, version)
+            });
+            let is_corrupt = matches!(result, Err(PublishError::CorruptMemory));
+            *lock(&preparation) = Some(result);
+            check_field(saved, "table", !is_corrupt).map(|()| staging).map_err(StagingError::CorruptMemory)
+        });
+    }
+
+    /// Proposes the active publication once it is staged, and reports it once the stores have saved it.
+    pub(super) fn advance_active_publication(&mut self, view: &View, now: Time) {
+        let Some(active) = &mut self.active else { return };
+        let preparation = lock(&active.preparation).take();
+        match preparation {
+            Some(Ok((outcome, Some(version)))) => {
+                active.prepared = Some((outcome, version));
+                self.pacer.record_creation(version, active.start_time);
+            }
+            Some(result) => return self.finish_active_publication(result.map(|(outcome, _)| outcome)),
+            None => {}
+        }
+        let Some((outcome, version)) = active.prepared else { return };
+        match self.replica.history().get_id(version.number) {
+            Some(saved) if saved != version => self.finish_active_publication(Err(PublishError::Interrupted)),
+            Some(_) if view.has_both_quorums(|store| store.state.saved >= version.number) => {
+                self.finish_active_publication(Ok(outcome))
+            }
+            None if self.replica.get_staged_id() == Some(version) => {
+                let replaces_table = self.replica.summary().staged_row_count.is_none();
+                if !replaces_table || self.pacer.admit_replacement(version.number, now) {
+                    self.proposer.iter_mut().for_each(|proposer| proposer.propose_new_version(version));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn finish_active_publication(&mut self, result: Result<Outcome, PublishError>) {
+        let id = self.active.take().and_then(|active| active.id);
+        self.push_outcome(id, result);
+    }
+}

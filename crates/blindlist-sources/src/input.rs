@@ -1,0 +1,118 @@
+//! What the guard is told about a publication or a feed file, apart from its entries.
+
+use blindlist_feed::{Completeness, FileSummary};
+use blindlist_table::Change;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::FileVersion;
+use crate::state::get_upsert;
+use crate::{Hash, SourceError};
+
+/// A last line without a line terminator.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LastLine {
+    /// From 1.
+    pub number: u64,
+    /// Whether the line has an entry.
+    pub has_entry: bool,
+    /// Whether its syntax shows that the line is complete.
+    pub is_delimited: bool,
+    /// The hash of the change that is wrong if the line is truncated.
+    pub exclusive_hash: Option<Hash>,
+}
+
+/// What a file shows about its own completeness.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FileEnding {
+    /// The file's path, for messages.
+    pub name: String,
+    /// Whether its format or its trailer proves that it is not truncated.
+    pub is_complete: bool,
+    /// Whether it lacks the trailer of its format.
+    pub lacks_trailer: bool,
+    /// Present if it ends within a line.
+    pub last_line: Option<LastLine>,
+}
+
+impl From<&FileSummary> for FileEnding {
+    fn from(file: &FileSummary) -> Self {
+        Self {
+            name: file.file.display().to_string(),
+            is_complete: file.completeness == Completeness::Complete,
+            lacks_trailer: file.completeness == Completeness::MissingTrailer,
+            last_line: file.unterminated_line.map(|line| LastLine {
+                number: line.line,
+                has_entry: line.exclusive_hash.is_some()
+                    || file.last_entry.is_some_and(|entry| entry.line == line.line),
+                is_delimited: line.is_delimited,
+                exclusive_hash: line.exclusive_hash,
+            }),
+        }
+    }
+}
+
+impl FileEnding {
+    pub(crate) fn get_exclusive_hash(&self) -> Option<Hash> {
+        self.last_line?.exclusive_hash
+    }
+
+    pub(crate) fn create_error(&self) -> SourceError {
+        match self.last_line {
+            Some(line) => SourceError::UnterminatedLine { file: self.name.clone(), line: line.number },
+            None => SourceError::MissingTrailer { file: self.name.clone() },
+        }
+    }
+}
+
+/// A feed's file without its entries.
+#[derive(Clone, Debug)]
+pub struct ParsedFile {
+    pub(crate) version: FileVersion,
+    pub(crate) ending: FileEnding,
+    pub(crate) last_entry: Option<Hash>,
+    pub(crate) is_rolling_window: bool,
+}
+
+impl ParsedFile {
+    /// Describes a file with `changes` that ends in a line terminator.
+    pub fn new(changes: &[Change]) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        for record in changes.iter().filter_map(get_upsert) {
+            let detail = record.detail().as_bytes();
+            hasher.update(&record.hash()).update(&[record.threat_type() as u8, detail.len() as u8]).update(detail);
+        }
+        let (content_digest, entry_count) = (hasher.finalize().into(), changes.len() as u64);
+        let version = FileVersion { content_digest, entry_count, ..FileVersion::default() };
+        Self { version, ending: FileEnding::default(), last_entry: None, is_rolling_window: false }
+    }
+}
+
+/// What the changes of a manual publication are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ManualMode {
+    /// Decisions on single entries.
+    Update,
+    /// The whole list.
+    Replace,
+    /// The whole list of an earlier version.
+    Rollback,
+}
+
+/// How to apply a manual publication.
+#[derive(Clone, Debug)]
+pub struct ManualOptions {
+    /// What the changes are.
+    pub mode: ManualMode,
+    /// Leaves out additions that cover a popular site.
+    pub hold_popular_sites: bool,
+    /// Records overrides even though no feed has been imported yet.
+    pub has_feed_directory: bool,
+    /// Accepts a list whose size falls or rises by any amount.
+    pub accept_size: bool,
+    /// Whether the list holds only recent entries, so that its size varies.
+    pub is_rolling_window: bool,
+    /// The files that the changes come from.
+    pub files: Vec<FileEnding>,
+}
