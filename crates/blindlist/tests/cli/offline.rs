@@ -9,6 +9,24 @@ use serde_json::json;
 use crate::harness::{Fixture, create_command, find_processes, reserve_cpus, run_command, wait_until};
 
 #[test]
+fn plan_replaces_its_own_placement_but_not_one_with_addresses() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_plan = || {
+        run_command(
+            create_command("plan --clients 1000 --machine-cpus 64 --scan-rate 2 --output").arg(directory.path()),
+            b"",
+        )
+    };
+    run_plan().expect_exit_code(0);
+    run_plan().expect_exit_code(0);
+    let path = directory.path().join("placement.toml");
+    let expected = std::fs::read_to_string(&path).unwrap() + "address = \"192.0.2.1\"\n";
+    std::fs::write(&path, &expected).unwrap();
+    run_plan().expect_error("placement.toml has been edited");
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), expected);
+}
+
+#[test]
 fn explain_prints_canonical_form_and_expressions() {
     let outcome = run_command(&mut create_command("explain --json HTTP://A.b.example./x/../1.html#top"), b"");
     let expressions = ["a.b.example/1.html", "a.b.example/", "b.example/1.html", "b.example/"];

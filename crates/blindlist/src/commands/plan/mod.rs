@@ -6,10 +6,12 @@ mod report;
 mod traffic;
 
 use std::num::{NonZeroU32, NonZeroUsize};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
+use blindlist_deploy::Placement;
+use blindlist_deploy::config::read_toml;
 use blindlist_protocol::{DefaultLoad, DeploymentSpec, Profile};
 use blindlist_runtime::count_cpus;
 use blindlist_table::MAX_RECORDS;
@@ -110,6 +112,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Layout::choose(&designs, arguments.clients.get(), hardware, arguments.machines.map(NonZeroUsize::get))?;
     let report = Report::new(&layout, mirrors)?;
     if let Some(directory) = &arguments.output {
+        check_placement_replaceable(&directory.join("placement.toml"))?;
         let files =
             [("spec.toml", toml::to_string(&layout.spec)?), ("placement.toml", toml::to_string(&report.placement)?)];
         for (name, text) in files {
@@ -121,4 +124,15 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     }
     if arguments.json { print_json(&report) } else { print_line(&report) }?;
     Ok(if report.is_sufficient { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Fails if the file at `path` has the addresses that a person adds to a plan, or is no placement.
+fn check_placement_replaceable(path: &Path) -> Result<()> {
+    let has_no_address = |placement: Placement| placement.hosts.values().all(|host| host.address.is_none());
+    ensure!(
+        !path.exists() || read_toml(path).is_ok_and(has_no_address),
+        "{} has been edited; move it or choose another --output",
+        path.display()
+    );
+    Ok(())
 }
