@@ -21,7 +21,7 @@ pub enum ApiError {
     #[error("the {service} is unavailable: {cause}")]
     Unavailable { service: &'static str, cause: String },
     /// The list is unchanged, and repeating the request does not help.
-    #[error("the publication was refused: {0}")]
+    #[error("the publisher has refused the request: {0}")]
     Refused(String),
 }
 

@@ -1,14 +1,16 @@
 //! `versions`: the saved versions, and the differences between them.
 
+use std::collections::BTreeMap;
 use std::io::{BufWriter, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use blindlist_api::local_socket::write_message;
 use blindlist_deploy::StoreDirectories;
 use blindlist_server::SavedContents;
 use blindlist_sources::FeedIndex;
 use blindlist_table::{ChangeCounts, Record, ThreatType};
+use blindlist_url::{CanonicalUrl, hash_expression};
 use serde::Serialize;
 
 use super::export::StoreArguments;
@@ -32,6 +34,9 @@ pub enum Command {
         old: u64,
         /// The other version [default: the newest saved one]
         new: Option<u64>,
+        /// Print only the records that match this URL, with their expressions; may be repeated
+        #[arg(long = "url", value_name = "URL")]
+        urls: Vec<String>,
     },
 }
 
@@ -57,6 +62,8 @@ struct RecordState<'a> {
 struct DiffLine<'a> {
     #[serde(with = "hex")]
     hash: [u8; 32],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expression: Option<&'a String>,
     old: Option<RecordState<'a>>,
     new: Option<RecordState<'a>>,
 }
@@ -67,7 +74,7 @@ type CompactRecord = ([u8; 32], ThreatType, Box<str>);
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::List { stores, json } => print_versions(&stores.open_stores()?, json),
-        Command::Diff { stores, old, new } => print_differences(&stores.open_stores()?, old, new),
+        Command::Diff { stores, old, new, urls } => print_differences(&stores.open_stores()?, old, new, &urls),
     }
 }
 
@@ -105,16 +112,31 @@ fn describe_record<'a>(record: Option<&'a CompactRecord>, feeds: &'a FeedIndex) 
     Ok(Some(RecordState { threat_type: *threat_type, detail, feeds: feeds.list_feeds(hash)? }))
 }
 
-fn print_differences(stores: &StoreDirectories, old_number: u64, new_number: Option<u64>) -> Result<()> {
+fn print_differences(
+    stores: &StoreDirectories,
+    old_number: u64,
+    new_number: Option<u64>,
+    urls: &[String],
+) -> Result<()> {
+    let mut expressions = BTreeMap::new();
+    for url in urls {
+        let canonical = CanonicalUrl::parse(url.as_bytes()).with_context(|| format!("invalid --url {url:?}"))?;
+        expressions.extend(canonical.get_expressions().iter().map(|text| (hash_expression(text), text.to_string())));
+    }
     let (old_records, old_feeds) = read_records(stores, Some(old_number))?;
     let (new_records, new_feeds) = read_records(stores, new_number)?;
     let (mut old_records, mut new_records) = (old_records.iter().peekable(), new_records.iter().peekable());
     let (mut output, mut difference_count) = (BufWriter::new(std::io::stdout().lock()), 0u64);
     while let Some(hash) = old_records.peek().into_iter().chain(new_records.peek()).map(|record| record.0).min() {
         let [old, new] = [&mut old_records, &mut new_records].map(|records| records.next_if(|record| record.0 == hash));
-        if old != new {
-            let line =
-                DiffLine { hash, old: describe_record(old, &old_feeds)?, new: describe_record(new, &new_feeds)? };
+        let expression = expressions.get(&hash);
+        if old != new && (urls.is_empty() || expression.is_some()) {
+            let line = DiffLine {
+                hash,
+                expression,
+                old: describe_record(old, &old_feeds)?,
+                new: describe_record(new, &new_feeds)?,
+            };
             write_message(&mut output, &line).map_err(convert_output_error)?;
             difference_count += 1;
         }

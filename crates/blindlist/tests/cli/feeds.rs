@@ -162,6 +162,8 @@ fn decisions_of_a_person_outlast_feed_changes_and_restarts() {
         let expected = json!({ "hash": hex::encode(hash_expression(expression)), "old": old, "new": new });
         assert!(differences.contains(&expected), "{differences:?}");
     }
+    let selected = fixture.run_json(&format!("versions diff {good_version} --url https://www.wrong.example/page"));
+    assert_eq!((&selected["expression"], &selected["new"]), (&json!("wrong.example/"), &record));
     let rollback = fixture.run_json(&format!("rollback --to {good_version}"));
     let versions = fixture.run("versions list --json").expect_exit_code(0).parse_lines();
     let line = versions.iter().find(|line| line["version"] == rollback["version"]).unwrap();
