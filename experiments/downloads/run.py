@@ -188,7 +188,10 @@ def main() -> None:
     options = parser.parse_args()
     if "/32" in Path("/proc/net/fib_trie").read_text():
         parser.error("the network namespace has addresses; run this under `unshare -n`")
-    with tempfile.TemporaryDirectory() as root, Testbed(Path(root), options.build_directory, options.records) as testbed:
+    with (
+        tempfile.TemporaryDirectory() as root,
+        Testbed(Path(root), options.build_directory, options.records) as testbed,
+    ):
         SCENARIOS[options.scenario](testbed)
 
 

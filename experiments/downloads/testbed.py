@@ -1,4 +1,4 @@
-"""A publisher, nginx as origin and as caching proxy, and real agents behind a link with delay, in network namespaces."""
+"""A publisher, nginx as origin and caching proxy, and real agents behind a link with delay, in network namespaces."""
 
 import contextlib
 import dataclasses
@@ -82,7 +82,7 @@ class Agent:
             with stream.makefile() as lines:
                 lines.readline()
                 event = json.loads(lines.readline())
-            return event.get("status") == "not_listed" and event["version"] >= version
+            return str(event.get("status")) == "not_listed" and int(event["version"]) >= version
         return False
 
     def wait_for_version(self, version: int, timeout: float = 300) -> float:
@@ -122,12 +122,13 @@ class Testbed(contextlib.ExitStack):
         """Starts with a list that has room for `added_count` more records."""
         run_command("ip link set lo up")
         holder = self.start_process("unshare", "-n", "sh", "-c", "echo; exec sleep 3h", stdout=subprocess.PIPE)
+        assert holder.stdout
         holder.stdout.readline()
         self.enter_client = f"nsenter -n -t {holder.pid}"
         run_command(f"{self.enter_client} ip link set lo up")
         devices = [os.open("/dev/net/tun", os.O_RDWR) for _ in range(2)]
-        for device, name in zip(devices, (b"server", b"client")):
-            fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH", name, IFF_TUN_WITHOUT_HEADER))
+        for device, name in zip(devices, ("server", "client"), strict=True):
+            fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH", name.encode(), IFF_TUN_WITHOUT_HEADER))
         run_command(f"ip link set client netns {holder.pid}")
         for prefix, name, ip in (("", "server", SERVER_IP), (self.enter_client, "client", "10.9.0.2")):
             run_command(f"{prefix} ip address add {ip}/24 dev {name}")
@@ -143,6 +144,7 @@ class Testbed(contextlib.ExitStack):
 
     def publish_versions(self, version_count: int, change_count: int, age_seconds: int = 0) -> int:
         print(version_count, change_count, age_seconds, file=self.publisher.stdin, flush=True)
+        assert self.publisher.stdout
         return int(self.publisher.stdout.readline())
 
     def start_nginx(self, fault_directives: str = "") -> None:
@@ -162,7 +164,11 @@ class Testbed(contextlib.ExitStack):
 
     def start_agent(self, name: str, ports: tuple[int, ...] = (CDN_PORT,), has_delay: bool = True) -> Agent:
         urls = [f"https://{SERVER_IP}:{port}" for port in ports]
-        settings = {"client_file": "client.toml", "api_socket": f"{name}.sock", "state_directory": name}
+        settings: dict[str, object] = {
+            "client_file": "client.toml",
+            "api_socket": f"{name}.sock",
+            "state_directory": name,
+        }
         settings |= {"filter_source": urls[0], "filter_mirrors": urls[1:]}
         config_path = self.root / f"{name}.toml"
         config_path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))

@@ -27,7 +27,7 @@ FIXED_PHASES = [
 RESTART_START = 870
 
 
-def get_phases(time_scale, duration):
+def get_phases(time_scale: float, duration: float) -> dict[str, Phase]:
     """Returns the phases by name. `time_scale` below 1 shortens them for a rehearsal."""
     phases = [Phase(name, start * time_scale, end * time_scale) for name, start, end in FIXED_PHASES]
     return {phase.name: phase for phase in [*phases, Phase("restart", RESTART_START * time_scale, duration)]}

@@ -8,35 +8,38 @@ import subprocess
 import time
 import tomllib
 import urllib.request
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
+from typing import Any
 
 INTERVAL_SECONDS = 5
 TICKS_PER_SECOND = 100
 
 
-def read_machine_counters(interface: str) -> Counter:
+def read_machine_counters(interface: str) -> Counter[str]:
     """Returns the CPU seconds of the machine, and what `interface` has sent and its queues have dropped."""
     cpu = [int(field) / TICKS_PER_SECOND for field in Path("/proc/stat").read_text().split()[1:9]]
     statistics = Path("/sys/class/net", interface, "statistics")
-    counters = Counter({name: int((statistics / name).read_text()) for name in ["tx_bytes", "tx_packets", "tx_dropped"]})
+    counters = Counter(
+        {name: int((statistics / name).read_text()) for name in ["tx_bytes", "tx_packets", "tx_dropped"]}
+    )
     queues = subprocess.run(["tc", "-s", "qdisc", "show", "dev", interface], capture_output=True, text=True, check=True)
     counters["tx_dropped"] += sum(map(int, re.findall(r"dropped (\d+)", queues.stdout)[:1]))
     counters.update({"cpu_idle": cpu[3] + cpu[4], "cpu_stolen": cpu[7], "cpu_total": sum(cpu)})
     return counters
 
 
-def read_process_counters(process: dict) -> Counter:
+def read_process_counters(process: dict[str, Any]) -> dict[str, float]:
     """Returns the counters and gauges of a process of cluster.toml. The names of gauges start with `gauge_`."""
     with urllib.request.urlopen(f"http://{process['management_address']}/status", timeout=1) as response:
         status = json.load(response)
-    role, details, counters = process["name"].split("-")[-2], status["details"], Counter()
+    role, details, counters = process["name"].split("-")[-2], status["details"], defaultdict[str, float](float)
     for path in Path(f"/proc/{status['pid']}/task").glob("*/stat"):
-        name, fields = re.fullmatch(r"\d+ \((.*)\) (.*)\n", path.read_text()).groups()
+        name, fields = re.findall(r"\d+ \((.*)\) (.*)\n", path.read_text())[0]
         thread = "link" if path.parent.name == str(status["pid"]) else "scan" if name.startswith("scan") else "other"
         counters[f"cpu_{role}_{thread}"] += sum(map(int, fields.split()[11:13])) / TICKS_PER_SECOND
     memory = Path(f"/proc/{status['pid']}/status").read_text()
-    counters[f"gauge_{role}_megabytes"] = int(re.search(r"VmRSS:\s+(\d+)", memory)[1]) * 1024 // 10**6
+    counters[f"gauge_{role}_megabytes"] = int(re.findall(r"VmRSS:\s+(\d+)", memory)[0]) * 1024 // 10**6
     counters["gauge_ready"] = int(status["is_ready"])
     counters.update({name: status["traffic"][name] for name in ["socket_drops", "send_errors"]})
     if role == "worker":
@@ -63,9 +66,12 @@ def main() -> None:
         for process in (process for process in processes if process["host"] == options.host):
             try:
                 counters.update(read_process_counters(process))
-            except (OSError, TypeError):
+            except (OSError, IndexError):
                 counters["gauge_unreachable"] += 1
-        print(json.dumps({"time": round(sample_time, 2), **{name: round(value, 2) for name, value in counters.items()}}), flush=True)
+        print(
+            json.dumps({"time": round(sample_time, 2), **{name: round(value, 2) for name, value in counters.items()}}),
+            flush=True,
+        )
 
 
 if __name__ == "__main__":

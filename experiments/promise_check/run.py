@@ -20,13 +20,14 @@ import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 WRITER_COUNT, HOSTS_PER_WRITER, STABLE_COUNT, SESSION_COUNT = 3, 60, 3000, 150
 MIRROR_PORT, FIRST_AGENT_PORT = 11200, 11300
 AGENTS = ["steady", "restarted", "stream", "no-links", "old"]
 THREAT_TYPES = ["malware", "phishing", "unwanted", "other"]
 stop_event, log_lock = threading.Event(), threading.Lock()
-agent_processes: dict[str, subprocess.Popen] = {}
+agent_processes: dict[str, subprocess.Popen[bytes]] = {}
 
 
 def log_event(event: str, **fields: object) -> None:
@@ -34,22 +35,22 @@ def log_event(event: str, **fields: object) -> None:
         print(json.dumps({"event": event, "time": time.time(), **fields}), file=file)
 
 
-def run_command(command: str, binary: Path | None = None) -> subprocess.CompletedProcess:
+def run_command(command: str, binary: Path | None = None) -> subprocess.CompletedProcess[str]:
     return subprocess.run([binary or options.binary, *command.split(), "--dir", "c"], capture_output=True, text=True)
 
 
-def start_process(log_name: str, *command: object) -> subprocess.Popen:
+def start_process(log_name: str, *command: object) -> subprocess.Popen[bytes]:
     with open(f"{log_name}.log", "a") as log:
         return subprocess.Popen(list(map(str, command)), stdout=log, stderr=log)
 
 
-def start_thread(function: Callable, *arguments: object) -> threading.Thread:
+def start_thread(function: Callable[..., object], *arguments: object) -> threading.Thread:
     thread = threading.Thread(target=function, args=arguments, daemon=True)
     thread.start()
     return thread
 
 
-def write_json_lines(path: str, values: list[dict]) -> None:
+def write_json_lines(path: str, values: list[dict[str, Any]]) -> None:
     Path(path).write_text("".join(json.dumps(value) + "\n" for value in values))
 
 
@@ -66,7 +67,9 @@ def run_writer(writer_index: int) -> None:
     for step in itertools.count():
         if stop_event.wait(generator.choice([0, 0, 1, 3, 8, 20]) * options.tick_ms / 4000):
             return
-        changes = [{"op": "upsert", "url": f"marker-{writer_index}-{step}.example/", "threat_type": "other", "detail": ""}]
+        changes = [
+            {"op": "upsert", "url": f"marker-{writer_index}-{step}.example/", "threat_type": "other", "detail": ""}
+        ]
         for host_index in generator.sample(range(HOSTS_PER_WRITER), 20):
             record = {"op": "upsert", "threat_type": generator.choice(THREAT_TYPES), "detail": f"step {step}"}
             fields = record if generator.random() < 0.5 else {"op": "delete"}
@@ -78,17 +81,19 @@ def run_writer(writer_index: int) -> None:
         publish_until_saved(f"publish --update update-{writer_index}.jsonl", changes)
 
 
-def run_publisher_command(command: str) -> subprocess.CompletedProcess:
+def run_publisher_command(command: str) -> subprocess.CompletedProcess[str]:
     arguments = [*command.split(), "--config", "c/nodes/publisher-0/config.toml", "--timeout", "60"]
     return subprocess.run([publisher_binary, *arguments], capture_output=True, text=True)
 
 
-def publish_until_saved(command: str, changes: list[dict]) -> None:
+def publish_until_saved(command: str, changes: list[dict[str, Any]]) -> None:
     log_event("submitted", changes=changes)
     for attempt in itertools.count():
         result = run_publisher_command(command)
         if result.returncode == 0:
-            return log_event("saved", url=changes[0]["url"], attempt=attempt, version=json.loads(result.stdout)["version"])
+            return log_event(
+                "saved", url=changes[0]["url"], attempt=attempt, version=json.loads(result.stdout)["version"]
+            )
         log_event("publish_error", message=result.stderr[-200:])
         time.sleep(1)
 
@@ -123,7 +128,7 @@ def watch_filter_files() -> None:
 
 
 def start_agent(name: str, binary: Path) -> None:
-    config = {
+    config: dict[str, object] = {
         "client_file": "c/public/client.toml",
         "api_socket": f"{name}.sock",
         "filter_source": f"http://127.0.0.1:{MIRROR_PORT}",
@@ -156,8 +161,8 @@ def run_caller(agent: str, caller_index: int) -> None:
             time.sleep(0.1)
 
 
-def list_nodes() -> list[dict]:
-    return json.loads(run_command("cluster status --json").stdout)["nodes"]
+def list_nodes() -> list[dict[str, Any]]:
+    return list(json.loads(run_command("cluster status --json").stdout)["nodes"])
 
 
 def inject_fault(action: str, prefixes: str, seconds: float, binary: Path | None = None) -> None:
@@ -296,17 +301,31 @@ def run_upgrade() -> None:
 def run_scenario() -> None:
     subprocess.run("ip link set lo up".split(), check=True)
     rule = f"udp sport {FIRST_AGENT_PORT + AGENTS.index('stream')} drop"
-    subprocess.run(["nft", f"table ip test {{ chain input {{ type filter hook input priority 0; {rule}; }}; }}"], check=True)
+    subprocess.run(
+        ["nft", f"table ip test {{ chain input {{ type filter hook input priority 0; {rule}; }}; }}"], check=True
+    )
     Path("w").mkdir()
-    records = [{"url": f"stable-{index}.example/", "threat_type": "malware", "detail": str(index)} for index in range(STABLE_COUNT)]
+    records = [
+        {"url": f"stable-{index}.example/", "threat_type": "malware", "detail": str(index)}
+        for index in range(STABLE_COUNT)
+    ]
     write_json_lines("w/list.jsonl", records)
-    Path("w/workload.json").write_text(json.dumps({"client_count": SESSION_COUNT, "max_refused_share": 1, "max_missed_slot_share": 1}))
+    Path("w/workload.json").write_text(
+        json.dumps({"client_count": SESSION_COUNT, "max_refused_share": 1, "max_missed_slot_share": 1})
+    )
     generator, offsets = random.Random(options.seed), range(0, 1000 * options.seconds, options.tick_ms // SESSION_COUNT)
-    Path("w/lookups.csv").write_text("".join(f"{offset},{generator.randrange(SESSION_COUNT)},{draw_url(generator)}\n" for offset in offsets))
+    Path("w/lookups.csv").write_text(
+        "".join(f"{offset},{generator.randrange(SESSION_COUNT)},{draw_url(generator)}\n" for offset in offsets)
+    )
     settings = f"--tick-ms {options.tick_ms} --set generation.freshness_ms={options.freshness_ms}"
-    result = run_command(f"cluster up --profile fleet --list w/list.jsonl --clients 400 --no-agent --worker-threads 1 --base-port 11000 {settings}", publisher_binary)
+    result = run_command(
+        f"cluster up --profile fleet --list w/list.jsonl --clients 400 --no-agent --worker-threads 1 --base-port 11000 {settings}",
+        publisher_binary,
+    )
     assert result.returncode == 0, result.stderr
-    capture = start_process("tcpdump", *"tcpdump -i lo -s 128 -B 65536 -Z root -w links.pcap portrange 11000-11026".split())
+    capture = start_process(
+        "tcpdump", *"tcpdump -i lo -s 128 -B 65536 -Z root -w links.pcap portrange 11000-11026".split()
+    )
     start_process("mirror", *f"python3 -m http.server --bind 127.0.0.1 --directory c/filters {MIRROR_PORT}".split())
     for name in AGENTS:
         start_agent(name, options.old_binary if name == "old" else options.binary)
@@ -326,18 +345,34 @@ def run_scenario() -> None:
     deadline = time.time() + 30 + 10 * options.tick_ms / 1000
     for thread in threads:
         thread.join(max(0, deadline - time.time()))
-    log_event("end", blocked_threads=[thread.name for thread in threads if thread.is_alive()], dead_nodes=[node["name"] for node in list_nodes() if not node["pid"]])
+    log_event(
+        "end",
+        blocked_threads=[thread.name for thread in threads if thread.is_alive()],
+        dead_nodes=[node["name"] for node in list_nodes() if not node["pid"]],
+    )
     capture.terminate()
     capture.wait()
     run_command("cluster down")
 
 
-SCENARIOS = {"faults": run_faults, "partitions": run_partitions, "restarts": run_restarts, "operators": run_operator_restarts, "upgrade": run_upgrade}
+SCENARIOS = {
+    "faults": run_faults,
+    "partitions": run_partitions,
+    "restarts": run_restarts,
+    "operators": run_operator_restarts,
+    "upgrade": run_upgrade,
+}
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("scenario", choices=SCENARIOS)
 for argument in ["binary", "old_binary", "output_directory"]:
     parser.add_argument(argument, type=lambda text: Path(text).resolve())
-for argument, default in [("--seed", 1), ("--bulk-count", 0), ("--seconds", 270), ("--tick-ms", 4000), ("--freshness-ms", 40_000)]:
+for argument, default in [
+    ("--seed", 1),
+    ("--bulk-count", 0),
+    ("--seconds", 270),
+    ("--tick-ms", 4000),
+    ("--freshness-ms", 40_000),
+]:
     parser.add_argument(argument, type=int, default=default)
 options = parser.parse_args()
 if os.getpid() != 1:
