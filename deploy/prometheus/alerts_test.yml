@@ -1,4 +1,5 @@
-# Every alert fires for a failing instance and not for a healthy one. Run: promtool test rules alerts_test.yml
+# Alerts fire for a failing instance and not for a healthy one; .ci/alerts/ tests the others on real processes.
+# Run: promtool test rules alerts_test.yml
 rule_files: [alerts.yml]
 evaluation_interval: 1m
 tests:
@@ -13,9 +14,9 @@ tests:
       - alertname: BlindlistProcessDown
         eval_time: 30m
         exp_alerts:
-          - exp_labels: {job: blindlist, instance: stopped, node: a-store-1, severity: warning}
+          - exp_labels: {job: blindlist, instance: stopped, node: a-store-1, severity: warning, kind: cause}
             exp_annotations: {summary: The management endpoint of a-store-1 does not respond.}
-          - exp_labels: {job: blindlist, instance: failing, severity: warning}
+          - exp_labels: {job: blindlist, instance: failing, severity: warning, kind: cause}
             exp_annotations: {summary: The management endpoint of failing does not respond.}
   - interval: 1m
     input_series:
@@ -63,12 +64,12 @@ tests:
         exp_samples: [{labels: '{alertname="BlindlistDeadlineMarginLow", instance="failing"}', value: 1}]
   - interval: 1m
     input_series:
-      - {series: 'blindlist_excluded_workers{instance="healthy"}', values: 0x30}
-      - {series: 'blindlist_excluded_workers{instance="failing"}', values: 0x25 1 0x4}
+      - {series: 'blindlist_worker_excluded{worker="a-worker-0"}', values: 0x30}
+      - {series: 'blindlist_worker_excluded{worker="a-worker-1"}', values: 0x25 1 0x4}
     promql_expr_test:
-      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
         eval_time: 30m
-        exp_samples: [{labels: '{alertname="BlindlistWorkerExcluded", instance="failing"}', value: 1}]
+        exp_samples: [{labels: '{alertname="BlindlistWorkerExcluded", node="a-worker-1"}', value: 1}]
   - interval: 1m
     input_series:
       - {series: 'blindlist_inconsistent_slots_total{instance="healthy"}', values: 3x30}
@@ -99,7 +100,7 @@ tests:
       - alertname: BlindlistListOld
         eval_time: 30m
         exp_alerts:
-          - exp_labels: {severity: critical}
+          - exp_labels: {severity: critical, kind: impact}
             exp_annotations:
               summary: No new version has reached 2 of the nodes for three publication intervals. Run `blindlist status`.
   - interval: 1m
@@ -111,7 +112,7 @@ tests:
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
-        exp_samples: [{labels: '{alertname="BlindlistListNearlyFull", instance="failing"}', value: 1}]
+        exp_samples: [{labels: '{alertname="BlindlistListNearlyFull"}', value: 1}]
   - interval: 1m
     input_series:
       - {series: 'blindlist_lane_backlog_bytes{instance="healthy"}', values: 0x20 5000x9}
@@ -141,17 +142,19 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'blindlist_disk_errors_total{instance="healthy"}', values: 0x30}
-      - {series: 'blindlist_disk_errors_total{instance="failing"}', values: 0x30}
+      - {series: 'blindlist_disk_errors_total{instance="full"}', values: 0x25 1x5}
       - {series: 'blindlist_damaged_files_total{instance="healthy"}', values: 0x30}
       - {series: 'blindlist_damaged_files_total{instance="failing"}', values: 0x25 1x5}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
-        exp_samples: [{labels: '{alertname="BlindlistDiskErrors", instance="failing"}', value: 1}]
+        exp_samples:
+          - {labels: '{alertname="BlindlistDamagedFiles", instance="failing"}', value: 1}
+          - {labels: '{alertname="BlindlistDiskErrors", instance="full"}', value: 1}
   - interval: 1m
     input_series:
-      - {series: 'blindlist_delegation_expiry_timestamp_seconds{instance="healthy"}', values: 1300000x30}
-      - {series: 'blindlist_delegation_expiry_timestamp_seconds{instance="failing"}', values: 1200000x30}
+      - {series: 'blindlist_delegation_expiry_timestamp_seconds{instance="healthy"}', values: 1900000x30}
+      - {series: 'blindlist_delegation_expiry_timestamp_seconds{instance="failing"}', values: 1800000x30}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
@@ -204,7 +207,7 @@ tests:
       - alertname: BlindlistFeedFault
         eval_time: 30m
         exp_alerts:
-          - exp_labels: {feed: failing.txt, severity: warning}
+          - exp_labels: {feed: failing.txt, severity: warning, kind: cause}
             exp_annotations:
               summary: The feed failing.txt is missing, refused, shrunk, grown, truncated or outdated. Run `blindlist feeds status`.
   - interval: 1m
@@ -231,3 +234,30 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: [{labels: '{alertname="BlindlistStoreNeedsPeer", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_key_statement_serial{instance="healthy", issuer="a"}', values: 0x5 1x25}
+      - {series: 'blindlist_key_statement_serial{instance="failing", issuer="a"}', values: 0x30}
+      - {series: 'blindlist_key_statement_serial{instance="healthy", issuer="b"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistKeyStatementMissing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_not_ready_cause{instance="starting", cause="catching_up"}', values: 1x30}
+      - {series: 'blindlist_not_ready_cause{instance="failing", cause="key_revoked"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistKeyInvalid", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_agent_slots_total{instance="healthy", outcome="sent"}', values: 0+2x30}
+      - {series: 'blindlist_agent_slots_total{instance="healthy", outcome="lost"}', values: 0x25 2x5}
+      - {series: 'blindlist_agent_slots_total{instance="failing", outcome="sent"}', values: 0+2x30}
+      - {series: 'blindlist_agent_slots_total{instance="failing", outcome="lost"}', values: 0+1x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistResponsesLost", instance="failing"}', value: 1}]

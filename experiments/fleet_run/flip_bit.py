@@ -6,9 +6,10 @@ import json
 import time
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 
-def read_status(address: str) -> dict:
+def read_status(address: str) -> Any:
     with urllib.request.urlopen(f"http://{address}/status", timeout=5) as response:
         return json.load(response)
 

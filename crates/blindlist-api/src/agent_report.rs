@@ -15,6 +15,7 @@ pub struct AgentReport {
     pub is_connected: bool,
     pub stream_count: usize,
     pub queue_capacity: usize,
+    pub operator_versions: [Option<u64>; 2],
     pub filter_version: Option<u64>,
     pub needs_filter_file: bool,
     pub slots: SlotCounters,

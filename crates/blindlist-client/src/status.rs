@@ -25,6 +25,9 @@ pub struct ClientStatus {
     pub queue_capacity: usize,
     /// The newest version that both operators serve.
     pub served_version: Option<u64>,
+    /// The newest version that each operator says it serves. It is not verified.
+    #[serde(default)]
+    pub operator_versions: [Option<u64>; 2],
     /// The version of the prefilter.
     pub filter_version: Option<u64>,
     /// Whether the lane cannot bring the prefilter up to date, so that the client downloads static files.

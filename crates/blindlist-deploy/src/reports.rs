@@ -40,6 +40,9 @@ pub struct ServerReport {
     /// The serials of the key statements of `a`, `b` and the publisher that the node holds, or 0.
     #[serde(default)]
     pub key_statement_serials: [u16; 3],
+    /// Whether the previous process of the data directory was killed, panicked or lost power.
+    #[serde(default)]
+    pub follows_crash: bool,
     /// The status of its state machine.
     #[serde(flatten)]
     pub role: RoleReport,

@@ -94,7 +94,7 @@ pub(crate) struct Channel<const WINDOW_WORDS: usize> {
     send_key: Key,
     receive_key: Key,
     send_counter: u64,
-    window: ReplayWindow<WINDOW_WORDS>,
+    pub window: ReplayWindow<WINDOW_WORDS>,
     /// Bytes sealed and opened.
     volume: u64,
     pub creation_time: Time,

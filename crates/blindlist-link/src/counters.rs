@@ -78,3 +78,12 @@ impl LinkCounters {
         } += 1;
     }
 }
+
+/// The datagrams of one server link since its creation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReceiveCounts {
+    /// Authenticated datagrams.
+    pub received: u64,
+    /// Those, and the gaps between their counters.
+    pub expected: u64,
+}

@@ -14,6 +14,11 @@ impl<const WORD_COUNT: usize> ReplayWindow<WORD_COUNT> {
         Self { next_counter: 0, words: [0; WORD_COUNT] }
     }
 
+    /// Returns the counters after the highest accepted one, up to and including `counter`.
+    pub(crate) fn count_new_counters(&self, counter: u64) -> u64 {
+        counter.saturating_add(1).saturating_sub(self.next_counter)
+    }
+
     /// Returns whether `counter` is above every accepted counter.
     pub(crate) fn is_newest(&self, counter: u64) -> bool {
         counter >= self.next_counter

@@ -103,6 +103,18 @@ impl NodeId {
     pub fn new_publisher(index: usize) -> Self {
         Self { party: Party::Publisher, role: Role::Publisher, index: index as u32 }
     }
+
+    /// Returns the node whose links have `id`, if there is one.
+    pub fn from_peer_id(id: PeerId) -> Option<Self> {
+        let mut nodes = Party::ALL.into_iter().flat_map(|party| {
+            [Role::Publisher, Role::Store, Role::Worker, Role::Frontend].map(|role| Self {
+                party,
+                role,
+                index: id.0 as u32,
+            })
+        });
+        nodes.find(|&node| PeerId::from(node) == id)
+    }
 }
 
 impl From<NodeId> for PeerId {

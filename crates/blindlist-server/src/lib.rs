@@ -10,6 +10,7 @@
 mod frontend;
 mod keys;
 mod operator_links;
+mod peer_traffic;
 mod publisher;
 mod replica;
 mod resources;
@@ -21,6 +22,7 @@ pub use frontend::{
     DirectorySummary, Frontend, FrontendCounters, FrontendReport, MarginHistogram, RefusalCounters, ServedVersion,
 };
 pub use keys::KeyStatus;
+pub use peer_traffic::PeerTraffic;
 pub use publisher::{
     Edit, FilterVersion, FilterWriter, Outcome, Planner, Publication, PublicationId, PublishError, Publisher,
     PublisherStatus, Query, Request, RequestMode, create_seed_file,

@@ -5,7 +5,7 @@ use std::fmt;
 
 use blindlist_api::management::ProcessReport;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet, text};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::registry::Registry;
@@ -16,7 +16,7 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 #[derive(Debug)]
 enum Samples {
     Single(f64),
-    Labelled { label: &'static str, values: Vec<(String, f64)> },
+    Labelled { label: &'static str, values: Vec<(String, u64)> },
     Histogram { counts: Vec<u64>, sum: f64 },
 }
 
@@ -46,7 +46,7 @@ impl Metric {
         label: &'static str,
         counts: impl IntoIterator<Item = (impl ToString, impl Into<u64>)>,
     ) {
-        let values = counts.into_iter().map(|(name, count)| (name.to_string(), count.into() as f64)).collect();
+        let values = counts.into_iter().map(|(name, count)| (name.to_string(), count.into())).collect();
         self.samples = Some(Samples::Labelled { label, values });
     }
 
@@ -60,13 +60,6 @@ impl Metric {
     pub fn set_histogram(&mut self, counts: &[u64], sum: f64) {
         self.metric_type = MetricType::Histogram;
         self.samples = Some(Samples::Histogram { counts: counts.to_vec(), sum });
-    }
-
-    fn encode_value(&self, mut encoder: MetricEncoder, value: f64) -> fmt::Result {
-        match self.metric_type {
-            MetricType::Counter => ConstCounter::new(value as u64).encode(encoder),
-            _ => encoder.encode_gauge(&value),
-        }
     }
 }
 
@@ -121,11 +114,19 @@ impl Collector for Metrics {
         for metric in &self.0 {
             let Some(samples) = &metric.samples else { continue };
             let mut encoder = encoder.encode_descriptor(metric.name, metric.help, None, metric.metric_type)?;
+            let is_counter = matches!(metric.metric_type, MetricType::Counter);
             match samples {
-                Samples::Single(value) => metric.encode_value(encoder, *value)?,
+                Samples::Single(value) if is_counter => ConstCounter::new(*value as u64).encode(encoder)?,
+                Samples::Single(value) => encoder.encode_gauge(value)?,
                 Samples::Labelled { label, values } => {
                     for (name, value) in values {
-                        metric.encode_value(encoder.encode_family(&[(*label, name.as_str())])?, *value)?;
+                        let labels = [(*label, name.as_str())];
+                        let mut encoder = encoder.encode_family(&labels)?;
+                        if is_counter {
+                            ConstCounter::new(*value).encode(encoder)?
+                        } else {
+                            encoder.encode_gauge(&i64::try_from(*value).unwrap_or(i64::MAX))?
+                        }
                     }
                 }
                 Samples::Histogram { counts, sum } => {

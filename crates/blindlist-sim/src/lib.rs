@@ -20,7 +20,7 @@ mod run;
 mod simulation;
 mod workload;
 
-pub use adversary::{Attack, MisbehavingSessions, Misbehavior};
+pub use adversary::{Attack, FaultyWorker, MisbehavingSessions, Misbehavior, intercept_frontend};
 pub use builder::{ServerSetup, add_server, generate_deployment};
 pub use checkers::{Promise, Statistics, Trace, Violation};
 pub use cluster::Cluster;

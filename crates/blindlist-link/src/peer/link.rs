@@ -20,7 +20,7 @@ use std::time::Duration;
 use blindlist_runtime::{Now, Random, Time};
 
 use crate::channel::{PeerChannel, write_unsealed};
-use crate::counters::DropCause;
+use crate::counters::{DropCause, ReceiveCounts};
 use crate::datagram::{Header, PAYLOAD_SIZE, Trailer, TrailerKind, is_same_address};
 use crate::handshake::{
     Ephemeral, ExpectedPeer, Handshake, Payload, Prologue, Response, hash_prologue, is_reply_to, read_array,
@@ -99,6 +99,7 @@ struct PendingSession {
 pub(super) struct Link {
     pub config: PeerConfig,
     pub incarnation: Option<u64>,
+    pub receive_counts: ReceiveCounts,
     index: u32,
     is_initiator: bool,
     prologue: Prologue,
@@ -127,6 +128,7 @@ impl Link {
         Self {
             config,
             incarnation: None,
+            receive_counts: ReceiveCounts::default(),
             index: index as u32,
             is_initiator: endpoint.id < config.id,
             prologue: hash_prologue(&[&endpoint.prologue, &initiator, &responder]),
@@ -155,8 +157,10 @@ impl Link {
         datagram: &mut [u8],
     ) -> Result<(), DropCause> {
         let is_addressed = |session: &PeerSession| session.local_id == header.connection_id;
+        let mut new_counter_count = 1;
         let index = match self.sessions.iter().position(is_addressed) {
             Some(index) => {
+                new_counter_count = self.sessions[index].channel.window.count_new_counters(header.counter);
                 self.sessions[index].channel.open_datagram(header, datagram)?;
                 index
             }
@@ -172,6 +176,9 @@ impl Link {
         self.sessions[index].activity_time = now;
         (self.receive_time, self.handshake_start_time, self.has_logged_stall) = (Some(now), None, false);
         self.is_invited &= index != 0;
+        self.receive_counts.received += 1;
+        // The peer chooses the counters.
+        self.receive_counts.expected = self.receive_counts.expected.saturating_add(new_counter_count);
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use blindlist_runtime::{Now, Random, SocketIndex, Transmit};
 
 use self::link::{Endpoint, INDEX_SHIFT, Link};
-use crate::counters::DropCause;
+use crate::counters::{DropCause, ReceiveCounts};
 use crate::datagram::{Header, TrailerKind, is_same_address};
 use crate::handshake::{get_initiator_id, hash_prologue, read_array};
 use crate::{Authorizer, FrameWriter, Frames, Identity, LinkCounters, PeerId, RekeyPolicy, Shape};
@@ -166,6 +166,11 @@ impl PeerLinks {
     /// Returns the drop and handshake counts of all links.
     pub fn get_counters(&self) -> &LinkCounters {
         &self.endpoint.counters
+    }
+
+    /// Returns each peer with the counts of its link, in the order of the peer indices.
+    pub fn iter_receive_counts(&self) -> impl Iterator<Item = (PeerId, ReceiveCounts)> {
+        self.links.iter().flatten().map(|link| (link.config.id, link.receive_counts))
     }
 
     fn get_link(&self, peer_index: usize) -> Option<&Link> {

@@ -298,3 +298,16 @@ fn same_seed_gives_same_datagrams() {
     });
     assert!(first == second);
 }
+
+#[test]
+fn receive_counts_show_loss_and_neither_duplication_nor_reordering() {
+    for loss_percent in [0, 20] {
+        let mut pair = Pair::new(1, Faults { loss_percent, ..Faults::SEVERE }, RekeyPolicy::PEER);
+        (0..1000).for_each(|_| _ = pair.run_tick());
+        let (peer, counts) = pair.nodes[0].iter_receive_counts().next().unwrap();
+        let measured_percent = 100.0 - 100.0 * counts.received as f64 / counts.expected as f64;
+        // A duplicate can replace a lost datagram.
+        let expected = if loss_percent == 0 { -0.2..0.2 } else { 14.0..23.0 };
+        assert!(peer == PeerId(1) && expected.contains(&measured_percent), "loss_percent={loss_percent}: {counts:?}");
+    }
+}

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::requests::Slot;
 use super::workers::Workers;
 use super::{Frontend, MarginHistogram};
+use crate::peer_traffic::{PeerTraffic, list_peer_traffic};
 
 /// What became of the slots that a frontend answered.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -130,6 +131,9 @@ pub struct FrontendReport {
     pub skipped_tick_count: u64,
     /// Dropped datagrams and handshakes on the operator's own links.
     pub links: LinkCounters,
+    /// What each of those links has delivered.
+    #[serde(default)]
+    pub peer_traffic: Vec<PeerTraffic>,
     /// Dropped datagrams and handshakes on the public socket.
     pub client_links: LinkCounters,
 }
@@ -159,6 +163,7 @@ impl Frontend {
             counters: self.counters,
             skipped_tick_count: self.links.batch_schedule.get_skipped_tick_count(),
             links: *self.links.peers.get_counters(),
+            peer_traffic: list_peer_traffic(&self.links.peers),
             client_links: *self.listener.get_counters(),
         }
     }

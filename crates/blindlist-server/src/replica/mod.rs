@@ -79,6 +79,7 @@ pub(crate) struct Replica {
     quotas: [LargeObjectQuota; 2],
     /// The staged version of the last report. Its file is served even after the list has moved to a conflicting one.
     reported_staged: Option<VersionId>,
+    loaded_version: Option<u64>,
     wake_time: Time,
 }
 
@@ -104,6 +105,7 @@ impl Replica {
             objects: ObjectCache::new(MAX_CONCURRENT_READS),
             quotas: Default::default(),
             reported_staged: None,
+            loaded_version: None,
             wake_time: now.time,
             peers,
             keys,
@@ -134,6 +136,7 @@ impl Replica {
         let (staged, ballot) = loaded.staged.unzip();
         (self.pipeline.saved, self.pipeline.staged, self.pipeline.summary) = (loaded.saved, staged, loaded.summary);
         self.archive.history = loaded.history;
+        self.loaded_version = Some(loaded.saved);
         ballot
     }
 
@@ -372,6 +375,8 @@ impl Replica {
             table_mismatch_count: self.pipeline.table_mismatch_count,
             rejected_message_count: self.peers.rejected_report_count + self.downloads.rejected_object_count,
             links: self.peers.get_counters(),
+            peer_traffic: self.peers.list_traffic(),
+            loaded_version: self.loaded_version,
         }
     }
 }

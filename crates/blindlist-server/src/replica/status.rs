@@ -4,6 +4,8 @@ use blindlist_link::LinkCounters;
 use blindlist_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::PeerTraffic;
+
 /// A store or publisher at the other end of a replication link.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerStatus {
@@ -20,6 +22,8 @@ pub struct PeerStatus {
 /// The state of a node's copy of the version history.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaStatus {
+    /// The newest saved version that the data directory held at the start, or 0; `None` until it is loaded.
+    pub loaded_version: Option<u64>,
     /// The version that the node holds durably and that is not saved yet.
     pub staged_version: Option<u64>,
     /// The oldest version from which the node can rebuild every version up to the newest.
@@ -55,4 +59,7 @@ pub struct ReplicaStatus {
     pub rejected_message_count: u64,
     /// Dropped datagrams and handshakes on the replication links.
     pub links: LinkCounters,
+    /// What each of those links has delivered.
+    #[serde(default)]
+    pub peer_traffic: Vec<PeerTraffic>,
 }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::peer_traffic::{PeerTraffic, list_peer_traffic};
 use blindlist_link::{
     FRAME_LANE_REQUEST, LaneSender, LinkCounters, LinkTimers, Object, PeerConfig, PeerLinks, Schedule,
     compute_link_offset,
@@ -217,6 +218,10 @@ impl Cells {
             !assignment.can_serve_version(parent_count, parent_count)
                 || assignment.can_serve_version(staged_count, parent_count)
         })
+    }
+
+    pub fn list_traffic(&self) -> Vec<PeerTraffic> {
+        list_peer_traffic(&self.links)
     }
 
     pub fn get_counters(&self) -> LinkCounters {

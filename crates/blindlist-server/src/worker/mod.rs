@@ -36,6 +36,7 @@ use self::table::TableFormat;
 use self::table_files::TableFiles;
 use crate::keys::{KeyStatus, NodeKeys};
 use crate::operator_links::{MAX_SILENT_TICKS, OperatorLinks};
+use crate::peer_traffic::{PeerTraffic, list_peer_traffic};
 use crate::{Resources, StartError, create_coding, list_slice_specs};
 
 /// How a worker scans.
@@ -75,6 +76,9 @@ pub struct WorkerReport {
     pub malformed_frame_count: u64,
     /// Dropped datagrams and handshakes.
     pub links: LinkCounters,
+    /// What each link has delivered.
+    #[serde(default)]
+    pub peer_traffic: Vec<PeerTraffic>,
 }
 
 /// The worker's state machine.
@@ -152,6 +156,7 @@ impl Worker {
             skipped_tick_count: self.links.batch_schedule.get_skipped_tick_count(),
             malformed_frame_count: self.malformed_frame_count,
             links: *self.links.peers.get_counters(),
+            peer_traffic: list_peer_traffic(&self.links.peers),
         }
     }
 

@@ -3,9 +3,11 @@
 mod attack;
 mod proxy;
 mod sessions;
+mod standalone;
 mod worker;
 
 pub use attack::Attack;
 pub(crate) use proxy::{Interception, ObservedFrame, ProxiedFrontend, UPSTREAM_ROUTE};
 pub use sessions::{MisbehavingSessions, Misbehavior};
-pub(crate) use worker::FaultyWorker;
+pub use standalone::intercept_frontend;
+pub use worker::FaultyWorker;

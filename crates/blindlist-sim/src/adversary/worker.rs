@@ -12,7 +12,8 @@ use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
 use blindlist_server::create_coding;
 use zerocopy::FromBytes;
 
-pub(crate) struct FaultyWorker {
+/// The node of [`HostFault::WrongAnswers`](crate::HostFault::WrongAnswers).
+pub struct FaultyWorker {
     /// The stores, then the frontends.
     links: PeerLinks,
     control_schedule: Schedule,
@@ -26,6 +27,7 @@ pub(crate) struct FaultyWorker {
 }
 
 impl FaultyWorker {
+    /// Starts the links of the worker in `config`.
     pub fn new(
         config: &NodeConfig,
         secret: &NodeSecret,

@@ -2,6 +2,7 @@
 
 use blindlist_deploy::reports::{RoleReport, ServerReport};
 use blindlist_link::LinkCounters;
+use blindlist_protocol::{Party, Role};
 use blindlist_runtime::read_clock;
 use blindlist_server::{EvaluatorCounters, FrontendReport, RefusalCounters, ReplicaStatus, WorkerReport};
 use blindlist_service::Metrics;
@@ -16,6 +17,9 @@ pub(super) fn add_server_metrics(metrics: &mut Metrics, report: &ServerReport) {
     metrics.add_gauge("delegation_expiry_timestamp_seconds", "When the node's delegation expires").set_count(report.delegation_not_after);
     metrics.add_gauge("list_age_seconds", "The time since the newest version was issued").set_value(list_age);
     metrics.add_gauge("lane_backlog_bytes", "The bytes that the node's downloads still lack").set_count(report.role.get_lane_backlog_bytes());
+    metrics.add_gauge("follows_crash", "1 if the previous process was killed, panicked or lost power").set_count(report.follows_crash);
+    metrics.add_gauge("key_statement_serial", "The serial of the issuer's key statement that the node holds, or 0").set_by_label("issuer", Party::ALL.into_iter().zip(report.key_statement_serials));
+    add_peer_metrics(metrics, &report.role);
     match &report.role {
         RoleReport::Frontend(report) => add_frontend_metrics(metrics, report),
         RoleReport::Worker(report) => add_worker_metrics(metrics, report),
@@ -38,6 +42,8 @@ fn add_frontend_metrics(metrics: &mut Metrics, report: &FrontendReport) {
     let FrontendReport { counters, deadline_margin, directory, .. } = report;
     let RefusalCounters { version_not_served, inconsistent, too_few_workers, timeout } = counters.refusals;
     let refusals = [("version_not_served", version_not_served), ("inconsistent", inconsistent), ("too_few_workers", too_few_workers), ("timeout", timeout)];
+    let workers = report.peer_traffic.iter().map(|traffic| traffic.peer).filter(|peer| peer.role == Role::Worker);
+    let exclusions = workers.enumerate().map(|(index, worker)| (worker, report.excluded_workers.contains(&index)));
     let validity_ms = report.versions.last().map_or(0, |version| version.validity_ms);
     add_link_metrics(metrics, &report.links, report.skipped_tick_count);
     metrics.add_gauge("directory_expiry_timestamp_seconds", "When the served directory expires").set_count(directory.not_after);
@@ -45,6 +51,7 @@ fn add_frontend_metrics(metrics: &mut Metrics, report: &FrontendReport) {
     metrics.add_gauge("streams", "The open streams, which replace blocked UDP").set_count(report.stream_count);
     metrics.add_gauge("spare_shards", "Usable workers beyond those that the full load needs; below 0, every slot is refused").set_value(report.spare_shard_count as f64);
     metrics.add_gauge("excluded_workers", "Workers that are left out for wrong data").set_count(report.excluded_workers.len());
+    metrics.add_gauge("worker_excluded", "1 if the worker is left out for wrong data").set_by_label("worker", exclusions);
     metrics.add_gauge("deadline_margin_ratio", "The share of reply_timeout_ms left when a slot became decodable, or 0 if it never did").set_histogram(&deadline_margin.counts, deadline_margin.sum);
     metrics.add_gauge("freshness_lease_remaining_seconds", "How long the newest version may be served without hearing from two stores").set_value(f64::from(validity_ms) / 1e3);
     metrics.add_gauge("clients", "Admitted clients").set_count(report.lease_count);
@@ -77,6 +84,7 @@ fn add_replica_metrics(metrics: &mut Metrics, status: &ReplicaStatus) {
     add_link_metrics(metrics, &status.links, status.skipped_tick_count);
     add_table_metrics(metrics, status.disk_error_count, status.table_mismatch_count);
     metrics.add_gauge("list_records", "The records of the newest saved version").set_count(status.record_count);
+    metrics.add_gauge("loaded_version", "The newest saved version that the data directory held at the start, or 0").set_value(status.loaded_version.map(|number| number as f64));
     metrics.add_gauge("versions_behind", "Saved versions that the node has yet to apply").set_count(status.versions_behind);
     metrics.add_counter("damaged_files", "Files that were missing, unreadable or corrupt").set_count(status.damaged_file_count);
 }
@@ -91,4 +99,16 @@ fn add_table_metrics(metrics: &mut Metrics, disk_error_count: u64, table_mismatc
 fn add_link_metrics(metrics: &mut Metrics, counters: &LinkCounters, skipped_tick_count: u64) {
     metrics.add_counter("link_events", "Handshakes and dropped datagrams on server links").set_by_label("event", counters.list_events());
     metrics.add_counter("skipped_ticks", "Ticks that were skipped because the process ran late").set_count(skipped_tick_count);
+}
+
+#[rustfmt::skip]
+fn add_peer_metrics(metrics: &mut Metrics, role: &RoleReport) {
+    let links = match role {
+        RoleReport::Frontend(report) => &report.peer_traffic,
+        RoleReport::Worker(report) => &report.peer_traffic,
+        RoleReport::Store(status) => &[&status.replica.peer_traffic[..], &status.control_traffic].concat(),
+        RoleReport::Publisher { status, .. } => &status.replica.peer_traffic,
+    };
+    metrics.add_counter("peer_received_datagrams", "Authenticated datagrams from the peer").set_by_label("peer", links.iter().map(|link| (link.peer, link.received_count)));
+    metrics.add_counter("peer_expected_datagrams", "Received datagrams from the peer, and the gaps between their counters").set_by_label("peer", links.iter().map(|link| (link.peer, link.expected_count)));
 }

@@ -8,6 +8,7 @@ mod metrics;
 mod operator;
 mod publisher;
 mod publisher_requests;
+mod run_marker;
 mod submitter;
 
 use std::path::PathBuf;
@@ -26,6 +27,7 @@ use blindlist_service::{Service, StatusSource};
 use self::health::{ProcessMonitor, spawn_health_logger};
 pub use self::operator::{WorkerArguments, run_frontend, run_store, run_worker};
 pub use self::publisher::run_publisher;
+use self::run_marker::RunMarker;
 
 /// The link thread takes status snapshots on a timer, so that management requests do not affect its timing.
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
@@ -112,6 +114,8 @@ impl NodeProcess {
         let shared_snapshot = Arc::clone(&snapshot);
         let generation = self.trust.generation().clone();
         let monitor = ProcessMonitor { config_path: self.config_path };
+        let marker = RunMarker::create(&self.loaded.file.data_directory);
+        let follows_crash = marker.follows_crash;
         let read_state = Arc::new(move || {
             let snapshot =
                 Arc::clone(&shared_snapshot.lock().expect("the snapshot lock is held only to copy a pointer"));
@@ -125,7 +129,17 @@ impl NodeProcess {
             let role = create_role_report(snapshot.1.clone());
             let (generation, max_records) = (generation.number, generation.max_records);
             let KeyStatus { delegation_not_after, statement_serials: key_statement_serials, .. } = snapshot.2;
-            (health, ServerReport { generation, max_records, delegation_not_after, key_statement_serials, role })
+            (
+                health,
+                ServerReport {
+                    generation,
+                    max_records,
+                    delegation_not_after,
+                    key_statement_serials,
+                    follows_crash,
+                    role,
+                },
+            )
         });
         let source = StatusSource { create_report, add_metrics: metrics::add_server_metrics };
         self.service.serve_management(self.loaded.file.management_address, source)?;
