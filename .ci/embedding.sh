@@ -1,6 +1,8 @@
 # shellcheck shell=bash disable=SC2034
 # What the checks `embedding` and `portability` share. The working directory is the repository.
-build_directory=${CARGO_TARGET_DIR:-$PWD/target}/debug
+# shellcheck source=.ci/check.sh
+source .ci/check.sh
+build_directory=$target_directory/debug
 work_directory=$(mktemp -d)
 cluster_directory=$work_directory/cluster
 client_file=$cluster_directory/public/client.toml

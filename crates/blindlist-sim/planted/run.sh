@@ -3,16 +3,18 @@
 # Usage: run.sh [NAME...]. Without names, it divides all bugs among one copy for every 8 CPUs.
 set -euo pipefail
 shard_count=$(($# > 0 ? 1 : ($(nproc) + 7) / 8))
-if [[ -z ${PLANTED_SHARD_INDEX:-} ]]; then
-    seq 0 $((shard_count - 1)) | xargs -P "$shard_count" -I {} env PLANTED_SHARD_INDEX={} "$0" "$@"
-    exit
-fi
-root=$(cd "$(dirname "$0")/../../.." && pwd)
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
-tar -C "$root" --exclude=target --exclude=.git --exclude=node_modules -cf - . | tar -C "$copy" -xf -
-cd "$copy"
 export CARGO_TARGET_DIR=$copy/target RUST_BACKTRACE=0 CARGO_PROFILE_DEV_DEBUG=0
+if [[ -z ${PLANTED_SHARD_INDEX:-} ]]; then
+    env -C "$(dirname "$0")/../../.." tar --exclude=target -cf - Cargo.toml Cargo.lock crates fuzz | tar -C "$copy" -xf -
+    # The shards start from this build, so that the dependencies compile once.
+    env -C "$copy" cargo test -q --no-run -p blindlist-sim --test simulation
+    seq 0 $((shard_count - 1)) | xargs -P "$shard_count" -I {} env PLANTED_SHARD_INDEX={} PLANTED_SOURCE="$copy" "$0" "$@"
+    exit
+fi
+cp -a "$PLANTED_SOURCE/." "$copy"
+cd "$copy"
 selected_names=" $* "
 failure_count=0
 bug_count=0
