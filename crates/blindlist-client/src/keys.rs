@@ -82,8 +82,8 @@ impl KeyTracker {
                 }
             }
         }
-        // Without a statement of its own operator, a client may be unable to authenticate the next frontend.
-        let party = [own, Party::Publisher, peer].into_iter().find(|&party| serials[party as usize] > 0);
+        // The publisher's is first, since the versions of a revoked key stay valid for a time after it has arrived.
+        let party = [Party::Publisher, own, peer].into_iter().find(|&party| serials[party as usize] > 0);
         let name = party.map(|party| ObjectName::KeyStatement(party, serials[party as usize]));
         self.fetchers[source.index()].set_target(name.zip(Some(KeyStatement::MAX_SIZE)));
         if is_peer_confirmed && self.trust.get_key_serial(peer) > self.confirmed.get_key_serial(peer) {

@@ -46,12 +46,12 @@ fn get_key_id(verifying_key: &PublicKey) -> KeyId {
 }
 
 impl KeyStatement {
-    /// The most rotations in a statement.
-    pub const MAX_ROTATION_COUNT: usize = 16;
+    /// The most rotations in a statement. With both limits, one operator's lanes carry all statements in 20 ticks.
+    pub const MAX_ROTATION_COUNT: usize = 8;
     /// The most revoked keys in a statement.
     pub const MAX_REVOKED_COUNT: usize = 128;
     /// An upper bound of the encoded size with its signature.
-    pub const MAX_SIZE: usize = 2678;
+    pub const MAX_SIZE: usize = 1902;
 
     /// Returns the state of a party that has neither revoked a key nor rotated `root`.
     pub fn new(party: Party, root: PublicKey) -> Self {

@@ -53,7 +53,7 @@ pub(crate) struct NodeKeys {
     /// The following fields derive from the statements with these serials.
     serials: [u16; 3],
     objects: BTreeMap<ObjectName, Object>,
-    /// The frame bodies of the cycle. The first is that of the current tick.
+    /// The frame bodies of the cycle.
     fragments: Vec<Vec<u8>>,
 }
 
@@ -68,9 +68,7 @@ impl NodeKeys {
     ) -> Result<Self, ConfigError> {
         // The configured statements come first, so that a restart replaces a stored one that conflicts with them.
         let trust = config.create_trust()?;
-        if let Ok(bytes) = resources.disk.read_file(FILE_NAME) {
-            add_statements(&trust, &bytes);
-        }
+        load_key_statements(&*resources.disk, &trust);
         config.validate(&trust, role, secret, now.unix_seconds)?;
         let mut keys = Self {
             trust: Arc::new(trust),
@@ -129,7 +127,7 @@ impl NodeKeys {
         Some(())
     }
 
-    /// Adopts the statements that have arrived, and selects the next part to send. Call it once in each tick.
+    /// Adopts the statements that have arrived, and saves them. Call it once in each tick.
     ///
     /// Only this function checks signatures, so that a peer cannot cause more than one check of its statements per tick.
     pub fn begin_tick(&mut self, now: Time) {
@@ -143,16 +141,14 @@ impl NodeKeys {
             tracing::info!("the serials of the key statements of a, b and the publisher are {serials:?}");
             self.encode_statements();
             self.write_time = now;
-        } else if !self.fragments.is_empty() {
-            self.fragments.rotate_left(1);
         }
         self.save_statements(now);
     }
 
-    /// Appends the part of the current tick, unless a handshake message has taken its room.
-    pub fn write_fragment(&self, writer: &mut FrameWriter<'_>) {
-        if let Some(body) = self.fragments.first() {
-            writer.push_bytes(KeyFragmentHeader::KIND, body);
+    /// Appends the part for a link's own `tick`, unless a handshake message has taken its room.
+    pub fn write_fragment(&self, writer: &mut FrameWriter<'_>, tick: u64) {
+        if let Some(index) = (tick as usize).checked_rem(self.fragments.len()) {
+            writer.push_bytes(KeyFragmentHeader::KIND, &self.fragments[index]);
         }
     }
 
@@ -191,6 +187,11 @@ impl NodeKeys {
             self.write_time = Time::MAX;
         }
     }
+}
+
+/// Adds the statements in a node's data directory to `trust`, which then knows the roots of the versions beside them.
+pub fn load_key_statements(disk: &dyn Disk, trust: &Trust) {
+    add_statements(trust, &disk.read_file(FILE_NAME).unwrap_or_default());
 }
 
 /// Adds those of the encoded statements that are valid and extend the present ones.

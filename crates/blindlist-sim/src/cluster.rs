@@ -88,6 +88,7 @@ impl Cluster {
         let environment = Rc::new(Environment {
             parameters,
             trust: Arc::new(Trust::new(&deployment.trust).expect("the generated anchors are valid")),
+            client_config: deployment.get_client_config(),
             deployment: Rc::new(RefCell::new(deployment)),
             interception: Rc::default(),
             public_log: Rc::default(),

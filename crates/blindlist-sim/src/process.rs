@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use blindlist_client::{Checker, ClientNode, ClientOptions, DiskFetcher, FilterLoader};
 use blindlist_protocol::messages::client::{Admission, ResponseStatus};
-use blindlist_protocol::{Deployment, NodeId, Role, Trust};
+use blindlist_protocol::{ClientConfig, Deployment, NodeId, Role, Trust};
 use blindlist_runtime::simulation::{HostContext, SimulatedDisk};
 use blindlist_runtime::{InlineExecutor, Node, Now, SeededRandom, SocketIndex, Time, Transmit};
 use blindlist_server::{Frontend, Publisher, StartError, Store, Worker};
@@ -23,6 +23,7 @@ use crate::{Parameters, PlantedBug, ServerSetup};
 pub(crate) struct Environment {
     pub parameters: Parameters,
     pub deployment: Rc<RefCell<Deployment>>,
+    pub client_config: ClientConfig,
     pub trust: Arc<Trust>,
     pub interception: Rc<RefCell<Interception>>,
     pub public_log: PublicLog,
@@ -75,9 +76,13 @@ impl Environment {
         if bug == Some(PlantedBug::RepeatedSeed) {
             random = Box::new(RepeatingRandom { random, previous: Vec::new() });
         }
-        let config = self.deployment.borrow().get_client_config();
-        let (node, checker) =
-            ClientNode::new(&config, ClientOptions::default(), Arc::new(InlineExecutor), random, context.now)?;
+        let (node, checker) = ClientNode::new(
+            &self.client_config,
+            ClientOptions::default(),
+            Arc::new(InlineExecutor),
+            random,
+            context.now,
+        )?;
         let filter_loader = RefCell::new(FilterLoader::new(
             vec!["filters".into()],
             Arc::new(DiskFetcher(self.filter_disk.clone())),
@@ -142,7 +147,7 @@ impl Node for Process {
 
 /// A production client, which behaves as it is unless `bug` concerns clients.
 pub(crate) struct ClientProcess {
-    node: ClientNode,
+    pub node: ClientNode,
     pub checker: Checker,
     pub filter_loader: RefCell<FilterLoader>,
     bug: Option<PlantedBug>,

@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use blindlist_protocol::{Deployment, DeploymentSpec, NodeId, Profile, Role, Trust};
+use blindlist_protocol::{
+    Deployment, DeploymentSpec, KeyStatement, NodeId, Party, Profile, Role, SecretKey, Signed, Trust,
+};
 use blindlist_runtime::{Random, SeededRandom, SocketIndex};
 
 /// The tick of every server link. The tick of the client link is twice as long.
@@ -23,7 +25,20 @@ pub static DEPLOYMENT: LazyLock<Deployment> = LazyLock::new(|| {
         port += 1;
         create_address(port)
     };
-    Deployment::generate(&spec, u64::MAX, &mut SeededRandom::new(0), allocate_address).unwrap()
+    let random = &mut SeededRandom::new(0);
+    let mut deployment = Deployment::generate(&spec, u64::MAX, random, allocate_address).unwrap();
+    // Operator A receives both statements from its peers, and the client that of the publisher.
+    for party in [Party::B, Party::Publisher] {
+        let mut root = deployment.root_secrets[party as usize].clone();
+        let mut statement = KeyStatement::new(party, root.derive_verifying_key());
+        statement.revoke_key(&SecretKey::generate(random).derive_verifying_key());
+        if party == Party::B {
+            let previous = std::mem::replace(&mut root, SecretKey::generate(random));
+            statement.rotate_root(&previous, root.derive_verifying_key());
+        }
+        deployment.key_statements.insert(party, Signed::sign(statement, &root));
+    }
+    deployment
 });
 
 /// The verified trust anchors of [`DEPLOYMENT`].

@@ -2,10 +2,11 @@
 //!
 //! A harness is deterministic, so replaying a script takes its node through the same states.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use blindlist_protocol::messages::Message;
+use blindlist_protocol::messages::keys::KeyFragmentHeader;
 use blindlist_protocol::messages::replication::ReplicaReport;
 use blindlist_protocol::{NodeId, SavedVersion};
 use blindlist_runtime::simulation::DiskImage;
@@ -75,6 +76,8 @@ struct Run {
     members: BTreeMap<Subject, (Harness, Vec<u8>)>,
     /// By sender and receiver, without the fields that change in every tick.
     last_reports: BTreeMap<(Subject, Subject), ReplicaReport>,
+    /// The parts of key statements that each process has received. Their senders repeat them for ever.
+    key_fragments: BTreeSet<(Subject, Vec<u8>)>,
 }
 
 impl Run {
@@ -88,7 +91,12 @@ impl Run {
         for sender in Subject::iter_all() {
             self.run_step(sender, Step::Tick);
             for (receiver, kind, body) in self.members[&sender].0.sent_frames.clone() {
-                if kind != ReplicaReport::KIND || self.is_new_report((sender, receiver), &body) {
+                let is_new = match kind {
+                    ReplicaReport::KIND => self.is_new_report((sender, receiver), &body),
+                    KeyFragmentHeader::KIND => self.key_fragments.insert((receiver, body.to_vec())),
+                    _ => true,
+                };
+                if is_new {
                     let peer_index = self.members[&receiver].0.find_peer(sender);
                     self.run_step(receiver, Step::Frame { peer_index, kind, body: &body });
                 }

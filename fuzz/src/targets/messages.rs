@@ -10,15 +10,21 @@ use blindlist_protocol::messages::client::{RequestHeader, ResponseStatus};
 use blindlist_protocol::messages::control::{
     FreshnessGrant, FreshnessRequest, SliceAssignment, VersionUse, WorkerStatus,
 };
+use blindlist_protocol::messages::keys::KeyAnnouncement;
 use blindlist_protocol::messages::replication::{CreationAges, HistoryObject, Rejection, ReplicaReport};
 use blindlist_protocol::messages::{Message, ObjectName};
-use blindlist_protocol::{CertifiedManifest, FilterFile, Operator, Signed, TrustAnchors, VersionId, decode, encode};
+use blindlist_protocol::{
+    CertifiedManifest, Delegated, FilterFile, FilterPointer, KeyStatement, Operator, Party, Signed, TrustAnchors,
+    VersionId, decode, encode,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::harness::{DEPLOYMENT, RECORDING, Step, TRUST, iter_steps};
 
 // Selectors of the values that are not frames. They follow the frame kinds.
+const KEY_STATEMENT: u8 = 248;
+const POINTER_FILE: u8 = 249;
 const OBJECT_NAME: u8 = 250;
 const HISTORY_OBJECT: u8 = 251;
 const ANCHORS: u8 = 252;
@@ -36,6 +42,9 @@ pub fn create_message_seeds() -> Vec<Vec<u8>> {
     let version = VersionId::default();
     let values = [
         (OBJECT_NAME, encode(&ObjectName::SlicePatches { base: version, target: version })),
+        (KeyAnnouncement::KIND, encode(&KeyAnnouncement { serials: [1001, 0, 2000], peer_tag: [1; 6] })),
+        (KEY_STATEMENT, encode(&DEPLOYMENT.key_statements[&Party::B])),
+        (POINTER_FILE, RECORDING.filter_files[FilterPointer::NAME].to_vec()),
         (HISTORY_OBJECT, encode(&HistoryObject::Deltas { first: 1, last: version })),
         (ANCHORS, encode(&DEPLOYMENT.trust)),
         (DELEGATION, encode(&DEPLOYMENT.secrets.values().next().unwrap().delegation)),
@@ -66,6 +75,18 @@ pub fn run_message(input: &[u8]) -> bool {
         CreationAges::KIND => check_round_trip::<CreationAges>(bytes).is_some(),
         Rejection::KIND => check_round_trip::<Rejection>(bytes).is_some(),
         ReplicaReport::KIND => check_round_trip::<ReplicaReport>(bytes).is_some(),
+        KeyAnnouncement::KIND => check_round_trip::<KeyAnnouncement>(bytes).is_some(),
+        KEY_STATEMENT => check_round_trip::<Signed<KeyStatement>>(bytes).is_some_and(|signed| {
+            check_verdict(
+                TRUST.fork().add_key_statement(&signed) == Ok(true),
+                DEPLOYMENT.key_statements.values().any(|genuine| *genuine == signed),
+            )
+        }),
+        POINTER_FILE => Delegated::decode_file(bytes).is_ok_and(|(pointer, statement)| {
+            let decoded = Delegated::decode_file(&pointer.encode_file(statement.as_ref())).unwrap();
+            assert_eq!((&decoded.0, decoded.1), (&pointer, statement));
+            pointer.verify_pointer(&TRUST, 0).is_ok()
+        }),
         OBJECT_NAME => check_round_trip::<ObjectName>(bytes).is_some(),
         HISTORY_OBJECT => check_round_trip::<HistoryObject>(bytes).is_some(),
         // The values are checked without the signature, which a mutation would break.

@@ -91,7 +91,7 @@ struct Hello {
 /// The responder's session that awaits its first datagram, which proves that the hello was no replay.
 struct PendingSession {
     session: PeerSession,
-    hello: [u8; HELLO_SIZE],
+    hello: Option<[u8; HELLO_SIZE]>,
     response: Response,
     origin: Origin,
 }
@@ -255,9 +255,11 @@ impl Link {
         }
     }
 
-    /// Forgets the hello, which was written with the endpoint's previous identity.
-    pub(super) fn discard_hello(&mut self) {
+    /// Stops repeating the handshake messages of the endpoint's previous identity.
+    pub(super) fn discard_handshake_messages(&mut self) {
         self.hello = None;
+        // The sessions stay, since the initiator may have accepted one. A repeated hello gets a new response.
+        self.pending.iter_mut().for_each(|pending| pending.hello = None);
     }
 
     fn discard_revoked_sessions(&mut self, now: Now, authorizer: &dyn Authorizer) {
@@ -347,7 +349,7 @@ impl Link {
         origin: Origin,
         hello: [u8; HELLO_SIZE],
     ) -> Result<(), DropCause> {
-        let mut pending = match self.pending.iter().position(|pending| pending.hello == hello) {
+        let mut pending = match self.pending.iter().position(|pending| pending.hello == Some(hello)) {
             Some(index) => self.pending.remove(index),
             None => self.answer_hello(endpoint, now, origin, hello)?,
         };
@@ -382,7 +384,7 @@ impl Link {
             .answer_hello(TrailerKind::PeerHello, message, remote.connection_id)?;
         let channel = PeerChannel::new(keys, remote.connection_id, now.time).expand_keys();
         let session = PeerSession { channel, local_id, incarnation: remote.incarnation, peer, activity_time: now.time };
-        Ok(PendingSession { session, hello, response, origin })
+        Ok(PendingSession { session, hello: Some(hello), response, origin })
     }
 
     fn prepare_handshake<'a>(

@@ -72,7 +72,7 @@ impl PeerLinks {
     /// Presents `identity` in the following handshakes. The sessions and the incarnation continue.
     pub fn set_identity(&mut self, identity: Identity) {
         self.endpoint.identity = identity;
-        self.links.iter_mut().flatten().for_each(|link| link.discard_hello());
+        self.links.iter_mut().flatten().for_each(|link| link.discard_handshake_messages());
     }
 
     /// Adds a link and returns the next unused index. Indices of removed peers are reused only after 2^20 additions.

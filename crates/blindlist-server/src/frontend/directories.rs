@@ -20,15 +20,18 @@ pub(super) fn load_directories(
         .ok_or_else(|| ConfigError::Invalid(format!("{} lacks the directory section", config.node)))?;
     let operator = config.get_operator()?;
     let directory = trust.verify_directory(operator, signed, now.unix_seconds)?;
-    let peer_id = config.peer_directory.as_ref().map(Signed::compute_id).unwrap_or_default();
+    // Its expiry or an unknown root is the other operator's fault, and must not stop this one.
+    let peer_directory = config.peer_directory.as_ref().filter(|signed| {
+        let result = trust.to_historical().verify_directory(operator.other(), signed, 0);
+        result.inspect_err(|error| tracing::warn!("ignored peer_directory_file: {error}")).is_ok()
+    });
+    let peer_id = peer_directory.map(Signed::compute_id).unwrap_or_default();
     let mut objects = vec![
         (ObjectName::Directory(directory.serial), encode(&signed.remove_endpoints())),
         (ObjectName::WholeDirectory(operator, directory.serial), encode(signed)),
         (ObjectName::PeerDirectoryId, encode(&peer_id)),
     ];
-    if let Some(peer_directory) = &config.peer_directory {
-        // Its expiry or retired root is the other operator's fault, and must not stop this one.
-        trust.to_historical().verify_directory(operator.other(), peer_directory, 0)?;
+    if let Some(peer_directory) = peer_directory {
         objects.push((ObjectName::WholeDirectory(operator.other(), peer_id.serial), encode(peer_directory)));
     }
     let group_index = config.node.index / u32::from(trust.generation().frontends_per_client);

@@ -271,7 +271,7 @@ impl Replica {
                 (None, None) => false,
             };
             self.downloads.write_requests(writer, peer_index);
-            self.keys.write_fragment(writer);
+            self.keys.write_fragment(writer, sequence);
             let other_operator = peer.party.operator().filter(|_| peer.party != self.config.node.party);
             lane.write_chunks(writer, |name| {
                 let name = decode(name).ok()?;

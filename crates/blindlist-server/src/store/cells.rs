@@ -27,6 +27,7 @@ const SILENCE_TICKS: u32 = 10;
 /// A worker or frontend.
 struct Member {
     link_index: usize,
+    tick: u64,
     lane: LaneSender,
     status: WorkerStatus,
     request: Option<FreshnessRequest>,
@@ -111,6 +112,7 @@ impl Cells {
                 self.timers.add_link(node, self.schedule.get_next_deadline() + offset, self.last_poll_time);
                 Member {
                     link_index: self.links.add_peer(config),
+                    tick: 0,
                     lane: LaneSender::new(),
                     status: WorkerStatus::default(),
                     request: None,
@@ -172,9 +174,10 @@ impl Cells {
         let announcement = create_announcement(self.oldest_used_number);
         while let Some(node) = self.timers.poll_link(now.time) {
             let member = self.members.get_mut(&node).expect("only members have timers");
+            member.tick += 1;
             self.links.send_tick(now, member.link_index, output, |writer| {
                 let Some(Announcement { assignment, validities }) = &announcement else {
-                    return keys.write_fragment(writer);
+                    return keys.write_fragment(writer, member.tick);
                 };
                 match (node.role, member.request) {
                     (Role::Worker, _) => assignment.write_frame(writer),
@@ -183,7 +186,7 @@ impl Cells {
                     }
                     (_, None) => false,
                 };
-                keys.write_fragment(writer);
+                keys.write_fragment(writer, member.tick);
                 member.lane.write_chunks(writer, |name| resolve(node, member.link_index, decode(name).ok()?));
             });
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use blindlist_link::{FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, FrameWriter, LaneSender, Object, SessionId};
 use blindlist_protocol::messages::client::{ListedVersion, ResponseStatus, SlotHeader};
 use blindlist_protocol::messages::fragments::FragmentHeader;
+use blindlist_protocol::messages::keys::KeyAnnouncement;
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::{ByteArray, Delegated, MAX_LISTED_VERSIONS, Manifest, NodeSecret, VersionId, decode, encode};
 use blindlist_runtime::Random;
@@ -40,10 +41,14 @@ pub enum Attack {
     AcknowledgeFutureRequest,
     /// Overwrites random bytes of frames, truncates frames and changes their kinds.
     CorruptFrames,
+    /// Announces that no party has a key statement.
+    HideKeyStatements,
+    /// Announces key statements that do not exist.
+    AnnounceFalseKeyStatements,
 }
 
 impl Attack {
-    /// Every attack.
+    /// Every attack that needs no key statement.
     pub const ALL: [Self; 10] = [
         Self::AlterShares,
         Self::AlterOneBit,
@@ -175,6 +180,10 @@ impl Attacker {
                 let Ok(mut status) = ResponseStatus::decode_frame(body) else { return };
                 status.acknowledged_sequence = status.acknowledged_sequence.wrapping_add(1 << 20);
                 *body = encode(&status);
+            }
+            (Attack::HideKeyStatements, KeyAnnouncement::KIND) => *body = encode(&KeyAnnouncement::default()),
+            (Attack::AnnounceFalseKeyStatements, KeyAnnouncement::KIND) => {
+                *body = encode(&KeyAnnouncement { serials: [u16::MAX; 3], ..KeyAnnouncement::default() });
             }
             (Attack::ReplayResponses, _) => {
                 let start = self.random.next_below(self.recorded_frames.len() as u64) as usize;

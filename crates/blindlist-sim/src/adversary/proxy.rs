@@ -11,7 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{ClientLink, Frames, Listener, ListenerLimits, SessionId, Shape};
-use blindlist_protocol::{CLIENT_DATAGRAM_SIZE, NodeId, NodeSecret, Operator, Trust};
+use blindlist_protocol::messages::client::SlotHeader;
+use blindlist_protocol::{CLIENT_DATAGRAM_SIZE, ConfigError, NodeConfig, NodeId, NodeSecret, Operator, Trust};
 use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
 
 use super::attack::{Attack, Attacker, Frame};
@@ -39,6 +40,8 @@ pub(crate) struct Interception {
     /// The current behaviour of each operator. `None` forwards everything unchanged.
     pub attacks: [Option<Attack>; 2],
     pub frames: Vec<ObservedFrame>,
+    /// The slots that each operator has received.
+    pub slot_counts: [usize; 2],
     /// Frames that an attack changed.
     pub rewritten_frame_count: u64,
 }
@@ -95,10 +98,15 @@ impl ProxiedFrontend {
         }
     }
 
+    pub fn reload(&mut self, config: &NodeConfig, secret: &NodeSecret, now: Now) -> Result<(), ConfigError> {
+        self.listener.set_identity(secret.create_identity());
+        self.frontend.frontend.reload(config, secret, now)
+    }
+
     fn forward_request(&mut self, now: Now, session: SessionId, frames: &[Frame]) {
         let address = SocketAddr::from((Ipv4Addr::from_bits(0xac10_0000 + session.index), session.generation as u16));
         let upstream = self.upstreams.entry(address).or_insert_with(|| {
-            let (prologue, trust) = (self.trust.get_prologue(), self.trust.clone());
+            let (prologue, trust) = (self.trust.get_prologue(), Arc::new(self.trust.to_historical()));
             Upstream {
                 session,
                 link: ClientLink::new(address, self.node.into(), UPSTREAM_SHAPE, UPSTREAM_ROUTE, prologue, trust),
@@ -155,6 +163,7 @@ impl Node for ProxiedFrontend {
         {
             let (operator, shared) = (self.operator, &mut *self.shared.borrow_mut());
             let observe = |(kind, body): Frame| ObservedFrame { operator, client_address: source, kind, body };
+            shared.slot_counts[operator.index()] += frames.iter().filter(|(kind, _)| *kind == SlotHeader::KIND).count();
             shared.frames.extend(frames.iter().cloned().map(observe));
             let attack = shared.attacks[operator.index()];
             shared.rewritten_frame_count += self.attacker.rewrite_request(attack, session, &mut frames);

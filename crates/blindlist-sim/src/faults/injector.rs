@@ -41,6 +41,8 @@ pub(crate) struct Injector {
     numbers_before_damage: BTreeMap<HostId, u64>,
     /// The publisher host that the service manager keeps running.
     primary_publisher: HostId,
+    /// How far all wall clocks are ahead of the simulated time.
+    calendar_offset_seconds: i64,
     pub flood: Flood,
 }
 
@@ -58,6 +60,7 @@ impl Injector {
             damage: BTreeMap::new(),
             numbers_before_damage: BTreeMap::new(),
             primary_publisher: cluster.list_role(Role::Publisher)[0],
+            calendar_offset_seconds: 0,
             flood: Flood::default(),
         };
         for host in cluster.list_hosts() {
@@ -96,6 +99,11 @@ impl Injector {
                 self.restart_times.insert(host, Time(0));
             }
         }
+        self.apply_faults(cluster);
+    }
+
+    pub fn advance_calendar(&mut self, cluster: &mut Cluster, seconds: i64) {
+        self.calendar_offset_seconds += seconds;
         self.apply_faults(cluster);
     }
 
@@ -238,7 +246,7 @@ impl Injector {
                 }
             }
             cluster.world.set_job_duration(host, MIN_JOB_DURATION..=job_duration);
-            cluster.world.set_wall_clock_offset(host, clock_offset);
+            cluster.world.set_wall_clock_offset(host, self.calendar_offset_seconds + clock_offset);
             self.supervise_host(cluster, host);
         }
     }

@@ -1,5 +1,6 @@
 //! A cluster with its workload, its faults and its checkers, advanced in steps.
 
+mod keys;
 mod step;
 
 use std::collections::BTreeMap;

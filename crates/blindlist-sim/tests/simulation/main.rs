@@ -3,6 +3,7 @@
 mod availability;
 mod backups;
 mod freshness;
+mod keys;
 mod located;
 mod malicious;
 mod planted;

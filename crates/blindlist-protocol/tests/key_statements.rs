@@ -1,0 +1,114 @@
+//! The order of key statements, and what they invalidate.
+
+use blindlist_protocol::*;
+use blindlist_runtime::{Random, SeededRandom};
+
+fn generate_deployment() -> (Deployment, Trust, KeyStatement) {
+    let spec = DeploymentSpec::new(Profile::Small, 10_000).unwrap();
+    let deployment =
+        Deployment::generate(&spec, 1, &mut SeededRandom::new(1), |_, _| ([127, 0, 0, 1], 1).into()).unwrap();
+    let (trust, statement) =
+        (Trust::new(&deployment.trust).unwrap(), KeyStatement::new(Party::A, deployment.trust.roots.a));
+    (deployment, trust, statement)
+}
+
+#[test]
+fn statements_in_any_order_leave_the_newest_and_its_verdicts() {
+    let (deployment, pinned, first) = generate_deployment();
+    let node = NodeId::new(Operator::A, Role::Store, 0);
+    for seed in 2..30 {
+        let random = &mut SeededRandom::new(seed);
+        let (mut statement, mut roots) = (first.clone(), vec![deployment.root_secrets[0].clone()]);
+        // Each delegation with the index of its root, and whether it is valid.
+        let (mut history, mut delegations) = (Vec::new(), Vec::new());
+        for _ in 0..KeyStatement::MAX_ROTATION_COUNT {
+            let root_index = roots.len() - 1;
+            delegations.push((
+                NodeSecret::generate(node, &roots[root_index], 1, None, random).delegation,
+                root_index,
+                true,
+            ));
+            match random.next_below(4) {
+                change @ (0 | 1) => {
+                    if change == 0 {
+                        roots.push(SecretKey::generate(random));
+                        statement.rotate_root(&roots[root_index], roots[root_index + 1].derive_verifying_key());
+                    } else {
+                        statement.retire_previous_root();
+                    }
+                    delegations.iter_mut().for_each(|(_, index, is_valid)| *is_valid &= *index == root_index);
+                }
+                _ => {
+                    let index = random.next_below(delegations.len() as u64) as usize;
+                    statement.revoke_key(&delegations[index].0.get_unverified().verifying_key);
+                    delegations[index].2 = false;
+                }
+            }
+            history.push(Signed::sign(statement.clone(), roots.last().unwrap()));
+        }
+        let trust = pinned.fork();
+        for index in (0..20).map(|_| random.next_below(history.len() as u64) as usize).chain([history.len() - 1]) {
+            let is_newer = history[index].get_unverified().get_serial() > trust.get_key_serial(Party::A);
+            assert_eq!(trust.add_key_statement(&history[index]), Ok(is_newer), "seed={seed}");
+        }
+        for (signed, _, is_valid) in &delegations {
+            assert_eq!(trust.verify_delegation(signed, 1).is_ok(), *is_valid, "seed={seed}");
+            assert_eq!(trust.is_revoked(signed), !is_valid, "seed={seed}");
+            assert!(trust.to_historical().verify_delegation(signed, 1).is_ok(), "seed={seed}");
+        }
+    }
+}
+
+#[test]
+fn only_the_newest_root_changes_a_statement_and_it_undoes_nothing() {
+    let (deployment, trust, first) = generate_deployment();
+    let [previous, other_party, _] = &deployment.root_secrets;
+    let [newest, foreign] = [2, 3].map(|seed| SecretKey::generate(&mut SeededRandom::new(seed)));
+    let rotate = |mut statement: KeyStatement, root: &SecretKey, successor: &SecretKey| {
+        statement.rotate_root(root, successor.derive_verifying_key());
+        statement
+    };
+    let unpinned = KeyStatement::new(Party::A, foreign.derive_verifying_key());
+    for (statement, key) in [
+        (first.clone(), other_party),
+        (unpinned.clone(), &foreign),
+        (rotate(first.clone(), &foreign, &foreign), &foreign),
+        (rotate(rotate(unpinned, &foreign, previous), &foreign, &foreign), &foreign),
+        (rotate(first.clone(), previous, &newest), previous),
+    ] {
+        assert!(trust.add_key_statement(&Signed::sign(statement, key)).is_err());
+    }
+    let overlapping = KeyStatement { revoked: vec![ByteArray([1; 8])], ..rotate(first.clone(), previous, &newest) };
+    let current = KeyStatement { previously_revoked: None, ..overlapping.clone() };
+    assert_eq!(trust.add_key_statement(&Signed::sign(current.clone(), &newest)), Ok(true));
+    assert!(matches!(
+        trust.verify_directory(Operator::A, &deployment.directories[0], 1),
+        Err(TrustError::RetiredRoot { .. })
+    ));
+    for (statement, key) in [
+        (overlapping, &newest),
+        (KeyStatement { revoked: vec![ByteArray([2; 8]); 2], ..current.clone() }, &newest),
+        (KeyStatement { revoked: vec![ByteArray([1; 8]); 2], ..current.clone() }, previous),
+        (rotate(rotate(first, previous, &foreign), &foreign, &foreign), &foreign),
+    ] {
+        assert_ne!(trust.add_key_statement(&Signed::sign(statement, key)), Ok(true));
+        assert_eq!(*trust.get_key_statement(Party::A).unwrap().get_unverified(), current);
+    }
+}
+
+#[test]
+fn largest_statement_fits_its_bound_and_a_larger_one_is_rejected() {
+    let (deployment, trust, mut statement) = generate_deployment();
+    let root = &deployment.root_secrets[0];
+    (0..KeyStatement::MAX_ROTATION_COUNT).for_each(|_| statement.rotate_root(root, root.derive_verifying_key()));
+    (0..KeyStatement::MAX_REVOKED_COUNT as u8).for_each(|byte| statement.revoke_key(&ByteArray([byte; 32])));
+    let signed = Signed::sign(statement.clone(), root);
+    assert_eq!((encode(&signed).len(), trust.add_key_statement(&signed)), (KeyStatement::MAX_SIZE, Ok(true)));
+    let mut larger = [statement.clone(), statement];
+    larger[0].revoke_key(&ByteArray([255; 32]));
+    larger[1].rotate_root(root, root.derive_verifying_key());
+    for statement in larger {
+        let result = trust.add_key_statement(&Signed::sign(statement, root));
+        assert!(matches!(result, Err(TrustError::OversizedKeyStatement { .. })), "{result:?}");
+    }
+}
