@@ -6,7 +6,8 @@ use blindlist_api::ApiError;
 use blindlist_protocol::{SavedVersion, Trust};
 use blindlist_runtime::FileDisk;
 use blindlist_server::{
-    HistoryError, SavedContents, export_seed_file, list_saved_versions, read_change_counts, read_saved_contents,
+    HistoryError, SavedContents, export_seed_file, list_saved_versions, load_key_statements, read_change_counts,
+    read_saved_contents,
 };
 use blindlist_table::{ChangeCounts, Table};
 
@@ -87,6 +88,7 @@ impl StoreDirectories {
     fn open_disks(&self) -> Vec<(FileDisk, Vec<SavedVersion>)> {
         let open = |path| {
             let disk = FileDisk::open_unlocked(path).ok()?;
+            load_key_statements(&disk, &self.trust);
             let versions = list_saved_versions(&disk, &self.trust).ok()?;
             Some((disk, versions))
         };

@@ -7,6 +7,7 @@ mod addresses;
 mod configure;
 mod creation;
 mod inventory;
+mod key_statements;
 mod node_keys;
 mod receiver;
 mod remote;
@@ -26,7 +27,9 @@ pub use self::node_keys::KeyMode;
 pub use self::receiver::receive_request;
 pub use self::remote::NodeKeyState;
 pub use self::root::RootKey;
-use crate::config::{PublisherSection, WorkerSection, override_worker_layout, read_toml, report_invalid_file};
+use crate::config::{
+    PublisherSection, WorkerSection, override_worker_layout, read_key_statements, read_toml, report_invalid_file,
+};
 use crate::{Host, Placement};
 
 /// The contents of `site.toml`, the only file of a site that a person edits.
@@ -132,10 +135,12 @@ impl Site {
     pub fn read_trust(&self) -> Result<(TrustAnchors, Trust), ApiError> {
         let path = self.get_public_file("trust");
         let anchors: TrustAnchors = read_toml(&path)?;
-        if anchors.roots != self.read_roots()? {
-            return Err(report_invalid_file(&path, "its roots differ from the PARTY-root.toml files beside it"));
+        for party in Party::ALL {
+            if self.read_key_statement(party)?.iter_roots().all(|root| root != *anchors.roots.get_key(party)) {
+                return Err(report_invalid_file(&path, "its roots differ from the PARTY-root.toml files beside it"));
+            }
         }
-        let trust = Trust::new(&anchors)?;
+        let trust = Trust::new(&anchors)?.with_key_statements(&read_key_statements(&path)?)?;
         Ok((anchors, trust))
     }
 

@@ -5,7 +5,7 @@ use std::path::{Component, Path, PathBuf};
 
 use blindlist_api::ApiError;
 use blindlist_protocol::{
-    Delegation, DeploymentSpec, Directory, NodeId, Party, PublicKey, Roots, SecretKey, Signable, Signed, Trust,
+    Delegation, DeploymentSpec, Directory, NodeId, Party, PublicKey, Role, Roots, SecretKey, Signable, Signed, Trust,
     TrustAnchors,
 };
 use blindlist_runtime::OsRandom;
@@ -35,8 +35,8 @@ impl RootKey {
         read_secret_toml(path)
     }
 
-    /// Returns the secret if it is the root of `party`.
-    fn get_secret(&self, site: &Site, party: Party) -> Result<&SecretKey, ApiError> {
+    /// Returns the secret if it is the newest root of `party`.
+    pub(super) fn get_secret(&self, site: &Site, party: Party) -> Result<&SecretKey, ApiError> {
         let (actual, expected) = (self.root_key.derive_verifying_key(), site.read_root(party)?);
         if actual != expected {
             let message = format!("the root key is {actual}; expected {expected}, the root of party {party}");
@@ -51,17 +51,21 @@ impl Site {
     pub fn create_root_key(&self, party: Party, secret_path: &Path) -> Result<PublicKey, ApiError> {
         let public_path = self.get_root_file(party);
         check_absent(&[secret_path, &public_path])?;
+        let public_key = self.create_root_secret(secret_path)?.derive_verifying_key();
+        // Nothing refers to the secret yet, and it would block the next attempt.
+        write_toml(&public_path, &PublicRoot { public_key }).inspect_err(|_| drop(fs::remove_file(secret_path)))?;
+        Ok(public_key)
+    }
+
+    pub(super) fn create_root_secret(&self, secret_path: &Path) -> Result<SecretKey, ApiError> {
+        check_absent(&[secret_path])?;
         let [secret, site] = [secret_path, &self.directory].map(resolve_links);
         if secret.starts_with(&site) {
             let message = format!("{} is inside the site directory, which is copied to servers", secret.display());
             return Err(ApiError::InvalidRequest(message));
         }
-        let root_key = SecretKey::generate(&mut OsRandom);
-        let public_key = root_key.derive_verifying_key();
-        write_secret_toml(secret_path, &RootKey { root_key })?;
-        // Nothing refers to the secret yet, and it would block the next attempt.
-        write_toml(&public_path, &PublicRoot { public_key }).inspect_err(|_| drop(fs::remove_file(secret_path)))?;
-        Ok(public_key)
+        let key = RootKey { root_key: SecretKey::generate(&mut OsRandom) };
+        write_secret_toml(secret_path, &key).map(|()| key.root_key)
     }
 
     /// Signs the generation of `spec` as the publisher, and returns the paths of the new trust and spec files.
@@ -124,7 +128,9 @@ impl Site {
         Ok(directory)
     }
 
-    /// Signs the key request of each of `nodes`. Signs none if one is missing or invalid.
+    /// Signs the key request of each of `nodes`. Signs none if one is missing, invalid or revoked.
+    ///
+    /// It revokes each publisher key that a new one replaces, since that key alone could change the list.
     pub fn sign_delegations(
         &self,
         key: &RootKey,
@@ -138,13 +144,26 @@ impl Site {
             Ok(Delegation { node, verifying_key, link_key, not_after })
         };
         let delegations = nodes.iter().map(read_request).collect::<Result<Vec<_>, ApiError>>()?;
+        let (statement, mut replaced_keys) = (self.read_key_statement(plan.file.party)?, Vec::new());
+        for &Delegation { node, verifying_key, .. } in &delegations {
+            if statement.is_revoked(&verifying_key) {
+                let message = "its key is revoked; create another with --rotate";
+                return Err(report_invalid_file(&self.get_request_file(node), message));
+            }
+            if node.role == Role::Publisher && self.get_delegation_file(node).exists() {
+                replaced_keys.extend(Some(self.read_delegated_key(node)?).filter(|key| *key != verifying_key));
+            }
+        }
+        if !replaced_keys.is_empty() {
+            self.revoke_keys(key, plan.file.party, &replaced_keys)?;
+        }
         for delegation in &delegations {
             replace_toml(&self.get_delegation_file(delegation.node), &Signed::sign(delegation.clone(), secret))?;
         }
         Ok(delegations)
     }
 
-    pub(super) fn read_roots(&self) -> Result<Roots, ApiError> {
+    fn read_roots(&self) -> Result<Roots, ApiError> {
         Ok(Roots {
             publisher: self.read_root(Party::Publisher)?,
             a: self.read_root(Party::A)?,
@@ -152,8 +171,12 @@ impl Site {
         })
     }
 
-    /// Returns the public root key of `party`.
+    /// Returns the newest public root key of `party`.
     pub fn read_root(&self, party: Party) -> Result<PublicKey, ApiError> {
+        Ok(self.read_key_statement(party)?.get_newest_root())
+    }
+
+    pub(super) fn read_first_root(&self, party: Party) -> Result<PublicKey, ApiError> {
         read_toml::<PublicRoot>(&self.get_root_file(party)).map(|root| root.public_key)
     }
 

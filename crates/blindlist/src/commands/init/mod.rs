@@ -1,6 +1,7 @@
 //! `init`: the keys and the configuration of one party of a real deployment. `docs/operations.md` gives the order.
 
 mod deployment;
+mod key_statements;
 mod seed;
 
 use std::path::PathBuf;
@@ -19,7 +20,6 @@ use crate::output::{print_json, print_line};
 
 const SECONDS_PER_DAY: u64 = 24 * 3600;
 const DEFAULT_DELEGATION_DAYS: u32 = 90;
-/// Longer, because a client cannot start from a file with an expired directory.
 const DEFAULT_DIRECTORY_DAYS: u32 = 365;
 
 #[derive(clap::Args)]
@@ -71,8 +71,12 @@ enum Step {
     Site(deployment::SiteArguments),
     /// Configure the nodes, and send each host its files; the hosts create missing keys and install delegations
     Push(deployment::PushArguments),
-    /// Offline: sign every node's delegation, and the generation or the next directory
+    /// Offline: sign or renew every node's delegation, and the generation or the next directory
     Sign(deployment::SignArguments),
+    /// Offline: revoke the keys in the newest delegations of the selected nodes, or the previous root key
+    Revoke(key_statements::RevokeArguments),
+    /// Offline: create the next root key, and sign it with the present one
+    RotateRoot(key_statements::RotateRootArguments),
     /// Print the lines of site.toml for a further cell, placed like the first one on hosts named HOST-cINDEX
     Cell {
         /// The index of the cell
@@ -161,6 +165,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Step::Site(arguments) => deployment::create_site(&site, arguments),
         Step::Push(arguments) => deployment::push_site(&site, arguments),
         Step::Sign(arguments) => deployment::sign_site(&site, arguments),
+        Step::Revoke(arguments) => key_statements::revoke_keys(&site, arguments),
+        Step::RotateRoot(arguments) => key_statements::rotate_root(&site, arguments),
         Step::Cell { index, addresses } => {
             print_line(site.read_plan()?.format_cell_hosts(index, addresses.as_deref())?)
         }
