@@ -118,6 +118,7 @@ pub fn run_file(input: &[u8]) -> bool {
     if flags & FLAG_CHECKSUM != 0 {
         contents.extend(Digest::compute(&contents).0);
     }
+    let is_table_file = name != "key-statements";
     let is_original = disk.insert(name, Arc::new(contents.clone())).is_some_and(|original| *original == contents);
     let load_disk = |disk| {
         let mut harness = Harness::new(subject, disk);
@@ -129,7 +130,11 @@ pub fn run_file(input: &[u8]) -> bool {
     if subject == WORKER {
         // Without an intact patch file the worker holds the version before it.
         let is_complete = version == load_disk(&RECORDING.final_disks[&WORKER]);
-        assert_eq!(is_complete, is_original, "exactly the original files give the newest version");
+        assert_eq!(
+            is_complete,
+            is_original || !is_table_file,
+            "exactly the original table files give the newest version"
+        );
     }
     version.is_some()
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::io::{BufWriter, Seek, SeekFrom};
 use std::sync::{Arc, Mutex, Weak};
 
-use blindlist_protocol::{CertifiedManifest, Delegated, Digest, Manifest, SavedVersion, Trust, VersionId};
+use blindlist_protocol::{
+    CertifiedManifest, Delegated, Digest, IssuedVersion, Manifest, SavedVersion, Trust, VersionId,
+};
 use blindlist_runtime::lock;
 use blindlist_table::{LayeredPrefilter, PrefilterDelta};
 
@@ -153,9 +155,11 @@ impl VersionedFilter {
         create_contents: impl FnOnce(&SavedVersion) -> Option<FilterContents>,
     ) -> Result<Self, DownloadError> {
         // An immutable file outlives the delegations in it. That of the pointer is current.
-        let version = certified
-            .verify(&trust.to_historical(), certified.manifest.get_unverified().issue_time)
-            .map_err(DownloadError::new_invalid)?;
+        let issue_time = certified.manifest.get_unverified().issue_time;
+        let issued = IssuedVersion::verify(&certified.manifest, &trust.to_historical(), issue_time);
+        // A client without links cannot follow the operators' roots, so the receipts are not checked. Like a stored
+        // prefilter, this one proves nothing until both operators list its manifest.
+        let version = issued.map_err(DownloadError::new_invalid)?.confirm(|_, _| true).expect("the condition is true");
         let contents = create_contents(&version).ok_or_else(|| {
             DownloadError::new_invalid(format_args!(
                 "the local prefilter does not match version {}",

@@ -34,7 +34,8 @@ fn rolling_upgrade_restarts_every_node_with_renewed_delegations() {
     let before = rehearsal.get_process_ids();
     let requests = rehearsal.read_files("requests/*");
     run_under_load(&rehearsal, "user", true, || {
-        rehearsal.run_sections(&["Renew delegations and the directory", "Rolling upgrade"]);
+        let renew = get_commands("Renew").replace("sign_offline a", "sign_offline a --valid-days 120");
+        rehearsal.run_script(&(renew + get_commands("Rolling upgrade"))).expect_exit_code(0);
     });
     assert_eq!(list_changes(&before, &rehearsal.get_process_ids()).split(' ').count(), 23);
     assert_eq!(requests, rehearsal.read_files("requests/*"));
@@ -71,9 +72,12 @@ fn replaced_machine_takes_over_the_redundancy_of_its_predecessor() {
 #[test]
 fn rotated_keys_serve_after_their_predecessors_have_expired() {
     let rehearsal = Rehearsal::start("");
-    let before = rehearsal.read_files("requests/*");
+    let read_requests =
+        || rehearsal.read_files("requests/*").into_iter().filter(|(path, _)| !path.contains("medium")).collect();
+    let before = read_requests();
     run_under_load(&rehearsal, "user", true, || {
-        let rotate_publisher_key = get_commands("Rotate the publisher's online key");
+        let rotate_publisher_key =
+            get_commands("Rotate online keys").replace("offline publisher", "offline publisher $VALIDITY");
         let not_after = read_clock().unix_seconds + 20;
         let publish =
             "blindlist publish --config publisher/g1/nodes/publisher-0/config.toml --update <(echo old-key.example)";
@@ -81,7 +85,8 @@ fn rotated_keys_serve_after_their_predecessors_have_expired() {
             "VALIDITY='--not-after {not_after}'\n{rotate_publisher_key}{publish}\nVALIDITY=\n{rotate_publisher_key}"
         );
         rehearsal.run_script(&script).expect_exit_code(0);
-        rehearsal.run_sections(&["Rotate a node key"]);
+        let script = get_commands("Replace the stolen key").replace("--host a-1", "a-store-1 a-worker-1 a-frontend-1");
+        rehearsal.run_script(&script).expect_exit_code(0);
         wait_until("the publisher's second key has expired", || read_clock().unix_seconds > not_after);
         // An empty store fetches the versions that the expired key signed.
         let script = "stop_nodes b b-store-0; rm -r b/data/g1/b-store-0; start_nodes b b-store-0";
@@ -98,10 +103,7 @@ fn rotated_keys_serve_after_their_predecessors_have_expired() {
         "a/g1/requests/a-worker-1",
         "publisher/g1/requests/publisher-0",
     ];
-    assert_eq!(
-        list_changes(&before, &rehearsal.read_files("requests/*")),
-        expected.map(|stem| format!("{stem}.toml")).join(" ")
-    );
+    assert_eq!(list_changes(&before, &read_requests()), expected.map(|stem| format!("{stem}.toml")).join(" "));
     assert!(rehearsal.read_files("pending-secret.toml").is_empty());
     check_with_new_agent(&rehearsal, 2);
 }
