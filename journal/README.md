@@ -88,6 +88,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [One site directory per party, and a manual that is its own test](operations-sites.md)
 - [Sizing profile `small`, and pacing `check`](small-profile-sizing.md)
 - [Planning a pool, and moving to it](pool-planning.md)
+- [Renewal, revocation and root rotation](key-lifecycle.md)
 - [When a node is safe to stop](rolling-restart.md)
 
 ## Checks
