@@ -15,7 +15,7 @@ use blindlist_table::Change;
 
 use crate::ClusterError;
 use crate::error::wrap_file_error;
-use crate::layout::{ClusterFile, FORMAT_VERSION, Layout, ProcessEntry};
+use crate::layout::{ClusterFile, ClusterLayout, FORMAT_VERSION, ProcessEntry};
 use crate::ports::find_free_ports;
 
 const KEY_VALIDITY_SECONDS: u64 = 10 * 365 * 24 * 3600;
@@ -64,7 +64,7 @@ impl Default for ClusterOptions {
 
 /// Writes the keys and the configuration of every process, but not `cluster.toml`, whose contents it returns.
 pub(crate) fn write_configuration(
-    layout: &Layout,
+    layout: &ClusterLayout,
     spec: &DeploymentSpec,
     options: &ClusterOptions,
 ) -> Result<ClusterFile, ClusterError> {
@@ -151,7 +151,7 @@ fn plan_sites(
     Ok((plans, base_port))
 }
 
-fn sign_site(layout: &Layout, site: &Site, plan: &SitePlan, not_after: u64) -> Result<(), ClusterError> {
+fn sign_site(layout: &ClusterLayout, site: &Site, plan: &SitePlan, not_after: u64) -> Result<(), ClusterError> {
     let key_path = layout.root.join(format!("roots/{}.toml", plan.file.party));
     site.create_root_key(plan.file.party, &key_path)?;
     let key = RootKey::read(&key_path)?;
@@ -165,7 +165,7 @@ fn sign_site(layout: &Layout, site: &Site, plan: &SitePlan, not_after: u64) -> R
 
 /// Replaces the paths of a site by those of a cluster directory.
 fn relocate_node_file(node: NodeId, file: NodeFile, options: &ClusterOptions) -> NodeFile {
-    let (paths, name) = (Layout::new_relative(), node.into());
+    let (paths, name) = (ClusterLayout::new_relative(), node.into());
     NodeFile {
         replication_file: file.replication_file.map(|_| paths.get_public_file("replication")),
         topology_file: file.topology_file.map(|_| paths.get_public_file(&format!("{}-topology", node.party))),
@@ -183,12 +183,12 @@ fn relocate_node_file(node: NodeId, file: NodeFile, options: &ClusterOptions) ->
 
 /// Writes nothing if `placement` has no agent.
 fn write_agent_file(
-    layout: &Layout,
+    layout: &ClusterLayout,
     spec: &DeploymentSpec,
     placement: &Placement,
     port: u16,
 ) -> Result<Option<ProcessEntry>, ClusterError> {
-    let (paths, name) = (Layout::new_relative(), ProcessName::Agent);
+    let (paths, name) = (ClusterLayout::new_relative(), ProcessName::Agent);
     let Some(host) = placement.assign_hosts(&BTreeSet::from([name]))?.remove(&name) else { return Ok(None) };
     let ip = placement.resolve_addresses()?[host];
     let management_address = SocketAddr::new(if placement.expose_management { ip } else { LOOPBACK }, port);

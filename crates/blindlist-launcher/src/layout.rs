@@ -42,11 +42,11 @@ pub(crate) struct ProcessEntry {
 
 /// Maps each file of a cluster directory to its path.
 #[derive(Clone, Debug)]
-pub(crate) struct Layout {
+pub(crate) struct ClusterLayout {
     pub root: PathBuf,
 }
 
-impl Layout {
+impl ClusterLayout {
     /// Returns the layout whose paths are those to write into a process's configuration file.
     pub fn new_relative() -> Self {
         Self { root: ROOT_FROM_CONFIG.into() }

@@ -43,6 +43,12 @@ impl Hello {
     }
 }
 
+struct ReplacementSession {
+    channel: ClientChannel,
+    incarnation: u64,
+    peer: PeerCredential,
+}
+
 /// A link from a client to one [`Listener`](crate::Listener).
 pub struct ClientLink {
     address: SocketAddr,
@@ -66,7 +72,7 @@ pub struct ClientLink {
     /// Whether a probe has been sent since the session was last heard, so that it may get an unsealed reply.
     is_probe_unanswered: bool,
     /// The session that a probe has started, and its server's incarnation and credential. The next tick moves to it.
-    replacement: Option<Box<(ClientChannel, u64, PeerCredential)>>,
+    replacement: Option<Box<ReplacementSession>>,
     /// Differs at every start of the server. It is 0 for one that takes every probe as a rekey.
     incarnation: u64,
     counters: LinkCounters,
@@ -122,7 +128,7 @@ impl ClientLink {
     pub fn set_authorizer(&mut self, now: Now, authorizer: Arc<dyn Authorizer>) {
         let expected = ExpectedPeer { id: self.expected, authorizer: &*authorizer, now };
         self.previous_channel = None;
-        self.replacement.take_if(|replacement| !expected.is_authorized(&replacement.2));
+        self.replacement.take_if(|replacement| !expected.is_authorized(&replacement.peer));
         if self.is_connected() && !expected.is_authorized(&self.peer) {
             self.reconnect();
         }
@@ -158,7 +164,7 @@ impl ClientLink {
     pub fn is_replaced_without_restart(&self) -> bool {
         self.is_session_confirmed
             && self.incarnation != 0
-            && self.replacement.as_ref().is_some_and(|replacement| replacement.1 == self.incarnation)
+            && self.replacement.as_ref().is_some_and(|replacement| replacement.incarnation == self.incarnation)
     }
 
     /// Returns whether the server has answered a hello with a cookie since the last call.
@@ -194,7 +200,9 @@ impl ClientLink {
         output: &mut dyn Transmit,
         write: impl FnOnce(&mut FrameWriter),
     ) {
-        if let Some((channel, incarnation, peer)) = self.replacement.take().map(|replacement| *replacement) {
+        if let Some(ReplacementSession { channel, incarnation, peer }) =
+            self.replacement.take().map(|replacement| *replacement)
+        {
             self.reconnect();
             (self.channel, self.incarnation, self.peer) = (Some(channel), incarnation, peer);
         }
@@ -315,7 +323,11 @@ impl ClientLink {
         // A client with one slot per tick saves the memory; one with many saves a key expansion per datagram.
         let channel = if self.shape.datagram_count > 1 { channel.expand_keys() } else { channel };
         if self.is_probe_unanswered {
-            self.replacement = Some(Box::new((channel, established.incarnation, established.peer)));
+            self.replacement = Some(Box::new(ReplacementSession {
+                channel,
+                incarnation: established.incarnation,
+                peer: established.peer,
+            }));
         } else {
             self.previous_channel = self.channel.replace(channel).map(Box::new);
             (self.incarnation, self.peer) = (established.incarnation, established.peer);

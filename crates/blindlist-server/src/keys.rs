@@ -16,6 +16,7 @@ use blindlist_runtime::{Disk, Executor, Now, Task, Time};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::Resources;
+use crate::peer_errors::MalformedFrame;
 
 /// The file with the encoded statements. Their signatures detect any damage.
 const FILE_NAME: &str = "key-statements";
@@ -111,11 +112,11 @@ impl NodeKeys {
         }
     }
 
-    /// Stores a part of the statements of the peer `peer_index`. Returns `None` if the frame is malformed.
-    pub fn handle_fragment(&mut self, peer_index: usize, body: &[u8]) -> Option<()> {
-        let (header, part) = KeyFragmentHeader::ref_from_prefix(body).ok()?;
+    /// Stores a part of the statements of the peer `peer_index`.
+    pub fn handle_fragment(&mut self, peer_index: usize, body: &[u8]) -> Result<(), MalformedFrame> {
+        let (header, part) = KeyFragmentHeader::ref_from_prefix(body).or(Err(MalformedFrame))?;
         if part.len() > KeyFragmentHeader::PART_SIZE || usize::from(header.count) > KeyFragmentHeader::MAX_COUNT {
-            return None;
+            return Err(MalformedFrame);
         }
         let assembly = self.assemblies.entry(peer_index).or_default();
         if assembly.digest != header.digest {
@@ -124,7 +125,7 @@ impl NodeKeys {
         if let Some(entry) = assembly.parts.get_mut(usize::from(header.index)) {
             entry.get_or_insert_with(|| part.to_vec());
         }
-        Some(())
+        Ok(())
     }
 
     /// Adopts the statements that have arrived, and saves them. Call it once in each tick.

@@ -10,6 +10,7 @@
 mod frontend;
 mod keys;
 mod operator_links;
+mod peer_errors;
 mod peer_traffic;
 mod publisher;
 mod replica;

@@ -1,18 +1,15 @@
 //! Puts the production nodes of a deployment on simulated hosts. Every simulated cluster is built from these parts.
 
 use std::cell::RefCell;
-use std::net::SocketAddr;
 use std::rc::Rc;
 
-use blindlist_protocol::{Deployment, DeploymentSpec, NodeConfig, NodeId, NodeSecret, SocketPurpose};
+use blindlist_protocol::{Deployment, DeploymentSpec, NodeConfig, NodeId, NodeSecret};
 use blindlist_runtime::simulation::{HostId, World};
 use blindlist_runtime::{Node, Now, Random};
 use blindlist_scan::{Backend, Scanner};
 use blindlist_server::{Frontend, Publisher, Resources, StartError, Store, Worker, WorkerOptions};
 
-pub(crate) fn get_server_address(node: NodeId, purpose: SocketPurpose) -> SocketAddr {
-    SocketAddr::from(([10, node.party as u8, node.role as u8, node.index as u8], 7000 + purpose as u16))
-}
+use crate::addresses::get_server_address;
 
 /// Returns the keys and the configuration of `spec`, with one IP address for each server.
 pub fn generate_deployment(spec: &DeploymentSpec, not_after: u64, random: &mut dyn Random) -> Deployment {

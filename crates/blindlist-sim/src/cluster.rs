@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fmt::Debug;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -11,17 +11,15 @@ use blindlist_client::ClientStatus;
 use blindlist_link::Shape;
 use blindlist_protocol::{Generation, NodeId, Operator, Party, Role, SocketPurpose, Trust};
 use blindlist_runtime::simulation::{HostId, HostState, START_UNIX_SECONDS, SentDatagrams, World};
-use blindlist_runtime::{Random, SocketIndex, Time};
+use blindlist_runtime::{Random, Time};
 use blindlist_server::{FrontendReport, PublisherStatus, StoreStatus, WorkerReport};
 
-use crate::builder::{add_server, generate_deployment, get_server_address};
+use crate::addresses::{MISBEHAVING_ADDRESS, get_client_address, get_server_address};
+use crate::builder::{add_server, generate_deployment};
 use crate::observer::CleartextHeader;
 use crate::process::{ClientProcess, Environment, Process};
 use crate::{MisbehavingSessions, Parameters};
 
-pub(crate) const PUBLIC_SOCKET: SocketIndex = 1;
-/// The address of [`Parameters::misbehaving_sessions`]. It is public, so that the limit on leases applies.
-pub(crate) const MISBEHAVING_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(203, 0, 113, 8)), 1);
 const CREDENTIAL_LIFETIME_SECONDS: u64 = 365 * 24 * 3600;
 
 /// The datagrams that one host sent to one destination at one instant.
@@ -72,10 +70,6 @@ pub struct Cluster {
     nodes: Vec<NodeId>,
     /// When each process last started or resumed, if it is running.
     running_since: Vec<Option<Time>>,
-}
-
-pub(crate) fn get_client_address(host: HostId, port: u16) -> SocketAddr {
-    SocketAddr::from(([192, 168, host as u8, 1 + (host >> 8) as u8], port))
 }
 
 impl Cluster {

@@ -5,18 +5,21 @@
 
 #![forbid(unsafe_code)]
 
+mod addresses;
 mod adversary;
 mod builder;
 mod checkers;
 mod cluster;
 mod collisions;
 mod faults;
+mod ledger;
 mod observer;
 mod parameters;
 mod planted;
 mod process;
 mod publication;
 mod run;
+mod scheduler;
 mod simulation;
 mod workload;
 
@@ -24,8 +27,9 @@ pub use adversary::{Attack, FaultyWorker, MisbehavingSessions, Misbehavior, inte
 pub use builder::{ServerSetup, add_server, generate_deployment};
 pub use checkers::{Promise, Statistics, Trace, Violation};
 pub use cluster::Cluster;
-pub use faults::{DiskFault, Fault, FaultId, HostFault, Schedule};
+pub use faults::{DiskFault, Fault, FaultId, HostFault};
 pub use parameters::Parameters;
 pub use planted::PlantedBug;
 pub use run::{SeedFailure, compare_with_idle_run, run_seed, run_seeds};
+pub use scheduler::Schedule;
 pub use simulation::Simulation;

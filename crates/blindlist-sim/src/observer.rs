@@ -13,7 +13,7 @@ use blindlist_protocol::messages::client::RequestHeader;
 use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
 use blindlist_server::Frontend;
 
-use crate::cluster::{MISBEHAVING_ADDRESS, PUBLIC_SOCKET};
+use crate::addresses::{MISBEHAVING_ADDRESS, PUBLIC_SOCKET};
 
 /// The flags, connection ID and counter at the start of every datagram, as `blindlist-link` defines them.
 #[derive(Clone, Copy, Debug, Default, Hash)]

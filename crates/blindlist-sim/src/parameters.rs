@@ -1,10 +1,15 @@
 //! Deployments that are cheap to simulate: the smallest table, long ticks and a short freshness bound.
 
+use std::time::Duration;
+
 use blindlist_protocol::{DeploymentSpec, Generation, OperatorSettings, Profile, SlotKind};
 use blindlist_runtime::Random;
 use blindlist_runtime::simulation::draw_bool;
 
 use crate::{Misbehavior, PlantedBug};
+
+/// Faults, checks and publications start between steps. Within a step, events run at their exact times.
+pub(crate) const STEP: Duration = Duration::from_millis(61);
 
 /// What a [`Simulation`](crate::Simulation) consists of.
 #[derive(Clone, Debug)]

@@ -10,8 +10,8 @@ use blindlist_server::{Publication, PublicationId};
 use blindlist_table::{Change, Record, ThreatType};
 use blindlist_url::hash_expression;
 
-use crate::checkers::{Ledger, List};
 use crate::collisions::CollisionFinder;
+use crate::ledger::{Ledger, List};
 use crate::parameters::choose;
 use crate::process::Process;
 use crate::{Cluster, Parameters};

@@ -6,11 +6,11 @@ use std::sync::Mutex;
 use std::thread;
 use std::time::Duration;
 
-use blindlist_runtime::{Random, SeededRandom, Time, lock};
+use blindlist_runtime::{Random, SeededRandom, lock};
 
-use crate::faults::Scheduler;
 use crate::parameters::choose;
-use crate::{Cluster, Parameters, Promise, Schedule, Simulation, Statistics, Violation};
+use crate::scheduler::Scheduler;
+use crate::{Parameters, Promise, Schedule, Simulation, Statistics, Violation};
 
 const FAULT_PERIOD: Duration = Duration::from_secs(36);
 const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
@@ -146,18 +146,4 @@ pub fn run_seeds(
         }
     });
     total.into_inner().expect("no panic holds the lock")
-}
-
-/// Advances the world by `duration`. If logging is on, each event is in a span with its time and host.
-pub(crate) fn run_world(cluster: &mut Cluster, duration: Duration) {
-    let end = cluster.get_time() + duration;
-    if !tracing::enabled!(tracing::Level::INFO) {
-        return cluster.world.run_for(duration);
-    }
-    while let Some((time, host)) = cluster.world.peek_event().filter(|&(time, _)| time <= end) {
-        let seconds = (time - Time(0)).as_secs_f64();
-        tracing::info_span!("event", at = %format_args!("{seconds:.3} {}", cluster.get_name(host)))
-            .in_scope(|| cluster.world.run_step(end));
-    }
-    cluster.world.run_step(end);
 }

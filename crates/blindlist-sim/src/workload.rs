@@ -7,18 +7,21 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate, ClientStatus};
 use blindlist_runtime::simulation::{HostId, draw_bool};
 use blindlist_runtime::{Random, Time};
-use blindlist_url::hash_expression;
+use blindlist_url::{CanonicalUrl, hash_expression};
 
 use crate::Cluster;
-use crate::checkers::list_url_expressions;
+use crate::parameters::STEP;
 use crate::publication::{SITE_COUNT, list_expressions};
-use crate::simulation::STEP;
 
 pub(crate) const CALLER_COUNT: usize = 2;
 /// The mean of the two URL forms' 1 and 4 expressions.
 const MEAN_LOOKUP_COUNT: f64 = 2.5;
 /// The normal load has at most this many unfinished checks for each client, so that its bursts fit the queue.
 const MAX_NORMAL_PENDING_COUNT: usize = 3;
+
+pub(crate) fn list_url_expressions(url: &str) -> Vec<String> {
+    CanonicalUrl::parse(url.as_bytes()).map(|url| url.get_expressions()).unwrap_or_default()
+}
 
 #[derive(Debug)]
 pub(crate) struct ProvisionalUpdate {

@@ -227,6 +227,6 @@ fn apply_deltas(
     }
     let (shared, deltas) = (download.shared, Vec::from_iter(&deltas));
     VersionedFilter::verify(&shared.trust, version.expect("batch is not empty"), |version| {
-        start.contents.apply_deltas(&*shared.store, version, &deltas)
+        start.contents.apply_deltas(|| shared.store.create_snapshot(None), version, &deltas)
     })
 }

@@ -10,8 +10,7 @@ use blindlist_protocol::{
 use blindlist_runtime::lock;
 use blindlist_table::{LayeredPrefilter, PrefilterDelta};
 
-use super::DownloadError;
-use crate::prefilter::{ClientStore, Snapshot};
+use super::{DownloadError, Snapshot, SnapshotOutput};
 
 const WRITE_BUFFER_SIZE: usize = 64 << 10;
 
@@ -87,7 +86,7 @@ impl SharedFilters {
     /// Returns the prefilter that `file` leads to, or `None` if it is a delta that does not yield it from `previous`.
     pub(crate) fn apply_file(
         &self,
-        store: &dyn ClientStore,
+        create_output: impl FnOnce() -> Box<dyn SnapshotOutput>,
         previous: Option<&VersionedFilter>,
         file: VerifiedFilterFile,
     ) -> Option<VersionedFilter> {
@@ -97,7 +96,9 @@ impl SharedFilters {
         let known = filters.get(&id).and_then(Weak::upgrade);
         let contents = known.or_else(|| match &file.payload {
             Payload::Snapshot(contents) => Some(Arc::clone(contents)),
-            Payload::Delta(delta) => previous?.contents.apply_deltas(store, &file.version, &[delta]).map(Arc::new),
+            Payload::Delta(delta) => {
+                previous?.contents.apply_deltas(create_output, &file.version, &[delta]).map(Arc::new)
+            }
         })?;
         filters.insert(id, Arc::downgrade(&contents));
         Some(file.create_filter(contents))
@@ -123,7 +124,7 @@ impl FilterContents {
     /// Returns the prefilter of `version`, or `None` if `deltas` do not lead to it or the snapshot is damaged.
     pub fn apply_deltas(
         &self,
-        store: &dyn ClientStore,
+        create_output: impl FnOnce() -> Box<dyn SnapshotOutput>,
         version: &SavedVersion,
         deltas: &[&PrefilterDelta],
     ) -> Option<Self> {
@@ -132,7 +133,7 @@ impl FilterContents {
         if let Some(filter) = self.filter.apply_deltas(deltas, &version.manifest().filter?.filter.0).ok()? {
             return Some(Self { filter, snapshot_id: self.snapshot_id });
         }
-        let mut output = BufWriter::with_capacity(WRITE_BUFFER_SIZE, store.create_snapshot(None));
+        let mut output = BufWriter::with_capacity(WRITE_BUFFER_SIZE, create_output());
         self.filter.write_successor(deltas, &mut output).ok()?.ok()?;
         let size = output.seek(SeekFrom::End(0)).ok()?;
         Self::open(version, output.into_inner().ok()?.finish_snapshot(size), &[])

@@ -4,6 +4,7 @@ mod budget;
 mod fault;
 mod fetch;
 mod file;
+mod snapshot;
 mod store;
 
 pub(crate) use budget::DownloadBudget;
@@ -15,6 +16,5 @@ pub(crate) use fetch::STALL_TIMEOUT;
 pub use fetch::{DiskFetcher, FetchRequest, FetchResponse, Fetcher};
 pub(crate) use file::{FilterContents, VersionedFilter};
 pub use file::{SharedFilters, VerifiedFilterFile};
-#[cfg(any(test, feature = "system"))]
-pub(crate) use store::Snapshot;
-pub(crate) use store::{ClientStore, MemoryStore, SnapshotOutput};
+pub(crate) use snapshot::{Snapshot, SnapshotOutput};
+pub(crate) use store::{ClientStore, MemoryStore};

@@ -25,7 +25,7 @@ impl Shared {
             let expected_number = files.last().map(|file| file.get_version_number());
             // Checks use the previous prefilter meanwhile, and keep it if a delta fails.
             for file in files {
-                filter = self.filters.apply_file(&*self.store, filter.as_ref(), file).or(filter);
+                filter = self.filters.apply_file(|| self.store.create_snapshot(None), filter.as_ref(), file).or(filter);
             }
             let mut state = lock(&self.state);
             let previous = lock(&self.view).replace_filter(filter.clone(), !state.filter_updates.is_empty());

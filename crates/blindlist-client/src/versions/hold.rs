@@ -15,8 +15,14 @@ const RUN_SLOT_COUNT: u32 = 4;
 pub(crate) struct VersionHold {
     /// For each operator, when the newest request that it has answered was sent.
     answered_times: [Time; 2],
-    /// When the last run ended, and when the version last changed.
-    change_times: Option<(Time, Time)>,
+    last_change: Option<VersionChange>,
+}
+
+#[derive(Clone, Copy)]
+struct VersionChange {
+    /// When the last run ended.
+    run_end: Time,
+    change_time: Time,
 }
 
 /// Returns the time from the first request of a run to its last.
@@ -36,8 +42,9 @@ impl VersionHold {
     }
 
     pub fn record_change(&mut self, generation: &Generation, now: Time) {
-        let previous = self.change_times.filter(|&(run_end, _)| allows_any_change(generation, run_end, now));
-        self.change_times = Some((previous.map_or(now, |(run_end, _)| run_end), now));
+        let previous = self.last_change.filter(|change| allows_any_change(generation, change.run_end, now));
+        self.last_change =
+            Some(VersionChange { run_end: previous.map_or(now, |change| change.run_end), change_time: now });
     }
 
     /// Returns whether the version, which is valid until `expiry`, should stay.
@@ -46,7 +53,7 @@ impl VersionHold {
         let (bound, tick) = (generation.freshness(), generation.request_interval());
         let catch_up_time = (bound / 2).min(bound.saturating_sub(tick * (RUN_SLOT_COUNT + 1))).max(2 * tick);
         expiry - now > catch_up_time
-            && self.change_times.is_some_and(|(run_end, change_time)| {
+            && self.last_change.is_some_and(|VersionChange { run_end, change_time }| {
                 !allows_any_change(generation, run_end, now) && !self.is_run_complete(generation, change_time, now)
             })
     }

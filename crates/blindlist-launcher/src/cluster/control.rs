@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use blindlist_api::ProcessName;
 use blindlist_deploy::config::NodeFile;
+use blindlist_deploy::durable_file::{PUBLIC_MODE, replace_file};
 use blindlist_protocol::Role;
 use blindlist_runtime::count_cpus;
 use blindlist_service::{OWNER_VARIABLE, ProcessIdentity, ProcessState};
@@ -183,9 +184,7 @@ impl LocalCluster {
         let pid_path = self.layout.get_run_file(name, "pid");
         let write_pid_file = || {
             let process = ProcessIdentity::find(child.id()).ok_or_else(|| io::Error::other("/proc is not readable"))?;
-            let temporary_path = pid_path.with_extension("tmp");
-            fs::write(&temporary_path, serde_json::to_vec(&PidFile { process, log_offset })?)?;
-            fs::rename(temporary_path, &pid_path)
+            replace_file(&pid_path, &serde_json::to_vec(&PidFile { process, log_offset })?, PUBLIC_MODE)
         };
         let result = write_pid_file().map_err(wrap_file_error("write", &pid_path));
         if result.is_err() {

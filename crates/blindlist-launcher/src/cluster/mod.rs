@@ -20,7 +20,7 @@ use blindlist_table::Change;
 
 use crate::error::wrap_file_error;
 use crate::generate::write_configuration;
-use crate::layout::{ClusterFile, FORMAT_VERSION, Layout, ProcessEntry};
+use crate::layout::{ClusterFile, ClusterLayout, FORMAT_VERSION, ProcessEntry};
 use crate::{ClusterError, ClusterOptions, InitialList};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -30,7 +30,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// All state is in the directory, so any number of values, in any process, may refer to one cluster.
 #[derive(Debug)]
 pub struct LocalCluster {
-    layout: Layout,
+    layout: ClusterLayout,
     file: ClusterFile,
     selected_host: Option<String>,
     is_owned: bool,
@@ -42,7 +42,8 @@ impl LocalCluster {
     ///
     /// `spec` is used as it is; on loopback, set its `datagram_size` to [`crate::LOOPBACK_DATAGRAM_SIZE`].
     pub fn create(directory: &Path, spec: &DeploymentSpec, options: ClusterOptions) -> Result<Self, ClusterError> {
-        let layout = Layout { root: std::path::absolute(directory).map_err(wrap_file_error("resolve", directory))? };
+        let layout =
+            ClusterLayout { root: std::path::absolute(directory).map_err(wrap_file_error("resolve", directory))? };
         let existed = directory.exists();
         let _lock = layout.begin_creation()?;
         let write = || {
@@ -60,7 +61,7 @@ impl LocalCluster {
         })
     }
 
-    fn new(layout: Layout, file: ClusterFile) -> Self {
+    fn new(layout: ClusterLayout, file: ClusterFile) -> Self {
         Self { layout, file, selected_host: None, is_owned: false, interrupt_flag: Arc::default() }
     }
 
@@ -71,7 +72,7 @@ impl LocalCluster {
 
     /// Returns whether `directory` holds a cluster.
     pub fn is_cluster_directory(directory: &Path) -> bool {
-        Layout { root: directory.to_owned() }.get_cluster_file().exists()
+        ClusterLayout { root: directory.to_owned() }.get_cluster_file().exists()
     }
 
     /// Opens the cluster in `directory`.
@@ -79,7 +80,7 @@ impl LocalCluster {
         if !Self::is_cluster_directory(directory) {
             return Err(ClusterError::NotACluster(directory.to_owned()));
         }
-        let layout = Layout { root: directory.canonicalize().map_err(wrap_file_error("resolve", directory))? };
+        let layout = ClusterLayout { root: directory.canonicalize().map_err(wrap_file_error("resolve", directory))? };
         let file: ClusterFile = read_toml(&layout.get_cluster_file())?;
         if file.format_version != FORMAT_VERSION {
             let message = format!("format_version is {}; expected {FORMAT_VERSION}", file.format_version);

@@ -10,12 +10,14 @@ use blindlist_runtime::Now;
 
 use super::DirectorySummary;
 
-/// Returns the summary of the operator's own directory, and the lane objects of both operators' directories.
-pub(super) fn load_directories(
-    config: &NodeConfig,
-    trust: &Trust,
-    now: Now,
-) -> Result<(DirectorySummary, BTreeMap<ObjectName, Object>), ConfigError> {
+pub(super) struct Directories {
+    /// The operator's own directory.
+    pub summary: DirectorySummary,
+    /// The lane objects of both operators' directories.
+    pub objects: BTreeMap<ObjectName, Object>,
+}
+
+pub(super) fn load_directories(config: &NodeConfig, trust: &Trust, now: Now) -> Result<Directories, ConfigError> {
     let signed = (config.directory.as_ref())
         .ok_or_else(|| ConfigError::Invalid(format!("{} lacks the directory section", config.node)))?;
     let operator = config.get_operator()?;
@@ -37,5 +39,6 @@ pub(super) fn load_directories(
     let group_index = config.node.index / u32::from(trust.generation().frontends_per_client);
     let has_own_group = directory.groups.iter().any(|group| group.index == group_index);
     let summary = DirectorySummary { serial: directory.serial, not_after: directory.not_after, has_own_group };
-    Ok((summary, objects.into_iter().map(|(name, bytes)| (name, Object::new(Arc::new(bytes)))).collect()))
+    let objects = objects.into_iter().map(|(name, bytes)| (name, Object::new(Arc::new(bytes)))).collect();
+    Ok(Directories { summary, objects })
 }

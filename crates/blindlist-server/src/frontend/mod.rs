@@ -17,24 +17,23 @@ mod tags;
 mod versions;
 mod workers;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_link::{ClientPacer, FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, Listener, ListenerLimits, Object, SessionId};
+use blindlist_link::{ClientPacer, FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, Listener, ListenerLimits, SessionId};
+use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::batch::AnswerHeader;
 use blindlist_protocol::messages::client::{ClientLayout, RequestHeader, SlotHeader};
 use blindlist_protocol::messages::control::{ControlShapes, FreshnessGrant, FreshnessRequest, WorkerStatus};
 use blindlist_protocol::messages::keys::KeyFragmentHeader;
-use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::{ConfigError, NodeConfig, NodeSecret, Role, STORE_COUNT};
 use blindlist_runtime::{Node, Now, SocketIndex, Time, Transmit};
 use zerocopy::FromBytes;
 
 use self::address_limit::ClientAddress;
 use self::clients::ClientSet;
-use self::directories::load_directories;
+use self::directories::{Directories, load_directories};
 use self::leases::LeaseTable;
 pub use self::margin::MarginHistogram;
 pub use self::report::{DirectorySummary, FrontendCounters, FrontendReport, RefusalCounters, ServedVersion};
@@ -43,6 +42,7 @@ use self::versions::VersionSet;
 use self::workers::Workers;
 use crate::keys::{KeyStatus, NodeKeys};
 use crate::operator_links::OperatorLinks;
+use crate::peer_errors::MalformedFrame;
 use crate::{Resources, StartError};
 
 const PUBLIC_SOCKET: SocketIndex = 1;
@@ -60,8 +60,7 @@ pub struct Frontend {
     clients: ClientSet,
     versions: VersionSet,
     workers: Workers,
-    /// The operator's directory, and the lane objects of both operators' directories.
-    directory: (DirectorySummary, BTreeMap<ObjectName, Object>),
+    directories: Directories,
     lease_capacity: u32,
     reply_timeout: Duration,
     deadline_margin: MarginHistogram,
@@ -85,10 +84,16 @@ impl Frontend {
             .ok_or_else(|| ConfigError::Invalid(format!("the secret of {} lacks ticket_key", config.node)))?;
         let mut random = resources.random;
         let (node_index, member_count) = (config.node.index as usize, usize::from(generation.frontends_per_client));
-        let position = (node_index / member_count, node_index % member_count);
+        let (group_index, member_index) = (node_index / member_count, node_index % member_count);
         let lease_timeout = generation.get_lease_timeout();
-        let leases =
-            LeaseTable::new(settings.leases_per_group, ticket_key, position, lease_timeout, random.fork(), now);
+        let leases = LeaseTable::new(
+            settings.leases_per_group,
+            ticket_key,
+            (group_index, member_index),
+            lease_timeout,
+            random.fork(),
+            now,
+        );
         let limits =
             ListenerLimits::new(settings.leases_per_group as usize, SPARE_SESSION_COUNT, generation.request_interval());
         let mut listener =
@@ -96,7 +101,7 @@ impl Frontend {
         listener.split_rekey_responses(generation.request_interval());
         listener.set_executor(resources.compute_executor);
         let control_shape = ControlShapes::new(settings)?.frontend_to_store;
-        let workers = Workers::new(&trust, settings, ticket_key, position.0, random.fork())?;
+        let workers = Workers::new(&trust, settings, ticket_key, group_index, random.fork())?;
         let (client_count, max_lateness) =
             (settings.get_leases_per_batch(generation), generation.request_interval() / 4);
         let interval = settings.batch_interval();
@@ -105,14 +110,14 @@ impl Frontend {
             listener,
             pacer: ClientPacer::new(client_count, interval, max_lateness.max(interval), &mut *random),
             links: OperatorLinks::new(config, &secret, &trust, control_shape, workers.layout.key_shape, random, now)?,
-            clients: ClientSet::new(generation, settings, leases, SlotTagger::new(ticket_key, position.0)),
+            clients: ClientSet::new(generation, settings, leases, SlotTagger::new(ticket_key, group_index)),
             versions: VersionSet::new(Arc::clone(&trust), settings, now.time),
             workers,
-            directory: load_directories(config, &trust, now)?,
+            directories: load_directories(config, &trust, now)?,
             lease_capacity: settings.leases_per_group,
             reply_timeout: settings.reply_timeout(),
             deadline_margin: MarginHistogram::default(),
-            member_index: position.1,
+            member_index,
             counters: FrontendCounters::default(),
             keys,
         })
@@ -125,7 +130,7 @@ impl Frontend {
         self.keys.reload(config, secret, now)?;
         self.listener.set_identity(secret.create_identity());
         self.links.reload(config, secret)?;
-        self.directory = load_directories(config, self.keys.trust(), now)?;
+        self.directories = load_directories(config, self.keys.trust(), now)?;
         Ok(())
     }
 
@@ -141,7 +146,7 @@ impl Frontend {
         for (frame_index, (kind, body)) in frames.enumerate() {
             // A header has as few as 6 bytes and can move a lease, so a datagram full of them would be costly.
             let is_misplaced = kind == RequestHeader::KIND && frame_index > 0;
-            let is_malformed = is_misplaced || self.handle_client_frame(now, id, kind, body).is_none();
+            let is_malformed = is_misplaced || self.handle_client_frame(now, id, kind, body).is_err();
             self.counters.malformed_frames += u64::from(is_malformed);
         }
         // One session always stays free, so that sessions without a lease cannot lock out a client that reconnects.
@@ -152,22 +157,23 @@ impl Frontend {
         }
     }
 
-    /// Returns `None` if the frame is malformed.
-    fn handle_client_frame(&mut self, now: Now, id: SessionId, kind: u8, body: &[u8]) -> Option<()> {
+    fn handle_client_frame(&mut self, now: Now, id: SessionId, kind: u8, body: &[u8]) -> Result<(), MalformedFrame> {
         match kind {
-            RequestHeader::KIND => self.handle_request_header(now, id, &RequestHeader::decode_frame(body).ok()?),
+            RequestHeader::KIND => self.handle_request_header(now, id, &RequestHeader::decode_frame(body)?),
             SlotHeader::KIND => {
                 let keys_size = self.layout.slot.get_keys_size();
-                let (header, keys) =
-                    SlotHeader::ref_from_prefix(body).ok().filter(|(_, keys)| keys.len() == keys_size)?;
+                let (header, keys) = SlotHeader::ref_from_prefix(body)
+                    .ok()
+                    .filter(|(_, keys)| keys.len() == keys_size)
+                    .ok_or(MalformedFrame)?;
                 let version = self.versions.use_version(now.time, header.version.get());
                 self.clients.handle_slot(now.time, id.index, header, version, self.workers.copy_keys(keys));
                 self.update_periodic_flag(id.index);
             }
             FRAME_LANE_REQUEST => self.clients.handle_lane_request(id.index, body),
-            _ => return None,
+            _ => return Err(MalformedFrame),
         }
-        Some(())
+        Ok(())
     }
 
     fn handle_request_header(&mut self, now: Now, id: SessionId, header: &RequestHeader) {
@@ -189,27 +195,26 @@ impl Frontend {
         }
     }
 
-    /// Returns `None` if the frame is malformed.
-    fn handle_peer_frame(&mut self, now: Time, peer_index: usize, kind: u8, body: &[u8]) -> Option<()> {
+    fn handle_peer_frame(&mut self, now: Time, peer_index: usize, kind: u8, body: &[u8]) -> Result<(), MalformedFrame> {
         match (peer_index.checked_sub(STORE_COUNT), kind) {
             (Some(worker_index), AnswerHeader::KIND) => {
-                let (header, part) = self.workers.layout.parse_answer(body)?;
+                let (header, part) = self.workers.layout.parse_answer(body).ok_or(MalformedFrame)?;
                 self.workers.store_answer(now, self.clients.find_answers(&header.address), worker_index, header, part);
             }
             (Some(worker_index), WorkerStatus::KIND) => {
-                self.workers.health.handle_status(worker_index, WorkerStatus::decode_frame(body).ok()?);
+                self.workers.health.handle_status(worker_index, WorkerStatus::decode_frame(body)?);
             }
             (None, FreshnessGrant::KIND) => {
-                let grant = FreshnessGrant::decode_frame(body).ok()?;
+                let grant = FreshnessGrant::decode_frame(body)?;
                 if grant.request.incarnation == self.links.peers.local_incarnation() {
                     self.versions.handle_grant(now, peer_index, &grant);
                 }
             }
             (None, KeyFragmentHeader::KIND) => self.keys.handle_fragment(peer_index, body)?,
             (None, FRAME_LANE_CHUNK) => self.versions.handle_chunk(peer_index, body),
-            _ => return None,
+            _ => return Err(MalformedFrame),
         }
-        Some(())
+        Ok(())
     }
 
     /// Routes the keys of the batch `tick`, and seals everything for clients that is due in it.
@@ -239,7 +244,7 @@ impl Node for Frontend {
         } else if let Some((peer_index, frames)) = self.links.peers.handle_datagram(now, source, datagram) {
             for (kind, body) in frames {
                 let result = self.handle_peer_frame(now.time, peer_index, kind, body);
-                self.counters.malformed_frames += u64::from(result.is_none());
+                self.counters.malformed_frames += u64::from(result.is_err());
             }
         }
     }

@@ -144,7 +144,7 @@ impl Frontend {
         FrontendReport {
             versions: self.versions.list_versions(now.time).validities.into_iter().map(ServedVersion::from).collect(),
             issue_time: self.versions.get_issue_time(now.time),
-            directory: self.directory.0,
+            directory: self.directories.summary,
             stream_count: 0,
             lease_count: self.clients.leases.count_leases(),
             confirmed_lease_count: self.clients.confirmed_leases.lease_count,

@@ -72,7 +72,7 @@ impl Frontend {
         let status = ResponseStatus {
             acknowledged_sequence: session.acknowledged_sequence.unwrap_or_default(),
             admission,
-            directory_serial: self.directory.0.serial,
+            directory_serial: self.directories.summary.serial,
             versions: std::mem::take(&mut buffers.listed_versions),
         };
         let shape = if session.phase.is_some() { self.layout.response_shape } else { self.layout.status_shape };
@@ -95,8 +95,8 @@ impl Frontend {
             let Some(pending) = &mut session.pending else { return };
             pending.lane.write_chunks(writer, |name| {
                 let name = decode(name).ok()?;
-                self.directory
-                    .1
+                self.directories
+                    .objects
                     .get(&name)
                     .or(self.keys.find_object(name))
                     .cloned()

@@ -21,6 +21,7 @@ use blindlist_runtime::{Now, Time};
 use blindlist_table::ROW_SIZE;
 
 use super::workers::{Coverage, WorkerHealth};
+use crate::peer_errors::WrongObject;
 use crate::replica::files::BEFORE_ANY_EXPIRY;
 
 /// More than the live versions, so that a client whose prefilter lags can still fetch the deltas in between.
@@ -155,7 +156,7 @@ impl VersionSet {
     /// Completes and starts downloads, and lists versions that have reached the workers. Runs in every control tick.
     pub fn advance_rollouts(&mut self, now: Now, workers: &WorkerHealth) {
         if let Some((name, object)) = self.fetcher.take_complete()
-            && object.verify().ok().and_then(|bytes| self.accept_object(name, bytes)).is_none()
+            && !object.verify().is_ok_and(|bytes| self.accept_object(name, bytes).is_ok())
         {
             tracing::warn!(?name, "an object from the stores is invalid; fetching it again");
             self.fetcher.restart();
@@ -264,14 +265,15 @@ impl VersionSet {
         })
     }
 
-    /// Keeps the downloaded object, or returns `None` if it is not the named one.
-    fn accept_object(&mut self, name: ObjectName, bytes: Vec<u8>) -> Option<()> {
+    /// Keeps the downloaded object.
+    fn accept_object(&mut self, name: ObjectName, bytes: Vec<u8>) -> Result<(), WrongObject> {
         match name {
             ObjectName::CertifiedManifest(number) => {
-                let certified = decode::<CertifiedManifest>(&bytes).ok()?;
+                let certified = decode::<CertifiedManifest>(&bytes).or(Err(WrongObject))?;
                 // The stores decide for how long a version is served whose keys were replaced since it was saved.
-                let saved = certified.verify(&self.trust.to_historical(), BEFORE_ANY_EXPIRY).ok()?;
-                let version = self.known.get_mut(&saved.id()).filter(|version| version.id.number == number)?;
+                let saved = certified.verify(&self.trust.to_historical(), BEFORE_ANY_EXPIRY).or(Err(WrongObject))?;
+                let version =
+                    self.known.get_mut(&saved.id()).filter(|version| version.id.number == number).ok_or(WrongObject)?;
                 version.manifest = Some(saved.manifest().clone());
                 version.signed_manifest = Some(Object::new(Arc::new(encode(&certified.manifest))));
                 let max_size = self.trust.generation().get_max_lane_delta_size();
@@ -280,14 +282,20 @@ impl VersionSet {
                 }
             }
             ObjectName::FilterDelta(number) => {
-                let id = self.find_version(number)?.id;
-                let version = self.known.get_mut(&id)?;
-                version.manifest.as_ref()?.filter.filter(|filter| filter.delta == Digest::compute(&bytes))?;
-                let update = [version.signed_manifest.as_ref()?.get_bytes(), &bytes].concat();
+                let id = self.find_version(number).ok_or(WrongObject)?.id;
+                let version = self.known.get_mut(&id).ok_or(WrongObject)?;
+                version
+                    .manifest
+                    .as_ref()
+                    .ok_or(WrongObject)?
+                    .filter
+                    .filter(|filter| filter.delta == Digest::compute(&bytes))
+                    .ok_or(WrongObject)?;
+                let update = [version.signed_manifest.as_ref().ok_or(WrongObject)?.get_bytes(), &bytes].concat();
                 version.filter_update = Some(Object::new(Arc::new(update)));
             }
-            _ => return None,
+            _ => return Err(WrongObject),
         }
-        Some(())
+        Ok(())
     }
 }

@@ -180,7 +180,7 @@ impl Worker {
             (None, SliceAssignment::KIND) => {
                 self.slices.handle_assignment(now, peer_index, SliceAssignment::decode_frame(body).ok()?);
             }
-            (None, KeyFragmentHeader::KIND) => self.keys.handle_fragment(peer_index, body)?,
+            (None, KeyFragmentHeader::KIND) => self.keys.handle_fragment(peer_index, body).ok()?,
             (None, FRAME_LANE_CHUNK) => self.slices.handle_chunk(now, peer_index, body),
             (Some(frontend_index), KeyHeader::KIND) => {
                 let (header, key) =

@@ -16,7 +16,7 @@ use blindlist_protocol::{CLIENT_DATAGRAM_SIZE, ConfigError, NodeConfig, NodeId, 
 use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
 
 use super::attack::{Attack, Attacker, Frame};
-use crate::cluster::PUBLIC_SOCKET;
+use crate::addresses::PUBLIC_SOCKET;
 use crate::observer::{BufferedOutput, ObservedFrontend};
 
 /// Holds the frames of one client datagram beside a handshake message.

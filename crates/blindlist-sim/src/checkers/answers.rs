@@ -5,14 +5,11 @@ use std::time::Duration;
 use blindlist_client::Match;
 use blindlist_protocol::{Operator, Role};
 use blindlist_runtime::Time;
-use blindlist_url::{CanonicalUrl, hash_expression};
+use blindlist_url::hash_expression;
 
-use super::Ledger;
 use crate::Cluster;
-
-pub(crate) fn list_url_expressions(url: &str) -> Vec<String> {
-    CanonicalUrl::parse(url.as_bytes()).map(|url| url.get_expressions()).unwrap_or_default()
-}
+use crate::ledger::Ledger;
+use crate::workload::list_url_expressions;
 
 /// Returns the records of `url` in `version`.
 pub(super) fn find_matches(ledger: &Ledger, url: &str, version: u64) -> Result<Vec<Match>, String> {

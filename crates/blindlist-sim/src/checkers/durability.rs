@@ -6,9 +6,8 @@ use blindlist_protocol::{Digest, Operator, Role, STORE_QUORUM, SavedVersion};
 use blindlist_runtime::simulation::{HostId, SimulatedDisk};
 use blindlist_server::{list_saved_versions, read_saved_version};
 
-use super::Ledger;
-use super::ledger::copy_list;
 use crate::Cluster;
+use crate::ledger::{Ledger, copy_list};
 
 /// Returns the delta and snapshot files that have a valid checksum and would survive a power loss right now.
 pub(crate) fn list_durable_copies(disk: &SimulatedDisk) -> BTreeSet<String> {

@@ -3,9 +3,9 @@
 use blindlist_client::{CheckResult, CheckUpdate};
 use blindlist_url::hash_expression;
 
-use super::Ledger;
-use super::answers::{find_matches, list_url_expressions};
-use crate::workload::PendingCheck;
+use super::answers::find_matches;
+use crate::ledger::Ledger;
+use crate::workload::{PendingCheck, list_url_expressions};
 
 /// Checks the provisional updates of a finished `check`. The generation's prefilter has prefixes of `prefix_bits`.
 pub(crate) fn check_provisional_results(

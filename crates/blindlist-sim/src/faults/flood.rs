@@ -5,14 +5,11 @@ use std::net::SocketAddr;
 use blindlist_runtime::Random;
 
 use crate::Cluster;
+use crate::addresses::FORGED_ADDRESS;
 use crate::parameters::choose;
 
 const DATAGRAMS_PER_STEP: usize = 12;
 const MAX_RECORDED_COUNT: usize = 64;
-
-/// The address that the flood forges to use a server as an amplifier.
-pub(crate) const FORGED_ADDRESS: SocketAddr =
-    SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::new(203, 0, 113, 7)), 53);
 
 #[derive(Default)]
 pub(crate) struct Flood {

@@ -10,8 +10,8 @@ use blindlist_runtime::{Random, Time};
 use super::flood::Flood;
 use super::{DiskFault, Fault, HostFault};
 use crate::Cluster;
+use crate::addresses::get_client_address;
 use crate::checkers::list_durable_copies;
-use crate::cluster::get_client_address;
 use crate::parameters::choose;
 
 /// How long after its exit a process is started again.

@@ -2,18 +2,14 @@
 
 mod flood;
 mod injector;
-mod schedule;
 
 use std::time::Duration;
 
 use blindlist_protocol::Operator;
 use blindlist_runtime::simulation::{Crash, HostId, NetworkConditions};
 
-pub(crate) use self::flood::FORGED_ADDRESS;
 pub use self::injector::FaultId;
 pub(crate) use self::injector::Injector;
-pub use self::schedule::Schedule;
-pub(crate) use self::schedule::Scheduler;
 use crate::Attack;
 
 /// What a host's disk holds when its process starts again.

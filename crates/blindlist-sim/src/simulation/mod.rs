@@ -11,14 +11,14 @@ use blindlist_protocol::Role;
 use blindlist_runtime::simulation::HostId;
 use blindlist_runtime::{Random, SeededRandom, Time};
 
-use crate::checkers::{self, Ledger, PrivacyChecker, TrafficChecker};
+use crate::checkers::{self, PrivacyChecker, TrafficChecker};
 use crate::faults::Injector;
+use crate::ledger::Ledger;
+use crate::parameters::STEP;
 use crate::publication::Publications;
 use crate::workload::Workload;
 use crate::{Cluster, Fault, FaultId, Parameters, Promise, Statistics, Trace, Violation};
 
-/// Faults, checks and publications start between steps. Within a step, events run at their exact times.
-pub(crate) const STEP: Duration = Duration::from_millis(61);
 /// An empty worker needs about 15 s at the lane rate of [`Parameters`], and is left out for 60 s after wrong answers.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 /// A run ends this long after its final checks, or with their last result if that is later.

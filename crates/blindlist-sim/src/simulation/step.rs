@@ -1,13 +1,16 @@
 //! One step of a simulation, and the checks after it.
 
+use std::time::Duration;
+
 use blindlist_client::CheckResult;
 use blindlist_protocol::Operator;
 use blindlist_runtime::Time;
 
-use super::{STEP, Simulation};
-use crate::faults::FORGED_ADDRESS;
+use super::Simulation;
+use crate::addresses::FORGED_ADDRESS;
+use crate::parameters::STEP;
 use crate::workload::{PendingCheck, install_filter_files};
-use crate::{Attack, Fault, Promise, Violation, checkers};
+use crate::{Attack, Cluster, Fault, Promise, Violation, checkers};
 
 const FILTER_POLL_STEP_COUNT: u64 = 16;
 
@@ -18,7 +21,7 @@ impl Simulation {
         self.workload.submit_checks(&self.cluster);
         let running_since: Vec<_> =
             self.cluster.list_hosts().into_iter().map(|host| self.cluster.get_running_since(host)).collect();
-        crate::run::run_world(&mut self.cluster, STEP);
+        run_world(&mut self.cluster, STEP);
         self.step_count += 1;
         self.check_traffic(&running_since)?;
         self.check_versions()?;
@@ -89,7 +92,9 @@ impl Simulation {
 
     fn check_versions(&mut self) -> Result<(), Violation> {
         let known_number = self.get_saved_version();
-        let result = self.ledger.record_saved_versions(&self.cluster, &self.publications);
+        let result = self
+            .ledger
+            .record_saved_versions(&self.cluster, &|parent, list| self.publications.check_successor(parent, list));
         self.require_promise(Promise::Durability, result)?;
         for version in (known_number + 1..).map_while(|number| self.ledger.get_version(number)) {
             tracing::info!("version {} is saved", version.id().number);
@@ -175,4 +180,18 @@ impl Simulation {
         self.statistics.add_count(name, 1);
         Ok(())
     }
+}
+
+/// Advances the world by `duration`. If logging is on, each event is in a span with its time and host.
+fn run_world(cluster: &mut Cluster, duration: Duration) {
+    let end = cluster.get_time() + duration;
+    if !tracing::enabled!(tracing::Level::INFO) {
+        return cluster.world.run_for(duration);
+    }
+    while let Some((time, host)) = cluster.world.peek_event().filter(|&(time, _)| time <= end) {
+        let seconds = (time - Time(0)).as_secs_f64();
+        tracing::info_span!("event", at = %format_args!("{seconds:.3} {}", cluster.get_name(host)))
+            .in_scope(|| cluster.world.run_step(end));
+    }
+    cluster.world.run_step(end);
 }

@@ -55,6 +55,15 @@ fn report_versions(cluster: &mut Cluster, worker: HostId, versions: &[VersionId]
     cluster.with_probe(worker, |probe| probe.frame = Some((WorkerStatus::KIND, encode(&status))));
 }
 
+fn start_with_first_version_on_workers(seed: u64) -> (Cluster, [HostId; 3]) {
+    let mut cluster = start_with_worker_lane(seed);
+    let first = cluster.get_manifest(A[0], 1).compute_id();
+    let workers = [0, 1, 2].map(|index| add_worker(&mut cluster, index));
+    workers.iter().for_each(|&worker| report_versions(&mut cluster, worker, &[first]));
+    cluster.run_for(SECOND);
+    (cluster, workers)
+}
+
 #[test]
 fn restarted_store_serves_slices_and_patches_of_recent_versions() {
     let mut cluster = start_with_worker_lane(1);
@@ -151,11 +160,8 @@ fn workers_that_never_stage_delay_a_reseed_only_until_the_timeout() {
 
 #[test]
 fn update_that_the_lanes_carry_in_time_waits_only_to_keep_a_live_version_on_the_workers() {
-    let mut cluster = start_with_worker_lane(6);
+    let (mut cluster, workers) = start_with_first_version_on_workers(6);
     let first = cluster.get_manifest(A[0], 1).compute_id();
-    let workers = [0, 1, 2].map(|index| add_worker(&mut cluster, index));
-    workers.iter().for_each(|&worker| report_versions(&mut cluster, worker, &[first]));
-    cluster.run_for(SECOND);
     let start_time = cluster.world.get_time();
     cluster.publish(create_upserts(0..1000, "replaces the table"));
     assert_eq!(cluster.publish_versions(1), 3);
@@ -169,11 +175,8 @@ fn update_that_the_lanes_carry_in_time_waits_only_to_keep_a_live_version_on_the_
 
 #[test]
 fn second_new_table_is_neither_saved_nor_announced_before_the_workers_hold_the_first() {
-    let mut cluster = start_with_worker_lane(7);
+    let (mut cluster, workers) = start_with_first_version_on_workers(7);
     let first = cluster.get_manifest(A[0], 1).compute_id();
-    let workers = [0, 1, 2].map(|index| add_worker(&mut cluster, index));
-    workers.iter().for_each(|&worker| report_versions(&mut cluster, worker, &[first]));
-    cluster.run_for(SECOND);
     cluster.publish(create_upserts(0..1000, "one"));
     cluster.submit_changes(PUBLISHER, create_upserts(0..1000, "two"));
     assert!(!cluster.run_until(8 * SECOND, |cluster| cluster.get_newest_number() == 3));

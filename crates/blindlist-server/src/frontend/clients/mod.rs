@@ -34,6 +34,11 @@ pub(super) struct ConfirmedLeaseSummary {
     pub oldest_version: Option<NonZeroU64>,
 }
 
+struct QueuedRequest {
+    session_index: u32,
+    sequence: u32,
+}
+
 pub(super) struct ClientSet {
     /// Indexed by the index of the [`SessionId`].
     sessions: Vec<Option<ClientSession>>,
@@ -45,8 +50,8 @@ pub(super) struct ClientSet {
     request_rate: RequestRate,
     /// The requests that were ignored because their session sent too many.
     pub over_rate_count: u64,
-    /// The session index and sequence number of each request with keys to forward.
-    forward_queue: VecDeque<(u32, u32)>,
+    /// The requests with keys to forward.
+    forward_queue: VecDeque<QueuedRequest>,
     /// The sessions that get a lone status in the next tick.
     pub status_queue: Vec<u32>,
     tagger: SlotTagger,

@@ -8,7 +8,7 @@ use blindlist_protocol::messages::client::SlotHeader;
 use blindlist_protocol::messages::is_sequence_after;
 use blindlist_runtime::Time;
 
-use super::ClientSet;
+use super::{ClientSet, QueuedRequest};
 use crate::frontend::request_rate::{RateClass, compute_priority};
 use crate::frontend::requests::{DueSlot, Request, Slot};
 use crate::frontend::session::ClientSession;
@@ -71,7 +71,7 @@ impl ClientSet {
         *slot = Some(Slot { address, is_served: version.is_some(), keys, answers });
         // The rest of a request whose first datagrams left with the previous batch.
         if request.due_tick.is_some() && !std::mem::replace(&mut request.is_in_forward_queue, true) {
-            self.forward_queue.push_back((session_index, sequence));
+            self.forward_queue.push_back(QueuedRequest { session_index, sequence });
         }
     }
 
@@ -126,7 +126,7 @@ impl ClientSet {
             self.schedule_requests(tick, is_reserved, Some(request_capacity));
         }
         let mut batch = Vec::with_capacity(self.batch_slot_count.min(self.forward_queue.len() * self.slot_count));
-        while let Some(&(session_index, sequence)) = self.forward_queue.front() {
+        while let Some(&QueuedRequest { session_index, sequence }) = self.forward_queue.front() {
             if self.forward_request(session_index, sequence, &mut batch) == Some(false) {
                 break;
             }
@@ -170,7 +170,7 @@ impl ClientSet {
             if let Some(ClientSession { pending: Some(pending), .. }) = &mut self.sessions[session_index as usize]
                 && let Some(sequence) = pending.schedule_request(tick + self.timing.delay, max_queue_length.is_some())
             {
-                self.forward_queue.push_back((session_index, sequence));
+                self.forward_queue.push_back(QueuedRequest { session_index, sequence });
             }
         }
     }

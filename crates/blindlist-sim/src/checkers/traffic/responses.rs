@@ -16,9 +16,9 @@ use blindlist_runtime::simulation::HostId;
 
 use super::{TOLERANCE, TickCounts, check_shape};
 use crate::Cluster;
+use crate::addresses::FORGED_ADDRESS;
 use crate::adversary::UPSTREAM_ROUTE;
 use crate::cluster::SendRecord;
-use crate::faults::FORGED_ADDRESS;
 use crate::observer::{PublicEvent, PublicRequest, PublicSend};
 
 /// The error of a time that is converted to a drifting clock after one step.

@@ -7,9 +7,8 @@ use blindlist_protocol::{Operator, Party, Role};
 use blindlist_runtime::simulation::{Crash, HostId, NetworkConditions, draw_duration};
 use blindlist_runtime::{Random, Time};
 
-use super::{DiskFault, Fault, FaultId, HostFault};
 use crate::parameters::choose;
-use crate::{Attack, Cluster, Simulation};
+use crate::{Attack, Cluster, DiskFault, Fault, FaultId, HostFault, Simulation};
 
 /// How long a host must have served before its redundancy is counted on again.
 const SETTLING_TIME: Duration = Duration::from_secs(5);

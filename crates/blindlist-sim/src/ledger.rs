@@ -9,10 +9,12 @@ use blindlist_server::read_saved_version;
 use blindlist_table::{Record, Table};
 
 use crate::Cluster;
-use crate::publication::Publications;
 
 /// Records by hash.
 pub(crate) type List = BTreeMap<[u8; 32], Record>;
+
+/// Checks a version's list, the second argument, against that of its parent.
+type SuccessorCheck<'a> = dyn Fn(&List, &List) -> Result<(), String> + 'a;
 
 pub(crate) fn copy_list(table: &Table) -> List {
     table.iter_records().map(|record| (record.hash(), record)).collect()
@@ -49,7 +51,7 @@ impl Ledger {
     }
 
     /// Records the versions that were saved since the last call, and checks that each is what was published.
-    pub fn record_saved_versions(&mut self, cluster: &Cluster, publications: &Publications) -> Result<(), String> {
+    pub fn record_saved_versions(&mut self, cluster: &Cluster, check_successor: &SuccessorCheck) -> Result<(), String> {
         let mut saved_numbers = Vec::new();
         let confirmed_numbers = Operator::BOTH.map(|operator| {
             let mut receipts = [0; 3];
@@ -68,7 +70,7 @@ impl Ledger {
         for (host, saved_number) in saved_numbers {
             confirmed_number = confirmed_number.max(saved_number.unwrap_or(0));
             while saved_number > Some(self.get_newest_number())
-                && self.read_next_version(cluster, host, publications)?
+                && self.read_next_version(cluster, host, check_successor)?
             {}
         }
         self.save_times.resize(self.save_times.len().max(confirmed_number as usize), cluster.get_time());
@@ -80,7 +82,7 @@ impl Ledger {
         &mut self,
         cluster: &Cluster,
         host: HostId,
-        publications: &Publications,
+        check_successor: &SuccessorCheck,
     ) -> Result<bool, String> {
         let number = self.get_newest_number() + 1;
         let disk = cluster.world.get_disk(host);
@@ -92,8 +94,7 @@ impl Ledger {
             return Err(format!("version {number} at {} does not descend from the saved one", cluster.get_name(host)));
         }
         let list = copy_list(&table);
-        publications
-            .check_successor(self.get_list(number - 1).unwrap_or(&List::new()), &list)
+        check_successor(self.get_list(number - 1).unwrap_or(&List::new()), &list)
             .map_err(|error| format!("version {number} {error}"))?;
         self.versions.push((version, list));
         Ok(true)
