@@ -31,6 +31,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Whole rows on all cores](scan-panels.md)
 - [The innermost loop of each backend](scan-register-tiles.md)
 - [Strassen's algorithm in the scan](scan-strassen.md)
+- [Three key vectors, and the table as streams](scan-streams.md)
 
 ## Table and feeds
 

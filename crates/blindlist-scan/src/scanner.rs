@@ -14,7 +14,7 @@ use crate::{Overlay, Slice};
 /// Every block but the last is a multiple of this many keys, which fill the widest register tile.
 const BLOCK_KEY_MULTIPLE: usize = 2 * CHUNK_KEY_COUNT;
 /// The same with wide rows, where two levels of Strassen's algorithm cut the keys into four parts.
-const WIDE_BLOCK_KEY_MULTIPLE: usize = 4 * BLOCK_KEY_MULTIPLE;
+const WIDE_BLOCK_KEY_MULTIPLE: usize = 4 * CHUNK_KEY_COUNT;
 
 thread_local! {
     /// The kernels' working memory. Keeping it avoids page faults and cache misses at the start of every scan.

@@ -318,7 +318,7 @@ proptest! {
 fn two_strassen_levels_match_the_plain_product() {
     let (mut random, prg) = (ChaCha8Rng::seed_from_u64(1), Prg::derive(&[0; 32]));
     for (leaf_count, data_shard_count, key_count, thread_count) in
-        [(19, 1, 1536, 1), (18, 3, 1470, 1), (33, 4, 3000, 2)]
+        [(19, 1, 1536, 1), (18, 3, 1470, 1), (17, 2, 1250, 1), (33, 4, 3000, 2)]
     {
         let geometry = Geometry::new(leaf_count * RECORDS_PER_LEAF).unwrap();
         let spec = Coding::new(geometry, data_shard_count, 0, 1).unwrap().get_slice_spec(0);

@@ -299,8 +299,6 @@ impl<S: Simd> BandProduct<'_, S> {
         for (index, selection) in (first_vector - self.vectors.start..).zip(&mut selections) {
             *selection = &self.selections[index * stride..][..group_count * S::DIGIT_COUNT];
         }
-        let odd_vector = first_vector | (VECTORS - 1);
-        sums.convert_basis(simd, odd_vector, column / STRIPE_WIDTH);
         // The sums of the next call follow these in the row product's columns, which most bands have.
         let stripes = sums.get_stripes_mut::<VECTORS>(first_vector, column);
         let prefetch = Prefetch::new_spread(
@@ -309,6 +307,5 @@ impl<S: Simd> BandProduct<'_, S> {
             group_count,
         );
         Multiplication { selections, operands, sums: stripes }.compute_stripe::<STRIPE_WIDTH>(simd, prefetch);
-        sums.convert_basis(simd, odd_vector, column / STRIPE_WIDTH);
     }
 }

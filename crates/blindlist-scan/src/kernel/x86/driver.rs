@@ -2,14 +2,12 @@
 
 use super::bands::{BandList, BandProducts};
 use super::expand::KeyVector;
-use super::outer::OuterLevel;
 use super::plan::Plan;
 use super::prefetch::Prefetch;
-use super::rows::RowProduct;
-use super::selections::Selections;
-use super::sums::{Sums, convert_to_answers};
+use super::rows::multiply_leaf;
+use super::strassen::StrassenProduct;
+use super::sums::Sums;
 use super::tail::Tail;
-use super::tile::Tile;
 use super::workspace::allocate_vectors;
 use super::{Simd, TILE_VECTOR_COUNT};
 use crate::buffer::Buffer;
@@ -18,7 +16,7 @@ use crate::layout::{LEAF_GROUP_COUNT, Layout, STRIPE_WIDTH, TOP_LEVEL, Word};
 
 /// Words between the one that is multiplied and the one that is prefetched, when a leaf is read as a stream.
 const STREAM_PREFETCH_DISTANCE: usize = 512;
-/// The fewest keys for two levels of Strassen's algorithm. With GFNI, more keys are no faster and need more cache.
+/// Two register tiles in each product of two levels of Strassen's algorithm. More keys are no faster and need more cache.
 const MAX_WIDE_BLOCK_KEY_COUNT: usize = 1536;
 /// Lookup tables are built once for each block, and the slower product leaves time to read selections from the L3 cache.
 const MAX_LOOKUP_BLOCK_KEY_COUNT: usize = 3072;
@@ -61,15 +59,18 @@ struct BlockScan<'a, S: Simd> {
     plan: Plan,
     layout: &'a Layout,
     key_vectors: Vec<KeyVector<'a, S>>,
-    selections: Selections<'a, S>,
+    /// `[key vector][leaf][group][digit]`. Without a row product, all key vectors take turns in the first
+    /// [`TILE_VECTOR_COUNT`] elements, which stay in the cache.
+    selections: &'a mut [S::Vector],
     /// The selections of the Merkle levels, for the key vectors that are being expanded.
     folded: &'a mut [S::Vector],
     sums: Sums<'a, S>,
-    rows: RowProduct<'a, S>,
-    outer: Option<OuterLevel<'a, S>>,
+    strassen: Option<StrassenProduct<'a, S>>,
     bands: BandProducts<'a, S>,
     /// The operands of each leaf's tail, for backends that convert them.
     operand_buffers: Vec<Vec<S::Operand>>,
+    /// The same for one stripe of the row product.
+    stripe_buffer: Vec<S::Operand>,
 }
 
 impl<'a, S: Simd> BlockScan<'a, S> {
@@ -83,17 +84,19 @@ impl<'a, S: Simd> BlockScan<'a, S> {
         let plan = Plan::new::<S>(vector_keys.len(), block.thread_leaf_count, layout);
         let key_length = KeyVector::<S>::get_storage_length(block.level_count());
         let band_list = BandList::new(block.slice, &vector_overlays, plan.tile_leaf_count);
+        let stride = plan.tile_leaf_count * S::SELECTION_LENGTH;
         let lengths = [
-            plan.vector_count() * key_length,
-            Selections::<S>::get_storage_length(plan),
+            plan.vector_count * key_length,
+            stride * if plan.panel_count > 0 { plan.vector_count } else { TILE_VECTOR_COUNT },
             TILE_VECTOR_COUNT * S::SELECTION_LENGTH,
             Sums::<S>::get_storage_length(plan, block.answer_size()),
-            RowProduct::<S>::get_storage_length(plan.get_inner_plan()),
-            OuterLevel::<S>::get_storage_length(plan),
+            StrassenProduct::<S>::get_storage_length(plan),
             band_list.get_storage_length::<S>(),
         ];
-        let [key_storage, selections, folded, sums, row_storage, outer_storage, band_storage] =
+        let [key_storage, selections, folded, sums, strassen_storage, band_storage] =
             allocate_vectors::<S, _>(scratch, lengths);
+        // Arbitrary padding would not cancel, because `pshufb` is not linear in indices above 15.
+        selections.get_mut(vector_keys.len() * stride..).unwrap_or_default().fill(simd.zero());
         let key_vectors = vector_keys.iter().zip(key_storage.chunks_mut(key_length));
         Self {
             simd,
@@ -102,13 +105,17 @@ impl<'a, S: Simd> BlockScan<'a, S> {
             key_vectors: key_vectors
                 .map(|((chunk, keys), storage)| KeyVector::new(simd, chunk.prg, block.level_count(), keys, storage))
                 .collect(),
-            selections: Selections::new(simd, plan, vector_keys.len(), selections),
+            selections,
             folded,
             sums: Sums::new(simd, plan, block.answer_size(), sums),
-            rows: RowProduct::new(plan.get_inner_plan(), row_storage),
-            outer: if plan.has_outer_level { Some(OuterLevel::new(simd, plan, outer_storage)) } else { None },
+            strassen: if plan.level_count > 0 {
+                Some(StrassenProduct::new(simd, plan, strassen_storage))
+            } else {
+                None
+            },
             bands: BandProducts::new(simd, band_list, band_storage),
             operand_buffers: vec![Vec::new(); plan.tile_leaf_count],
+            stripe_buffer: Vec::new(),
         }
     }
 
@@ -116,7 +123,7 @@ impl<'a, S: Simd> BlockScan<'a, S> {
     #[inline(always)]
     fn expand_tile(&mut self, leaves: &[usize], words: &[&[Word]]) {
         let Self { simd, plan, layout, .. } = *self;
-        let (first_column, stride) = (plan.column_count(), self.selections.vector_stride());
+        let (first_column, stride) = (plan.column_count(), plan.tile_leaf_count * S::SELECTION_LENGTH);
         let tail_end =
             if layout.is_wide() { layout.segments[TOP_LEVEL as usize].word_offset } else { layout.leaf_word_count };
         let tail_words = first_column * LEAF_GROUP_COUNT..tail_end;
@@ -134,6 +141,7 @@ impl<'a, S: Simd> BlockScan<'a, S> {
         let mut prefetch = Prefetch::new_spread(next_leaf, size_of_val(words[0]), pass_count * row_group_count);
         for (pass, key_vectors) in self.key_vectors.chunks_mut(TILE_VECTOR_COUNT).enumerate() {
             let first_vector = pass * TILE_VECTOR_COUNT;
+            let start = if first_column > 0 { first_vector * stride } else { 0 };
             for (position, (&leaf, tail)) in leaves.iter().zip(&tails).enumerate() {
                 if pass == 0 && (first_column > 0 || pass_count == 1) {
                     let address = words[position].as_ptr().wrapping_add(tail_words.start + STREAM_PREFETCH_DISTANCE);
@@ -142,7 +150,7 @@ impl<'a, S: Simd> BlockScan<'a, S> {
                     // The row product has evicted the keys from the L2 cache, so each pass prefetches those of the next.
                     prefetch = Prefetch::new_stream(key_vectors[key_vectors.len() - 1].get_storage_end());
                 }
-                let selections = &mut self.selections.get_expanded_mut(first_vector)[position * S::SELECTION_LENGTH..];
+                let selections = &mut self.selections[start + position * S::SELECTION_LENGTH..];
                 for (index, (keys, folded)) in
                     key_vectors.iter_mut().zip(self.folded.chunks_mut(S::SELECTION_LENGTH)).enumerate()
                 {
@@ -164,24 +172,21 @@ impl<'a, S: Simd> BlockScan<'a, S> {
                     tail.multiply(simd, [first], [first_folded], self.sums.get_tails_mut(first_vector), &mut prefetch);
                 }
             }
-            if pass < plan.pair_count && !plan.has_outer_level {
-                self.selections.sum_pair(simd, pass, leaves.len());
-            }
         }
     }
 
     #[inline(always)]
     fn multiply_rows(&mut self, leaves: &[&[Word]]) {
-        let (simd, tile) = (self.simd, Tile::new(self.plan, leaves));
-        if let Some(outer) = &mut self.outer {
+        let Self { simd, plan, .. } = *self;
+        if let Some(strassen) = &mut self.strassen {
             simd.run(
                 #[inline(always)]
-                || outer.add_tile(simd, &tile, &mut self.selections, &mut self.rows),
+                || strassen.add_tile(simd, leaves, self.selections, &mut self.stripe_buffer),
             );
-        } else if self.plan.column_count() > 0 {
+        } else if plan.panel_count > 0 {
             simd.run(
                 #[inline(always)]
-                || self.rows.add_tile(simd, &tile, &self.selections, self.sums.stripes),
+                || multiply_leaf(simd, plan, leaves[0], self.selections, self.sums.stripes, &mut self.stripe_buffer),
             );
         }
     }
@@ -190,16 +195,15 @@ impl<'a, S: Simd> BlockScan<'a, S> {
     fn write_answers(mut self, block: &KeyBlock) {
         let (simd, column_count) = (self.simd, self.sums.column_count());
         self.bands.add_remainder(simd, &mut self.sums);
-        match self.outer {
-            Some(outer) => outer.add_to_answers(simd, self.sums.stripes),
-            None => convert_to_answers(simd, self.plan, self.sums.stripes),
-        }
         // Transposing into a private buffer keeps the scattered accesses away from the shared cache lines and the lock.
         let mut answers = vec![0; CHUNK_KEY_COUNT * column_count];
         let mut vectors = 0..0;
         for chunk in block.chunks {
             vectors = vectors.end..vectors.end + block.count_keys(chunk).div_ceil(S::KEY_COUNT);
             for (vector, answers) in vectors.clone().zip(answers.chunks_mut(S::KEY_COUNT * column_count)) {
+                if let Some(strassen) = self.strassen.as_ref().filter(|_| vector % self.plan.part_count() == 0) {
+                    strassen.add_to_answers(simd, vector / self.plan.part_count(), self.sums.stripes);
+                }
                 self.sums.transpose_vector(simd, vector, answers);
             }
             chunk.answers.add_answers(&answers, column_count);

@@ -3,19 +3,15 @@
 mod avx2;
 mod avx512;
 mod bands;
-mod chain;
 mod driver;
 mod expand;
 mod multiply;
-mod outer;
 mod plan;
 mod prefetch;
 mod rows;
-mod selections;
 mod strassen;
 mod sums;
 mod tail;
-mod tile;
 mod workspace;
 
 use std::arch::x86_64::__m128i;
@@ -23,6 +19,7 @@ use std::arch::x86_64::__m128i;
 pub(crate) use avx2::{Avx2, Avx2Gfni, Avx2Vaes};
 pub(crate) use avx512::Avx512Gfni;
 
+use self::sums::StripeSums;
 use crate::layout::{LEAF_GROUP_COUNT, STRIPE_WIDTH, Word};
 
 /// Key vectors whose sums the innermost loop keeps in registers.
@@ -45,6 +42,8 @@ trait Simd: Copy + Sync {
     const HAS_LARGE_OPERANDS: bool = size_of::<Self::Operand>() > size_of::<Word>();
     /// Vectors in the selection of one leaf: `[group][digit]`.
     const SELECTION_LENGTH: usize = LEAF_GROUP_COUNT * Self::DIGIT_COUNT;
+    /// Vectors that hold one group of a stripe.
+    const GROUP_LENGTH: usize = size_of::<[Word; STRIPE_WIDTH]>() / size_of::<Self::Vector>();
     /// Vectors that are encrypted side by side to hide the latency of AES: a divisor of 16.
     const AES_STATE_COUNT: usize;
     /// Columns whose sums the innermost loop keeps in registers: a stripe or half of one.
@@ -77,10 +76,16 @@ trait Simd: Copy + Sync {
         bytes
     }
 
-    /// Returns the number of vectors that hold `group_count` groups of a stripe.
-    #[inline(always)]
-    fn get_stripe_length(group_count: usize) -> usize {
-        group_count * size_of::<[Word; STRIPE_WIDTH]>() / size_of::<Self::Vector>()
+    /// Adds the products of a whole stripe and 2 or 3 selections, `STRIDE` vectors apart, to `registers`. It calls
+    /// `other_work` before, between and after runs of a few groups. Only for a [`Simd::TILE_WIDTH`] of a stripe.
+    fn multiply_runs<const VECTORS: usize, const STRIDE: usize>(
+        self,
+        _selections: &[Self::Vector],
+        _operands: &[Self::Operand],
+        _registers: &mut [StripeSums<Self>; VECTORS],
+        _other_work: impl FnMut(),
+    ) {
+        unreachable!("TILE_WIDTH={} is less than a stripe", Self::TILE_WIDTH)
     }
 
     /// Returns vector `index` of `words`, which need not be aligned.
@@ -116,6 +121,7 @@ fn get_block_index<S: Simd>(key: usize) -> usize {
 /// Builds an array from an expression of the index, as straight-line code. A loop would keep the array in memory.
 macro_rules! build_array {
     (4, |$index:ident| $element:expr) => { build_array!([0 1 2 3], |$index| $element) };
+    (7, |$index:ident| $element:expr) => { build_array!([0 1 2 3 4 5 6], |$index| $element) };
     (16, |$index:ident| $element:expr) => { build_array!([0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15], |$index| $element) };
     ([$($value:literal)*], |$index:ident| $element:expr) => { [$({ let $index: usize = $value; $element }),*] };
 }

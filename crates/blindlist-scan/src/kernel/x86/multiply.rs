@@ -2,10 +2,8 @@
 
 use super::Simd;
 use super::prefetch::Prefetch;
-use crate::layout::{STRIPE_WIDTH, Word};
+use crate::layout::STRIPE_WIDTH;
 
-/// The vectors of a [`Sum`] are a multiple of this many, which share the overhead of its loop.
-const SUM_CHUNK_LENGTH: usize = 16;
 pub(super) const HALF_WIDTH: usize = STRIPE_WIDTH / 2;
 
 /// The operands of one call of the innermost loop.
@@ -16,54 +14,6 @@ pub(super) struct Multiplication<'a, S: Simd, const VECTORS: usize> {
     pub operands: &'a [S::Operand],
     /// For each key vector, one element for each column. The product is added to these.
     pub sums: [&'a mut [S::Vector]; VECTORS],
-}
-
-/// An assignment of the XOR of `terms` to `target`.
-pub(super) struct Sum<'a, S: Simd, const TERMS: usize> {
-    terms: [&'a [Word]; TERMS],
-    target: &'a mut [S::Vector],
-}
-
-impl<S: Simd> Sum<'_, S, 0> {
-    #[inline(always)]
-    pub fn empty() -> Self {
-        Self { terms: [], target: &mut [] }
-    }
-}
-
-impl<'a, S: Simd, const TERMS: usize> Sum<'a, S, TERMS> {
-    /// Each term has at least the size of `target`.
-    #[inline(always)]
-    pub fn new(get_term: impl Fn(usize) -> &'a [Word], target: &'a mut [S::Vector]) -> Self {
-        let mut terms: [&[Word]; TERMS] = [&[]; _];
-        for (index, term) in terms.iter_mut().enumerate() {
-            *term = &get_term(index)[..size_of_val(target) / size_of::<Word>()];
-        }
-        Self { terms, target }
-    }
-
-    #[inline(always)]
-    pub fn write_target(self, simd: S) {
-        for (chunk, targets) in self.target.as_chunks_mut::<SUM_CHUNK_LENGTH>().0.iter_mut().enumerate() {
-            let word_count = size_of_val(targets) / size_of::<Word>();
-            let mut terms = self.terms;
-            for term in &mut terms {
-                *term = &term[chunk * word_count..(chunk + 1) * word_count];
-            }
-            for (index, target) in targets.iter_mut().enumerate() {
-                *target = add_terms(simd, terms, index);
-            }
-        }
-    }
-}
-
-#[inline(always)]
-fn add_terms<S: Simd, const TERMS: usize>(simd: S, terms: [&[Word]; TERMS], index: usize) -> S::Vector {
-    let mut sum = simd.zero();
-    for term in terms {
-        sum = simd.xor(sum, S::load_vector(term, index));
-    }
-    sum
 }
 
 impl<S: Simd, const VECTORS: usize> Multiplication<'_, S, VECTORS> {
@@ -107,7 +57,7 @@ impl<S: Simd, const VECTORS: usize> Multiplication<'_, S, VECTORS> {
             registers[START..END].copy_from_slice(&sums[START..END]);
         }
         let factors = Factors { selections: self.selections, operands: self.operands };
-        factors.run_loop::<WIDTH, START, END, 0>(simd, prefetch, Sum::empty(), &mut registers);
+        factors.run_loop::<WIDTH, START, END>(simd, prefetch, &mut registers);
         for (sums, registers) in self.sums.iter_mut().zip(&registers) {
             sums[START..END].copy_from_slice(&registers[START..END]);
         }
@@ -122,50 +72,38 @@ pub(super) struct Factors<'a, S: Simd, const VECTORS: usize> {
 
 impl<S: Simd, const VECTORS: usize> Factors<'_, S, VECTORS> {
     /// Adds the product of the columns `START..END` of a stripe of `WIDTH` columns to `registers`.
-    ///
-    /// Also computes `sum`, which has one vector for each group, on the execution ports that GFNI leaves idle.
     #[inline(always)]
-    pub fn run_loop<const WIDTH: usize, const START: usize, const END: usize, const TERMS: usize>(
+    pub fn run_loop<const WIDTH: usize, const START: usize, const END: usize>(
         &self,
         simd: S,
         prefetch: Option<Prefetch>,
-        sum: Sum<S, TERMS>,
         registers: &mut [[S::Vector; WIDTH]; VECTORS],
     ) {
         // A test in the loop would add 3 instructions to its 73, and with a busy sibling thread each one counts.
         match prefetch {
             Some(prefetch) if WIDTH == STRIPE_WIDTH && prefetch.is_sparse() => {
-                self.multiply_pairs::<WIDTH, START, END, TERMS>(simd, Some((prefetch, 1)), sum, registers);
+                self.multiply_pairs::<WIDTH, START, END>(simd, Some((prefetch, 1)), registers);
             }
-            _ => self.multiply_pairs::<WIDTH, START, END, TERMS>(
-                simd,
-                prefetch.map(|prefetch| (prefetch, 2)),
-                sum,
-                registers,
-            ),
+            _ => self.multiply_pairs::<WIDTH, START, END>(simd, prefetch.map(|prefetch| (prefetch, 2)), registers),
         }
     }
 
     /// `prefetch` has the number of cache lines that are fetched for each pair of groups.
     #[inline(always)]
-    fn multiply_pairs<const WIDTH: usize, const START: usize, const END: usize, const TERMS: usize>(
+    fn multiply_pairs<const WIDTH: usize, const START: usize, const END: usize>(
         &self,
         simd: S,
         mut prefetch: Option<(Prefetch, usize)>,
-        sum: Sum<S, TERMS>,
         registers: &mut [[S::Vector; WIDTH]; VECTORS],
     ) {
         // Slicing every array to the same length removes the bounds checks from the loop.
         let pair_count = self.selections[0].len() / (2 * S::DIGIT_COUNT);
         assert!(self.selections.iter().all(|selection| selection.len() == self.selections[0].len()));
         let operands = &self.operands.as_chunks::<WIDTH>().0.as_chunks::<2>().0[..pair_count];
-        let terms = sum.terms.map(|term| &term.as_chunks::<{ 2 * STRIPE_WIDTH }>().0[..pair_count]);
-        let target = &mut sum.target.as_chunks_mut::<2>().0[..if TERMS == 0 { 0 } else { pair_count }];
-        for index in 0..pair_count {
+        for (index, [even_operands, odd_operands]) in operands.iter().enumerate() {
             if let Some((prefetch, line_count)) = &mut prefetch {
                 prefetch.fetch_pair(*line_count);
             }
-            let [even_operands, odd_operands] = &operands[index];
             for digit in 0..S::DIGIT_COUNT {
                 for column in START..END {
                     for (registers, selection) in registers.iter_mut().zip(self.selections) {
@@ -179,10 +117,6 @@ impl<S: Simd, const VECTORS: usize> Factors<'_, S, VECTORS> {
                         registers[column] = simd.xor3(registers[column], even, odd);
                     }
                 }
-            }
-            if TERMS > 0 {
-                let terms = terms.map(|term| &term[index][..]);
-                target[index] = [add_terms(simd, terms, 0), add_terms(simd, terms, 1)];
             }
         }
     }

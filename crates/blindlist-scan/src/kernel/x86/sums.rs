@@ -22,13 +22,13 @@ pub(super) struct Sums<'a, S: Simd> {
 impl<'a, S: Simd> Sums<'a, S> {
     /// Returns the length of the `storage` of [`Sums::new`].
     pub fn get_storage_length(plan: Plan, answer_size: usize) -> usize {
-        plan.vector_count() * get_column_count(answer_size)
+        plan.vector_count * get_column_count(answer_size)
     }
 
     #[inline(always)]
     pub fn new(simd: S, plan: Plan, answer_size: usize, storage: &'a mut [S::Vector]) -> Self {
         storage.fill(simd.zero());
-        let (stripes, tails) = storage.split_at_mut(plan.vector_count() * plan.column_count());
+        let (stripes, tails) = storage.split_at_mut(plan.vector_count * plan.column_count());
         let tail_columns = plan.column_count()..get_column_count(answer_size);
         Self { stripes: stripes.as_chunks_mut().0, tails, plan, tail_columns }
     }
@@ -53,16 +53,10 @@ impl<'a, S: Simd> Sums<'a, S> {
         column: usize,
     ) -> [&mut [S::Vector]; VECTORS] {
         let (sums, stride) = match column.checked_sub(self.tail_columns.start) {
-            None => (self.stripes[column / STRIPE_WIDTH * self.plan.vector_count()..].as_flattened_mut(), STRIPE_WIDTH),
+            None => (self.stripes[column / STRIPE_WIDTH * self.plan.vector_count..].as_flattened_mut(), STRIPE_WIDTH),
             Some(offset) => (&mut self.tails[offset..], self.tail_columns.len()),
         };
         split_arrays(&mut sums[first_vector * stride..], stride, STRIPE_WIDTH)
-    }
-
-    /// See [`convert_basis`].
-    #[inline(always)]
-    pub fn convert_basis(&mut self, simd: S, vector: usize, stripe: usize) {
-        convert_basis(simd, self.plan, self.stripes, vector, stripe);
     }
 
     /// Converts the sums of key vector `vector` to `answers`, which is `[key][column]`.
@@ -87,29 +81,6 @@ impl<'a, S: Simd> Sums<'a, S> {
 pub(super) fn add_stripe<S: Simd>(simd: S, sums: &mut StripeSums<S>, terms: &StripeSums<S>) {
     for (sum, &term) in sums.iter_mut().zip(terms) {
         *sum = simd.xor(*sum, term);
-    }
-}
-
-/// If `vector` and `stripe` are in the part `C22` of [Strassen's algorithm](super::strassen), adds their `sums` to `C12`
-/// and `C21`. That converts between the answers and the form in which the row product accumulates them, both ways.
-#[inline(always)]
-fn convert_basis<S: Simd>(simd: S, plan: Plan, sums: &mut [StripeSums<S>], vector: usize, stripe: usize) {
-    let (index, part_stripe_count) = (stripe * plan.vector_count() + vector, plan.panel_stripe_count / 2);
-    let is_in_pair = !plan.has_outer_level && vector < 2 * plan.pair_count && index < sums.len();
-    if is_in_pair && vector % 2 == 1 && stripe % plan.panel_stripe_count >= part_stripe_count {
-        let terms = sums[index];
-        add_stripe(simd, &mut sums[index - 1], &terms);
-        add_stripe(simd, &mut sums[index - part_stripe_count * plan.vector_count()], &terms);
-    }
-}
-
-/// Converts all `sums` of a row product, which are `[stripe][key vector]`.
-#[inline(always)]
-pub(super) fn convert_to_answers<S: Simd>(simd: S, plan: Plan, sums: &mut [StripeSums<S>]) {
-    for stripe in 0..plan.column_count() / STRIPE_WIDTH {
-        for pair in 0..plan.pair_count {
-            convert_basis(simd, plan, sums, 2 * pair + 1, stripe);
-        }
     }
 }
 
