@@ -73,6 +73,8 @@ pub(crate) struct Layout {
     pub segments: [Segment; TOP_LEVEL as usize + 1],
     /// Padded so that every leaf starts on a cache line.
     pub leaf_word_count: usize,
+    /// From this column on, which starts a stripe or ends the row, all rows of a leaf's top segment are equal.
+    pub ancestor_column: usize,
 }
 
 impl Layout {
@@ -93,7 +95,10 @@ impl Layout {
             word_offset += segment.group_count() * stored_width;
             segment
         });
-        Self { segments, leaf_word_count: word_offset.next_multiple_of(STRIPE_WIDTH) }
+        let top: Segment = segments[TOP_LEVEL as usize];
+        let inner_width = top.row_count().ilog2() as usize * coding.get_width(TOP_LEVEL);
+        let ancestor_column = inner_width.next_multiple_of(STRIPE_WIDTH).min(top.width);
+        Self { segments, leaf_word_count: word_offset.next_multiple_of(STRIPE_WIDTH), ancestor_column }
     }
 
     /// Returns whether a leaf is too large to stay in the L2 cache together with the next one.

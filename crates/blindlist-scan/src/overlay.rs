@@ -32,12 +32,19 @@ impl Overlay {
         }
         let patch_levels = parse_patches(&spec, patches)?;
         let mut overlay = Self { backend, spec, row_count: 0, bands: Vec::new() };
-        for segment in Layout::new(&spec.coding()).segments {
+        let layout = Layout::new(&spec.coding());
+        for segment in layout.segments {
             // A change usually affects one record of a row, so each record's columns have a band of their own.
-            let band_width = if segment.level == 0 { RECORD_SIZE } else { segment.width };
-            let mut builders: Vec<BandBuilder> = (0..segment.width)
-                .step_by(band_width)
-                .map(|start| BandBuilder::new(&overlay, &segment, start..segment.width.min(start + band_width)))
+            let starts: Vec<usize> = match segment.level {
+                0 => (0..segment.width).step_by(RECORD_SIZE).collect(),
+                TOP_LEVEL if layout.is_wide() => vec![0, layout.ancestor_column],
+                _ => vec![0],
+            };
+            let ends = starts[1..].iter().chain([&segment.width]);
+            let mut builders: Vec<BandBuilder> = starts
+                .iter()
+                .zip(ends)
+                .map(|(&start, &end)| BandBuilder::new(&overlay, &segment, start..end))
                 .collect();
             let add_row = |index: usize, difference: &[u8]| {
                 overlay.row_count += usize::from(segment.level == 0 && !is_zero(difference));
@@ -123,6 +130,8 @@ fn visit_top_rows(
 /// Some columns of one segment, with only the rows that are not zero there. Zero rows pad each leaf to whole groups.
 pub(crate) struct Band {
     pub level: u32,
+    /// Whether the columns start at [`Layout::ancestor_column`]. One group then stands for both groups of a leaf.
+    pub has_ancestors: bool,
     /// Offset of the first column in a slice answer.
     pub answer_offset: usize,
     pub stripe_count: usize,
@@ -175,6 +184,7 @@ impl BandBuilder {
     fn new(overlay: &Overlay, segment: &Segment, columns: Range<usize>) -> Self {
         let band = Band {
             level: segment.level,
+            has_ancestors: segment.level == TOP_LEVEL && columns.start > 0,
             answer_offset: segment.answer_offset + columns.start,
             stripe_count: columns.len().div_ceil(STRIPE_WIDTH),
             max_leaf_group_count: 0,
@@ -195,7 +205,7 @@ impl BandBuilder {
     /// Adds this band's columns of the `difference` of `row` in `leaf`. No earlier call had a later leaf.
     fn add_row(&mut self, leaf: usize, row: usize, difference: &[u8]) {
         let values = &difference[self.columns.clone()];
-        if is_zero(values) {
+        if (self.band.has_ancestors && row >= GROUP_ROW_COUNT) || is_zero(values) {
             return;
         }
         self.finish_leaves(leaf);

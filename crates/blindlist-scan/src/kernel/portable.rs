@@ -94,6 +94,8 @@ fn multiply_leaf(
 }
 
 fn multiply_band(band: &Band, leaf: usize, masks: &[u64], answer: &mut [u8]) {
+    let folded = band.has_ancestors.then(|| [masks[0] ^ masks[1]]);
+    let masks = folded.as_ref().map_or(masks, |folded| folded);
     let get_mask =
         |row: u16| masks[usize::from(row) / GROUP_ROW_COUNT].to_le_bytes()[usize::from(row) % GROUP_ROW_COUNT];
     for (rows, words) in band.get_rows(leaf).iter().zip(band.get_words(leaf).chunks(band.stored_width())) {

@@ -10,6 +10,7 @@ use super::sums::Sums;
 use super::{Simd, TILE_VECTOR_COUNT};
 use crate::layout::{GROUP_ROW_COUNT, LEAF_GROUP_COUNT, STRIPE_WIDTH, Segment, TOP_LEVEL, Word};
 use crate::overlay::Band;
+use crate::packing::WordFormat;
 use crate::{Overlay, Slice};
 
 /// A band is multiplied when it has collected this many groups.
@@ -18,7 +19,7 @@ const TOP_GROUP_COUNT: usize = LEAF_GROUP_COUNT >> TOP_LEVEL;
 
 #[derive(Clone, Copy)]
 enum Source<'a> {
-    /// The first [`count_inner_columns`] of the top segment.
+    /// The top segment up to `Layout::ancestor_column`.
     Top(&'a Slice, &'a Segment),
     /// Its other columns, whose rows are equal within a leaf. A group has one row of each of 8 leaves.
     Ancestors(&'a Slice, &'a Segment),
@@ -38,11 +39,9 @@ impl Source<'_> {
     /// Returns the columns in an answer. Those of the last stripe that lie beyond them are zero.
     fn answer_columns(self) -> Range<usize> {
         match self {
-            Self::Top(slice, segment) => {
-                segment.answer_offset..segment.answer_offset + count_inner_columns(slice, segment)
-            }
+            Self::Top(slice, segment) => segment.answer_offset..segment.answer_offset + slice.layout().ancestor_column,
             Self::Ancestors(slice, segment) => {
-                segment.answer_offset + count_inner_columns(slice, segment)..segment.answer_offset + segment.width
+                segment.answer_offset + slice.layout().ancestor_column..segment.answer_offset + segment.width
             }
             Self::Overlay(band) => band.answer_offset..band.answer_offset + band.stored_width(),
         }
@@ -50,7 +49,7 @@ impl Source<'_> {
 
     /// Appends the groups of `leaves` in one `stripe` to `groups`.
     #[inline(always)]
-    fn copy_stripe(self, leaves: &[usize], stripe: usize, groups: &mut Vec<[Word; STRIPE_WIDTH]>) {
+    fn copy_stripe(self, format: WordFormat, leaves: &[usize], stripe: usize, groups: &mut Vec<[Word; STRIPE_WIDTH]>) {
         match self {
             Self::Top(slice, segment) => {
                 for &leaf in leaves {
@@ -60,18 +59,12 @@ impl Source<'_> {
                 }
             }
             Self::Ancestors(slice, segment) => {
-                let column = count_inner_columns(slice, segment) + stripe * STRIPE_WIDTH;
-                for leaves in leaves.chunks(GROUP_ROW_COUNT) {
-                    let mut group = [0; STRIPE_WIDTH];
-                    for (row, &leaf) in leaves.iter().enumerate() {
-                        let mask = slice.backend().word_format().pack_byte(row, u8::MAX);
-                        for (sum, word) in group.iter_mut().zip(read_group(slice.get_leaf(leaf), segment, 0, column)) {
-                            *sum |= u64::from_le_bytes(word) & mask;
-                        }
-                    }
-                    groups.push(group.map(u64::to_le_bytes));
-                }
+                let column = slice.layout().ancestor_column + stripe * STRIPE_WIDTH;
+                merge_ancestors(format, leaves, groups, |leaf| read_group(slice.get_leaf(leaf), segment, 0, column));
             }
+            Self::Overlay(band) if band.has_ancestors => merge_ancestors(format, leaves, groups, |leaf| {
+                band.get_words(leaf).as_chunks().0.get(stripe).copied().unwrap_or_default()
+            }),
             Self::Overlay(band) => {
                 for &leaf in leaves {
                     let words = band.get_words(leaf).as_chunks().0;
@@ -82,10 +75,24 @@ impl Source<'_> {
     }
 }
 
-/// Returns the columns of the top `segment`, in whole stripes, that have the levels below the root of a leaf.
-fn count_inner_columns(slice: &Slice, segment: &Segment) -> usize {
-    let level_count = segment.row_count().ilog2() as usize;
-    (level_count * slice.spec().coding().get_width(TOP_LEVEL)).next_multiple_of(STRIPE_WIDTH).min(segment.width)
+/// Appends a group for every 8 `leaves` to `groups`, with one of the equal rows of each leaf's `get_group`.
+#[inline(always)]
+fn merge_ancestors(
+    format: WordFormat,
+    leaves: &[usize],
+    groups: &mut Vec<[Word; STRIPE_WIDTH]>,
+    get_group: impl Fn(usize) -> [Word; STRIPE_WIDTH],
+) {
+    for leaves in leaves.chunks(GROUP_ROW_COUNT) {
+        let mut group = [0; STRIPE_WIDTH];
+        for (row, &leaf) in leaves.iter().enumerate() {
+            let mask = format.pack_byte(row, u8::MAX);
+            for (sum, word) in group.iter_mut().zip(get_group(leaf)) {
+                *sum |= u64::from_le_bytes(word) & mask;
+            }
+        }
+        groups.push(group.map(u64::to_le_bytes));
+    }
 }
 
 /// Returns `group` of the stripe at `column`, padded with zeros.
@@ -102,6 +109,7 @@ pub(super) struct BandProducts<'a, S: Simd> {
     bit_moves: Vec<S::Operand>,
     /// Operand `target` puts the parity of a selection byte in bit `target`, and clears the others.
     parities: Vec<S::Operand>,
+    format: WordFormat,
     stripe_groups: Vec<[Word; STRIPE_WIDTH]>,
     operand_buffer: Vec<S::Operand>,
 }
@@ -179,6 +187,7 @@ impl<'a, S: Simd> BandProducts<'a, S> {
             parities: simd.prepare_operands(&parities, &mut Vec::new()).to_vec(),
             products: list.sources.into_iter().map(create_product).collect(),
             bit_moves: simd.prepare_operands(&words, &mut Vec::new()).to_vec(),
+            format,
             stripe_groups: Vec::new(),
             operand_buffer: Vec::new(),
         }
@@ -196,13 +205,16 @@ impl<'a, S: Simd> BandProducts<'a, S> {
     ) {
         let get_level = |level: u32| if level == 0 { selection } else { &folded[S::SELECTION_LENGTH >> level..] };
         for product in self.products.iter_mut().filter(|product| product.vectors.contains(&vector)) {
-            let Source::Overlay(band) = product.source else {
-                let top = &get_level(TOP_LEVEL)[..TOP_GROUP_COUNT * S::DIGIT_COUNT];
-                match product.source {
-                    Source::Ancestors(..) => product.append_parity(simd, vector, top, &self.parities),
-                    _ => product.append_groups(vector, TOP_GROUP_COUNT).copy_from_slice(top),
+            let band = match product.source {
+                Source::Overlay(band) if !band.has_ancestors => band,
+                source => {
+                    let top = &get_level(TOP_LEVEL)[..TOP_GROUP_COUNT * S::DIGIT_COUNT];
+                    match source {
+                        Source::Top(..) => product.append_groups(vector, TOP_GROUP_COUNT).copy_from_slice(top),
+                        _ => product.append_parity(simd, vector, top, &self.parities),
+                    }
+                    continue;
                 }
-                continue;
             };
             let (source, groups) = (get_level(band.level), band.get_rows(leaf));
             for (rows, digits) in
@@ -240,7 +252,7 @@ impl<'a, S: Simd> BandProducts<'a, S> {
                     for (stripe, column) in product.source.answer_columns().step_by(STRIPE_WIDTH).enumerate() {
                         let groups = &mut self.stripe_groups;
                         groups.clear();
-                        product.source.copy_stripe(&product.leaves, stripe, groups);
+                        product.source.copy_stripe(self.format, &product.leaves, stripe, groups);
                         groups.resize(groups.len().next_multiple_of(2), Default::default());
                         let operands = simd.prepare_operands(groups.as_flattened(), &mut self.operand_buffer);
                         for vector in product.vectors.clone().step_by(TILE_VECTOR_COUNT) {
