@@ -51,6 +51,9 @@ impl ClientNode {
         } = &mut *state;
         let (version, has_new_files) = (self.versions.get_fresh_version(), !self.versions.filter_updates.is_empty());
         let mut view = try_lock(&self.shared.view)?;
+        if let Some(time) = self.versions.get_filter_lag_time() {
+            self.filter_deadline = self.filter_deadline.max(time + VERSION_TIMEOUT);
+        }
         view.set_filter_deadline(self.filter_deadline);
         view.set_filter_validity(self.versions.get_filter_validity());
         view.set_version(version, self.versions.get_current().map(|current| current.id()), has_new_files);

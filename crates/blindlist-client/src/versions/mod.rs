@@ -16,7 +16,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_protocol::messages::client::{ListedVersion, ResponseStatus};
-use blindlist_protocol::{IssuedVersion, MAX_LISTED_VERSIONS, Operator, Party, SavedVersion, Trust, VersionId};
+use blindlist_protocol::{
+    IssuedVersion, MAX_LISTED_VERSIONS, Operator, Party, SavedVersion, SlotKind, Trust, VersionId,
+};
 use blindlist_runtime::Time;
 
 use self::hold::VersionHold;
@@ -167,6 +169,14 @@ impl VersionTracker {
     /// Returns the prefilter's version and the time until which it proves absence, whichever version the slots name.
     pub fn get_filter_validity(&self) -> Option<(VersionId, Time)> {
         Some((self.get_filter_id()?, self.filter_expiry))
+    }
+
+    /// Returns when located slots moved to a version ahead of a valid prefilter, whose files are then being fetched.
+    ///
+    /// Until they arrive, a suspected URL would need two slots for each expression, which can exceed the queue.
+    pub fn get_filter_lag_time(&self) -> Option<Time> {
+        let is_lagging = self.get_filter_number()? < self.get_current_number() && self.switch_time < self.filter_expiry;
+        (is_lagging && self.trust.generation().get_slot_kind() == SlotKind::Located).then_some(self.switch_time)
     }
 
     /// Returns, once, whether version numbers have changed their meaning.

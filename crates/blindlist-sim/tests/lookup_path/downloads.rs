@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
-use blindlist_client::DownloadFault;
+use blindlist_client::{CallerId, CheckResult, CheckUpdate, DownloadFault};
 use blindlist_protocol::{
     Delegated, DeltaEntry, FilterFile, FilterPointer, Operator, Profile, Role, SNAPSHOT_CHUNK_COUNT, decode,
 };
@@ -203,6 +203,30 @@ fn cache_that_keeps_errors_and_the_pointer_sees_no_request_for_a_missing_file() 
         assert_eq!(run_loader(&mut cluster, &mut loader, 30), Some(number.into()));
     }
     assert_eq!((mirror.count_requests("snapshot"), mirror.count_requests("delta"), mirror.count_errors()), (1, 3, 0));
+}
+
+#[test]
+fn suspected_url_waits_for_the_files_of_a_version_that_is_ahead_of_the_valid_prefilter() {
+    let (mut cluster, mirror) = (start_fleet(1, 31), Arc::<TestMirror>::default());
+    // The operators serve neither version 1 nor its successor, so the lanes cannot update the prefilter.
+    cluster.history.borrow_mut().issue_time = 1;
+    (0..9).for_each(|_| cluster.publish_version());
+    mirror.copy_files(&cluster, 1);
+    for _ in 0..3000 {
+        // It is the issue time of the version that the slots name.
+        if cluster.get_client_status(0).issue_time == Some(1) {
+            break;
+        }
+        cluster.world.run_for(SECOND / 10);
+    }
+    let status = cluster.get_client_status(0);
+    assert_eq!((status.issue_time, status.filter_version), (Some(1), Some(1)));
+
+    let ((host, checker), (sender, receiver)) = (cluster.clients[0].clone(), std::sync::mpsc::channel());
+    checker.submit_check(cluster.world.read_clock(host), CallerId(0), 0, b"http://a.b.c.host1.test/d/e/f/g", &sender);
+    assert_eq!(run_loader(&mut cluster, &mut mirror.create_loader(&["a"], 0), 40), Some(10));
+    let update = receiver.try_iter().last().unwrap().update;
+    assert!(matches!(update, CheckUpdate::Final(CheckResult::Listed { version: 10, .. })), "{update:?}");
 }
 
 #[test]
