@@ -1,4 +1,5 @@
-//! The local APIs of the processes, and the agent's configuration file. `docs/configuration.md` describes them.
+//! The local APIs of the processes, and the agent's configuration file. `docs/agent.md` and `docs/feeds.md`
+//! describe the APIs.
 
 #![forbid(unsafe_code)]
 
