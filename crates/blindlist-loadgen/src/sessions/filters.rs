@@ -1,8 +1,8 @@
 //! Installation of prefilters in the sessions that need one.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
 
 use blindlist_client::{Checker, FilterLoader, SystemFetcher, VerifiedFilterFile};
 use blindlist_protocol::MAX_LIVE_VERSIONS;
@@ -27,10 +27,20 @@ impl FilterInstaller {
 
     pub fn run(mut self, stop: &AtomicBool) {
         let checkers = self.checkers.clone();
+        let mut had_filter = vec![false; checkers.len()];
         while sleep_for(get_poll_interval(checkers.len()), stop) {
             let (now, mut has_fetched) = (read_clock(), false);
-            let statuses = checkers.iter().filter_map(OnceLock::get).map(|checker| (checker, checker.get_status(now)));
-            for (checker, status) in statuses.filter(|(_, status)| status.needs_filter_file) {
+            for (checker, had_filter) in checkers.iter().zip(&mut had_filter) {
+                let Some(checker) = checker.get() else { continue };
+                let status = checker.get_status(now);
+                *had_filter |= status.filter_version.is_some();
+                if !status.needs_filter_file {
+                    continue;
+                }
+                // A session discards its prefilter after a restore from a backup, which reuses version numbers.
+                if *had_filter && status.filter_version.is_none() && !has_fetched {
+                    self.filters.clear();
+                }
                 let is_missing = self.filters.keys().last().is_none_or(|&newest| Some(newest) < status.served_version);
                 if is_missing && !std::mem::replace(&mut has_fetched, true) {
                     self.fetch_filter(checker);
