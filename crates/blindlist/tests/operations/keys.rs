@@ -57,6 +57,11 @@ fn renewal_revocation_and_root_rotation_restart_no_node_and_refuse_no_check() {
                     .values()
                     .all(|report| report["key_statement_serials"] == json!([1004, 0, 1001]))
         });
+        rehearsal.run_script("reload_nodes a a-worker-1").expect_exit_code(0);
+        wait_until("a revoked node is neither ready nor safe to stop", || {
+            let output = rehearsal.run_script("blindlist status --dir a/g1 a-worker-1").stdout;
+            output.contains("the key is revoked") && output.contains("a-worker-1 cannot start again")
+        });
         rehearsal.run_script("sign_offline a").expect_error("its key is revoked");
         wait_until("the short delegations have expired", || read_clock().unix_seconds > not_after);
         rehearsal.run_sections(&["Replace the stolen key"]);
