@@ -39,10 +39,16 @@ One limit stays. If all links between two parties are down when one rotates its 
 | Scenario | Result |
 |---|---|
 | 730 days, each party renewing every 60, coded cells and a pool | 2,679 and 2,871 answers; no rejected handshake at a store and no alert condition. The 8 and 11 refusals fell into seven restarts of a client. |
-| 366 days without renewal | The alerts' conditions hold from days 76 and 245, for expiries on days 90 and 365. A reload ends the outage. |
+| 366 days without renewal | The alerts' conditions hold from days 69 and 245, for expiries on days 90 and 365. A reload ends the outage. |
 | 24 rotations of the publisher's and a store's key, each at another step of a version | No refusal |
 | `fleet` links: the publisher's key and all three roots, retired after 70 minutes | No refusal and no lost slot |
 | Clients with the first file, after three years and three rotations of each root | They serve after 1.5 to 2.7 s. |
+
+With real processes, an agent of release 0.2.0 answered all 102 checks through a rolling upgrade from that release, a rotation of the publisher's key and a revocation,
+and all 30 through the same key changes in `fleet`. Each was one run.
+
+Four faults were planted: a reload that keeps the old identity, sessions that survive a revocation, a statement kept without confirmation, and slots in a provisional session.
+The last passed at first, because the test's clients had restarted and had no version to name. That test now restarts the frontends instead.
 
 **Time is compressed.** Only the wall clocks jump, by a day every 2 or 3 simulated seconds, with a tick of 250 ms and a freshness bound of 15 s. So the runs cover
 expiry, and not two years of ticks, counters or disk use. A session outlives its delegation by up to 720 s, which is 240 compressed days: the first refusal without renewal

@@ -351,17 +351,18 @@ fn client_with_the_first_file_joins_after_three_years_and_three_rotations_of_eve
 #[test]
 fn frontend_of_an_unproven_root_gets_no_slot() -> TestResult {
     let mut simulation = Simulation::start(14, Parameters { is_intercepted: true, ..Parameters::default() })?;
-    let (clients, frontends) =
-        (simulation.cluster().list_clients(), simulation.cluster().list_nodes(Operator::A, Role::Frontend));
+    let frontends = simulation.cluster().list_nodes(Operator::A, Role::Frontend);
     simulation.start_fault(Fault::Attack(Operator::A, Attack::HideKeyStatements));
     simulation.run_for(2 * SECOND)?;
     simulation.rotate_root(Party::A);
     simulation.renew_delegations(Party::A, 90 * DAY, 365 * DAY);
     simulation.reload_servers(Party::A, |node| node.party == Party::A && node.role == Role::Frontend);
-    simulation.run_with_fault(crash_hosts(&clients, DiskFault::Empty), BEYOND_FRESHNESS)?;
+    // The clients keep a version, and so have slots to send.
+    simulation.run_with_fault(crash_hosts(&frontends, DiskFault::Current), SECOND)?;
     let get_status = |simulation: &Simulation| simulation.cluster().get_frontend_status(frontends[0]).unwrap();
     let slot_count = simulation.count_intercepted_slots(Operator::A);
-    simulation.wait_until("provisional session", 5 * SECOND, |simulation| get_status(simulation).lease_count > 0)?;
+    // A client gives up a session after two timeouts of 3 s.
+    simulation.wait_until("provisional session", 10 * SECOND, |simulation| get_status(simulation).lease_count > 0)?;
     assert_eq!(count_results(&mut simulation, 2 * BEYOND_FRESHNESS)?.0, 0);
     assert!(slot_count > 0 && simulation.count_intercepted_slots(Operator::A) == slot_count);
     simulation.reload_servers(Party::A, |node| node.party == Party::A);
