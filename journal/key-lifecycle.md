@@ -48,7 +48,7 @@ With real processes, an agent of release 0.2.0 answered all 102 checks through a
 and all 30 through the same key changes in `fleet`. Each was one run.
 
 Four faults were planted: a reload that keeps the old identity, sessions that survive a revocation, a statement kept without confirmation, and slots in a provisional session.
-The last passed at first, because the test's clients had restarted and had no version to name. That test now restarts the frontends instead.
+Each fails a test. The last seemed to pass at first, and its test was rewritten on that guess; the edit had in fact matched no line.
 
 **Time is compressed.** Only the wall clocks jump, by a day every 2 or 3 simulated seconds, with a tick of 250 ms and a freshness bound of 15 s. So the runs cover
 expiry, and not two years of ticks, counters or disk use. A session outlives its delegation by up to 720 s, which is 240 compressed days: the first refusal without renewal
