@@ -7,7 +7,7 @@ copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
 export CARGO_TARGET_DIR=$copy/target RUST_BACKTRACE=0 CARGO_PROFILE_DEV_DEBUG=0
 if [[ -z ${PLANTED_SHARD_INDEX:-} ]]; then
-    env -C "$(dirname "$0")/../../.." tar --exclude=target -cf - Cargo.toml Cargo.lock crates fuzz | tar -C "$copy" -xf -
+    env -C "$(dirname "$0")/../../.." tar --exclude=target -cf - Cargo.toml Cargo.lock crates deploy fuzz | tar -C "$copy" -xf -
     # The shards start from this build, so that the dependencies compile once.
     env -C "$copy" cargo test -q --no-run -p blindlist-sim --test simulation
     seq 0 $((shard_count - 1)) | xargs -P "$shard_count" -I {} env PLANTED_SHARD_INDEX={} PLANTED_SOURCE="$copy" "$0" "$@"
