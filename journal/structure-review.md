@@ -62,3 +62,12 @@ export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc CC_aa
 export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER='qemu-aarch64 -L /usr/aarch64-linux-gnu'
 cargo test --ignore-rust-version --target aarch64-unknown-linux-gnu -p blindlist-client -p blindlist-dpf -p blindlist-scan
 ```
+
+## Two mechanisms that stay
+
+| Pair | Why it was not merged |
+|---|---|
+| The verifiers of `replay` and `load` | One checks each line of a history against the workload's files. The other adds up counts by version, so that many machines need neither a history nor a copy of the list. They share the runner, the sessions, the updater and the statistics |
+| The simulator's cluster, and those of `tests/lookup_path/` and `tests/versions/` | They share the builder. Scripted stores allow thousands of clients, and the version tests compare the certificates on all disks every 10 ms, which a seed does not. So `random_faults.rs` stays too |
+| The huge-page buffers of `scan` and `table` | One holds bytes from 2 MB, aligns its start and reports a failed mapping. The other is typed, maps from 16 MB and falls back to the heap |
+| The locks of the replica's list, the worker's table and the scan | They must fail after a panic, because the value may be half updated. The others use `blindlist_runtime::lock` |

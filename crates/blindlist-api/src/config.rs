@@ -89,17 +89,17 @@ pub fn read_text(path: &Path) -> Result<Zeroizing<String>, ApiError> {
     let mut text = Zeroizing::new(String::new());
     let result = File::open(path).and_then(|file| file.take(MAX_FILE_SIZE + 1).read_to_string(&mut text));
     if result.map_err(wrap_file_error("read", path))? as u64 > MAX_FILE_SIZE {
-        return Err(report_invalid_file(path, format!("it exceeds {MAX_FILE_SIZE} bytes")));
+        return Err(create_invalid_file_error(path, format!("it exceeds {MAX_FILE_SIZE} bytes")));
     }
     Ok(text)
 }
 
 /// Returns the error for the file at `path`.
-pub fn report_invalid_file(path: &Path, message: impl ToString) -> ApiError {
+pub fn create_invalid_file_error(path: &Path, message: impl ToString) -> ApiError {
     ApiError::InvalidFile { path: path.to_owned(), message: message.to_string().trim_end().to_owned() }
 }
 
 /// Parses the TOML file at `path`.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ApiError> {
-    toml::from_str(&read_text(path)?).map_err(|error| report_invalid_file(path, error))
+    toml::from_str(&read_text(path)?).map_err(|error| create_invalid_file_error(path, error))
 }

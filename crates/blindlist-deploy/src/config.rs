@@ -16,7 +16,7 @@ use zeroize::Zeroizing;
 
 use crate::durable_file::{PUBLIC_MODE, SECRET_MODE, create_file, update_file};
 pub use blindlist_api::config::{AgentFile, CanarySection, read_toml, resolve_path};
-pub use blindlist_api::config::{read_text, report_invalid_file};
+pub use blindlist_api::config::{create_invalid_file_error, read_text};
 
 /// The `datagram_size` for server links on loopback, whose MTU is 65,536 bytes.
 pub const LOOPBACK_DATAGRAM_SIZE: usize = 60_000;
@@ -182,11 +182,11 @@ impl NodeFile {
 pub fn read_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ApiError> {
     let mode = fs::metadata(path).map_err(wrap_file_error("read", path))?.permissions().mode() & 0o777;
     if mode & 0o077 != 0 {
-        return Err(report_invalid_file(path, format!("a secret file has mode {mode:04o}; expected 0600")));
+        return Err(create_invalid_file_error(path, format!("a secret file has mode {mode:04o}; expected 0600")));
     }
     toml::from_str(&read_text(path)?).map_err(|error| {
         let offset = error.span().map_or(0, |span| span.start);
-        report_invalid_file(path, format!("malformed secret at byte {offset}"))
+        create_invalid_file_error(path, format!("malformed secret at byte {offset}"))
     })
 }
 
@@ -216,7 +216,7 @@ fn save_toml(
     write: fn(&Path, &[u8], u32) -> io::Result<()>,
     mode: u32,
 ) -> Result<(), ApiError> {
-    let text = Zeroizing::new(toml::to_string_pretty(value).map_err(|error| report_invalid_file(path, error))?);
+    let text = Zeroizing::new(toml::to_string_pretty(value).map_err(|error| create_invalid_file_error(path, error))?);
     write(path, text.as_bytes(), mode).map_err(wrap_file_error("write", path))
 }
 

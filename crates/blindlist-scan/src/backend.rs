@@ -5,9 +5,6 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Coding;
-use crate::kernel::{self, Kernel};
-use crate::layout::Layout;
 use crate::packing::WordFormat;
 
 /// A scan kernel. All backends give the same answers.
@@ -29,21 +26,6 @@ impl Backend {
     /// Every backend, slowest first.
     pub const ALL: &[Self] = &[Self::Portable, Self::Avx2, Self::Avx2Gfni, Self::Avx512Gfni];
 
-    /// Returns the fastest backend that this CPU supports.
-    pub fn detect() -> Self {
-        Self::list_supported().pop().unwrap_or(Self::Portable)
-    }
-
-    /// Returns the backends that this CPU supports, slowest first.
-    pub fn list_supported() -> Vec<Self> {
-        Self::ALL.iter().copied().filter(|backend| backend.is_supported()).collect()
-    }
-
-    /// Returns whether this CPU has the backend's instructions.
-    pub fn is_supported(self) -> bool {
-        self.get_kernel().is_some()
-    }
-
     /// Returns the name that [`FromStr`] accepts.
     pub fn as_str(self) -> &'static str {
         match self {
@@ -51,28 +33,6 @@ impl Backend {
             Self::Avx2 => "avx2",
             Self::Avx2Gfni => "avx2-gfni",
             Self::Avx512Gfni => "avx512-gfni",
-        }
-    }
-
-    /// Returns the most keys that share one pass over a slice of `coding`. A scan is fastest with a multiple of them.
-    pub fn get_block_key_count(self, coding: &Coding) -> usize {
-        self.get_kernel().unwrap_or(&kernel::Portable).get_max_block_key_count(&Layout::new(coding))
-    }
-
-    pub(crate) fn get_kernel(self) -> Option<&'static dyn Kernel> {
-        match self {
-            Self::Portable => Some(&kernel::Portable),
-            #[cfg(target_arch = "x86_64")]
-            Self::Avx2 => match kernel::Avx2Vaes::detect() {
-                Some(kernel) => Some(kernel),
-                None => Some(kernel::Avx2::detect()?),
-            },
-            #[cfg(target_arch = "x86_64")]
-            Self::Avx2Gfni => Some(kernel::Avx2Gfni::detect()?),
-            #[cfg(target_arch = "x86_64")]
-            Self::Avx512Gfni => Some(kernel::Avx512Gfni::detect()?),
-            #[cfg(not(target_arch = "x86_64"))]
-            _ => None,
         }
     }
 

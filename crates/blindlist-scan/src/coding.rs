@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use blindlist_table::{Geometry, LEAF_ROWS, NODE_SIZE, ROW_SIZE, SUBTABLE_COUNT};
 
-use crate::format::HEADER_SIZE;
+/// The bytes before the levels of an encoded slice or patch.
+pub(crate) const HEADER_SIZE: usize = 20;
 
 /// Largest number of data and parity shards in a partition, so that a set of shards fits a `u64`.
 pub const MAX_SHARD_COUNT: usize = 64;

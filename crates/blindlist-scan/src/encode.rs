@@ -3,7 +3,8 @@
 use blindlist_table::{Node, ROW_SIZE, Table, TableDiff};
 use rayon::prelude::*;
 
-use crate::format::{HEADER_SIZE, PATCH_MAGIC, SLICE_MAGIC, encode_header, parse_patch, parse_slice};
+use crate::coding::HEADER_SIZE;
+use crate::format::{PATCH_MAGIC, SLICE_MAGIC, encode_header, parse_patch, parse_slice};
 use crate::reed_solomon::Interpolator;
 use crate::{SliceError, SliceSpec};
 

@@ -2,7 +2,6 @@
 
 use crate::{SliceSpec, xor_into};
 
-pub(crate) const HEADER_SIZE: usize = 20;
 pub(crate) const SLICE_MAGIC: [u8; 4] = *b"BLSL";
 pub(crate) const PATCH_MAGIC: [u8; 4] = *b"BLSP";
 const FORMAT_VERSION: u16 = 1;

@@ -13,6 +13,7 @@ mod benchmark;
 mod buffer;
 mod coding;
 mod decoder;
+mod dispatch;
 mod encode;
 mod format;
 mod kernel;

@@ -145,7 +145,8 @@ mod tests {
     use rand_chacha::rand_core::{Rng, SeedableRng};
 
     use super::*;
-    use crate::format::{HEADER_SIZE, SLICE_MAGIC, encode_header};
+    use crate::coding::HEADER_SIZE;
+    use crate::format::{SLICE_MAGIC, encode_header};
     use crate::kernel::{Avx2, Portable};
     use crate::{Backend, Coding};
 

@@ -7,7 +7,8 @@ use blindlist_table::LEAF_ROWS;
 use rayon::prelude::*;
 
 use crate::buffer::Buffer;
-use crate::format::{HEADER_SIZE, PatchLevel, SLICE_MAGIC, encode_header, parse_patches, parse_slice, strip_header};
+use crate::coding::HEADER_SIZE;
+use crate::format::{PatchLevel, SLICE_MAGIC, encode_header, parse_patches, parse_slice, strip_header};
 use crate::layout::{Layout, Segment, TOP_LEVEL, Word};
 use crate::packing::is_zero;
 use crate::top_levels::TopLevels;

@@ -10,7 +10,7 @@ use blindlist_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{Site, SitePlan};
-use crate::config::{NodeFile, WorkerSection, read_toml, replace_toml, report_invalid_file};
+use crate::config::{NodeFile, WorkerSection, create_invalid_file_error, read_toml, replace_toml};
 
 /// The path from a node's configuration file to the site directory.
 const SITE_FROM_CONFIG: &str = "../..";
@@ -81,7 +81,7 @@ impl Site {
             let path = self.get_directory_file(operator.into());
             let directory: Signed<_> = read_toml(&path)?;
             let result = trust.verify_directory(operator, &directory, unix_seconds);
-            result.map_err(|error| report_invalid_file(&path, error))?;
+            result.map_err(|error| create_invalid_file_error(&path, error))?;
             Ok::<_, ApiError>(directory)
         });
         let path = self.get_public_file("client");
@@ -101,9 +101,10 @@ impl Site {
             let path = self.get_address_file(party);
             match read_toml::<AddressFile>(&path)?.replication {
                 addresses if addresses.len() == expected => Ok(addresses),
-                other => {
-                    Err(report_invalid_file(&path, format!("it has {} addresses; expected {expected}", other.len())))
-                }
+                other => Err(create_invalid_file_error(
+                    &path,
+                    format!("it has {} addresses; expected {expected}", other.len()),
+                )),
             }
         };
         let (a, b) = (read_addresses(Party::A, STORE_COUNT)?, read_addresses(Party::B, STORE_COUNT)?);

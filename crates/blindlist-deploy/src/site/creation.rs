@@ -9,9 +9,8 @@ use blindlist_api::error::wrap_file_error;
 use blindlist_protocol::{DeploymentSpec, NodeId, Party, Role};
 use toml::Value;
 
-use super::root::check_absent;
-use super::{Site, SiteFile, SitePlan, get_site_name};
-use crate::config::{read_text, replace_toml, report_invalid_file};
+use super::{Site, SiteFile, SitePlan, check_absent, get_site_name};
+use crate::config::{create_invalid_file_error, read_text, replace_toml};
 use crate::durable_file::{PUBLIC_MODE, create_file};
 use crate::placement::create_placement_error;
 use crate::{Host, Placement};
@@ -94,7 +93,9 @@ impl SitePlan {
 /// Gives every host an address, so that the offline machine needs no resolver.
 fn pin_addresses(mut placement: Placement, address_file: Option<&Path>) -> Result<Placement, ApiError> {
     let addresses = match address_file {
-        Some(path) => parse_address_file(&read_text(path)?).map_err(|message| report_invalid_file(path, message))?,
+        Some(path) => {
+            parse_address_file(&read_text(path)?).map_err(|message| create_invalid_file_error(path, message))?
+        }
         None => placement.resolve_addresses()?.into_iter().map(|(name, ip)| (name.to_owned(), ip)).collect(),
     };
     for (name, host) in placement.hosts.iter_mut().filter(|(_, host)| host.address.is_none()) {

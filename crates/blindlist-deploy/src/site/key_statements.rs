@@ -8,7 +8,7 @@ use blindlist_protocol::{Delegation, Directory, KeyStatement, NodeId, Party, Pub
 use serde::de::DeserializeOwned;
 
 use super::{RootKey, Site, SitePlan};
-use crate::config::{get_key_statement_file, read_toml, replace_toml, report_invalid_file};
+use crate::config::{create_invalid_file_error, get_key_statement_file, read_toml, replace_toml};
 
 impl Site {
     /// Returns the verified statement of `party`, which is empty if the site has none.
@@ -18,7 +18,7 @@ impl Site {
             return Ok(KeyStatement::new(party, root));
         }
         let signed: Signed<KeyStatement> = read_toml(&path)?;
-        signed.verify_chain(&root).cloned().map_err(|error| report_invalid_file(&path, error))
+        signed.verify_chain(&root).cloned().map_err(|error| create_invalid_file_error(&path, error))
     }
 
     /// Returns the key in the newest delegation that was signed for `node`.
@@ -82,7 +82,7 @@ impl Site {
 /// Fails if `path` exists and `root` has not signed it.
 fn check_signer<T: Signable + DeserializeOwned>(path: &Path, root: &PublicKey) -> Result<(), ApiError> {
     if path.exists() && read_toml::<Signed<T>>(path)?.verify(root).is_err() {
-        return Err(report_invalid_file(
+        return Err(create_invalid_file_error(
             path,
             "an earlier root has signed it; run `init sign` and reload the nodes first",
         ));

@@ -28,7 +28,7 @@ pub use self::receiver::receive_request;
 pub use self::remote::NodeKeyState;
 pub use self::root::RootKey;
 use crate::config::{
-    PublisherSection, WorkerSection, override_worker_layout, read_key_statements, read_toml, report_invalid_file,
+    PublisherSection, WorkerSection, create_invalid_file_error, override_worker_layout, read_key_statements, read_toml,
 };
 use crate::{Host, Placement};
 
@@ -111,10 +111,13 @@ impl Site {
         let file: SiteFile = read_toml(&self.get_site_file())?;
         let mut spec: DeploymentSpec = read_toml(&self.get_public_file("spec"))?;
         if self.has_trust_file() && spec.generation != *self.read_trust()?.1.generation() {
-            return Err(report_invalid_file(&self.get_public_file("spec"), "its generation is not that of trust.toml"));
+            return Err(create_invalid_file_error(
+                &self.get_public_file("spec"),
+                "its generation is not that of trust.toml",
+            ));
         }
         spec.settings = self.replace_fields(&get_default_settings(&spec, &file.settings)?, &file.settings)?;
-        SitePlan::new(file, spec).map_err(|error| report_invalid_file(&self.get_site_file(), error))
+        SitePlan::new(file, spec).map_err(|error| create_invalid_file_error(&self.get_site_file(), error))
     }
 
     /// Returns the node's configuration file.
@@ -137,7 +140,10 @@ impl Site {
         let anchors: TrustAnchors = read_toml(&path)?;
         for party in Party::ALL {
             if self.read_key_statement(party)?.iter_roots().all(|root| root != *anchors.roots.get_key(party)) {
-                return Err(report_invalid_file(&path, "its roots differ from the PARTY-root.toml files beside it"));
+                return Err(create_invalid_file_error(
+                    &path,
+                    "its roots differ from the PARTY-root.toml files beside it",
+                ));
             }
         }
         let trust = Trust::new(&anchors)?.with_key_statements(&read_key_statements(&path)?)?;
@@ -162,9 +168,9 @@ impl Site {
         fields: &toml::Table,
     ) -> Result<T, ApiError> {
         let path = self.get_site_file();
-        let mut table = toml::Table::try_from(value).map_err(|error| report_invalid_file(&path, error))?;
+        let mut table = toml::Table::try_from(value).map_err(|error| create_invalid_file_error(&path, error))?;
         table.extend(fields.clone());
-        table.try_into().map_err(|error| report_invalid_file(&path, error))
+        table.try_into().map_err(|error| create_invalid_file_error(&path, error))
     }
 
     fn get_site_file(&self) -> PathBuf {
@@ -197,4 +203,11 @@ fn get_default_settings(spec: &DeploymentSpec, fields: &toml::Table) -> Result<O
         spec.set_worker_layout(Profile::Fleet, layout)?;
     }
     Ok(spec.settings)
+}
+
+fn check_absent(paths: &[&Path]) -> Result<(), ApiError> {
+    match paths.iter().find(|path| path.symlink_metadata().is_ok()) {
+        Some(path) => Err(ApiError::InvalidRequest(format!("{} exists and is not replaced", path.display()))),
+        None => Ok(()),
+    }
 }

@@ -8,10 +8,9 @@ use blindlist_protocol::{Delegation, NodeId, NodeSecret, PublicKey, Role, Secret
 use blindlist_runtime::OsRandom;
 use serde::{Deserialize, Serialize};
 
-use super::Site;
-use super::root::check_absent;
+use super::{Site, check_absent};
 use crate::config::{
-    read_secret_toml, read_toml, replace_secret_toml, replace_toml, report_invalid_file, write_secret_toml,
+    create_invalid_file_error, read_secret_toml, read_toml, replace_secret_toml, replace_toml, write_secret_toml,
 };
 
 /// What to do for a node that has installed keys.
@@ -77,7 +76,7 @@ impl Site {
         let path = self.get_delegation_file(node);
         let signed: Signed<Delegation> = read_toml(&path)?;
         let delegation = self.read_trust()?.1.verify_delegation(&signed, unix_seconds).cloned();
-        let delegation = delegation.map_err(|error| report_invalid_file(&path, error))?;
+        let delegation = delegation.map_err(|error| create_invalid_file_error(&path, error))?;
         let expected = KeyRequest { verifying_key: delegation.verifying_key, link_key: delegation.link_key };
         let [pending, installed] = self.get_key_files(node);
         for source in [&pending, &installed].into_iter().filter(|source| source.exists()) {
@@ -92,7 +91,7 @@ impl Site {
             }
             return Ok(delegation);
         }
-        Err(report_invalid_file(&path, format!("it delegates to keys that {node} does not have on this host")))
+        Err(create_invalid_file_error(&path, format!("it delegates to keys that {node} does not have on this host")))
     }
 
     /// A frontend keeps the key that it has, so that the members of a running group never differ.

@@ -12,8 +12,10 @@ use blindlist_runtime::OsRandom;
 use serde::{Deserialize, Serialize};
 
 use super::node_keys::KeyRequest;
-use super::{Site, SitePlan};
-use crate::config::{read_secret_toml, read_toml, replace_toml, report_invalid_file, write_secret_toml, write_toml};
+use super::{Site, SitePlan, check_absent};
+use crate::config::{
+    create_invalid_file_error, read_secret_toml, read_toml, replace_toml, write_secret_toml, write_toml,
+};
 use crate::placement::collect_endpoints;
 
 /// The contents of a root key file.
@@ -95,8 +97,10 @@ impl Site {
     pub(super) fn write_trust_file(&self, spec: &DeploymentSpec) -> Result<(), ApiError> {
         let path = self.get_generation_file();
         let anchors = TrustAnchors { roots: self.read_roots()?, generation: read_toml(&path)? };
-        if *Trust::new(&anchors).map_err(|error| report_invalid_file(&path, error))?.generation() != spec.generation {
-            return Err(report_invalid_file(
+        if *Trust::new(&anchors).map_err(|error| create_invalid_file_error(&path, error))?.generation()
+            != spec.generation
+        {
+            return Err(create_invalid_file_error(
                 &path,
                 "its generation is not that of spec.toml; all parties need one plan",
             ));
@@ -121,7 +125,7 @@ impl Site {
         let path = self.get_directory_file(plan.file.party);
         let previous = path.exists().then(|| read_toml::<Signed<Directory>>(&path)).transpose()?;
         let serial = previous.map_or(0, |signed| signed.get_unverified().serial).checked_add(1);
-        let serial = serial.ok_or_else(|| report_invalid_file(&path, "no serial is higher"))?;
+        let serial = serial.ok_or_else(|| create_invalid_file_error(&path, "no serial is higher"))?;
         let directory = topology.create_directory(plan.spec.generation.compute_digest(), serial, not_after);
         let endpoints = collect_endpoints(operator, &topology, |node| Some(plan.get_host(node)))?;
         replace_toml(&path, &directory.clone().sign_with_endpoints(endpoints, key.get_secret(self, plan.file.party)?))?;
@@ -148,7 +152,7 @@ impl Site {
         for &Delegation { node, verifying_key, .. } in &delegations {
             if statement.is_revoked(&verifying_key) {
                 let message = "its key is revoked; create another with --rotate";
-                return Err(report_invalid_file(&self.get_request_file(node), message));
+                return Err(create_invalid_file_error(&self.get_request_file(node), message));
             }
             if node.role == Role::Publisher && self.get_delegation_file(node).exists() {
                 replaced_keys.extend(Some(self.read_delegated_key(node)?).filter(|key| *key != verifying_key));
@@ -200,11 +204,4 @@ fn resolve_links(path: &Path) -> PathBuf {
         resolved = resolved.canonicalize().unwrap_or(resolved);
     }
     resolved
-}
-
-pub(super) fn check_absent(paths: &[&Path]) -> Result<(), ApiError> {
-    match paths.iter().find(|path| path.symlink_metadata().is_ok()) {
-        Some(path) => Err(ApiError::InvalidRequest(format!("{} exists and is not replaced", path.display()))),
-        None => Ok(()),
-    }
 }

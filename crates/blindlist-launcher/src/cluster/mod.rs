@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use blindlist_api::ProcessName;
 use blindlist_api::publisher_api::{PublishOptions, PublishReport, publish_changes};
 use blindlist_deploy::StoreDirectories;
-use blindlist_deploy::config::{read_toml, report_invalid_file};
+use blindlist_deploy::config::{create_invalid_file_error, read_toml};
 use blindlist_protocol::{ClientConfig, DeploymentSpec, NodeId, Operator, Role, Trust};
 use blindlist_service::ProcessState;
 use blindlist_table::Change;
@@ -84,7 +84,7 @@ impl LocalCluster {
         let file: ClusterFile = read_toml(&layout.get_cluster_file())?;
         if file.format_version != FORMAT_VERSION {
             let message = format!("format_version is {}; expected {FORMAT_VERSION}", file.format_version);
-            return Err(report_invalid_file(&layout.get_cluster_file(), message).into());
+            return Err(create_invalid_file_error(&layout.get_cluster_file(), message).into());
         }
         Ok(Self::new(layout, file))
     }

@@ -36,6 +36,7 @@ use self::table::TableFormat;
 use self::table_files::TableFiles;
 use crate::keys::{KeyStatus, NodeKeys};
 use crate::operator_links::{MAX_SILENT_TICKS, OperatorLinks};
+use crate::peer_errors::MalformedFrame;
 use crate::peer_traffic::{PeerTraffic, list_peer_traffic};
 use crate::{Resources, StartError, create_coding, list_slice_specs};
 
@@ -174,23 +175,24 @@ impl Worker {
         }
     }
 
-    /// Returns `None` if the frame is malformed.
-    fn handle_frame(&mut self, now: Time, peer_index: usize, kind: u8, body: &[u8]) -> Option<()> {
+    fn handle_frame(&mut self, now: Time, peer_index: usize, kind: u8, body: &[u8]) -> Result<(), MalformedFrame> {
         match (peer_index.checked_sub(STORE_COUNT), kind) {
             (None, SliceAssignment::KIND) => {
-                self.slices.handle_assignment(now, peer_index, SliceAssignment::decode_frame(body).ok()?);
+                self.slices.handle_assignment(now, peer_index, SliceAssignment::decode_frame(body)?);
             }
-            (None, KeyFragmentHeader::KIND) => self.keys.handle_fragment(peer_index, body).ok()?,
+            (None, KeyFragmentHeader::KIND) => self.keys.handle_fragment(peer_index, body)?,
             (None, FRAME_LANE_CHUNK) => self.slices.handle_chunk(now, peer_index, body),
             (Some(frontend_index), KeyHeader::KIND) => {
-                let (header, key) =
-                    KeyHeader::ref_from_prefix(body).ok().filter(|(_, key)| key.len() == self.layout.keys_size)?;
+                let (header, key) = KeyHeader::ref_from_prefix(body)
+                    .ok()
+                    .filter(|(_, key)| key.len() == self.layout.keys_size)
+                    .ok_or(MalformedFrame)?;
                 let version = self.slices.find_version(header.version);
                 self.evaluator.handle_key(now, frontend_index, version, header, key);
             }
-            _ => return None,
+            _ => return Err(MalformedFrame),
         }
-        Some(())
+        Ok(())
     }
 
     fn create_status_frame(&self) -> WorkerStatus {
@@ -218,7 +220,7 @@ impl Node for Worker {
     fn handle_datagram(&mut self, now: Now, _socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
         let Some((peer_index, frames)) = self.links.peers.handle_datagram(now, source, datagram) else { return };
         for (kind, body) in frames {
-            if self.handle_frame(now.time, peer_index, kind, body).is_none() {
+            if self.handle_frame(now.time, peer_index, kind, body).is_err() {
                 self.malformed_frame_count += 1;
             }
         }

@@ -43,7 +43,7 @@ pub(super) struct StepResult {
 }
 
 /// The scan of one slice for a batch.
-struct Step {
+struct ScanStep {
     query_count: usize,
     /// Waits for the scan, or runs it.
     finish: Box<dyn FnOnce() -> (Vec<Answer>, Batch) + Send>,
@@ -55,7 +55,7 @@ pub(super) struct Rotation {
     /// The batch between its last step and the next admission.
     paused_batch: Batch,
     /// Oldest first.
-    steps: VecDeque<Step>,
+    steps: VecDeque<ScanStep>,
 }
 
 impl Rotation {
@@ -136,7 +136,7 @@ impl Rotation {
         } else {
             Box::new(scan)
         };
-        self.steps.push_back(Step { query_count, finish });
+        self.steps.push_back(ScanStep { query_count, finish });
     }
 }
 

@@ -100,7 +100,8 @@ macro_rules! apply_to_lanes {
     };
 }
 
-impl Simd for Avx2 {
+// SAFETY: only `detect` constructs a value, and `Vector` holds integers.
+unsafe impl Simd for Avx2 {
     const AES_STATE_COUNT: usize = 4;
 
     define_common_items!();
@@ -116,7 +117,8 @@ impl Simd for Avx2 {
     }
 }
 
-impl Simd for Avx2Vaes {
+// SAFETY: only `detect` constructs a value, and `Vector` holds integers.
+unsafe impl Simd for Avx2Vaes {
     define_common_items!();
     define_lookup_items!();
     define_vaes_items!();
@@ -167,7 +169,8 @@ const fn get_pair_indices(pair: u8) -> [u8; 32] {
     indices
 }
 
-impl Simd for Avx2Gfni {
+// SAFETY: only `detect` constructs a value, and `Vector` holds integers.
+unsafe impl Simd for Avx2Gfni {
     type Operand = Word;
 
     define_common_items!();

@@ -14,7 +14,8 @@ pub(crate) struct Avx512Gfni(());
 
 define_capability!(Avx512Gfni: "avx512f", "avx512bw", "aes", "vaes", "gfni");
 
-impl Simd for Avx512Gfni {
+// SAFETY: only `detect` constructs a value, and `Vector` holds integers.
+unsafe impl Simd for Avx512Gfni {
     type Vector = __m512i;
     type Operand = Word;
     const AES_STATE_COUNT: usize = 16;

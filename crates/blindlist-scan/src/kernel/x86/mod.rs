@@ -25,12 +25,17 @@ use crate::layout::{LEAF_GROUP_COUNT, STRIPE_WIDTH, Word};
 /// Key vectors whose sums the innermost loop keeps in registers.
 const TILE_VECTOR_COUNT: usize = 2;
 
-/// Vector instructions. A value of an implementing type proves that the CPU supports them.
+/// Vector instructions.
 ///
 /// Generic code compiles to these instructions only where it is inlined into a closure passed to [`Simd::run`], so
 /// every function on that path is `#[inline(always)]`.
-trait Simd: Copy + Sync {
-    /// Whole 128-bit lanes. Every bit pattern is valid.
+///
+/// # Safety
+///
+/// A value of an implementing type must prove that the CPU supports its instructions, and every bit pattern must be a
+/// valid `Vector`.
+unsafe trait Simd: Copy + Sync {
+    /// Whole 128-bit lanes.
     type Vector: Copy;
     /// The form of a [`Word`] that [`Simd::multiply`] takes.
     type Operand: Copy;

@@ -28,7 +28,7 @@ pub struct Arguments {
     #[arg(long, global = true, default_value = ".")]
     dir: PathBuf,
     #[command(subcommand)]
-    step: Step,
+    step: InitStep,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -66,7 +66,7 @@ impl Validity {
 }
 
 #[derive(clap::Subcommand)]
-enum Step {
+enum InitStep {
     /// Write the party's site.toml from the output of `plan`
     Site(deployment::SiteArguments),
     /// Configure the nodes, and send each host its files; the hosts create missing keys and install delegations
@@ -158,52 +158,52 @@ enum Step {
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let site = Site::new(&arguments.dir);
     let print_path = |path: PathBuf| print_line(format_args!("wrote {}", path.display()));
-    if matches!(arguments.step, Step::Addresses | Step::Configure) {
+    if matches!(arguments.step, InitStep::Addresses | InitStep::Configure) {
         site.read_plan()?.check_placement()?;
     }
     match arguments.step {
-        Step::Site(arguments) => deployment::create_site(&site, arguments),
-        Step::Push(arguments) => deployment::push_site(&site, arguments),
-        Step::Sign(arguments) => deployment::sign_site(&site, arguments),
-        Step::Revoke(arguments) => key_statements::revoke_keys(&site, arguments),
-        Step::RotateRoot(arguments) => key_statements::rotate_root(&site, arguments),
-        Step::Cell { index, addresses } => {
+        InitStep::Site(arguments) => deployment::create_site(&site, arguments),
+        InitStep::Push(arguments) => deployment::push_site(&site, arguments),
+        InitStep::Sign(arguments) => deployment::sign_site(&site, arguments),
+        InitStep::Revoke(arguments) => key_statements::revoke_keys(&site, arguments),
+        InitStep::RotateRoot(arguments) => key_statements::rotate_root(&site, arguments),
+        InitStep::Cell { index, addresses } => {
             print_line(site.read_plan()?.format_cell_hosts(index, addresses.as_deref())?)
         }
-        Step::Receive => {
+        InitStep::Receive => {
             print_json(&receive_request(&arguments.dir, std::io::stdin().lock(), read_clock().unix_seconds)?)
         }
-        Step::Root { party, key } => {
+        InitStep::Root { party, key } => {
             let party = Party::ALL[party as usize];
             print_line(format_args!("root key of {party}: {}", site.create_root_key(party, &key.root_key)?))
         }
-        Step::Generation { key, number, max_records, spec } => {
+        InitStep::Generation { key, number, max_records, spec } => {
             let mut spec = spec.create_spec(max_records, None)?;
             spec.generation.number = number;
             site.create_generation(&RootKey::read(&key.root_key)?, &spec)?.into_iter().try_for_each(print_path)
         }
-        Step::Addresses => print_path(site.write_addresses(&site.read_plan()?)?),
-        Step::Directory { key, validity } => {
+        InitStep::Addresses => print_path(site.write_addresses(&site.read_plan()?)?),
+        InitStep::Directory { key, validity } => {
             sign_directory(&site, &RootKey::read(&key.root_key)?, validity.get_not_after(DEFAULT_DIRECTORY_DAYS)?)
         }
-        Step::Configure => configure_nodes(&site),
-        Step::Nodes { nodes } => select_nodes(&site, &nodes)?.1.into_iter().try_for_each(print_line),
-        Step::TicketKey => print_path(site.create_ticket_key()?),
-        Step::Keys { rotate, nodes } => select_nodes(&site, &nodes)?.1.into_iter().try_for_each(|node| {
+        InitStep::Configure => configure_nodes(&site),
+        InitStep::Nodes { nodes } => select_nodes(&site, &nodes)?.1.into_iter().try_for_each(print_line),
+        InitStep::TicketKey => print_path(site.create_ticket_key()?),
+        InitStep::Keys { rotate, nodes } => select_nodes(&site, &nodes)?.1.into_iter().try_for_each(|node| {
             let key = site.request_delegation(node, if rotate { KeyMode::Rotate } else { KeyMode::Keep })?;
             print_line(format_args!("{node}: requested key {key}"))
         }),
-        Step::Delegate { key, validity, nodes } => {
+        InitStep::Delegate { key, validity, nodes } => {
             let ((plan, nodes), key) = (select_nodes(&site, &nodes)?, RootKey::read(&key.root_key)?);
             let delegations =
                 site.sign_delegations(&key, &plan, &nodes, validity.get_not_after(DEFAULT_DELEGATION_DAYS)?)?;
             delegations.iter().try_for_each(|delegation| print_delegation("signed", delegation))
         }
-        Step::Install { nodes } => select_nodes(&site, &nodes)?.1.into_iter().try_for_each(|node| {
+        InitStep::Install { nodes } => select_nodes(&site, &nodes)?.1.into_iter().try_for_each(|node| {
             print_delegation("installed", &site.install_delegation(node, read_clock().unix_seconds)?)
         }),
-        Step::Seed(arguments) => seed::write_seed_file(&site, arguments),
-        Step::Client => print_path(site.write_client_file(read_clock().unix_seconds)?),
+        InitStep::Seed(arguments) => seed::write_seed_file(&site, arguments),
+        InitStep::Client => print_path(site.write_client_file(read_clock().unix_seconds)?),
     }?;
     Ok(ExitCode::SUCCESS)
 }
