@@ -1,7 +1,7 @@
 //! `init seed`: the first version of a generation, from feeds or from an export of the previous generation.
 
 use std::fs::File;
-use std::io::BufReader;
+use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -13,6 +13,7 @@ use blindlist_protocol::{NodeId, NodeSecret};
 use blindlist_runtime::{OsRandom, read_clock};
 use blindlist_server::{Edit, SEED_FILE_NAME, create_seed_file};
 use blindlist_table::{Change, Record};
+use tempfile::NamedTempFile;
 
 use crate::commands::export::{ExportLine, read_feed_state};
 use crate::import::InitialImportArguments;
@@ -20,10 +21,10 @@ use crate::output::{print_bytes, print_line};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A list or feed file; may be repeated
+    /// A list or feed file, or - for stdin; may be repeated
     #[arg(long, value_name = "FILE", required_unless_present = "export")]
     list: Vec<PathBuf>,
-    /// The output of `blindlist export`, instead of --list
+    /// The output of `blindlist export`, or - for stdin, instead of --list
     #[arg(long, value_name = "FILE", conflicts_with = "list")]
     export: Option<PathBuf>,
     /// The file that the same `export` wrote with --feed-state: the state of the feeds and the allowlist
@@ -40,7 +41,10 @@ pub struct Arguments {
 }
 
 /// Signs the version as the first publisher.
-pub fn write_seed_file(site: &Site, arguments: Arguments) -> Result<()> {
+pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
+    // Under `sudo`, /dev/stdin belongs to another user and cannot be opened.
+    let stdin_path = arguments.list.iter_mut().chain(&mut arguments.export).find(|path| *path == "-");
+    let _stdin_copy = stdin_path.map(copy_stdin).transpose().context("cannot copy stdin to a temporary file")?;
     let (trust, now) = (site.read_trust()?.1, read_clock().unix_seconds);
     let secret: NodeSecret = read_secret_toml(&site.get_secret_path(NodeId::new_publisher(0)))?;
     trust.verify_delegation(&secret.delegation, now)?;
@@ -71,6 +75,14 @@ pub fn write_seed_file(site: &Site, arguments: Arguments) -> Result<()> {
     ensure!(is_empty, "{} already has a seed file or data; a generation has one first version", directory.display());
     print_bytes(&bytes)?;
     write_file(&directory.join(SEED_FILE_NAME))
+}
+
+/// Sets `path` to a temporary copy of stdin.
+fn copy_stdin(path: &mut PathBuf) -> io::Result<NamedTempFile> {
+    let mut file = NamedTempFile::with_prefix("stdin-")?;
+    io::copy(&mut io::stdin(), &mut file)?;
+    *path = file.path().to_owned();
+    Ok(file)
 }
 
 fn read_export(path: &Path, max_records: u64) -> Result<Vec<Change>> {
