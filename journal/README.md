@@ -103,6 +103,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Independent check of the promises, on one machine](load-independent-check.md)
 - [Independent review of the code](review-findings.md)
 - [Review of the structure, and a second reading of the dependencies](structure-review.md)
+- [A manual of half the size, and its caveats as test cases](manual.md)
 - [A walk-through as a new user](new-user-review.md)
 - [Fuzzing the state machines](review-fuzzing.md)
 - [The traffic audit: from packets to ticks](runtime-audit.md)
