@@ -34,6 +34,8 @@ typedef struct {
   atomic_int reset_count;
 } Network;
 
+static atomic_int unfinished_transfer_count;
+
 static void report_status(Transfer *transfer) {
   long status = 0;
   curl_off_t retry_after = 0;
@@ -55,6 +57,7 @@ static void start_fetch(void *context, const BlindlistFetchRequest *request, Bli
   Network *network = context;
   Transfer *transfer = malloc(sizeof *transfer);
   EXPECT(transfer != NULL);
+  unfinished_transfer_count++;
   *transfer = (Transfer){fetch, curl_easy_init(), NULL, strstr(request->url, ".snapshot"), false, request->max_size};
   if (request->range) {
     char header[64];
@@ -77,6 +80,7 @@ static void finish_transfer(Transfer *transfer, uint32_t outcome) {
   curl_easy_cleanup(transfer->curl);
   curl_slist_free_all(transfer->headers);
   free(transfer);
+  unfinished_transfer_count--;
 }
 
 // Postpones the first request for the snapshot, and cuts the second one in half.
@@ -153,6 +157,8 @@ int main(int argc, char **argv) {
   EXPECT(blindlist_start_client_with_options(config, config_size, &options, &client) == BLINDLIST_CODE_OK);
   test_download(client, &network);
   blindlist_stop_client(client);
+  // The client may have started a request just before it stopped.
+  while (unfinished_transfer_count > 0) poll_network(&network);
   curl_multi_cleanup(network.multi);
   puts("fetch_test passed");
   return 0;
