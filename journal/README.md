@@ -91,6 +91,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Planning a pool, and moving to it](pool-planning.md)
 - [Renewal, revocation and root rotation](key-lifecycle.md)
 - [When a node is safe to stop](rolling-restart.md)
+- [One alert for each fault](alerts.md)
+- [Removing a false positive](false-positive-removal.md)
 
 ## Checks
 
@@ -108,3 +110,4 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Fuzzing the state machines](review-fuzzing.md)
 - [The traffic audit: from packets to ticks](runtime-audit.md)
 - [The deterministic simulator](simulator.md)
+- [Overlapping the steps of CI](ci-phases.md)

@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import time
+import tomllib
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -17,6 +18,7 @@ from pathlib import Path
 from testbed import Alert, Testbed, repeat_in_background, run_tool
 
 STORE, WORKER, FRONTEND, PUBLISHER = "a-store-1", "a-worker-1", "a-frontend-1", "publisher-0"
+REVOCATION = "revoke --root-key cluster/roots/a.toml --key {key}"
 PTRACE_SEIZE, PTRACE_INTERRUPT, PTRACE_DETACH, WAIT_ALL_THREADS = 0x4206, 0x4207, 17, 0x40000000
 
 
@@ -185,7 +187,31 @@ def replace_frontends(testbed: Testbed) -> None:
 
 def start_attack(name: str, testbed: Testbed) -> None:
     Path("attack").write_text(name)
+    if name.endswith("KeyStatements"):
+        change_keys([REVOCATION.format(key="1" * 64)], [STORE], testbed)
     testbed.publish_update()
+
+
+def change_keys(commands: list[str], reloaded_nodes: list[str], testbed: Testbed) -> None:
+    """Runs `init` commands in a site of operator a whose files are those of the cluster."""
+    Path("site").mkdir()
+    for name in ("public", "nodes"):
+        Path("site", name).symlink_to(f"../cluster/{name}")
+    Path("site/site.toml").write_text(
+        'party = "a"\nbase_port = 21000\ndata_root = "data"\ncells = [0]\n[hosts.local]\naddress = "127.0.0.1"\n'
+        'processes = ["a-store-*", "a-worker-*", "a-frontend-*"]\n'
+    )
+    secret = tomllib.loads(Path(f"cluster/nodes/{WORKER}/secret.toml").read_text())
+    for command in commands:
+        arguments = command.format(key=secret["delegation"]["value"]["verifying_key"]).split()
+        run_tool(testbed.binary, "init", *arguments, "--dir", "site")
+    for name in reloaded_nodes:
+        send_signal(name, signal.SIGHUP, testbed)
+
+
+def shorten_delegation(valid_seconds: int, testbed: Testbed) -> None:
+    delegate = f"delegate --root-key cluster/roots/a.toml --not-after {int(time.time()) + valid_seconds}"
+    change_keys([f"{command} {WORKER}" for command in ("keys", delegate, "install")], [WORKER], testbed)
 
 
 # The alert for each `Attack` of the simulator. Nobody scrapes the malicious operator.
@@ -198,6 +224,8 @@ ATTACK_ALERTS = {
     "CorruptFrames": "VerificationFailed",
     "InflateValidity": "OperatorsDisagree",
     "ListOtherManifests": "OperatorsDisagree",
+    "HideKeyStatements": "OperatorsDisagree",
+    "AnnounceFalseKeyStatements": "OperatorsDisagree",
     "ForgeManifest": "OperatorsDisagree",
     "AcknowledgeFutureRequest": "OperatorsDisagree",
 }
@@ -244,6 +272,10 @@ SCENARIOS = {
     ),
     "Overload": Scenario(overload_client, None),
     "TooManyClients": Scenario(lambda testbed: [testbed.start_agent() for _ in range(20)], Alert("GroupFull")),
+    "RevokedKey": Scenario(partial(change_keys, [REVOCATION], [STORE]), Alert("KeyRejected"), 15),
+    "RevokedKey-reloaded": Scenario(partial(change_keys, [REVOCATION], [STORE, WORKER]), Alert("KeyInvalid", WORKER)),
+    "ExpiredKey": Scenario(partial(shorten_delegation, 10), Alert("KeyInvalid", WORKER)),
+    "ExpiringKey": Scenario(partial(shorten_delegation, 20 * 86400), Alert("DelegationExpiring")),
     "MirrorDown": Scenario(remove_mirror, Alert("DownloadFailed", "agent"), 20, prepare=use_mirror),
 } | {
     name: Scenario(partial(start_attack, name), Alert(alert, "agent"), 20, "b-", replace_frontends)

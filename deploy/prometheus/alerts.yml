@@ -105,14 +105,13 @@ groups:
 
       # Keys
       - alert: BlindlistDelegationExpiring
-        expr: >-
-          blindlist_delegation_expiry_timestamp_seconds - time() < 21 * 86400
-          unless on (instance) blindlist_not_ready_cause{cause=~"delegation_expired|reload_required"}
+        expr: count(blindlist_delegation_expiry_timestamp_seconds - time() < 21 * 86400 > 0)
+        for: 5m
         labels: {severity: warning, kind: cause}
         annotations:
-          summary: The delegation of {{ $labels.node }} expires within 21 days. Renew it.
+          summary: "{{ $value }} delegations expire within 21 days. Renew them; `blindlist status` names the nodes."
       - alert: BlindlistDirectoryExpiring
-        expr: blindlist_directory_expiry_timestamp_seconds - time() < 120 * 86400
+        expr: count(blindlist_directory_expiry_timestamp_seconds - time() < 120 * 86400)
         labels: {severity: warning, kind: cause}
         annotations:
           summary: The directory expires within 120 days. Sign the next one and ship a new client file.
@@ -121,8 +120,18 @@ groups:
         labels: {severity: critical, kind: cause}
         annotations:
           summary: "{{ $labels.node }} has no valid key ({{ $labels.cause }}). Install a new delegation and reload it."
+      - alert: BlindlistKeyRejected
+        expr: count(rate(blindlist_link_events_total{event="unauthorized"}[2m]) > 0) unless on () ALERTS{alertname="BlindlistKeyInvalid"}
+        for: 3m
+        labels: {severity: critical, kind: cause}
+        annotations:
+          summary: >-
+            {{ $value }} nodes reject handshakes of a peer whose key is revoked, expired or foreign.
+            {{ range query "blindlist:isolated" }}{{ .Labels.node }} has lost its links. {{ end }}
       - alert: BlindlistKeyStatementMissing
-        expr: count(blindlist_key_statement_serial < on (issuer) group_left () max by (issuer) (blindlist_key_statement_serial))
+        expr: >-
+          count(blindlist_key_statement_serial < on (issuer) group_left () max by (issuer) (blindlist_key_statement_serial)
+          unless on (node) blindlist:isolated)
         for: 10m
         labels: {severity: critical, kind: cause}
         annotations:
@@ -147,7 +156,7 @@ groups:
           or group by (node) (label_replace(
             blindlist:silent_link unless on (peer) blindlist:link_rate > 0, "node", "$1", "peer", "(.+)"))
       - alert: BlindlistNodeIsolated
-        expr: blindlist:isolated
+        expr: blindlist:isolated unless on () ALERTS{alertname="BlindlistKeyRejected"}
         for: 1m
         labels: {severity: warning, kind: cause}
         annotations:
@@ -248,13 +257,14 @@ groups:
         # An operator also lags while its workers download a large update, or while it cannot vouch.
         expr: >-
           (max without (cause) (blindlist_agent_protection_cause{cause="no_fresh_version"})
-          or max without (operator) (blindlist_agent_operator_version) > min without (operator) (blindlist_agent_operator_version))
+          or max without (operator) (blindlist_agent_operator_version) > min without (operator) (blindlist_agent_operator_version)
+          or max without (operator) (blindlist_agent_operator_key_serials) > min without (operator) (blindlist_agent_operator_key_serials))
           unless on () (blindlist:frontend_fault or blindlist:silent_link or blindlist_lane_backlog_bytes{role="worker"} > 0)
           unless on (instance) ALERTS{alertname=~"BlindlistVerificationFailed|BlindlistDownloadFailed"}
         for: 5m
         labels: {severity: critical, kind: cause}
         annotations:
-          summary: The operators offer the canary different versions, so one withholds or forges them. Compare blindlist_agent_operator_version.
+          summary: The operators offer the canary different versions or key statements, so one withholds or forges them.
       - alert: BlindlistResponsesLost
         expr: >-
           increase(blindlist_agent_slots_total{outcome="lost"}[10m])
@@ -317,8 +327,8 @@ groups:
           summary: The frontend refuses more than 0.1% of its slots. blindlist_slot_refusals_total has the reasons.
       - alert: BlindlistDeadlineMarginLow
         expr: >-
-          rate(blindlist_deadline_margin_ratio_bucket{le="0.2"}[5m])
-          / ignoring (le) rate(blindlist_deadline_margin_ratio_count[5m]) > 0.01
+          increase(blindlist_deadline_margin_ratio_bucket{le="0.2"}[5m])
+          > ignoring (le) 5 + 0.01 * increase(blindlist_deadline_margin_ratio_count[5m])
         for: 5m
         labels: {severity: warning, kind: impact}
         annotations:

@@ -158,7 +158,7 @@ tests:
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
-        exp_samples: [{labels: '{alertname="BlindlistDelegationExpiring", instance="failing"}', value: 1}]
+        exp_samples: [{labels: '{alertname="BlindlistDelegationExpiring"}', value: 1}]
   - interval: 1m
     input_series:
       - {series: 'blindlist_directory_expiry_timestamp_seconds{instance="healthy"}', values: 10400000x30}
@@ -166,7 +166,7 @@ tests:
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
-        exp_samples: [{labels: '{alertname="BlindlistDirectoryExpiring", instance="failing"}', value: 1}]
+        exp_samples: [{labels: '{alertname="BlindlistDirectoryExpiring"}', value: 1}]
   - interval: 1m
     input_series:
       - {series: 'blindlist_canary_listed_checks_total{result="wrong", instance="healthy"}', values: 0x30}
@@ -261,3 +261,15 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: [{labels: '{alertname="BlindlistResponsesLost", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_link_events_total{event="unauthorized"}', values: 7x15 7+100x15}
+      - {series: 'blindlist_delegation_expiry_timestamp_seconds', values: 1900000x30}
+      - {series: 'blindlist_directory_expiry_timestamp_seconds', values: 10400000x30}
+      - {series: 'blindlist_list_records', values: 900x30}
+      - {series: 'blindlist_max_records', values: 1000x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 15m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistKeyRejected"}', value: 1}]

@@ -24,6 +24,7 @@ pub fn create_report(checker: &Checker, canary: Option<&Canary>) -> (Health, Age
         stream_count: status.stream_count,
         queue_capacity: status.queue_capacity,
         operator_versions: status.operator_versions,
+        operator_key_serials: status.operator_key_serials,
         filter_version: status.filter_version,
         needs_filter_file: status.needs_filter_file,
         slots: status.slots,
@@ -37,7 +38,7 @@ pub fn create_report(checker: &Checker, canary: Option<&Canary>) -> (Health, Age
 pub fn add_agent_metrics(metrics: &mut Metrics, report: &AgentReport) {
     let SlotCounters { sent, on_time, late, refused, lost, invalid } = report.slots;
     let slots = [("sent", sent), ("on_time", on_time), ("late", late), ("refused", refused), ("lost", lost), ("invalid", invalid)];
-    let operator_versions = ["a", "b"].into_iter().zip(report.operator_versions).filter_map(|(name, number)| Some((name, number?)));
+    let label_operators = |numbers: [Option<u64>; 2]| ["a", "b"].into_iter().zip(numbers).filter_map(|(name, number)| Some((name, number?)));
     let state = match report.protection {
         Protection::Protected => "protected",
         Protection::Degraded(_) => "degraded",
@@ -48,7 +49,8 @@ pub fn add_agent_metrics(metrics: &mut Metrics, report: &AgentReport) {
     metrics.add_gauge("agent_protection", "The agent's protection state").set_by_label("state", [(state, true)]);
     metrics.add_gauge("agent_protection_cause", "Why the agent is not protected").set_variant("cause", report.protection.get_cause());
     metrics.add_gauge("agent_download_fault", "Why the last download of prefilter files has failed").set_variant("fault", report.download_fault);
-    metrics.add_gauge("agent_operator_version", "The newest version that the operator says it serves").set_by_label("operator", operator_versions);
+    metrics.add_gauge("agent_operator_version", "The newest version that the operator says it serves").set_by_label("operator", label_operators(report.operator_versions));
+    metrics.add_gauge("agent_operator_key_serials", "The sum of the serials of the key statements that the operator announces").set_by_label("operator", label_operators(report.operator_key_serials));
     metrics.add_counter("agent_slots", "The agent's real and dummy slots").set_by_label("outcome", slots);
     if let Some(canary) = report.canary {
         let label_counts = |ResultCounts { correct, wrong, refused }| [("correct", correct), ("wrong", wrong), ("refused", refused)];

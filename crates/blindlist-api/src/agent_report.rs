@@ -16,6 +16,7 @@ pub struct AgentReport {
     pub stream_count: usize,
     pub queue_capacity: usize,
     pub operator_versions: [Option<u64>; 2],
+    pub operator_key_serials: [Option<u64>; 2],
     pub filter_version: Option<u64>,
     pub needs_filter_file: bool,
     pub slots: SlotCounters,

@@ -28,6 +28,9 @@ pub struct ClientStatus {
     /// The newest version that each operator says it serves. It is not verified.
     #[serde(default)]
     pub operator_versions: [Option<u64>; 2],
+    /// The sum of the serials of the key statements that each operator announces. It is not verified.
+    #[serde(default)]
+    pub operator_key_serials: [Option<u64>; 2],
     /// The version of the prefilter.
     pub filter_version: Option<u64>,
     /// Whether the lane cannot bring the prefilter up to date, so that the client downloads static files.

@@ -16,7 +16,7 @@ pub enum AnyReport {
     /// That of a server.
     Server(Box<ServerReport>),
     /// That of an agent.
-    Agent(AgentReport),
+    Agent(Box<AgentReport>),
     /// A report of another release, which lacks a required field.
     Unreadable(serde_json::Map<String, serde_json::Value>),
 }

@@ -52,8 +52,11 @@ fn main() -> Result<()> {
     while is_running() {
         driver.run_once(&mut node)?;
         if let Some(name) = std::fs::read_to_string(&arguments.attack_file).ok().filter(|name| !name.is_empty()) {
-            let attack = Attack::ALL.into_iter().find(|attack| format!("{attack:?}") == name.trim());
-            start_attack(attack.with_context(|| format!("{name:?} is not one of {:?}", Attack::ALL))?);
+            let attack = Attack::ALL
+                .into_iter()
+                .chain([Attack::HideKeyStatements, Attack::AnnounceFalseKeyStatements])
+                .find(|attack| format!("{attack:?}") == name.trim());
+            start_attack(attack.with_context(|| format!("{name:?} is not the name of an attack"))?);
         }
     }
     Ok(())

@@ -89,9 +89,8 @@ impl ClientNode {
             stream_count: self.stream_count,
             is_connected: self.links.iter().all(OperatorLink::is_connected),
             served_version: self.versions.get_newest_common_number(),
-            operator_versions: self.links.each_ref().map(|link| {
-                link.iter_statuses().flat_map(|status| &status.versions).map(|version| version.number).max()
-            }),
+            operator_versions: self.links.each_ref().map(OperatorLink::get_newest_listed_number),
+            operator_key_serials: self.links.each_ref().map(OperatorLink::sum_key_serials),
             filter_version: self.versions.get_filter_number(),
             needs_filter_file: self.versions.needs_filter_file(),
             issue_time: self.versions.get_current().map(|current| current.manifest().issue_time),

@@ -118,6 +118,16 @@ impl OperatorLink {
         self.members.iter().filter_map(|member| member.status.as_ref())
     }
 
+    pub fn get_newest_listed_number(&self) -> Option<u64> {
+        self.iter_statuses().flat_map(|status| &status.versions).map(|version| version.number).max()
+    }
+
+    /// Returns the highest sum among the responding members. One without statements sends no announcement.
+    pub fn sum_key_serials(&self) -> Option<u64> {
+        let sums = self.iter_key_announcements().map(|(keys, _)| keys.serials.map(u64::from).iter().sum());
+        sums.chain(self.iter_statuses().map(|_| 0)).max()
+    }
+
     /// Returns the newest announcement of each responding member, with the key of its tag if it is authenticated.
     pub fn iter_key_announcements(&self) -> impl Iterator<Item = (KeyAnnouncement, Option<TagKey>)> {
         self.members.iter().filter_map(|member| member.key_announcement)
