@@ -63,6 +63,8 @@ pub(super) struct Panel<'a, S: Simd> {
     /// `[product][group][column]`.
     pub table: &'a [Word],
     pub group_count: usize,
+    /// Alternates between consecutive panels.
+    pub is_odd: bool,
     /// One element for each pair. Those of the next panel follow in memory.
     pub sums: &'a mut [PairSums<S>],
     pub next_operands: OperandWriter<'a>,
@@ -156,7 +158,9 @@ impl<'a, S: Simd> Panel<'a, S> {
         let call_group_count = self.group_count.div_ceil(call_count);
         let mut prefetch =
             Prefetch::new_spread(self.sums.as_ptr_range().end.cast(), size_of_val(self.sums), call_count * LINE_COUNT);
-        for product in 0..PRODUCT_COUNT {
+        for step in 0..PRODUCT_COUNT {
+            // The selections exceed the L2 cache, so a panel starts with those that the previous panel used last.
+            let product = if self.is_odd { PRODUCT_COUNT - 1 - step } else { step };
             let operands = simd.prepare_operands(self.get_words(product), buffer);
             for pair in (0..pair_count).step_by(TILE_VECTOR_COUNT) {
                 prefetch.fetch_lines(LINE_COUNT);

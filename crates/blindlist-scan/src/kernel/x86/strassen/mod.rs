@@ -106,8 +106,15 @@ impl<'a, S: Simd> StrassenProduct<'a, S> {
                     Some(terms) => terms.create_writer::<S>(next_panel, next_table),
                     None => Default::default(),
                 };
-                Panel { selections: self.selections, table: S::as_words(table), group_count, sums, next_operands }
-                    .multiply(simd, buffer);
+                Panel {
+                    selections: self.selections,
+                    table: S::as_words(table),
+                    group_count,
+                    is_odd: next_panel % 2 == 0,
+                    sums,
+                    next_operands,
+                }
+                .multiply(simd, buffer);
                 self.tables.swap(0, 1);
             }
         }
