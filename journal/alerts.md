@@ -24,6 +24,7 @@ an alert of their own. A partition, packet loss, a flood, a crash, a lost disk, 
 | A revoked worker was reported as isolated: its links end before it gets the statement, and it stays ready until it is reloaded | `KeyRejected` takes precedence, and names the isolated nodes |
 | Replayed responses fired nothing | The test was wrong: the canary had not yet sent the proxy a slot to record |
 
+In real time, the first run passed 37 of 38 scenarios. After the last changes, and with six on keys, all 44 passed.
 `--speedup 10` divides the tick and the rules' times, and gave the same alerts as real time. Most causes fire within 6 minutes. An operator that
 lists other manifests under the right numbers takes 15, when the canary's version has expired.
 
