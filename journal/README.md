@@ -87,6 +87,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [The extension's transport and its warning page](browser-extension.md)
 - [Moving an agent to a second generation](operations-generations.md)
 - [One site directory per party, and a manual that is its own test](operations-sites.md)
+- [From a plan to a running deployment, and the rehearsal of the runbook](operations-deployment.md)
 - [Sizing profile `small`, and pacing `check`](small-profile-sizing.md)
 - [Planning a pool, and moving to it](pool-planning.md)
 - [Renewal, revocation and root rotation](key-lifecycle.md)

@@ -13,14 +13,14 @@ use std::process::{Command, Stdio};
 use blindlist_api::ApiError;
 use blindlist_api::error::wrap_file_error;
 use blindlist_api::local_socket::{read_message, write_message};
-use blindlist_api::management::fetch_status;
+use blindlist_api::management::{NotReadyCause, fetch_status};
 use blindlist_protocol::{NodeId, PublicKey, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::node_keys::KeyRequest;
 use super::{KeyMode, Site, SitePlan, get_site_name};
-use crate::config::{read_text, replace_toml};
+use crate::config::{read_text, read_toml, replace_toml};
 use crate::map_in_parallel;
 use crate::reports::StatusReport;
 
@@ -88,6 +88,21 @@ impl Site {
         Ok(states)
     }
 
+    /// Returns the report of each node that responds. A node whose key the site has revoked is not ready.
+    ///
+    /// Its peers have ended its links, so it cannot learn of the revocation and may report itself as ready.
+    pub fn fetch_reports(&self, plan: &SitePlan) -> BTreeMap<NodeId, StatusReport> {
+        let (mut reports, trust) = (plan.fetch_reports(), self.read_trust().ok());
+        for (&node, report) in &mut reports {
+            if let (Some((_, trust)), Ok(delegation)) = (&trust, read_toml(&self.get_delegation_file(node)))
+                && trust.is_revoked(&delegation)
+            {
+                (report.health.is_ready, report.health.cause) = (false, Some(NotReadyCause::KeyRevoked));
+            }
+        }
+        reports
+    }
+
     fn list_host_files(&self, host: &str, nodes: &[NodeId]) -> Result<Vec<PathBuf>, ApiError> {
         let directory = self.directory.join("public");
         let entries = fs::read_dir(&directory).and_then(Iterator::collect::<io::Result<Vec<_>>>);
@@ -106,7 +121,7 @@ impl Site {
 
 impl SitePlan {
     /// Returns the report of each node that responds. Loopback endpoints of other machines need `remote_command`.
-    pub fn fetch_reports(&self) -> BTreeMap<NodeId, StatusReport> {
+    fn fetch_reports(&self) -> BTreeMap<NodeId, StatusReport> {
         let fetch_host_reports = |(host, nodes): (&str, Vec<NodeId>)| {
             let addresses = nodes.iter().map(|&node| self.get_management_address(node));
             let is_local = || UdpSocket::bind((self.get_host_ip(nodes[0]), 0)).is_ok();

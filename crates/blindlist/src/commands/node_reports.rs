@@ -45,7 +45,7 @@ impl NodeReports {
         let missing = if cfg!(feature = "tools") { "neither site.toml nor cluster.toml" } else { "no site.toml" };
         ensure!(site.has_site_file(), "{} has {missing}", directory.display());
         let plan = site.read_plan()?;
-        let mut reports = plan.fetch_reports();
+        let mut reports = site.fetch_reports(&plan);
         let nodes = plan
             .iter_nodes()
             .map(|(node, host)| NodeReport { node, host: host.to_owned(), report: reports.remove(&node) })

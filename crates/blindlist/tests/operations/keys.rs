@@ -57,9 +57,13 @@ fn renewal_revocation_and_root_rotation_restart_no_node_and_refuse_no_check() {
                     .values()
                     .all(|report| report["key_statement_serials"] == json!([1004, 0, 1001]))
         });
+        // The revoked store has not heard of its revocation.
+        let output = rehearsal.run_script("blindlist status --dir a/g1 a-store-2").expect_exit_code(1).stdout;
+        assert!(output.contains("would leave 1 ready stores"), "{output}");
         rehearsal.run_script("reload_nodes a a-worker-1").expect_exit_code(0);
         wait_until("a revoked node is neither ready nor safe to stop", || {
-            let output = rehearsal.run_script("blindlist status --dir a/g1 a-worker-1").stdout;
+            // This copy of the site predates the revocation, so the cause is the node's own.
+            let output = rehearsal.run_script("blindlist status --dir a/medium/g1 a-worker-1").stdout;
             output.contains("the key is revoked") && output.contains("a-worker-1 cannot start again")
         });
         rehearsal.run_script("sign_offline a").expect_error("its key is revoked");
