@@ -37,6 +37,7 @@ No answer was wrong in any run. The rows come from several runs, after the fixes
 | Restore after erasing every disk | 3 s | 17,938 | 233 | 1,844 of 9,001 |
 | Add and drain a cell | 6 s | 13,938 | 0 | 0 |
 | Renew, rotate, revoke a host, replace all roots | 2 s | 21,959 | 0 | 0 |
+| Retire all previous roots at once | under 1 s | 13,938 | 0 | 0 |
 | Second generation | 14 s | 31,908 | 0 | 0 |
 
 ## What it found
