@@ -14,6 +14,8 @@ machine was available, so its figures are CPU time under a load average of 60 to
 | The same, series of 16 scans | 69, 69, 70 | 70, 82, 75 |
 | Zen 5, one thread, 128 leaves, three series | 88, 92, 79 | 92, 94, 84 |
 
+With this kernel, `bench scan` gave 2,965 to 6,050 slots/s on 20 Zen 5 machines of 8 vCPUs, median 3,430. [scan-streams](scan-streams.md) has since changed it.
+
 Narrow rows are unchanged: 0.99 to 1.05 on Zen 3, and 1.01 on Zen 5.
 
 **Method.** Old and new code and a loop at the limit ran in one process, in random order, on a random slice with new keys, and their answers were compared. A ratio
