@@ -117,6 +117,10 @@ they have caught up until they hear of the newer version.
 - **Seed 1078603** did so at B and, 12 s later, at A, before B had fetched version 2 again. Every store's copy was gone, and the number was
   used twice. The schedule is meant to lose data at one operator only, but it took B to be repaired once B had caught up. It now waits until the
   disk has the version that it had before. No checker changed.
+
+Seeds 300,000 to 305,999 then passed. **Two of the seeds 400,000 to 402,999 fail**, and their causes are not confirmed.
+In 401548 a client without a session wakes from a pause and sends to both members without the stagger; the checker may have ended its join too early.
+In 401675 a URL that the status's prefilter lists was not `suspected`, and was answered from version 1; the status may name the next prefilter before checks use it.
 - **Seed 1083404** did so at A while B inflated its validities. A client used version 1 for 15.03 s of a 15 s bound. Neither operator then
   knew and told the truth, which was a documented limit. Waiting for B does not help against a B that hides
   the version, and waiting for the publisher would let its outage stop lookups. The violation was real, and led to the [vouching rule](versions-freshness.md).

@@ -173,7 +173,7 @@ check_planted_bug adoption-of-fifth-sequence blindlist-server/src/frontend/reque
     'MAX_ADOPTION_DISTANCE: u32 = 4' 'MAX_ADOPTION_DISTANCE: u32 = 5' \
     member_adopts_up_to_four 'assertion'
 check_planted_bug adoption-renews-lease blindlist-server/src/frontend/clients/slots.rs \
-    'let is_owner =' 'session.last_heard = session.last_heard + Duration::from_secs(5); let is_owner =' \
+    'let is_owner =' 'session.last_heard = session.last_heard + std::time::Duration::from_secs(5); let is_owner =' \
     renews_no_lease 'assertion'
 check_planted_bug different-keys-mix blindlist-server/src/frontend/tags.rs \
     '.update(keys)' '.update(&keys[..0])' \
