@@ -49,7 +49,8 @@ pub(super) enum JoinReason {
     Start,
     /// The time of the change is as good a phase as a random one, so the first slot follows the admission.
     NetworkChange,
-    /// A frontend has answered a retry. The first slot follows the admission, and no further retries do.
+    /// A frontend has answered a retry. The first slot follows the admission, and no further retries do. The second has
+    /// a random phase, because all clients that started during an outage of the service recover together.
     Recovery,
 }
 
@@ -93,7 +94,12 @@ impl ClientNode {
         if !has_session && join_time >= HANDSHAKE_TIMEOUT && reason != JoinReason::Recovery {
             // The backoff counts from the last request, so that no gap after the timeout has the join pace.
             self.schedule_retry(now, Time(now.0.saturating_sub(JOIN_INTERVAL.as_nanos() as u64)), timeout);
-        } else if is_joined && (reason != JoinReason::Start || self.stream_count > 0) {
+        } else if is_joined && reason == JoinReason::Recovery {
+            let deadline = self.shared.trust.generation().deadline().min(request_interval);
+            let advance = self.random.next_below((request_interval - deadline).as_nanos() as u64 + 1);
+            let second_slot_time = now + (request_interval - Duration::from_nanos(advance));
+            (self.mode, self.schedule) = (Mode::Querying, Schedule::new(second_slot_time, request_interval));
+        } else if is_joined && (reason == JoinReason::NetworkChange || self.stream_count > 0) {
             // Few clients need streams, and they have waited for UDP already.
             (self.mode, self.schedule) = (Mode::Querying, Schedule::new(now + request_interval, request_interval));
         } else if is_joined || now >= timeout {

@@ -95,6 +95,26 @@ fn clients_return_after_a_restart_that_exceeds_the_lowest_handshake_rate() {
 }
 
 #[test]
+fn clients_that_start_during_an_outage_spread_over_the_tick() {
+    let mut cluster = Cluster::start(&create_fleet_spec(SlotKind::Located, 30_000, 9000), 1);
+    let frontends = Operator::BOTH.map(|operator| cluster.list_hosts(operator, Role::Frontend)).concat();
+    cluster.add_clients(150);
+    (0..150).for_each(|index| cluster.install_snapshot(index));
+    cluster.world.partition_one_way(&Vec::from_iter(cluster.clients.iter().map(|client| client.0)), &frontends);
+    cluster.world.run_for(20 * SECOND);
+    cluster.world.heal_partitions();
+    cluster.wait_until_ready(150, 4 * SECOND);
+    cluster.world.run_for(35 * SECOND);
+    let counts = [(); 10].map(|()| {
+        let count_before = cluster.sum_slot_counters(|slots| slots.on_time);
+        cluster.world.run_for(3 * SECOND);
+        cluster.sum_slot_counters(|slots| slots.on_time) - count_before
+    });
+    assert!(counts.iter().all(|count| (3..=35).contains(count)), "{counts:?}");
+    assert_eq!(count_unserved_clients(&mut cluster, 30 * SECOND), 0);
+}
+
+#[test]
 fn clients_return_while_one_address_floods_every_frontend_with_hellos() {
     const TICK: Duration = Duration::from_secs(3);
     for kind in SLOT_KINDS {
