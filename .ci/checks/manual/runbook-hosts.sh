@@ -2,7 +2,7 @@
 # Replaces functions of deploy/rehearsal.sh, so that each host has a network namespace, a firewall and the directory hosts/HOST.
 # shellcheck source=/dev/null
 source "$(dirname "${BASH_SOURCE[0]}")/../../../deploy/rehearsal.sh"
-network=10.77
+network=10.94
 
 # on_host HOST COMMAND...: the command sees no directory of another host or party, and runs the host's own executable.
 on_host() { (exec_on_host "$@"); }
