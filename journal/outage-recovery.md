@@ -95,3 +95,11 @@ After a short outage a client lost one request, sent a probe with the next and w
 
 With 300 simulated clients at the 30 s tick, every client had a slot on time within two ticks and a deadline after outages of 1, 15, 45, 100 and 520 s.
 When one of three groups stayed down, 2 of its 115 clients needed a third tick.
+
+## Clients that start during an outage
+
+In one run, 313,000 of 885,000 sessions started before the servers. From then on, about 40,000 slots were lost within a few seconds of every tick,
+and only 95% were on time. A client that recovered from retries sent its first slot at once and kept that phase, and all had recovered within a few seconds.
+
+Such a client now gives its second slot a random phase. Delaying the first instead would cost a user behind a captive portal half a tick. The change was
+checked only in the simulator. The first burst remains: with 150 clients in lockstep and leases for only two in each batch of an operator, 15 were ready after 14 s.

@@ -100,3 +100,13 @@ as much while a rebuilt table replaces its own. The [journal](worker-table.md) h
 
 A request costs a client about 0.4 ms whatever it holds, so a single slot per request misses 50 µs. On the tunnelled network of
 the runs above, the client's thread took 83 µs per slot.
+
+## Large updates in `reference`
+
+With two updates of 300,000 changes and a paused worker, 99.85% of the slots were on time and the p99 was 283 ms. A repetition had 99.81%, a p99 of 1,725 ms
+and 2,747 refusals; one of its client machines also stalled. The first guesses were the write lock of a rebase and the stores' CPU use.
+
+The workers' logs showed the cause. Data shards held the version about a second after it was saved, and parity shards after 8 to 9 s, because their patches do not compress.
+Frontends listed it 3 s after it became decodable, when it had exactly `k` holders, so each pause of one worker cost every slot. A version without a spare
+holder now waits for up to the transfer time of a slice. Two runs then refused no slot. A longer timeout for every version was rejected, because one
+worker that receives nothing would delay each removal of a false positive.

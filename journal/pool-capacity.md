@@ -68,3 +68,39 @@ the machines were released before most of its `load` processes had printed their
 
 A real agent ran beside the last two pool runs, on the publisher's machine. Unlisted checks from Python through its socket took 0.35 and 0.63 ms at the median, and 4.1 and 5.5 ms at p99.9.
 An attempt to time a check at the start of an outage measured nothing: it created `partition_file` without sending `SIGURG`, so the records arrived after 28 and 30 s.
+
+A room for each worker was not built. A machine's speed follows its neighbours: one with a `bench scan` rate of 5,622 scanned 4,070 to 4,730 minutes later.
+
+## Three sizes, overload and a flipped bit
+
+Zen 5 machines of 8 vCPUs, the kernel before [streams](scan-streams.md), and 0.1% loss on client links. "76" is nine such machines and one of 4 vCPUs.
+Machines were assigned to pools so that their summed rates were equal. The two smaller sizes ran side by side, on machines of the largest.
+
+| vCPUs | Slots/s sent, and the share on time | Summed `bench scan` of both operators, before; after |
+|---|---|---|
+| 512 | 211,985: 99.990%. 226,051: 99.958%. 234,225: 99.13% | 272,377 and 272,150; 276,953 and 282,912 |
+| 256 | 112,491: 99.983%. 118,000: 99.80% | 135,479 and 140,259; 141,575 and 141,141 |
+| 76 | 35,000: 99.967%. 36,204: 99.0%. 37,100: 92.3% | 44,407 and 41,926; 43,219 and 40,659 |
+| 76, with leases and links for 1.7M sessions, and default lanes | 29,576: 99.9996%. 34,506: 98.1%. 35,950: 96.0%. 37,182: 89.9%. 55,257: 31,418 verified | 41,100 on average; 41,125 and 43,315 |
+
+In the last steps of 512 and 256, frontends refused only 313 and 46 slots. The rest were late or lost, with 222,000 sessions on each client machine of 4 vCPUs, whose
+link threads lagged by up to 2 s and 0.4 s. No answer of 49 million checks was wrong.
+
+**Bytes cost scan time on this network.** At 54 MB/s a machine's scan had 6.03 to 6.10 vCPUs, at 45 MB/s 6.12, and at 41 MB/s, with a quarter of the worker
+lanes, 6.22. The tunnel's threads took 0.75 vCPUs and the host 0.3. `bench scan` pays neither, so the share falls when the neighbours are idle.
+
+`flip_bit.py` flipped one bit at 29,500 slots/s. The frontend on that machine excluded the worker after 2.2 s, and clients rejected 2,700 slots. The worker's own check
+found the bit after 114 s, it was ready 7 s later, and it got keys again at 172 s.
+
+## The kernel with streams (`8acd34a`)
+
+Ten machines per operator, without loss. The rates summed to 44,749 and 44,892 at the start.
+
+| Slots/s sent, and the share on time | Summed `bench scan` before; after |
+|---|---|
+| 37,600: 100%. 39,400: 97.2% | 44,749 and 44,892; 44,618 and 44,998 |
+| 38,499: 100%. 40,303: 92.7% | 42,705 and 44,760; 46,079 and 44,433 |
+| 38,999: 99.28% | 44,755 and 41,498; 45,680 and 43,098 |
+
+No answer of 10.2 million checks was wrong. These machines were about 15% faster than those of the comparison with release 0.1.0, so the rates
+give no new ratio. The three runs of the cell between them measured nothing, because the `load` of 0.1.0 rejects `--sample-interval-ms`.
