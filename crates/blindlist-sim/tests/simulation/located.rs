@@ -74,7 +74,7 @@ fn inconsistent_replayed_and_altered_coded_fragments_fail_verification() -> Test
 /// Updates give listed expressions neighbours with the same prefix in the other sub-table, and reseeds move them.
 #[test]
 fn lookups_find_records_that_move_or_share_their_prefix() -> TestResult {
-    for (seed, is_filter_outdated) in [(4, false), (5, false), (6, true)] {
+    for (seed, is_filter_outdated) in [(4, false), (5, false), (6, true), (7, true), (8, true), (9, true)] {
         let mut parameters = Parameters { load: 3.0, reseed_probability: 0.3, ..create_pool_parameters() };
         (parameters.spec.generation.prefilter_bits, parameters.spec.settings.worker_lane_bytes) = (Some(16), 400_000);
         let mut simulation = start_with_updates(seed, parameters)?;
