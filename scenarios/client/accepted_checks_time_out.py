@@ -1,0 +1,27 @@
+# expected-failure: 514
+"""AVA7: checks of 50 callers are all accepted, and most of them time out. --control uses one caller."""
+
+import collections
+
+from common import IS_CONTROL, Agent, Cluster, run_test, wait_until
+
+
+def test_queue(directory):
+    cluster = Cluster(f"{directory}/cluster", tick_ms=1000)
+    agent = Agent(f"{directory}/agent", cluster.client_file, [cluster.filter_directory])
+    assert wait_until(lambda: agent.check_url("listed-0.example")["status"] == "listed", 40)
+    timeout_counts = []
+    for _ in range(2):
+        requests = [
+            {"id": index, "url": f"listed-{index}.example", "caller": "site" if IS_CONTROL else f"site-{index}"}
+            for index in range(50)
+        ]
+        counts = collections.Counter(
+            result.get("code", result["status"]) for result in agent.send_requests(requests, "result")
+        )
+        print(dict(counts), agent.get_status()["protection"])
+        timeout_counts.append(counts["timeout"])
+    return all(timeout_counts)
+
+
+run_test(test_queue)

@@ -1,0 +1,26 @@
+# expected-failure: 207
+"""CLI6: an agent without links whose wall clock is 61 minutes ahead takes no update from a current mirror, and reports success.
+--control sets the clock 30 minutes ahead."""
+
+from common import IS_CONTROL, Agent, Cluster, run_test, wait_until
+
+
+def test_updates(directory):
+    cluster = Cluster(f"{directory}/cluster")
+    prefix = ["env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "faketime", "-f", "+30m" if IS_CONTROL else "+61m"]
+    agent = Agent(
+        f"{directory}/agent",
+        cluster.client_file,
+        [cluster.filter_directory],
+        "disable_links = true\nfilter_update_interval_ms = 1000",
+        prefix,
+    )
+    assert wait_until(lambda: agent.check_url("listed-1.example").get("suspected"), 30), agent.read_log()
+    for index in range(2):
+        cluster.publish_update([f"new-{index}.test"])
+    is_suspected = wait_until(lambda: agent.check_url("new-0.test").get("suspected"), 15)
+    print(agent.check_url("new-0.test"), agent.get_status(), agent.read_log(), sep="\n")
+    return not is_suspected
+
+
+run_test(test_updates)

@@ -1,0 +1,34 @@
+# expected-failure: 206
+"""CLI7, CLI15: v5 reports a listed URL with a byte that is not UTF-8 as safe, and answers 50 URLs of 1,400 bytes with an empty 414.
+
+--control: the byte is written as an escape within the URL, and the 50 URLs have 1,000 bytes.
+"""
+
+import http.client
+import re
+import urllib.parse
+
+from common import IS_CONTROL, Cluster, run_isolated
+
+
+def run_test(directory):
+    cluster = Cluster(directory, ["files.test/caf%E9", "listed.test/"])
+    port = int(re.search(r"127.0.0.1:(\d+)/v4", cluster.start_result.stderr)[1])
+    url = b"http://files.test/caf%E9" if IS_CONTROL else b"http://files.test/caf\xe9"
+    assert cluster.run_command("check", url).returncode == 1, "check does not list the URL"
+    failure_count = 0
+    for name, urls in [
+        ("byte 0xE9", [url]),
+        ("50 long URLs", ["http://listed.test/?" + "a" * (1000 if IS_CONTROL else 1400)] * 50),
+    ] * 2:
+        connection = http.client.HTTPConnection("127.0.0.1", port, timeout=60)
+        connection.request("GET", "/v5/urls:search?" + urllib.parse.urlencode([("urls", url) for url in urls]))
+        response = connection.getresponse()
+        body = response.read()
+        print(f"{name}: {response.status} {body[:70]}")
+        failure_count += b"threats" not in body and b"invalidUrls" not in body
+    print(f"{failure_count} of 4 requests did not report the listed URL")
+    return failure_count > 0
+
+
+run_isolated(run_test)

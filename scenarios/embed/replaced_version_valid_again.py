@@ -1,0 +1,48 @@
+# expected-failure: 104
+"""CLI11: the remaining validity of a cached result is 0 once its version is replaced.
+
+After a restore from a backup, and after a move to another generation, it is positive for a result that is now wrong.
+--control publishes the URL in the same history instead.
+"""
+
+import time
+
+from common import IS_CONTROL, Client, Cluster, print_log, run_test, wait_until
+
+URL = "new-threat.test"
+
+
+def test_validity(directory):
+    cluster = Cluster(f"{directory}/g1/cluster")
+    client = Client(cluster.client_file, [f"{directory}/g{{generation}}/cluster/filters"], f"{directory}/state")
+    assert wait_until(client.is_protected, 30)
+    cluster.export_backup()
+    for index in range(2):
+        version = cluster.publish_update([f"lost-{index}.test"])
+    assert wait_until(lambda: client.get_status()["version"] == version, 30)
+    cached = client.check_url(URL)
+    if not IS_CONTROL:
+        cluster.restore_backup()
+        assert wait_until(lambda: client.check_url("lost-0.test")["verdict"] == "not_listed", 40)
+        print_log(f"after the restore: validity_ms={client.get_remaining_validity(cached['version'])}")
+    cluster.publish_update([URL])
+    assert wait_until(lambda: client.check_url(URL)["verdict"] == "listed", 40)
+    restore_validity_ms = client.get_remaining_validity(cached["version"])
+    print_log(f"restore: cached={cached} current={client.check_url(URL)} validity_ms={restore_validity_ms}")
+    if IS_CONTROL:
+        return restore_validity_ms > 0
+
+    cached = client.check_url(f"other-{URL}")
+    successor = Cluster(f"{directory}/g2/cluster", "--set generation.number=2", base_port=15000)
+    version = successor.publish_update([f"other-{URL}"])
+    while version < client.get_status()["version"]:
+        version = successor.publish_update([f"filler-{version}.test"])
+    client.update_config(successor.client_file)
+    assert wait_until(lambda: client.check_url(f"other-{URL}")["verdict"] == "listed", 40)
+    time.sleep(3)
+    move_validity_ms = client.get_remaining_validity(cached["version"])
+    print_log(f"move: cached={cached} current={client.check_url(f'other-{URL}')} validity_ms={move_validity_ms}")
+    return restore_validity_ms > 0 or move_validity_ms > 0
+
+
+run_test(test_validity)

@@ -1,0 +1,46 @@
+# expected-failure: 105
+"""AVA2, OPS8: one frontend of each operator is cut off from the stores before a restore. The restored history then passes the
+lost version's number, and the other frontends serve it. A `fleet` agent must get records. --control cuts off only operator a's."""
+
+import time
+
+from common import (
+    IS_CONTROL,
+    Cluster,
+    count_results,
+    get_cut_rules,
+    print_log,
+    run_isolated,
+    set_firewall_rules,
+    wait_for_agents,
+    wait_until,
+)
+
+
+def test_stale_frontends():
+    cluster = Cluster("--profile fleet --tick-ms 1000 --clients 50 --synthetic 100")
+    agent = cluster.add_agent()
+    wait_for_agents([agent], 30)
+    cluster.export_backup()
+    for index in range(3):
+        lost_version = cluster.publish_records({f"lost-{index}.test/": "lost"}, 60)
+    assert wait_until(lambda: agent.get_details()["filter_version"] == lost_version, 60)
+    time.sleep(5)
+    set_firewall_rules(
+        *get_cut_rules(cluster.get_ports("a-frontend-0" if IS_CONTROL else "frontend-0"), cluster.get_ports("store"))
+    )
+    cluster.restore_backup()
+    new_version = 0
+    while new_version < lost_version + 2:
+        new_version = cluster.publish_records({"new.test/": f"after version {new_version}"}, 60)
+    time.sleep(60)
+    results = [agent.check_url(url) for url in ("http://new.test/", "http://listed-1.example/")]
+    print_log(
+        f"lost_version={lost_version}; 60 s after new_version={new_version}: {agent.get_protection()}; slots: {dict(agent.get_slots())}"
+    )
+    for result in results:
+        print_log(f"{result['url']}: {count_results([result])} version={result.get('version')}")
+    return results[1]["status"] != "listed"
+
+
+run_isolated(test_stale_frontends)

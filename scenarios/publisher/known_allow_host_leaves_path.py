@@ -1,0 +1,27 @@
+# variant: --host-listed
+# expected-failure: 307
+"""PUB13 (CHANGELOG: "`allow` fails if the site would stay listed"): `allow HOST` exits with 0 and leaves HOST/kit listed.
+
+With --host-listed the feed also has HOST, and `allow` does not even warn. Control: the argument is the blocked URL.
+"""
+
+import sys
+
+from common import create_hosts, run_scenario
+
+
+def run_case(cluster, is_control):
+    cluster.start_cluster()
+    host, url = "shop.example", "https://shop.example/kit"
+    cluster.write_feed(
+        "a.txt", create_hosts("base", 10) + [url] + [host] * ("--host-listed" in sys.argv and not is_control)
+    )
+    result = cluster.log_command("allow", url if is_control else host, check=False)
+    status = cluster.check_url(url)
+    return (
+        result.returncode == 0 and status == "listed",
+        f"`allow` has exited with {result.returncode}, and {url} is {status}",
+    )
+
+
+run_scenario(run_case)

@@ -1,0 +1,29 @@
+# expected-failure: 312
+"""PUB12: a feed that never ends with a newline and appends its entries stays `truncated` once it withdraws its last entry.
+
+Only a new last line should wait, until another file repeats it. Control: the feed withdraws its first entry instead.
+"""
+
+from common import create_hosts, run_scenario
+
+
+def run_case(cluster, is_control):
+    cluster.start_cluster()
+    base = create_hosts("base", 50)
+
+    def write_hosts(hosts):
+        cluster.write_feed("a.txt", "\n".join(hosts).encode())
+
+    write_hosts(["innocent.example"] + base if is_control else base + ["innocent.example"])
+    for count in (2, 4, 6):
+        write_hosts(base + create_hosts("new", count))
+    write_hosts(["inserted.example"] + base + create_hosts("new", 6))
+    faults = cluster.get_faults()
+    withdrawn_status, repeated_status = cluster.check_url("innocent.example"), cluster.check_url("new-5.example")
+    return (
+        withdrawn_status == "listed" or repeated_status != "listed",
+        f"after four whole files the withdrawn entry is {withdrawn_status}, the repeated last line {repeated_status}; faults: {faults}",
+    )
+
+
+run_scenario(run_case)

@@ -1,0 +1,26 @@
+# expected-failure: 303
+"""PUB9, PUB12: a rolling_window feed without final newlines that is cut within a line is reported as `truncated`, yet removes entries.
+
+Control: the same cut in a feed without rolling_window.
+"""
+
+import json
+
+from common import create_hosts, run_scenario
+
+
+def run_case(cluster, is_control):
+    with open(cluster.get_feed_path("feeds.toml"), "w") as file:
+        file.write(f'["a.txt"]\nrolling_window = {json.dumps(not is_control)}\n')
+    cluster.start_cluster()
+    urls = [f"{host}/forms/evil" for host in create_hosts("base", 1000)]
+    for additions in ([], ["new-0.example"]):
+        cluster.write_feed("a.txt", "\n".join(additions + urls).encode())
+    assert cluster.count_listed(urls) == len(urls)
+    cluster.write_feed("a.txt", "\n".join(create_hosts("new", 2) + urls[:11])[:-8].encode())
+    faults = cluster.get_faults()
+    listed_count = cluster.count_listed(urls)
+    return listed_count < len(urls), f"{listed_count} of {len(urls)} entries are listed; faults: {faults}"
+
+
+run_scenario(run_case)

@@ -1,0 +1,81 @@
+# variant: store
+# expected-failure: 101
+"""DUR2, OPS8: after a restore, one node that returns with its disk from before the restore loses no saved version.
+
+The argument is the case: `standby` (default), a standby publisher that was the leader earlier, or `store`.
+With --control that node returns with an empty disk.
+"""
+
+import shutil
+import sys
+import time
+
+from common import IS_CONTROL, STORES, Cluster, log_message, run_checked, run_test, wait_until
+
+IS_STORE = "store" in sys.argv
+RETURNING = "a-store-2" if IS_STORE else "publisher-1"
+
+
+def run_scenario(root):
+    cluster = Cluster(
+        root, ["publisher_count=2", "generation.min_version_interval_ms=100", "generation.freshness_ms=10000"]
+    )
+    cluster.start_with_list()
+    cluster.publish_update({"backup.example": "backup"})
+    time.sleep(1)
+    run_checked("export", "--config", cluster.get_config("publisher-0"), "--seed-file", root / "backup.seed")
+    cluster.start_node("publisher-1")
+    cluster.wait_until_ready(["publisher-1"])
+    # One large update causes a snapshot, as every 512th version does. A publisher prunes what precedes it.
+    for index in range(30):
+        count = 700 if index == 8 else 1
+        cluster.publish_update({f"old-{index}-{row}.example": "old".ljust(200) for row in range(count)}, "publisher-1")
+    time.sleep(1)
+    for name in [*STORES, "publisher-0", "publisher-1"]:
+        cluster.stop_node(name)
+    shutil.copytree(cluster.get_data_directory(RETURNING), root / "old-disk")
+    for name in [*STORES, "publisher-0", "publisher-1"]:
+        cluster.erase_data(name)
+        shutil.copy(root / "backup.seed", cluster.get_data_directory(name) / "seed")
+    cluster.start_nodes([*STORES, "publisher-0"])
+    cluster.wait_until_ready()
+    confirmed = cluster.publish_update({"after-restore.example": "after-restore"})
+
+    def get_answer():
+        return cluster.check_hosts("after-restore.example")[0]
+
+    wait_until(lambda: get_answer()["status"] == "listed", 60, "the client does not follow the restore")
+    log_message(f"restored; publish has confirmed version {confirmed}; {get_answer()}")
+
+    if RETURNING in cluster.processes:
+        cluster.stop_node(RETURNING)
+    cluster.erase_data(RETURNING)
+    if not IS_CONTROL:
+        shutil.copytree(root / "old-disk", cluster.get_data_directory(RETURNING), dirs_exist_ok=True)
+    cluster.start_node(RETURNING)
+    time.sleep(25)
+    # A node that refuses its disk is replaced, which is an acceptable outcome.
+    if cluster.processes[RETURNING].poll() is not None:
+        cluster.erase_data(RETURNING)
+        cluster.start_node(RETURNING)
+        time.sleep(15)
+    answer = get_answer()
+    result = cluster.run_update({"later.example": "later"}, "publisher-0" if IS_STORE else RETURNING, 15)
+    log_message(
+        f"versions { {name: cluster.get_version(name) for name in STORES} }; {answer}; "
+        f"publish exits with {result.returncode}"
+    )
+    violations = []
+    for name in set(STORES) - {RETURNING}:
+        if "after-restore" not in (cluster.export_details(name) or ()):
+            violations.append(f"the newest version of {name} lacks the confirmed record")
+        if "after-restore" not in (cluster.export_details(name, confirmed) or ()):
+            violations.append(f"{name} has lost version {confirmed}")
+    if answer["status"] != "listed":
+        violations.append(f"the client answers {answer['status']}")
+    if result.returncode != 0:
+        violations.append("no version can be saved")
+    return "; ".join(violations)
+
+
+run_test(run_scenario)
