@@ -1,6 +1,5 @@
 # variant: --start
 # variant: --network
-# expected-failure: 501
 """AVA2, AVA11: on a network that blocks UDP, an agent never recovers from an outage of four ticks.
 
 An agent on UDP has the same trigger. The tick must exceed 6 s; TICK_MS replaces the default of 8,000.

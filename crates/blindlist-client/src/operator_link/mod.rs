@@ -336,6 +336,18 @@ impl OperatorLink {
         self.members.iter().map(|member| member.link.get_address())
     }
 
+    /// Returns the address of the group's frontend that a trial has displaced until it ends.
+    pub fn get_displaced_address(&self) -> Option<SocketAddr> {
+        Some(self.directory.groups[self.group_position?].frontends[self.trial?.member_index])
+    }
+
+    /// Keeps the last request to `address`, which had no usable transport, from counting as silence of that member.
+    pub fn cancel_timeout(&mut self, address: SocketAddr) {
+        if let Some(member_index) = self.find_member(address) {
+            self.members[member_index].unanswered_since = None;
+        }
+    }
+
     /// Returns a request with a hello that has nothing to do with the sessions.
     pub fn create_probe(&self, random: &mut dyn Random) -> Vec<u8> {
         self.members[0].link.create_unrelated_hello(random)

@@ -48,9 +48,14 @@ impl TransportNode {
     pub fn update_paths(&mut self, driver: &SocketDriver) {
         let (now, node) = (read_clock().time, &self.node);
         self.reachability.check_timeouts(now);
-        self.paths.retain(|path| node.iter_frontends().any(|frontend| frontend == (path.operator, path.address)));
+        // A displaced frontend keeps its stream, so that its next request can travel on it.
+        let iter_frontends = || {
+            let displaced = node.links.iter().filter_map(|link| Some((link.operator, link.get_displaced_address()?)));
+            node.iter_frontends().chain(displaced)
+        };
+        self.paths.retain(|path| iter_frontends().any(|frontend| frontend == (path.operator, path.address)));
         let context = PathContext { now, node, driver, proxy: self.proxy.as_ref() };
-        for (operator, address) in node.iter_frontends() {
+        for (operator, address) in iter_frontends() {
             if self.paths.iter().all(|path| (path.operator, path.address) != (operator, address)) {
                 self.paths.push(Path::new(&context, operator, address));
             }
@@ -83,7 +88,12 @@ impl Node for TransportNode {
             let (paths, reachability, expects_response) =
                 (&mut self.paths, &mut self.reachability, self.node.expects_response());
             self.node.handle_timeout(now, &mut Router { now: now.time, udp, paths, reachability, expects_response });
-            self.paths.iter_mut().for_each(Path::flush_stream);
+            for path in &mut self.paths {
+                path.flush_stream();
+                if std::mem::take(&mut path.has_premature_request) {
+                    self.node.links[path.operator.index()].cancel_timeout(path.address);
+                }
+            }
         }
     }
 

@@ -35,6 +35,10 @@ pub(super) struct Path {
     stream: Option<Box<OpenStream>>,
     stream_attempt: Option<Attempt<ClientStream>>,
     attempt_time: Time,
+    /// Whether an attempt to connect a stream has started.
+    has_attempted_stream: bool,
+    /// Whether the last request went to blocked UDP before the first attempt to connect a stream.
+    pub has_premature_request: bool,
 }
 
 impl Path {
@@ -50,6 +54,8 @@ impl Path {
             stream: None,
             stream_attempt: None,
             attempt_time: Time::MAX,
+            has_attempted_stream: false,
+            has_premature_request: false,
         }
     }
 
@@ -86,6 +92,7 @@ impl Path {
         // Until a stream has worked, only an unanswered request starts an attempt. So UDP comes first after an outage.
         let retry_time = now + RESPONSE_TIMEOUT.max(generation.request_interval() / 4);
         self.attempt_time = if reachability.has_used_stream(self.operator) { retry_time } else { Time::MAX };
+        self.has_attempted_stream = true;
         if !is_partitioned {
             let proxy = proxy.cloned();
             let open = move |endpoint: &Endpoint| connect_stream(endpoint, proxy.as_ref());
@@ -114,6 +121,7 @@ impl Path {
     ) -> &'a mut [u8] {
         self.stream.take_if(|_| !reachability.is_blocked(self.operator));
         self.attempt_time = self.attempt_time.min(now + RESPONSE_TIMEOUT);
+        self.has_premature_request = reachability.is_blocked(self.operator) && !self.has_attempted_stream;
         let Some(open) = &mut self.stream else { return udp_buffer };
         udp_buffer.copy_from_slice(&open.udp_probe);
         open.unanswered_since.get_or_insert(now);
