@@ -1,4 +1,3 @@
-# expected-failure: 502
 """OPS3, PRE3: the nginx configuration of docs/prefilter.md must serve the files of a publisher that the unit runs.
 
 The nodes run with the User, UMask and StateDirectoryMode of deploy/systemd/blindlist-g1@.service, and with the default

@@ -6,12 +6,16 @@ use std::path::{Path, PathBuf};
 
 use crate::Disk;
 
+const PUBLIC_READ_BITS: u32 = 0o044;
+
 /// A directory that this process holds exclusively until the value is dropped or the process ends.
 #[derive(Debug)]
 pub struct FileDisk {
     path: PathBuf,
     /// Holds the `flock`. Locking the directory itself leaves no lock file that a wipe could remove.
     directory: File,
+    /// Whether every user may read new files, whatever the umask is.
+    is_public: bool,
 }
 
 impl FileDisk {
@@ -21,13 +25,35 @@ impl FileDisk {
     pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(directory)?;
         let directory = add_path(&path, open_locked_directory(&path))?;
-        Ok(Self { path, directory })
+        Ok(Self { path, directory, is_public: false })
     }
 
     /// Opens an existing `directory` without locking it, in order to read the files of a node that may be running.
     pub fn open_unlocked(directory: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(directory)?;
-        Ok(Self { directory: add_path(&path, File::open(&path))?, path })
+        Ok(Self { directory: add_path(&path, File::open(&path))?, path, is_public: false })
+    }
+
+    /// Creates and opens `directory` without locking it, for files that another user's process serves.
+    ///
+    /// Every user may read the directory, each new file, and the existing files that `is_public_name` accepts.
+    pub fn open_public(directory: impl AsRef<Path>, is_public_name: impl Fn(&str) -> bool) -> io::Result<Self> {
+        add_path(directory.as_ref(), fs::create_dir_all(&directory))?;
+        let disk = Self { is_public: true, ..Self::open_unlocked(directory)? };
+        add_permissions(&disk.path, 0o055);
+        for name in disk.list_files()?.iter().filter(|name| is_public_name(name)) {
+            add_permissions(&disk.path.join(name), PUBLIC_READ_BITS);
+        }
+        Ok(disk)
+    }
+
+    fn create_file(&self, path: &Path, parts: &[&[u8]]) -> io::Result<File> {
+        let mut file = File::create(path)?;
+        if self.is_public {
+            add_permissions(path, PUBLIC_READ_BITS);
+        }
+        parts.iter().try_for_each(|part| file.write_all(part))?;
+        Ok(file)
     }
 
     fn access_file<T>(&self, name: &str, operation: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
@@ -39,11 +65,19 @@ impl FileDisk {
     }
 }
 
-fn create_file(path: &Path, parts: &[&[u8]]) -> io::Result<File> {
-    let mut file = File::create(path)?;
-    parts.iter().try_for_each(|part| file.write_all(part))?;
-    Ok(file)
+/// Adds `mode_bits` to the mode of `path`. It ignores errors: a share may have fixed modes or another owner.
+#[cfg(unix)]
+fn add_permissions(path: &Path, mode_bits: u32) {
+    use std::os::unix::fs::PermissionsExt;
+    if let Ok(mode) = fs::metadata(path).map(|metadata| metadata.permissions().mode())
+        && mode & mode_bits != mode_bits
+    {
+        let _ = fs::set_permissions(path, fs::Permissions::from_mode(mode | mode_bits));
+    }
 }
+
+#[cfg(not(unix))]
+fn add_permissions(_path: &Path, _mode_bits: u32) {}
 
 fn add_path<T>(path: &Path, result: io::Result<T>) -> io::Result<T> {
     result.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
@@ -98,12 +132,12 @@ impl Disk for FileDisk {
     }
 
     fn write_file(&self, name: &str, parts: &[&[u8]]) -> io::Result<()> {
-        self.access_file(name, |path| create_file(path, parts).map(drop))
+        self.access_file(name, |path| self.create_file(path, parts).map(drop))
     }
 
     /// Linux guarantees to report a write-back error only to the descriptors that were open when it occurred.
     fn write_synced_file(&self, name: &str, parts: &[&[u8]]) -> io::Result<()> {
-        self.access_file(name, |path| create_file(path, parts)?.sync_all())
+        self.access_file(name, |path| self.create_file(path, parts)?.sync_all())
     }
 
     fn sync_file(&self, name: &str) -> io::Result<()> {

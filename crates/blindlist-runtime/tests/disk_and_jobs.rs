@@ -36,3 +36,19 @@ fn background_jobs_run_in_order_at_lower_priority() {
     }
     assert_eq!(get_nice(), normal_nice);
 }
+
+#[cfg(unix)]
+#[test]
+fn public_disk_lets_other_users_read_its_files_but_no_foreign_ones() {
+    use std::fs::{self, Permissions};
+    use std::os::unix::fs::PermissionsExt;
+    let directory = tempfile::tempdir().unwrap();
+    fs::set_permissions(&directory, Permissions::from_mode(0o750)).unwrap();
+    // A file keeps its mode when it is truncated, so `new.tmp` has the effect of the umask 0027.
+    for name in ["old", "foreign", "new.tmp"] {
+        fs::File::create(directory.path().join(name)).unwrap().set_permissions(Permissions::from_mode(0o640)).unwrap();
+    }
+    FileDisk::open_public(&directory, |name| name == "old").unwrap().save_file("new", &[b"contents"]).unwrap();
+    let get_mode = |name| fs::metadata(directory.path().join(name)).unwrap().permissions().mode() & 0o777;
+    assert_eq!([".", "old", "new", "foreign"].map(get_mode), [0o755, 0o644, 0o644, 0o640]);
+}

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use blindlist_api::management::{Health, NotReadyCause};
 use blindlist_deploy::reports::RoleReport;
 use blindlist_feed::{ImportMode, ImportOptions, read_url_lines};
-use blindlist_protocol::{NodeConfig, NodeSecret, Role};
+use blindlist_protocol::{FileId, NodeConfig, NodeSecret, Role};
 use blindlist_runtime::{FileDisk, Now, lower_thread_priority, read_clock};
 use blindlist_server::{KeyStatus, Publisher, PublisherStatus};
 use blindlist_sources::{FeedDirectory, FeedWatcher, ListEditor, PopularHosts, list_exempt_hashes};
@@ -32,7 +32,8 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     let mut publisher = Publisher::new(&process.loaded.config, process.loaded.secret.clone(), resources, read_clock())?
         .with_exempt_hashes(list_exempt_hashes);
     if let Some(directory) = &section.filter_directory {
-        let disk = std::fs::create_dir_all(directory).and_then(|()| FileDisk::open_unlocked(directory));
+        let disk =
+            FileDisk::open_public(directory, |name| name.starts_with("filter") || FileId::parse_name(name).is_some());
         publisher = publisher.with_filter_disk(Arc::new(disk.context("cannot open filter_directory")?));
     }
     let mut popular_hosts = PopularHosts::default();
