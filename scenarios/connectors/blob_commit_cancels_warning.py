@@ -9,16 +9,13 @@ import time
 from common import IS_CONTROL, Browser, Cluster, PageServer, run_isolated
 
 NAVIGATION_DURATION_MS = 0 if IS_CONTROL else 3000
-PAGE = (
-    """<script>
+PAGE = """<script>
 function openBlob(endTime) {
   const html = `<h1>Listed page</h1><script>if (Date.now() < ${endTime}) (${openBlob})(${endTime})<` + "/script>";
   location = URL.createObjectURL(new Blob([html], { type: "text/html" }));
 }
-openBlob(Date.now() + %d);
-</script>"""
-    % NAVIGATION_DURATION_MS
-)
+openBlob(Date.now() + DURATION_MS);
+</script>""".replace("DURATION_MS", str(NAVIGATION_DURATION_MS))
 
 
 def run_test(directory):

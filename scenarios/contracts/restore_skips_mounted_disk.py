@@ -1,4 +1,3 @@
-# expected-failure: 102
 """OPS8: "Restore" must give the seed file to nodes whose data directory is the root of a new ext4 file system.
 
 Such a directory holds only lost+found, which the nodes themselves ignore. The control has no lost+found.

@@ -1,4 +1,3 @@
-# expected-failure: 112
 """OPS5, OPS11: a store that cannot write lacks the newest saved version and cannot vote, so its sibling must not be safe to stop.
 
 The disk of a-store-1 fills up and one version is saved without it. If `status` then lets a-store-0 stop, the script stops it.

@@ -1,4 +1,3 @@
-# expected-failure: 103
 """PUB2, OPS8: the runbook's backup, `export --config PUBLISHER --seed-file`, has the newest saved version or fails.
 
 The publisher's disk is full for a while, which DUR6 tolerates. With --control it stays free.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# expected-failure: 102
 # OPS8: after all data is lost, `init push --seed` gives the backup to every store and the publisher, or fails.
 # Each data directory is a new ext4 file system, so it has only lost+found.
 # With --control the data directories do not exist.
@@ -12,7 +11,7 @@ run_sections "Back up"
 data_directories=$(ls -d {a,b}/data/$site/*-store-*/data publisher/data/$site/publisher-0/data)
 for party in publisher a b; do erase_data $party; done
 $is_control || for directory in $data_directories; do mkdir -p "$directory/lost+found"; done
-print_log "a-store-0 has: $(ls a/data/$site/a-store-0/data 2>/dev/null | xargs)"
+print_log "a-store-0 has: $(ls -m a/data/$site/a-store-0/data 2>/dev/null)"
 
 send_files publisher backup.seed
 for party in publisher a b; do

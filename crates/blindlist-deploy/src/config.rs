@@ -36,6 +36,7 @@ pub struct NodeFile {
     /// The operator's signed [`Directory`](blindlist_protocol::Directory), for frontends.
     pub directory_file: Option<PathBuf>,
     /// The other operator's signed directory, which a frontend confirms to clients once the file exists.
+    /// The default is `OPERATOR-directory.toml` beside `directory_file`.
     pub peer_directory_file: Option<PathBuf>,
     /// The node's own data directory.
     pub data_directory: PathBuf,
@@ -156,22 +157,32 @@ impl NodeFile {
         Ok(file)
     }
 
+    /// Returns the file that lets a publisher create the first version without a seed file, and exists until then.
+    pub fn get_new_list_marker(&self) -> PathBuf {
+        self.trust_file.with_file_name("new-list")
+    }
+
+    /// Records that the deployment has a list.
+    pub fn remove_new_list_marker(&self) -> Result<(), ApiError> {
+        let path = self.get_new_list_marker();
+        if path.exists() { fs::remove_file(&path).map_err(wrap_file_error("remove", &path)) } else { Ok(()) }
+    }
+
     /// Reads the file at `path` and the files that it refers to.
     pub fn load(path: &Path) -> Result<LoadedNode, ApiError> {
         let file = Self::read(path)?;
         let secret: NodeSecret = read_secret_toml(&file.secret_file)?;
+        let peer_directory_file = file.peer_directory_file.clone().or_else(|| {
+            let name = format!("{}-directory.toml", secret.get_node().party.operator()?.other());
+            Some(file.directory_file.as_ref()?.with_file_name(name))
+        });
         let config = NodeConfig {
             node: secret.get_node(),
             trust: read_toml(&file.trust_file)?,
             replication: file.replication_file.as_deref().map(read_toml).transpose()?,
             topology: file.topology_file.as_deref().map(read_toml).transpose()?,
             directory: file.directory_file.as_deref().map(read_toml).transpose()?,
-            peer_directory: file
-                .peer_directory_file
-                .as_deref()
-                .filter(|path| path.exists())
-                .map(read_toml)
-                .transpose()?,
+            peer_directory: peer_directory_file.as_deref().filter(|path| path.exists()).map(read_toml).transpose()?,
             key_statements: read_key_statements(&file.trust_file)?,
         };
         Ok(LoadedNode { file, config, secret })

@@ -4,12 +4,14 @@
 
 pub mod config;
 pub mod durable_file;
+mod newest_version;
 mod placement;
 pub mod reports;
 mod restart;
 mod saved_versions;
 pub mod site;
 
+pub use newest_version::confirm_newest_version;
 pub use placement::{Host, Placement, matches_pattern};
 pub use restart::RestartChecker;
 pub use saved_versions::StoreDirectories;

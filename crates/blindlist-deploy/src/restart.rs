@@ -30,6 +30,8 @@ struct FrontendView {
 /// What a node reported. A node that did not respond has the default.
 #[derive(Clone, Debug, Default)]
 struct NodeView {
+    /// A node without a report may be running and serving, so it is judged by the other nodes' reports alone.
+    has_report: bool,
     health: Health,
     uptime: Duration,
     /// The report lacks a field that this release requires.
@@ -45,7 +47,7 @@ struct NodeView {
 impl NodeView {
     fn new(report: &StatusReport) -> Self {
         let uptime = Duration::from_millis(report.traffic.uptime_ms);
-        let mut view = Self { health: report.health, uptime, ..Self::default() };
+        let mut view = Self { has_report: true, health: report.health, uptime, ..Self::default() };
         let Some(server) = report.details.process.as_server() else { return Self { is_unreadable: true, ..view } };
         // Release 0.2.0 reports no cause, and stays ready.
         if view.health.cause.is_none() && server.delegation_not_after < read_clock().unix_seconds {
@@ -64,7 +66,8 @@ impl NodeView {
                 });
             }
             RoleReport::Worker(report) => view.versions = report.held_versions.iter().copied().collect(),
-            RoleReport::Store(status) => view.is_voter = status.is_voter,
+            // A store that lacks a saved version, as on a full disk, cannot stage the next one.
+            RoleReport::Store(status) => view.is_voter = status.is_voter && status.replica.versions_behind == 0,
             RoleReport::Publisher { status, .. } => {
                 view.voting_peer_count = status.replica.peers.iter().filter(|peer| peer.is_caught_up).count();
             }
@@ -137,6 +140,10 @@ impl RestartChecker {
 
     /// While a store is down, only a publisher that has kept running lets another store of its operator restart.
     fn check_publisher(&self, node: NodeId) -> Option<String> {
+        let has_leader = self.nodes.iter().any(|(other, view)| other.role == Role::Publisher && view.health.is_ready);
+        if !self.nodes.get(&node)?.has_report && !has_leader {
+            return Some(format!("{node} does not respond and may be leading, so the stores' votes are unknown"));
+        }
         let count = self.nodes.get(&node).filter(|view| view.health.is_ready)?.voting_peer_count;
         (count < 2 * STORE_COUNT).then(|| {
             format!(
@@ -198,6 +205,12 @@ impl RestartChecker {
             return Some(format!("{node} would leave no ready frontend in its group"));
         };
         let own = self.nodes.get(&node)?;
+        let is_settled = other.uptime > self.spec.generation.get_lease_timeout();
+        if !own.has_report && !is_settled {
+            return Some(format!(
+                "{node} does not respond, and the other member of its group may still lack its clients"
+            ));
+        }
         // Restarted stores vouch for no superseded version, so the other member may never serve the unused ones.
         let oldest_used_version = own.frontend.as_ref().and_then(|view| view.oldest_used_version);
         let mut required_versions = own.versions.range(oldest_used_version.or(own.health.version).unwrap_or(0)..);
@@ -205,7 +218,6 @@ impl RestartChecker {
             return Some(format!("clients of {node} need version {version}, which the other member does not serve"));
         }
         let (own_count, other_count) = (own.count_confirmed_leases(), other.count_confirmed_leases());
-        let is_settled = other.uptime > self.spec.generation.get_lease_timeout();
         let tolerated_count = if is_settled { own_count / LEASES_PER_TOLERATED_LEASE } else { 0 };
         (other_count + tolerated_count < own_count).then(|| {
             format!("{node} has {own_count} clients and the other member of its group has admitted {other_count}")
@@ -213,8 +225,11 @@ impl RestartChecker {
     }
 
     fn check_other_groups(&self, node: NodeId, stopping: &BTreeSet<NodeId>) -> Option<String> {
-        let own_party = stopping.iter().filter(|other| other.party == node.party);
-        let moving_count: usize = own_party.filter_map(|other| self.nodes.get(other)).map(NodeView::count_leases).sum();
+        let frontends = stopping.iter().filter(|other| other.party == node.party && other.role == Role::Frontend);
+        let lease_capacity = self.spec.settings.leases_per_group as usize;
+        let moving_count: usize = (frontends.filter_map(|other| self.nodes.get(other)))
+            .map(|view| if view.has_report { view.count_leases() } else { lease_capacity })
+            .sum();
         let free_count: usize = (self.iter_remaining((node, Role::Frontend), (0, usize::MAX), stopping))
             .filter_map(|(_, view)| view.frontend.as_ref().filter(|_| view.health.is_ready))
             .filter(|view| view.directory.has_own_group)
@@ -253,6 +268,7 @@ mod tests {
         let nodes = counts.into_iter().flat_map(|(role, count)| {
             let health = Health::new(Some(5), None);
             let view = NodeView {
+                has_report: true,
                 health,
                 uptime: Duration::from_secs(5),
                 is_unreadable: false,
@@ -342,6 +358,7 @@ mod tests {
         let mut checker = create_checker(Profile::Small);
         for (is_ready, voting_peer_count, expected) in [(true, 6, true), (true, 5, false), (false, 4, true)] {
             let view = NodeView {
+                has_report: true,
                 health: Health { is_ready, version: Some(5), cause: None },
                 voting_peer_count,
                 ..NodeView::default()
@@ -405,6 +422,29 @@ mod tests {
             let checker = read_release_0_2_0(stopping, |details| details["delegation_not_after"] = 1.into());
             assert!(!checker.is_safe(stopping), "{stopping} has expired");
         }
+    }
+
+    #[test]
+    fn node_without_a_report_is_assumed_to_serve() {
+        let mut checker = create_checker(Profile::Fleet);
+        *checker.get_view("a-frontend-0") = NodeView::default();
+        assert!(!checker.is_safe("a-frontend-0"));
+        checker.get_view("a-frontend-1").uptime = Duration::from_secs(121);
+        assert!(checker.is_safe("a-frontend-0"));
+        checker.spec.generation.frontends_per_client = 1;
+        assert!(!checker.is_safe("a-frontend-0"));
+
+        checker.nodes.insert(parse_node("publisher-0"), NodeView::default());
+        assert!(!checker.is_safe("publisher-0"));
+        let leader = checker.get_view("a-store-0").clone();
+        checker.nodes.insert(parse_node("publisher-1"), leader);
+        assert!(checker.is_safe("publisher-0"));
+    }
+
+    #[test]
+    fn store_that_lacks_a_saved_version_is_not_part_of_a_quorum() {
+        let checker = read_release_0_2_0("a-store-1", |details| details["replica"]["versions_behind"] = 1.into());
+        assert!(checker.is_safe("a-store-1") && !checker.is_safe("a-store-0"));
     }
 
     #[test]

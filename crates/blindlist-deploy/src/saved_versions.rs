@@ -43,7 +43,7 @@ impl StoreDirectories {
         if versions.is_empty() { Err(self.create_empty_error()) } else { Ok(versions) }
     }
 
-    fn create_empty_error(&self) -> ApiError {
+    pub(crate) fn create_empty_error(&self) -> ApiError {
         ApiError::InvalidRequest(format!("no saved version is in {:?}", self.paths))
     }
 

@@ -95,6 +95,10 @@ pub(crate) fn write_configuration(
         for (node, host) in plan.iter_nodes() {
             let loaded = NodeFile::load(&layout.get_config_file(node.into()))?;
             loaded.config.validate(&loaded.config.create_trust()?, node.role, &loaded.secret, creation_time)?;
+            if node == NodeId::new_publisher(0) {
+                let marker = loaded.file.get_new_list_marker();
+                fs::write(&marker, []).map_err(wrap_file_error("write", &marker))?;
+            }
             let mut addresses = loaded.config.get_addresses()?;
             if node.role == Role::Frontend {
                 addresses.reverse();

@@ -30,7 +30,7 @@ pub struct OperatorSettings {
     pub leases_per_group: u32,
     /// What a link to a pool's worker carries, in percent of the mean share of the workers that are not spare.
     /// It must cover the fastest machine's speed relative to the mean.
-    #[serde(default = "get_unstated_link_room_percent")]
+    #[serde(default = "get_unstated_link_room_percent", skip_serializing_if = "is_unstated_link_room_percent")]
     pub link_room_percent: usize,
     /// The tick of the links between frontends and workers. It divides `request_interval_ms`.
     pub batch_interval_ms: u32,
@@ -51,6 +51,11 @@ pub struct OperatorSettings {
 /// Returns the room of the links that a topology without `link_room_percent` was planned with.
 fn get_unstated_link_room_percent() -> usize {
     160
+}
+
+/// A topology that lacked the field is written without it, so that its nodes can be upgraded in any order.
+fn is_unstated_link_room_percent(percent: &usize) -> bool {
+    *percent == get_unstated_link_room_percent()
 }
 
 impl OperatorSettings {

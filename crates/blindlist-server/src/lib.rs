@@ -30,7 +30,7 @@ pub use publisher::{
 };
 pub use replica::{
     HistoryError, PeerStatus, ReplicaStatus, SEED_FILE_NAME, SavedContents, export_seed_file, list_saved_versions,
-    read_change_counts, read_saved_contents, read_saved_version,
+    list_version_files, read_change_counts, read_saved_contents, read_saved_version, verify_seed_file,
 };
 pub use resources::{Resources, StartError, create_coding, list_slice_specs};
 pub use slice_object::{SliceObject, decompress_part};

@@ -124,8 +124,6 @@ impl Site {
             replication_file: matches!(node.role, Role::Publisher | Role::Store).then(|| site.get_file("replication")),
             topology_file: (node.role != Role::Publisher).then(|| site.get_file("topology")),
             directory_file: (node.role == Role::Frontend).then(|| site.get_directory_file(node.party)),
-            peer_directory_file: (node.party.operator().filter(|_| node.role == Role::Frontend))
-                .map(|operator| site.get_directory_file(operator.other().into())),
             data_directory: relocate_path(&root.join("data")),
             management_address: Some(plan.get_management_address(node)),
             worker: (node.role == Role::Worker).then(|| WorkerSection { threads, ..plan.file.worker.clone() }),

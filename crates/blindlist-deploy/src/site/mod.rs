@@ -12,6 +12,7 @@ mod node_keys;
 mod receiver;
 mod remote;
 mod root;
+mod seeding;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -27,6 +28,7 @@ pub use self::node_keys::KeyMode;
 pub use self::receiver::receive_request;
 pub use self::remote::NodeKeyState;
 pub use self::root::RootKey;
+pub use self::seeding::SeedOutcome;
 use crate::config::{
     PublisherSection, WorkerSection, create_invalid_file_error, override_worker_layout, read_key_statements, read_toml,
 };

@@ -1,6 +1,6 @@
 //! A host's side of the requests of [`super::remote`].
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, BufRead, Read};
 use std::net::Ipv4Addr;
 use std::path::{Component, Path};
@@ -10,13 +10,12 @@ use blindlist_api::error::wrap_file_error;
 use blindlist_api::local_socket::read_message;
 use blindlist_api::management::fetch_status;
 use blindlist_protocol::{Delegation, NodeId, Signed};
-use blindlist_server::SEED_FILE_NAME;
 use serde_json::{Value, json};
 
 use super::remote::{HostRequest, HostUpdate, NodeKeyState};
 use super::{KeyMode, Site};
-use crate::config::{NodeFile, read_toml};
-use crate::durable_file::{PUBLIC_MODE, SECRET_MODE, link_file, replace_file_with, update_file};
+use crate::config::read_toml;
+use crate::durable_file::{PUBLIC_MODE, SECRET_MODE, update_file};
 use crate::map_in_parallel;
 
 /// Executes the request in `input` on the sites under `root`, and returns the response.
@@ -50,22 +49,37 @@ fn apply_update(
         update_file(&path, text.as_bytes(), mode).map_err(wrap_file_error("write", &path))?;
     }
     let states = update.nodes.iter().map(|&node| site.update_keys(node, update.key_mode, unix_seconds));
-    let states = states.collect::<Result<_, _>>()?;
+    let mut states = states.collect::<Result<Vec<_>, _>>()?;
     if let Some(size) = update.seed_size {
-        site.store_seed_file(&update.nodes, seed, size)?;
+        let create_error = || ApiError::InvalidRequest("--seed needs the host's release of `init push`".into());
+        let outcomes =
+            site.store_seed_file(&update.nodes, seed, (size, update.seed_version.ok_or_else(create_error)?))?;
+        states.iter_mut().zip(outcomes).for_each(|(state, outcome)| state.seed_outcome = outcome);
     }
     Ok(states)
 }
 
 impl Site {
-    /// Refuses the files of another party, which a mistaken host name would send.
+    /// Refuses the files of another party, which a mistaken host name would send, and those of another generation
+    /// with the same number.
     fn check_identity(&self, update: &HostUpdate) -> Result<(), ApiError> {
-        let parse_party = |text: &str| text.parse::<toml::Table>().ok()?.remove("party");
-        let present = fs::read_to_string(self.get_site_file()).ok().and_then(|text| parse_party(&text));
-        match present.zip(update.files.get(Path::new("site.toml")).and_then(|text| parse_party(text))) {
-            Some((present, received)) if present != received => Err(ApiError::InvalidRequest(format!(
-                "{} is a site of party {present}; the request is from party {received}",
-                self.directory.display()
+        let read_tables = |path: &str| {
+            let texts =
+                [fs::read_to_string(self.directory.join(path)).ok(), update.files.get(Path::new(path)).cloned()];
+            texts.map(|text| text?.parse::<toml::Table>().ok())
+        };
+        let directory = self.directory.display();
+        if let [Some(present), Some(received)] = read_tables("site.toml").map(|table| table?.remove("party"))
+            && present != received
+        {
+            return Err(ApiError::InvalidRequest(format!(
+                "{directory} is a site of party {present}; the request is from party {received}"
+            )));
+        }
+        match read_tables("public/trust.toml") {
+            [present @ Some(_), received] if present != received => Err(ApiError::InvalidRequest(format!(
+                "{directory} belongs to a generation whose trust.toml the pushed site does not have; a further \
+                 generation needs its own number, from `plan --generation`"
             ))),
             _ => Ok(()),
         }
@@ -79,28 +93,6 @@ impl Site {
             && read_toml::<Signed<Delegation>>(&path)?.get_unverified().verifying_key == key;
         let delegation = is_delegated.then(|| self.install_delegation(node, unix_seconds)).transpose()?;
         let not_after = delegation.map(|delegation| delegation.not_after);
-        Ok(NodeKeyState { request: read_toml(&self.get_request_file(node))?, not_after })
-    }
-
-    /// Gives the seed file to each of `nodes` that imports one and has no data.
-    fn store_seed_file(&self, nodes: &[NodeId], mut seed: impl Read, size: u64) -> Result<(), ApiError> {
-        let mut previous_path = None;
-        for &node in nodes {
-            let loaded = NodeFile::load(&self.get_config_path(node))?;
-            let path = loaded.file.data_directory.join(SEED_FILE_NAME);
-            let mut entries = fs::read_dir(&loaded.file.data_directory).into_iter().flatten().flatten();
-            if !loaded.imports_seed_file() || entries.any(|entry| entry.path().with_extension("") != path) {
-                continue;
-            }
-            let result = match previous_path.replace(path.clone()) {
-                Some(source) => link_file(&source, &path),
-                None => replace_file_with(&path, |path| match io::copy(&mut seed, &mut File::create(path)?)? {
-                    actual if actual == size => Ok(()),
-                    actual => Err(io::Error::other(format!("received {actual} of {size} bytes"))),
-                }),
-            };
-            result.map_err(wrap_file_error("write", &path))?;
-        }
-        Ok(())
+        Ok(NodeKeyState { request: read_toml(&self.get_request_file(node))?, not_after, seed_outcome: None })
     }
 }

@@ -14,12 +14,12 @@ use blindlist_api::ApiError;
 use blindlist_api::error::wrap_file_error;
 use blindlist_api::local_socket::{read_message, write_message};
 use blindlist_api::management::{NotReadyCause, fetch_status};
-use blindlist_protocol::{NodeId, PublicKey, Role};
+use blindlist_protocol::{NodeId, PublicKey, Role, ShortVersionId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::node_keys::KeyRequest;
-use super::{KeyMode, Site, SitePlan, get_site_name};
+use super::{KeyMode, SeedOutcome, Site, SitePlan, get_site_name};
 use crate::config::{read_text, read_toml, replace_toml};
 use crate::map_in_parallel;
 use crate::reports::StatusReport;
@@ -42,6 +42,7 @@ pub(super) struct HostUpdate {
     pub nodes: Vec<NodeId>,
     pub key_mode: KeyMode,
     pub seed_size: Option<u64>,
+    pub seed_version: Option<ShortVersionId>,
 }
 
 /// The newest keys of a node, as its host reports them.
@@ -50,6 +51,8 @@ pub struct NodeKeyState {
     pub(super) request: KeyRequest,
     /// The expiry of their installed delegation, or `None` while they await one.
     pub not_after: Option<u64>,
+    /// For a store or publisher, what became of the seed file.
+    pub seed_outcome: Option<SeedOutcome>,
 }
 
 impl NodeKeyState {
@@ -62,13 +65,13 @@ impl NodeKeyState {
 impl Site {
     /// Sends `host` the files of its `nodes`, and stores the key request of each.
     ///
-    /// The host creates missing keys, installs the delegations of its keys, and gives `seed_path` to nodes without data.
+    /// The host creates missing keys, installs the delegations of its keys, and gives the file `seed` to nodes without data.
     pub fn push_to_host(
         &self,
         plan: &SitePlan,
         (host, nodes): (&str, &[NodeId]),
         key_mode: KeyMode,
-        seed_path: Option<&Path>,
+        seed: Option<(&Path, ShortVersionId)>,
     ) -> Result<Vec<NodeKeyState>, ApiError> {
         let mut files = BTreeMap::new();
         for path in self.list_host_files(host, nodes)?.into_iter().filter(|path| path.exists()) {
@@ -78,9 +81,17 @@ impl Site {
         let open_seed = |path| {
             File::open(path).and_then(|file| Ok((file.metadata()?.len(), file))).map_err(wrap_file_error("read", path))
         };
+        let (seed_path, seed_version) = seed.unzip();
         let (seed_size, seed) = seed_path.map(open_seed).transpose()?.unzip();
         let site_name = get_site_name(&plan.spec).into();
-        let request = HostRequest::Update(HostUpdate { site_name, files, nodes: nodes.to_vec(), key_mode, seed_size });
+        let request = HostRequest::Update(HostUpdate {
+            site_name,
+            files,
+            nodes: nodes.to_vec(),
+            key_mode,
+            seed_size,
+            seed_version,
+        });
         let states: Vec<NodeKeyState> = plan.send_request(host, &request, seed, nodes.len())?;
         for (&node, state) in nodes.iter().zip(&states) {
             replace_toml(&self.get_request_file(node), &state.request)?;
@@ -135,7 +146,12 @@ impl SitePlan {
             nodes.into_iter().zip(reports)
         };
         let reports = map_in_parallel(self.group_by_host(|_| true), fetch_host_reports).into_iter().flatten();
-        reports.filter_map(|(node, report)| Some((node, report.filter(|report| report.name == node.into())?))).collect()
+        // A node of another generation may hold the port.
+        let is_own = |node: NodeId, report: &StatusReport| {
+            let server = report.details.process.as_server();
+            report.name == node.into() && server.is_none_or(|server| server.generation == self.spec.generation.number)
+        };
+        reports.filter_map(|(node, report)| Some((node, report.filter(|report| is_own(node, report))?))).collect()
     }
 
     fn send_request<T: DeserializeOwned>(

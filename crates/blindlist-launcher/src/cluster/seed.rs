@@ -53,6 +53,9 @@ impl LocalCluster {
             // Without the file, which a copy of the directory may omit, the node catches up over its links.
             if source.exists() {
                 link_file(&source, &path).map_err(wrap_file_error("write", &path))?;
+                if let Ok(file) = NodeFile::read(&self.get_config_path(name)) {
+                    file.remove_new_list_marker()?;
+                }
             }
             let marker = self.layout.get_seed_marker(name);
             replace_file(&marker, &[], PUBLIC_MODE).map_err(wrap_file_error("write", &marker))?;

@@ -7,7 +7,7 @@ use blindlist_protocol::VersionId;
 use blindlist_runtime::{Now, Time, lock};
 
 use super::builder::VersionBuilder;
-use super::{Outcome, Publication, PublicationId, PublishError, Publisher, RequestMode};
+use super::{Outcome, Publication, PublicationId, PublishError, Publisher, Request, RequestMode};
 use crate::replica::agreement::View;
 use crate::replica::files::{FileKind, check_field};
 use crate::replica::pipeline::{Staging, StagingError};
@@ -44,6 +44,9 @@ impl Publisher {
             }
             None => return,
         };
+        // The planner still runs, since it collects the edits that await the result.
+        let lacks_seed = saved == 0 && self.is_seed_required;
+        let request = Request { mode: if lacks_seed { RequestMode::DryRun } else { request.mode }, ..request };
         let mut builder = VersionBuilder {
             trust: Arc::clone(self.replica.trust()),
             secret: self.secret.clone(),
@@ -66,7 +69,7 @@ impl Publisher {
                 (outcome, version)
             });
             let is_corrupt = matches!(result, Err(PublishError::CorruptMemory));
-            *lock(&preparation) = Some(result);
+            *lock(&preparation) = Some(if lacks_seed { Err(PublishError::SeedRequired) } else { result });
             check_field(saved, "table", !is_corrupt).map(|()| staging).map_err(StagingError::CorruptMemory)
         });
     }

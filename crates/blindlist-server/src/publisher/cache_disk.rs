@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use blindlist_runtime::{Disk, lock};
 
-/// Keeps in memory each file that `disk` fails to save, until the file is removed or saved again.
+/// Keeps in memory each file that `disk` fails to save, until it is removed or a later attempt succeeds.
 pub(super) struct CacheDisk {
     disk: Arc<dyn Disk>,
     unsaved_files: Mutex<BTreeMap<String, Vec<u8>>>,
@@ -22,6 +22,16 @@ impl CacheDisk {
     pub fn get_error_count(&self) -> u64 {
         self.error_count.load(Ordering::Relaxed)
     }
+
+    /// Saves the files in memory, oldest version first, until one fails. A gap would make later versions unreadable.
+    fn save_unsaved_files(&self) {
+        let mut files = lock(&self.unsaved_files);
+        while let Some(file) = files.first_entry()
+            && self.disk.save_file(file.key(), &[file.get()]).is_ok()
+        {
+            file.remove();
+        }
+    }
 }
 
 impl Disk for CacheDisk {
@@ -31,6 +41,8 @@ impl Disk for CacheDisk {
             self.error_count.fetch_add(1, Ordering::Relaxed);
             tracing::warn!("the file {name} cannot be saved and stays in memory: {error}");
             lock(&self.unsaved_files).insert(name.to_owned(), parts.concat());
+        } else {
+            self.save_unsaved_files();
         }
         Ok(())
     }

@@ -101,6 +101,9 @@ pub enum PublishError {
     /// The version cannot be built for another reason.
     #[error("cannot build the version: {0}")]
     Build(#[from] HistoryError),
+    /// Neither the publisher nor the stores have a version, and only a seed file may start the list.
+    #[error("no version is saved; restore a backup with `init push --seed`, or sign a first version with `init seed`")]
+    SeedRequired,
     /// Too many publications are waiting.
     #[error("{capacity} publications are already waiting")]
     QueueFull {

@@ -4,7 +4,7 @@ use std::io;
 
 use blindlist_protocol::messages::replication::Ballot;
 use blindlist_protocol::{
-    ByteArray, Certificate, CertifiedManifest, Delegated, Manifest, Role, Trust, decode_prefix, encode,
+    ByteArray, Certificate, CertifiedManifest, Delegated, Manifest, Role, ShortVersionId, Trust, decode_prefix, encode,
 };
 use blindlist_runtime::{Disk, Now};
 use blindlist_table::Table;
@@ -50,28 +50,57 @@ pub(crate) fn read_seed_table(disk: &dyn Disk, trust: &Trust) -> Result<Option<(
     Ok(Some((manifest.clone(), table)))
 }
 
-/// Writes the files of the version in the seed file, and returns its proof. Returns `None` without a seed file.
-pub(crate) fn unpack_seed_file(disk: &dyn Disk, trust: &Trust, now: Now) -> Result<Option<SeedProof>, HistoryError> {
-    let Some(bytes) = read_seed_file(disk)? else { return Ok(None) };
-    let (proof, snapshot_file) = decode_prefix(open_file(FORMAT, &bytes)?)?;
-    let manifest = VersionFile::decode(trust, FileKind::Snapshot, snapshot_file)?.signed;
-    let version = manifest.get_unverified().compute_id();
+/// The parts of a seed file whose checksum, signature and proof are valid.
+struct VerifiedSeed<'a> {
+    manifest: Manifest,
+    proof: SeedProof,
+    snapshot_file: &'a [u8],
+    certificate_file: Option<Vec<u8>>,
+}
+
+fn decode_seed_file<'a>(trust: &Trust, bytes: &'a [u8], unix_seconds: u64) -> Result<VerifiedSeed<'a>, HistoryError> {
+    let (proof, snapshot_file) = decode_prefix(open_file(FORMAT, bytes)?)?;
+    let signed = VersionFile::decode(trust, FileKind::Snapshot, snapshot_file)?.signed;
+    let manifest = signed.get_unverified().clone();
+    let version = manifest.compute_id();
     let certificate_file = match &proof {
         SeedProof::Proposed(ballot) => {
             let expected = Ballot { generation: trust.generation_digest(), epoch: SEED_EPOCH, version: Some(version) };
-            let actual = ballot.verify(trust, Role::Publisher, now.unix_seconds)?;
+            let actual = ballot.verify(trust, Role::Publisher, unix_seconds)?;
             check_field(version.number, "ballot", *actual == expected && version.number == 1)?;
             None
         }
         SeedProof::Saved(certificate) => {
-            let certified = CertifiedManifest { manifest, certificate: (**certificate).clone() };
+            let certified = CertifiedManifest { manifest: signed, certificate: (**certificate).clone() };
             certified.verify(&trust.to_historical(), BEFORE_ANY_EXPIRY)?;
             Some(encode_certificate_file(&certified))
         }
     };
+    Ok(VerifiedSeed { manifest, proof, snapshot_file, certificate_file })
+}
+
+/// Returns the manifest in the seed file `bytes`, if the file is undamaged and belongs to the generation of `trust`.
+pub fn verify_seed_file(trust: &Trust, bytes: &[u8], unix_seconds: u64) -> Result<Manifest, HistoryError> {
+    Ok(decode_seed_file(trust, bytes, unix_seconds)?.manifest)
+}
+
+/// Writes the files of the version in the seed file, and returns its proof. Returns `None` without a seed file.
+pub(crate) fn unpack_seed_file(disk: &dyn Disk, trust: &Trust, now: Now) -> Result<Option<SeedProof>, HistoryError> {
+    let Some(bytes) = read_seed_file(disk)? else { return Ok(None) };
+    let VerifiedSeed { manifest, proof, snapshot_file, certificate_file } =
+        decode_seed_file(trust, &bytes, now.unix_seconds)?;
+    let version = manifest.compute_id();
     disk.save_file(&FileName::new(version, FileKind::Snapshot).to_string(), &[snapshot_file])?;
     if let Some(bytes) = certificate_file {
         disk.save_file(&FileName::new(version, FileKind::Certificate).to_string(), &[&bytes])?;
     }
     Ok(Some(proof))
+}
+
+/// Returns each version that has a file in the directory of a store or publisher, and whether that file marks it as saved.
+pub fn list_version_files(disk: &dyn Disk) -> io::Result<Vec<(ShortVersionId, bool)>> {
+    let files = disk.list_files()?.into_iter().filter_map(|name| FileName::parse(&name));
+    Ok(files
+        .map(|FileName { number, key, kind }| (ShortVersionId { number, key }, kind == FileKind::Certificate))
+        .collect())
 }

@@ -8,16 +8,18 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use blindlist_api::local_socket::write_message;
-use blindlist_deploy::StoreDirectories;
 use blindlist_deploy::config::{NodeFile, read_toml};
-use blindlist_deploy::durable_file::{PUBLIC_MODE, create_file, replace_file};
+use blindlist_deploy::durable_file::{PUBLIC_MODE, replace_file};
+use blindlist_deploy::{StoreDirectories, confirm_newest_version};
 use blindlist_protocol::{Operator, Trust};
-use blindlist_server::SavedContents;
-use blindlist_table::{Metadata, ThreatType};
+use blindlist_runtime::read_clock;
+use blindlist_server::verify_seed_file;
+use blindlist_table::{Table, ThreatType};
 use serde::{Deserialize, Serialize};
 
+use super::feed_state_file::write_feed_state;
 use crate::launcher::LocalCluster;
-use crate::output::{convert_output_error, print_bytes};
+use crate::output::{convert_output_error, print_bytes, print_progress};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum OperatorArgument {
@@ -57,13 +59,13 @@ impl StoreArguments {
 pub struct Arguments {
     #[command(flatten)]
     stores: StoreArguments,
-    /// The version [default: the newest saved one]
+    /// The version [default: the newest saved one, which the node of --config must be running to confirm]
     #[arg(long, value_name = "N")]
     version: Option<u64>,
     /// Write a signed seed file, from which an empty store or publisher starts, instead of the records; - is stdout
     #[arg(long, value_name = "FILE")]
     seed_file: Option<PathBuf>,
-    /// Also write the state of the feeds and the allowlist to this new file, for `init seed --feed-state`
+    /// Also write the state of the feeds and the allowlist to this file, for `init seed --feed-state`
     #[arg(long, value_name = "FILE", conflicts_with = "seed_file")]
     feed_state: Option<PathBuf>,
 }
@@ -78,21 +80,34 @@ pub struct ExportLine<'a> {
 
 /// The start of a seed file of any format version.
 const SEED_FILE_PREFIX: &[u8] = b"blindlist seed ";
-/// The start of a feed state file. The metadata's digest and its encoding follow.
-const FEED_STATE_HEADER: &[u8] = b"blindlist feed state 1\n";
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let stores = arguments.stores.open_stores()?;
-    if let Some(path) = &arguments.seed_file {
-        let bytes = stores.read_seed_file(arguments.version)?;
-        write_seed_file(path, &bytes).with_context(|| format!("cannot write {}", path.display()))?;
-        return Ok(ExitCode::SUCCESS);
-    }
-    let SavedContents { table, metadata, .. } = stores.read_contents(arguments.version)?;
-    if let Some(path) = &arguments.feed_state {
-        let bytes = [FEED_STATE_HEADER, &metadata.compute_digest(), &metadata.encode()].concat();
-        create_file(path, &bytes, PUBLIC_MODE).with_context(|| format!("cannot create {}", path.display()))?;
-    }
+    let number = match (arguments.version, &arguments.stores.config) {
+        (None, Some(path)) => Some(confirm_newest_version(&NodeFile::read(path)?, &stores)?),
+        (number, _) => number,
+    };
+    let manifest = match &arguments.seed_file {
+        Some(path) => {
+            let bytes = stores.read_seed_file(number)?;
+            let manifest = verify_seed_file(&stores.trust, &bytes, read_clock().unix_seconds)?;
+            write_seed_file(path, &bytes).with_context(|| format!("cannot write {}", path.display()))?;
+            manifest
+        }
+        None => {
+            let contents = stores.read_contents(number)?;
+            if let Some(path) = &arguments.feed_state {
+                write_feed_state(path, &contents).with_context(|| format!("cannot write {}", path.display()))?;
+            }
+            print_records(&contents.table)?;
+            contents.version.manifest().clone()
+        }
+    };
+    print_progress(format_args!("exported version {} with {} records", manifest.number, manifest.record_count));
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_records(table: &Table) -> Result<()> {
     let mut records: Vec<_> = table.iter_records().collect();
     records.sort_unstable();
     let mut output = BufWriter::new(std::io::stdout().lock());
@@ -101,17 +116,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             ExportLine { hash: record.hash(), threat_type: record.threat_type(), detail: record.detail().into() };
         write_message(&mut output, &line)
     });
-    result.and_then(|()| output.flush()).map_err(convert_output_error)?;
-    Ok(ExitCode::SUCCESS)
-}
-
-/// Returns the encoded metadata in the output of `--feed-state`.
-pub fn read_feed_state(path: &Path) -> Result<Vec<u8>> {
-    let bytes = fs::read(path)?;
-    let contents = bytes.strip_prefix(FEED_STATE_HEADER).and_then(<[u8]>::split_first_chunk);
-    let (digest, encoded) = contents.context("it is not the output of `export --feed-state`")?;
-    ensure!(Metadata::default().apply_changes(encoded)?.compute_digest() == *digest, "it is truncated or corrupt");
-    Ok(encoded.to_vec())
+    result.and_then(|()| output.flush()).map_err(convert_output_error)
 }
 
 pub fn is_seed_file(path: &Path) -> Result<bool> {

@@ -12,6 +12,7 @@ mod demo;
 mod explain;
 mod export;
 mod extension;
+mod feed_state_file;
 mod feeds;
 mod init;
 mod node_reports;

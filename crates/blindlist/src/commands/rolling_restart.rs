@@ -1,14 +1,17 @@
 //! `rolling-restart`: restarts one host after another, each as soon as it is safe to stop.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use blindlist_api::management::NotReadyCause;
+use blindlist_deploy::reports::StatusReport;
 use blindlist_protocol::{NodeId, Role};
 
-use super::node_reports::{NodeReports, POLL_INTERVAL};
+use super::node_reports::{NodeReport, NodeReports, POLL_INTERVAL};
 use super::selection::NodeSelection;
 use crate::output::{print_line, print_progress};
 
@@ -48,7 +51,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         "{} is not a loopback cluster; --command must restart the nodes of a host",
         arguments.dir.display()
     );
-    let steps = list_steps(&reports, &arguments.selection)?;
+    let selected = arguments.selection.resolve(&reports.list_hosts())?;
+    let mut selected = selected.unwrap_or_else(|| reports.nodes.iter().map(|node| node.node).collect());
+    if let Err(error) = arguments.remove_standbys(&mut selected, reports.spec.publisher_count) {
+        print_progress(format_args!("stopped before the first host: {error:#}"));
+        return Ok(ExitCode::FAILURE);
+    }
+    let steps = list_steps(&reports, &selected);
     for (index, step) in steps.iter().enumerate() {
         let description = format!("{} on {}", step.join_names(), step.host);
         print_progress(format_args!("step {} of {}: {description}", index + 1, steps.len()));
@@ -62,22 +71,47 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 }
 
 /// Returns a step for each host with selected nodes, or for each such node if all share one machine.
-fn list_steps(reports: &NodeReports, selection: &NodeSelection) -> Result<Vec<RestartStep>> {
-    let hosts = reports.list_hosts();
-    let selected = selection.resolve(&hosts)?;
+fn list_steps(reports: &NodeReports, selected: &BTreeSet<NodeId>) -> Vec<RestartStep> {
     let mut steps = BTreeMap::<_, BTreeSet<_>>::new();
-    for (node, host) in hosts {
-        // A standby publisher that started would fence the active one.
-        let is_standby = node.role == Role::Publisher && reports.find_report(node).is_none();
-        if !is_standby && selected.as_ref().is_none_or(|selected| selected.contains(&node)) {
-            steps.entry((host, reports.is_loopback_cluster.then_some(node))).or_default().insert(node);
-        }
+    for (node, host) in reports.list_hosts().into_iter().filter(|(node, _)| selected.contains(node)) {
+        steps.entry((host, reports.is_loopback_cluster.then_some(node))).or_default().insert(node);
     }
-    Ok(steps.into_iter().map(|((host, _), nodes)| RestartStep { host: host.to_owned(), nodes }).collect())
+    steps.into_iter().map(|((host, _), nodes)| RestartStep { host: host.to_owned(), nodes }).collect()
 }
 
 impl Arguments {
+    /// Removes the stopped publishers from `selected` while another one leads, which their start would fence.
+    fn remove_standbys(&self, selected: &mut BTreeSet<NodeId>, publisher_count: usize) -> Result<()> {
+        if publisher_count == 1 || selected.iter().all(|node| node.role != Role::Publisher) {
+            return Ok(());
+        }
+        self.wait_until("the standby publishers are unknown", |reports| {
+            let is_leader = |node: &&NodeReport| {
+                let is_leading = |report: &StatusReport| report.health.cause != Some(NotReadyCause::NotLeader);
+                node.node.role == Role::Publisher && node.report.as_ref().is_some_and(is_leading)
+            };
+            let Some(leader) = reports.nodes.iter().find(is_leader) else {
+                return Some("no publisher reports that it leads".to_owned());
+            };
+            let is_standby = |node: &NodeId| node.role == Role::Publisher && reports.find_report(*node).is_none();
+            for node in selected.extract_if(.., is_standby) {
+                print_progress(format_args!("skipping the standby {node}, whose start would fence {}", leader.node));
+            }
+            None
+        })?;
+        ensure!(!selected.is_empty(), "only standby publishers are selected");
+        Ok(())
+    }
+
     fn run_step(&self, step: &RestartStep) -> Result<()> {
+        // Two commands would otherwise act on the same verdict.
+        let directory = File::open(&self.dir)?;
+        self.wait_until("not safe to stop", |_| {
+            directory
+                .try_lock()
+                .err()
+                .map(|error| format!("cannot lock --dir against another rolling-restart: {error}"))
+        })?;
         self.wait_until("not safe to stop", |reports| reports.create_checker().check_restart_safety(&step.nodes))?;
         let restart_time = Instant::now();
         self.restart_nodes(step)?;
@@ -109,7 +143,11 @@ impl Arguments {
     }
 
     /// Queries the nodes until `get_unmet_condition` returns `None`, for at most `--timeout`.
-    fn wait_until(&self, failure: &str, get_unmet_condition: impl Fn(&NodeReports) -> Option<String>) -> Result<()> {
+    fn wait_until(
+        &self,
+        failure: &str,
+        mut get_unmet_condition: impl FnMut(&NodeReports) -> Option<String>,
+    ) -> Result<()> {
         let deadline = Instant::now() + Duration::from_secs(self.timeout.into());
         while let Some(unmet_condition) = get_unmet_condition(&NodeReports::query_nodes(&self.dir)?) {
             ensure!(Instant::now() < deadline, "{failure} after {} s: {unmet_condition}", self.timeout);

@@ -30,6 +30,7 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     let (process, resources) = NodeProcess::open(arguments, Role::Publisher)?;
     let section = process.loaded.file.publisher.clone().context("the configuration lacks the [publisher] section")?;
     let mut publisher = Publisher::new(&process.loaded.config, process.loaded.secret.clone(), resources, read_clock())?
+        .with_required_seed(!process.loaded.file.get_new_list_marker().exists())
         .with_exempt_hashes(list_exempt_hashes);
     if let Some(directory) = &section.filter_directory {
         let disk =
@@ -43,7 +44,7 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
         publisher = publisher.with_popular_sites(sites);
     }
 
-    let (submitter, exchange_requests) = Submitter::new();
+    let (submitter, exchange_requests) = Submitter::new(process.loaded.file.clone());
     let (editor, write_versions) = ListEditor::new(Arc::new(submitter), popular_hosts);
     spawn_thread("list-editor", write_versions)?;
     let generation = process.trust.generation().clone();

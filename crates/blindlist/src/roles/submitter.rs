@@ -3,6 +3,7 @@
 use std::mem;
 use std::sync::{Arc, Mutex, OnceLock};
 
+use blindlist_deploy::config::NodeFile;
 use blindlist_runtime::lock;
 use blindlist_server::{Edit, PublishError, Publisher, Request, RequestMode};
 use blindlist_sources::{Failure, Planner, Query, Update, VersionWriter};
@@ -17,9 +18,10 @@ enum Submission {
 
 fn convert_error(error: PublishError) -> Failure {
     match error {
-        PublishError::Interrupted | PublishError::CorruptMemory | PublishError::QueueFull { .. } => {
-            Failure::Unavailable(error.to_string())
-        }
+        PublishError::Interrupted
+        | PublishError::SeedRequired
+        | PublishError::CorruptMemory
+        | PublishError::QueueFull { .. } => Failure::Unavailable(error.to_string()),
         _ => Failure::Refused(error.to_string()),
     }
 }
@@ -31,12 +33,13 @@ pub(super) struct Submitter {
     queue: Arc<Mutex<Vec<Submission>>>,
     /// Held during a dry run, so that dry runs never fill the publisher's queue.
     dry_run_lock: Mutex<()>,
+    node_file: NodeFile,
 }
 
 impl Submitter {
     /// Also returns the function that the link thread calls between its steps.
-    pub fn new() -> (Self, impl FnMut(&mut Publisher)) {
-        let submitter = Self::default();
+    pub fn new(node_file: NodeFile) -> (Self, impl FnMut(&mut Publisher)) {
+        let submitter = Self { node_file, ..Self::default() };
         let (queue, mut pending) = (Arc::clone(&submitter.queue), Vec::new());
         let exchange_requests = move |publisher: &mut Publisher| {
             for submission in queue.try_lock().map(|mut queue| mem::take(&mut *queue)).unwrap_or_default() {
@@ -71,7 +74,13 @@ impl VersionWriter for Submitter {
         };
         let slot = ResultSlot::default();
         self.push_submission(Submission::Request(request, Arc::clone(&slot)));
-        slot.wait().clone()
+        let version = slot.wait().clone()?;
+        if version > 0
+            && let Err(error) = self.node_file.remove_new_list_marker()
+        {
+            tracing::warn!("{error}");
+        }
+        Ok(version)
     }
 
     fn submit_query(&self, query: Query) {

@@ -9,5 +9,6 @@ mod keys;
 mod load;
 mod metrics;
 mod rehearsal;
+mod restore;
 mod rolling_restart;
 mod runbook;

@@ -33,6 +33,29 @@ fn every_slot_is_on_time_while_all_nodes_of_an_operator_restart() {
 }
 
 #[test]
+fn only_a_standby_of_a_leading_publisher_is_skipped() {
+    let fixture = Fixture::start_cluster("--synthetic 100 --no-agent --set publisher_count=2");
+    let outcome = fixture.run("rolling-restart publisher-*").expect_exit_code(0);
+    assert_eq!(outcome.stdout, "restarted publisher-0 on localhost\n");
+    assert!(outcome.stderr.contains("skipping the standby publisher-1"), "{outcome:?}");
+    fixture.run("rolling-restart publisher-1").expect_exit_code(1);
+    fixture.run("cluster down publisher-0").expect_exit_code(0);
+    fixture.run("rolling-restart --timeout 1 publisher-*").expect_exit_code(1);
+}
+
+#[test]
+fn second_restart_waits_until_the_host_of_the_first_is_back() {
+    let fixture = Fixture::start_cluster("--synthetic 100 --no-agent");
+    let mut first = create_command("rolling-restart a-store-0");
+    let program = first.get_program().to_owned();
+    first.env("PROGRAM", program).env("DIRECTORY", &fixture.cluster_directory);
+    first.arg("--dir").arg(&fixture.cluster_directory);
+    first.args(["--command", r#""$PROGRAM" rolling-restart --dir "$DIRECTORY" --timeout 1 a-store-1; false"#]);
+    let outcome = run_command(&mut first, b"").expect_exit_code(1);
+    assert!(outcome.stderr.contains("against another rolling-restart"), "{outcome:?}");
+}
+
+#[test]
 fn restart_stops_at_a_host_that_is_unsafe_or_does_not_come_back() {
     let fixture = Fixture::start_cluster("--profile fleet --tick-ms 5000 --clients 4 --synthetic 100 --no-agent");
     fixture.run("status --wait 60 a-worker-0 b-worker-0").expect_exit_code(0);

@@ -2,18 +2,18 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use blindlist_deploy::config::read_toml;
 use blindlist_deploy::map_in_parallel;
 use blindlist_deploy::site::{KeyMode, RootKey, Site, SiteOptions};
-use blindlist_protocol::Party;
+use blindlist_protocol::{Party, Role};
 use blindlist_runtime::read_clock;
 
+use super::pushed_seed::{check_seed_outcomes, read_seed_version};
 use super::{
     DEFAULT_DELEGATION_DAYS, DEFAULT_DIRECTORY_DAYS, PartyArgument, RootKeyArgument, Validity, print_delegation,
     select_nodes,
 };
-use crate::commands::export::is_seed_file;
 use crate::commands::selection::NodeSelection;
 use crate::output::{print_line, print_progress};
 
@@ -55,7 +55,7 @@ pub struct SignArguments {
 
 #[derive(clap::Args)]
 pub struct PushArguments {
-    /// Give this seed file to the nodes that have no data
+    /// Give this seed file to the stopped nodes that have no version
     #[arg(long, value_name = "FILE")]
     seed: Option<PathBuf>,
     /// Create new keys for nodes that have some
@@ -94,11 +94,7 @@ pub fn push_site(site: &Site, arguments: PushArguments) -> Result<()> {
     ensure!(plan.file.remote_command.is_some(), "site.toml has no remote_command; see `init site --help`");
     plan.check_placement()?;
     let awaited_files = site.list_awaited_files(&plan);
-    if let Some(path) = &arguments.seed {
-        ensure!(awaited_files.is_empty(), "--seed needs the files {awaited_files:?}");
-        let is_seed = is_seed_file(path).with_context(|| format!("cannot read {}", path.display()))?;
-        ensure!(is_seed && path.is_file(), "{} is not a seed file", path.display());
-    }
+    ensure!(arguments.seed.is_none() || awaited_files.is_empty(), "--seed needs the files {awaited_files:?}");
     if awaited_files.is_empty() {
         site.write_configuration(&plan)?;
         for party in Party::ALL {
@@ -107,12 +103,13 @@ pub fn push_site(site: &Site, arguments: PushArguments) -> Result<()> {
     } else {
         print_progress(format_args!("creating only keys; the configuration needs {awaited_files:?}"));
     }
+    let seed_version = arguments.seed.as_deref().map(|path| read_seed_version(site, path)).transpose()?;
     let key_mode = if arguments.rotate { KeyMode::Rotate } else { KeyMode::Keep };
     let hosts = plan.group_by_host(|node| nodes.contains(&node));
     let results = map_in_parallel(&hosts, |(host, nodes)| {
-        site.push_to_host(&plan, (host, nodes), key_mode, arguments.seed.as_deref())
+        site.push_to_host(&plan, (host, nodes), key_mode, arguments.seed.as_deref().zip(seed_version))
     });
-    let mut failures = Vec::new();
+    let (mut failures, mut seed_outcomes) = (Vec::new(), Vec::new());
     for ((host, nodes), result) in hosts.iter().zip(results) {
         let states = result.map_err(|error| failures.push(format!("{host}: {error}"))).unwrap_or_default();
         for (node, state) in nodes.iter().zip(states) {
@@ -121,6 +118,9 @@ pub fn push_site(site: &Site, arguments: PushArguments) -> Result<()> {
                 Some(time) => print_line(format_args!("{node}: installed key {key}, valid until Unix time {time}")),
                 None => print_line(format_args!("{node}: requested key {key}")),
             }?;
+            if seed_version.is_some() && matches!(node.role, Role::Store | Role::Publisher) {
+                seed_outcomes.push((*node, state.seed_outcome));
+            }
         }
     }
     ensure!(
@@ -130,6 +130,7 @@ pub fn push_site(site: &Site, arguments: PushArguments) -> Result<()> {
         hosts.len(),
         failures.join("\n")
     );
+    check_seed_outcomes(&seed_outcomes)?;
     if awaited_files.is_empty() && plan.file.party == Party::Publisher {
         print_line(format_args!("wrote {}", site.write_client_file(read_clock().unix_seconds)?.display()))?;
     }

@@ -2,6 +2,7 @@
 
 mod deployment;
 mod key_statements;
+mod pushed_seed;
 mod seed;
 
 use std::path::PathBuf;

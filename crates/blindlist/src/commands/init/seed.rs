@@ -10,14 +10,15 @@ use blindlist_deploy::config::{NodeFile, read_secret_toml};
 use blindlist_deploy::durable_file::{PUBLIC_MODE, create_file};
 use blindlist_deploy::site::Site;
 use blindlist_protocol::{NodeId, NodeSecret};
-use blindlist_runtime::{OsRandom, read_clock};
-use blindlist_server::{Edit, SEED_FILE_NAME, create_seed_file};
+use blindlist_runtime::{FileDisk, OsRandom, read_clock};
+use blindlist_server::{Edit, SEED_FILE_NAME, create_seed_file, list_version_files, verify_seed_file};
 use blindlist_table::{Change, Record};
 use tempfile::NamedTempFile;
 
-use crate::commands::export::{ExportLine, read_feed_state};
+use crate::commands::export::ExportLine;
+use crate::commands::feed_state_file::{RecordSummary, read_feed_state};
 use crate::import::InitialImportArguments;
-use crate::output::{print_bytes, print_line};
+use crate::output::{print_bytes, print_line, print_progress};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -49,8 +50,11 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
     let secret: NodeSecret = read_secret_toml(&site.get_secret_path(NodeId::new_publisher(0)))?;
     trust.verify_delegation(&secret.delegation, now)?;
     let max_records = trust.generation().max_records;
+    let mut summary = RecordSummary::default();
     let changes = match &arguments.export {
-        Some(path) => read_export(path, max_records).with_context(|| format!("cannot use {}", path.display()))?,
+        Some(path) => {
+            read_export(path, max_records, &mut summary).with_context(|| format!("cannot use {}", path.display()))?
+        }
         None => arguments.import.import_records(&arguments.list, max_records)?,
     };
     ensure!(
@@ -60,9 +64,12 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
     );
     let mut contents = Edit::from(changes);
     if let Some(path) = &arguments.feed_state {
-        contents.metadata_changes = read_feed_state(path).with_context(|| format!("cannot use {}", path.display()))?;
+        contents.metadata_changes =
+            read_feed_state(path, summary).with_context(|| format!("cannot use {}", path.display()))?;
     }
     let bytes = create_seed_file(&trust, &secret, contents, &mut OsRandom, now)?;
+    let manifest = verify_seed_file(&trust, &bytes, now)?;
+    print_progress(format_args!("signed version {} with {} records", manifest.number, manifest.record_count));
     let write_file = |path: &Path| {
         create_file(path, &bytes, PUBLIC_MODE).with_context(|| format!("cannot create {}", path.display()))
     };
@@ -71,7 +78,9 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
         return print_line(format_args!("wrote {}", path.display()));
     }
     let directory = NodeFile::read(&site.get_config_path(NodeId::new_publisher(0)))?.data_directory;
-    let is_empty = directory.read_dir().map_or(true, |mut entries| entries.next().is_none());
+    // A running publisher would not read the file.
+    let disk = FileDisk::open(&directory).context("cannot open the publisher's data directory")?;
+    let is_empty = list_version_files(&disk)?.is_empty() && !directory.join(SEED_FILE_NAME).exists();
     ensure!(is_empty, "{} already has a seed file or data; a generation has one first version", directory.display());
     print_bytes(&bytes)?;
     write_file(&directory.join(SEED_FILE_NAME))
@@ -85,12 +94,13 @@ fn copy_stdin(path: &mut PathBuf) -> io::Result<NamedTempFile> {
     Ok(file)
 }
 
-fn read_export(path: &Path, max_records: u64) -> Result<Vec<Change>> {
+fn read_export(path: &Path, max_records: u64, summary: &mut RecordSummary) -> Result<Vec<Change>> {
     let (mut reader, mut changes) = (BufReader::new(File::open(path)?), Vec::new());
     for line_number in 1u64.. {
         let describe_line = || format!("line {line_number}");
         let Some(line) = read_message::<ExportLine>(&mut reader).with_context(describe_line)? else { break };
         ensure!(line_number <= max_records, "it has more than {max_records} records, the generation's max_records");
+        summary.add_record(line.hash, line.threat_type, &line.detail);
         changes
             .push(Change::Upsert(Record::new(line.hash, line.threat_type, &line.detail).with_context(describe_line)?));
     }

@@ -1,0 +1,47 @@
+//! The checks of `init push --seed`, before and after the hosts receive the file.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use blindlist_deploy::site::{SeedOutcome, Site};
+use blindlist_protocol::{NodeId, ShortVersionId};
+use blindlist_runtime::read_clock;
+use blindlist_server::verify_seed_file;
+
+use crate::commands::export::is_seed_file;
+use crate::output::print_progress;
+
+/// Returns the version in the seed file `path`, if the nodes of `site` can import it.
+pub fn read_seed_version(site: &Site, path: &Path) -> Result<ShortVersionId> {
+    let describe_read = || format!("cannot read {}", path.display());
+    ensure!(is_seed_file(path).with_context(describe_read)? && path.is_file(), "{} is not a seed file", path.display());
+    let bytes = std::fs::read(path).with_context(describe_read)?;
+    let manifest = verify_seed_file(&site.read_trust()?.1, &bytes, read_clock().unix_seconds)
+        .with_context(|| format!("cannot use the seed file {}", path.display()))?;
+    print_progress(format_args!(
+        "the seed file has version {} with {} records",
+        manifest.number, manifest.record_count
+    ));
+    Ok(manifest.compute_id().into())
+}
+
+/// Prints what each store and publisher did with the seed file. Fails unless they will continue from its version.
+pub fn check_seed_outcomes(outcomes: &[(NodeId, Option<SeedOutcome>)]) -> Result<()> {
+    let mut failures = Vec::new();
+    for (node, outcome) in outcomes {
+        match outcome {
+            None => {
+                failures.push(format!("{node} may lack the seed file; upgrade its host, which does not report that"))
+            }
+            Some(outcome) if outcome.is_failure() => failures.push(format!("{node} {outcome}")),
+            Some(outcome) => print_progress(format_args!("{node} {outcome}")),
+        }
+    }
+    ensure!(failures.is_empty(), "{} nodes did not take the seed file:\n{}", failures.len(), failures.join("\n"));
+    let has_version = |(_, outcome): &(_, _)| matches!(outcome, Some(SeedOutcome::Stored | SeedOutcome::Present));
+    ensure!(
+        outcomes.is_empty() || outcomes.iter().any(has_version),
+        "no node took the seed file, since all have later versions"
+    );
+    Ok(())
+}

@@ -1,0 +1,89 @@
+//! The commands of a backup, a restore and a new generation either have their effect or fail.
+
+use crate::harness::wait_until;
+use crate::rehearsal::{Rehearsal, SMALL_PLAN, get_commands};
+
+const PUBLISHER: &str = "--config publisher/g1/nodes/publisher-0/config.toml";
+const ERASE_DATA: &str = "for party in publisher a b; do erase_data $party; done";
+const PUSH_BACKUP: &str = "blindlist init push --dir a/g1 --seed publisher/g1/public/backup.seed >&2";
+
+fn restore_without_erasing(rehearsal: &Rehearsal) {
+    let outcome =
+        rehearsal.run_script(&format!("erase_data() {{ :; }}\n{}", get_commands("Restore"))).expect_exit_code(0);
+    assert_eq!(outcome.stderr.matches("took the seed file").count(), 7, "{outcome:?}");
+    let export = rehearsal.run_script(&format!("blindlist export {PUBLISHER}")).expect_exit_code(0);
+    assert_eq!(export.stdout.lines().count(), 5000);
+}
+
+#[test]
+fn empty_nodes_start_no_list_and_take_the_backup_beside_other_files() {
+    let rehearsal = Rehearsal::start("");
+    rehearsal.run_sections(&["Back up"]);
+    let script = format!(
+        "directories=$(ls -d */data/g1/*/data); {ERASE_DATA}
+        for directory in $directories; do mkdir -p $directory/lost+found; done
+        for party in publisher a b; do start_nodes $party; done"
+    );
+    rehearsal.run_script(&script).expect_exit_code(0);
+    wait_until("all nodes respond", || rehearsal.get_process_ids().len() == 23);
+    let publish = format!("blindlist publish {PUBLISHER} --update <(echo new.example)");
+    rehearsal.run_script(&publish).expect_error("no version is saved");
+    rehearsal.run_script(PUSH_BACKUP).expect_error("a-store-0 is running");
+    restore_without_erasing(&rehearsal);
+}
+
+#[test]
+fn push_refuses_a_damaged_backup_and_nodes_that_have_other_versions() {
+    let rehearsal = Rehearsal::start("");
+    let script = format!("stop_nodes a a-store-0; blindlist publish {PUBLISHER} --update <(echo new.example)");
+    rehearsal.run_script(&script).expect_exit_code(0);
+    rehearsal.run_sections(&["Back up"]);
+    rehearsal.run_script(PUSH_BACKUP).expect_error("a-store-0 has versions 1 to");
+    let script =
+        "head -c -100 publisher/g1/public/backup.seed >cut.seed; blindlist init push --dir b/g1 --seed cut.seed";
+    rehearsal.run_script(script).expect_error("does not match its checksum");
+    let outcome = rehearsal.run_script(&PUSH_BACKUP.replace("a/g1", "b/g1")).expect_exit_code(0);
+    assert!(outcome.stderr.contains("b-store-0 already has"), "{outcome:?}");
+}
+
+#[test]
+fn export_of_the_newest_version_needs_the_confirmation_of_a_running_node() {
+    let rehearsal = Rehearsal::start("");
+    let script = format!("stop_nodes a a-store-0; blindlist publish {PUBLISHER} --update <(echo new.example)");
+    rehearsal.run_script(&script).expect_exit_code(0);
+    let export = "blindlist export --config a/g1/nodes/a-store-0/config.toml";
+    rehearsal.run_script(export).expect_error("may be outdated");
+    let outcome = rehearsal.run_script(&format!("{export} --version 1")).expect_exit_code(0);
+    assert!(outcome.stderr.contains("exported version 1 with 5000 records"), "{}", outcome.stderr);
+
+    // A running node whose directory lacks its newest version, as after a full disk.
+    let script = "cd a/g1/nodes/a-store-1; sed s,a-store-1/data,a-store-0/data, config.toml >behind.toml
+                  blindlist export --config behind.toml";
+    rehearsal.run_script(script).expect_error("the stores have saved version");
+}
+
+#[test]
+fn second_generation_needs_its_own_number_and_ports_and_a_whole_export() {
+    let rehearsal = Rehearsal::start("");
+    let run_script =
+        |parts: &[&str]| rehearsal.run_script(&[&[get_commands("Raise `max_records`")], parts].concat().concat());
+    let read_first_generation = || rehearsal.read_files("/g1/*.toml");
+    let expected = read_first_generation();
+    run_script(&["generation=1; exec >&2\n", SMALL_PLAN, get_commands("Create the sites")])
+        .expect_error("needs its own number");
+    assert!(read_first_generation() == expected);
+
+    run_script(&["rm -r publisher/g2"]).expect_exit_code(0);
+    run_script(&["port=$PORT\n", SMALL_PLAN, get_commands("Create the sites")]).expect_exit_code(0);
+    rehearsal.run_script("blindlist status --dir a/g2").expect_exit_code(1);
+
+    let seed = get_commands("Seed the generation");
+    for edit in ["head -n 100", "sed '1s/\"detail\":\"/&edited/'"] {
+        run_script(&[&seed.replace("<export.jsonl", &format!("< <({edit} export.jsonl)"))])
+            .expect_error("are not the 5000");
+    }
+    let outcome = run_script(&[seed]).expect_exit_code(0);
+    assert!(outcome.stderr.matches("with 5000 records").count() == 2, "{outcome:?}");
+    run_script(&[seed]).expect_error("already has a seed file");
+    assert!(rehearsal.get_path("publisher/g2/public/first.seed").metadata().unwrap().len() > 0);
+}
