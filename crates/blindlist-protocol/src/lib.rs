@@ -24,6 +24,7 @@ mod slot_format;
 mod topology;
 mod trust;
 mod version;
+mod version_number;
 
 pub use assignment::WorkerAssignment;
 pub use config::{ClientConfig, NodeConfig, Replication};
@@ -50,3 +51,4 @@ pub use version::{
     Certificate, CertifiedManifest, Delegated, FilterDigests, IssuedVersion, MAX_LISTED_VERSIONS, MAX_LIVE_VERSIONS,
     MIN_LIVE_VERSIONS, Manifest, Receipt, SavedVersion, VersionId, VersionKey,
 };
+pub use version_number::{MIN_RESTORE_DISTANCE, get_restore_prefix, is_start_number, is_successor_number};

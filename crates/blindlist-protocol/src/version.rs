@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ByteArray, Delegation, Digest, NodeId, NodeSecret, Operator, Role, STORE_QUORUM, Signable, Signed, Trust,
-    TrustError,
+    TrustError, get_restore_prefix, is_start_number,
 };
 
 /// The most saved versions that an operator serves at once.
@@ -19,7 +19,7 @@ pub const MAX_LISTED_VERSIONS: usize = 3;
 /// Names one manifest. Two unsaved manifests may share a number; two saved ones never do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct VersionId {
-    /// The version number, from 1. The default value, with number 0, is the parent of the first version.
+    /// The version number, which jumps at a restore. The default value, with number 0, is the parent of the first version.
     pub number: u64,
     /// The manifest's digest.
     pub digest: Digest,
@@ -67,7 +67,7 @@ pub struct Manifest {
     pub roots: [Digest; 2],
     /// The records in the list.
     pub record_count: u64,
-    /// The digest of the encoded changes since `parent`. It is zero in version 1, which exists only as a snapshot.
+    /// The digest of the encoded changes since `parent`. It is zero in the first version, which has only a snapshot.
     pub delta: Digest,
     /// Present if the generation has a prefilter.
     pub filter: Option<FilterDigests>,
@@ -83,11 +83,19 @@ impl Manifest {
         VersionId { number: self.number, digest: self.compute_digest() }
     }
 
-    /// Returns whether this saved version shows that the saved version `other` was lost in a restore from a backup.
+    /// Returns whether this saved version is a later list than the saved version `other`. The order is total.
     ///
-    /// Within one history a later epoch implies a higher number.
+    /// The higher number is the later list, across restores and generations, and no clock takes part. Only a restore
+    /// that has used numbers again, as those of earlier releases did, shows in the epoch alone.
+    pub fn is_newer_than(&self, other: &Self) -> bool {
+        let get_key = |manifest: &Self| (get_restore_prefix(manifest.number), manifest.epoch, manifest.number);
+        get_key(self) > get_key(other)
+    }
+
+    /// Returns whether this saved version shows that the saved version `other` was lost in a restore from a backup.
     pub fn replaces(&self, other: &Self) -> bool {
-        self.epoch > other.epoch && self.number <= other.number
+        let is_skipped = is_start_number(self.number) && other.number > self.parent.number;
+        self.is_newer_than(other) && (self.number <= other.number || is_skipped)
     }
 }
 

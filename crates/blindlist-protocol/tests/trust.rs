@@ -161,3 +161,21 @@ fn directory_without_its_endpoints_has_the_released_encoding_and_a_valid_signatu
     *altered.last_mut().unwrap() ^= 1;
     assert!(trust.verify_directory(Operator::A, &decode(&altered).unwrap(), 0).is_err());
 }
+
+#[test]
+fn restored_version_replaces_the_lost_ones_whatever_their_epoch() {
+    let (_, trust) = generate_deployment(1);
+    let (backup, lost) = (create_manifest(&trust, 5), create_manifest(&trust, 9));
+    let number = trust.generation().select_restore_number(5, 0, 0);
+    let restored = Manifest { epoch: 1, parent: backup.compute_id(), ..create_manifest(&trust, number) };
+    assert!(restored.is_newer_than(&lost) && restored.replaces(&lost));
+    assert!(!lost.is_newer_than(&restored) && !lost.replaces(&restored));
+    assert!(restored.is_newer_than(&backup) && !restored.replaces(&backup));
+}
+
+#[test]
+fn epoch_orders_histories_that_share_their_numbers() {
+    let (_, trust) = generate_deployment(1);
+    let (lost, restored) = (Manifest { epoch: 1, ..create_manifest(&trust, 9) }, create_manifest(&trust, 6));
+    assert!(restored.replaces(&lost) && !lost.is_newer_than(&restored));
+}
