@@ -1,4 +1,3 @@
-# expected-failure: 504
 """PRE9: the state directory has less free space than one snapshot. The third start of the agent gets no prefilter.
 --control gives the directory enough space."""
 

@@ -1,4 +1,3 @@
-# expected-failure: 504
 """PRE5: an interrupted snapshot must resume at a mirror whose 206 responses use chunked transfer coding (RFC 9112).
 
 The first three responses of over a tenth of the snapshot break off after 60%. The control frames them by Content-Length.

@@ -208,7 +208,10 @@ fn select_snapshot(download: &Download<'_>, pointer: &FilterPointer, target: u64
         download.partial.as_ref().is_some_and(|partial| partial.file == entry.file)
             || download.shared.store.has_partial_snapshot(entry.file)
     };
-    let mut candidates = pointer.snapshots.iter().filter(|entry| entry.version.number <= target);
+    let is_candidate = |entry: &&SnapshotEntry| {
+        entry.version.number <= target && !download.progress.rejected_snapshots.contains(&entry.chunks)
+    };
+    let mut candidates = pointer.snapshots.iter().filter(is_candidate);
     candidates.clone().find(is_begun).or(candidates.next_back()).or(pointer.snapshots.first()).copied()
 }
 

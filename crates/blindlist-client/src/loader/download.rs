@@ -1,6 +1,6 @@
 //! Transfers of static files from one source. Nothing leaves this module before it has matched the signed pointer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 
@@ -9,7 +9,7 @@ use blindlist_runtime::Now;
 use serde::de::DeserializeOwned;
 
 use crate::prefilter::{
-    DownloadBudget, DownloadError, DownloadFault, FetchRequest, Fetcher, FilterContents, ResponseReader,
+    DownloadBudget, DownloadError, DownloadFault, FetchRequest, Fetcher, FilterContents, ResponseReader, Snapshot,
     SnapshotOutput, VersionedFilter,
 };
 use crate::shared::Shared;
@@ -32,8 +32,12 @@ pub(super) struct Progress {
     has_stalled: bool,
     /// Whether the last request for the snapshot cost bytes but yielded no chunk, so that the next asks for only one.
     is_probing: bool,
-    /// Whether the last range request was answered with the whole file.
-    is_range_ignored: bool,
+    /// The locations whose last range request was answered with the whole file.
+    sources_without_ranges: BTreeSet<String>,
+    /// The locations at which a request for a snapshot has cost bytes and failed.
+    failed_sources: BTreeSet<String>,
+    /// The chunk lists whose manifest did not verify, so that another snapshot is preferred.
+    pub rejected_snapshots: BTreeSet<FileId>,
 }
 
 /// A snapshot whose first chunks have been verified.
@@ -133,16 +137,30 @@ impl Download<'_> {
     /// Downloads the chunks of `entry` that the client lacks, and returns its prefilter.
     pub fn fetch_snapshot(&mut self, entry: &SnapshotEntry) -> Result<VersionedFilter, DownloadError> {
         let SnapshotChunks { version, chunks } = self.fetch_index(entry.get_chunks_name(), entry.chunks)?;
+        // The manifest is verified first, so that a snapshot that cannot be accepted costs no budget.
+        let mut download_result = None;
+        let filter = VersionedFilter::verify(&self.shared.trust, version, |version| {
+            let snapshot = self.fetch_missing_chunks(entry, &chunks);
+            download_result = Some(snapshot.as_ref().map(drop).map_err(DownloadError::clone));
+            FilterContents::open(version, snapshot.ok()?, &[])
+        });
+        match download_result {
+            None => _ = self.progress.rejected_snapshots.insert(entry.chunks),
+            Some(result) => result?,
+        }
+        filter.inspect(|_| self.budget.record_verified_snapshot(entry.file.size))
+    }
+
+    fn fetch_missing_chunks(&mut self, entry: &SnapshotEntry, chunks: &[FileId]) -> Result<Snapshot, DownloadError> {
         let partial = self.partial.take().filter(|partial| partial.file == entry.file);
-        let mut partial = partial.unwrap_or_else(|| PartialSnapshot::open(self.shared, entry.file, &chunks));
+        let mut partial = partial.unwrap_or_else(|| PartialSnapshot::open(self.shared, entry.file, chunks));
         while partial.chunk_count < chunks.len() {
-            if let Err(error) = self.fetch_chunks(entry, &chunks, &mut partial) {
+            if let Err(error) = self.fetch_chunks(entry, chunks, &mut partial) {
                 *self.partial = Some(partial);
                 return Err(error);
             }
         }
-        let snapshot = partial.output.finish_snapshot(entry.file.size);
-        VersionedFilter::verify(&self.shared.trust, version, |version| FilterContents::open(version, snapshot, &[]))
+        Ok(partial.output.finish_snapshot(entry.file.size))
     }
 
     fn fetch_chunks(
@@ -155,7 +173,11 @@ impl Download<'_> {
         let requested = if self.progress.is_probing { &missing[..1] } else { missing };
         let [offset, requested_size] = [stored, requested].map(|chunks| chunks.iter().map(|chunk| chunk.size).sum());
         let size = entry.file.size;
-        if !self.budget.allows_snapshot(if self.progress.is_range_ignored { size } else { size.saturating_sub(offset) })
+        let lacks_ranges = self.progress.sources_without_ranges.contains(self.location);
+        let remaining_size = if lacks_ranges { size } else { size.saturating_sub(offset) };
+        let may_complete = offset > 0 && !self.progress.failed_sources.contains(self.location);
+        if !(self.budget.allows_snapshot(remaining_size)
+            || may_complete && self.budget.allows_completion(remaining_size))
         {
             return Err(self.create_budget_error());
         }
@@ -167,9 +189,14 @@ impl Download<'_> {
             partial.chunk_count += 1;
             Ok::<_, DownloadError>(())
         });
-        self.progress.is_range_ignored = requested_size < size && reader.is_whole_file();
+        let is_range_ignored = requested_size < size && reader.is_whole_file();
+        self.progress.sources_without_ranges.remove(self.location);
+        self.progress.sources_without_ranges.extend(is_range_ignored.then(|| self.location.to_owned()));
+        if result.is_err() && reader.get_received_size() > 0 {
+            self.progress.failed_sources.insert(self.location.to_owned());
+        }
         self.progress.is_probing =
-            partial.chunk_count == stored.len() && reader.get_received_size() > 0 && !self.progress.is_range_ignored;
+            partial.chunk_count == stored.len() && reader.get_received_size() > 0 && !is_range_ignored;
         let (received_size, response_size) =
             (reader.get_received_size(), if reader.is_whole_file() { size } else { requested_size });
         let is_abandoned =

@@ -11,7 +11,7 @@
 //! | A named delta is missing or invalid for ten minutes, or the deltas exceed half a snapshot | Fetches a newer snapshot, if there is one |
 //! | A change of network | Cancels the download, forgets its connections, backoff and unapplied deltas, and continues |
 //! | A pointer that is more than eight versions behind the operators or, without them, an hour old | Advances only to a multiple of 256, so that a mirror cannot leave one device at a version of its own, and tries the next source |
-//! | Snapshots and failed downloads reach two snapshots' bytes | Waits. The budget refills by half a snapshot a day, and survives a restart. Deltas may overdraw it by an eighth |
+//! | Snapshots and failed downloads reach two snapshots' bytes | Waits. The budget refills by half a snapshot a day, and failed downloads stay charged after a restart. Deltas may overdraw it by an eighth, and the rest of a snapshot at a source that has not failed by a sixteenth |
 
 mod catch_up;
 mod download;
@@ -255,7 +255,7 @@ impl FilterLoader {
             };
             let result = self.catch_up.run_step(&mut download, need, read_clock());
             if budget.get_used_bytes() != used_bytes {
-                shared.store.save_budget(budget);
+                shared.store.save_budget(&budget.to_stored());
             }
             if self.partial.as_ref().is_some_and(|partial| partial.chunk_count > chunk_count) {
                 self.retry_interval = MIN_RETRY_INTERVAL;

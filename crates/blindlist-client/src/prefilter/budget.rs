@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 /// In snapshots, like the other constants. A snapshot download starts only if all of it fits below this.
 const SNAPSHOT_LIMIT: f64 = 2.0;
+/// A source that has not failed may finish a begun snapshot below this, which covers the chunks that others left unfinished.
+const COMPLETION_LIMIT: f64 = 2.0625;
 /// Deltas are fetched below this, so that those after a snapshot always are.
 const DELTA_LIMIT: f64 = 2.125;
 const HOURLY_REFILL: f64 = 0.5 / 24.0;
@@ -17,6 +19,9 @@ pub(crate) struct DownloadBudget {
     /// The hours from the Unix epoch to the last refill.
     refill_hour: u64,
     snapshot_size: u64,
+    /// The part of `used_bytes` that this process has spent on verified snapshots.
+    #[serde(skip)]
+    verified_bytes: u64,
 }
 
 impl DownloadBudget {
@@ -27,7 +32,19 @@ impl DownloadBudget {
         // What a larger list has used is repaid at its rate.
         let previous_size = if self.used_bytes > 0 { self.snapshot_size } else { 0 };
         self.snapshot_size = snapshot_size.max(previous_size).max(MIN_SNAPSHOT_SIZE);
-        self.used_bytes = self.used_bytes.saturating_sub(self.convert_to_bytes(hour_count as f64 * HOURLY_REFILL));
+        let refill_size = self.convert_to_bytes(hour_count as f64 * HOURLY_REFILL);
+        self.used_bytes = self.used_bytes.saturating_sub(refill_size);
+        self.verified_bytes = self.verified_bytes.saturating_sub(refill_size);
+    }
+
+    /// Records that `size` of the charged bytes have yielded a verified snapshot.
+    pub fn record_verified_snapshot(&mut self, size: u64) {
+        self.verified_bytes = self.used_bytes.min(self.verified_bytes + size);
+    }
+
+    /// Returns the budget of the next start, without verified snapshots: it needs another only if the disk has lost them.
+    pub fn to_stored(self) -> Self {
+        Self { used_bytes: self.used_bytes - self.verified_bytes, verified_bytes: 0, ..self }
     }
 
     pub fn charge_bytes(&mut self, size: u64) {
@@ -40,6 +57,11 @@ impl DownloadBudget {
 
     pub fn allows_snapshot(&self, remaining_size: u64) -> bool {
         self.used_bytes.saturating_add(remaining_size) <= self.convert_to_bytes(SNAPSHOT_LIMIT)
+    }
+
+    /// Like [`allows_snapshot`](Self::allows_snapshot), for the rest of a snapshot at a source that has not failed.
+    pub fn allows_completion(&self, remaining_size: u64) -> bool {
+        self.used_bytes.saturating_add(remaining_size) <= self.convert_to_bytes(COMPLETION_LIMIT)
     }
 
     pub fn allows_deltas(&self) -> bool {

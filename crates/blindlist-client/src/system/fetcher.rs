@@ -85,9 +85,17 @@ fn create_agent() -> Agent {
 
 fn fetch_url(agent: &Agent, request: &FetchRequest, output: &FetchResponse) -> Result<(), ureq::Error> {
     let partial = request.get_range_header().map(|range| agent.get(&request.url).header(header::RANGE, range).call());
-    // A server that stores the file compressed applies the range to those bytes. ureq then removes `Content-Length`.
+    // A server that stores the file compressed applies the range to those bytes, and names their size in
+    // `Content-Range`. ureq then removes `Content-Length`, which a chunked response lacks too.
+    let has_file_size = |value: &HeaderValue| {
+        let size = value.to_str().ok().and_then(|text| Some(text.rsplit_once('/')?.1));
+        size.is_some_and(|size| size == "*" || size.parse() == Ok(request.max_size))
+    };
     let partial = partial.transpose()?.filter(|response| match response.status() {
-        StatusCode::PARTIAL_CONTENT => response.headers().contains_key(header::CONTENT_LENGTH),
+        StatusCode::PARTIAL_CONTENT => {
+            response.headers().contains_key(header::CONTENT_LENGTH)
+                || response.headers().get(header::CONTENT_RANGE).is_some_and(has_file_size)
+        }
         status => status != StatusCode::RANGE_NOT_SATISFIABLE,
     });
     let response = partial.map_or_else(|| agent.get(&request.url).call(), Ok)?;

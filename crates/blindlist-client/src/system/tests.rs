@@ -227,6 +227,31 @@ fn download_continues_at_a_mirror_that_stores_compressed_files() {
 }
 
 #[test]
+fn download_resumes_at_a_mirror_whose_partial_responses_are_chunked() {
+    let fixture = Fixture::new(1);
+    let url = fixture.start_server(|stream, contents, offset| {
+        let size = contents.len();
+        let Some(offset) = offset else { return send_response(stream, "200 OK", &contents[..9000], size) };
+        let fields = format!("Content-Range: bytes {offset}-{}/{size}\r\nTransfer-Encoding: chunked", size - 1);
+        let header = format!("HTTP/1.1 206 OK\r\nConnection: close\r\n{fields}\r\n\r\n{:x}\r\n", size - offset);
+        let _ = stream.write_all(&[header.as_bytes(), &contents[offset..], b"\r\n0\r\n\r\n"].concat());
+    });
+    assert_eq!(fixture.download_filter(vec![url.clone()]).err(), Some(DownloadFault::Unreachable));
+    assert_eq!(fixture.download_filter(vec![url]).err(), None);
+}
+
+#[test]
+fn verified_snapshots_that_the_disk_did_not_keep_leave_the_budget_of_the_next_start() {
+    let fixture = Fixture::new(1);
+    let size = find_entry(&fixture.get_path("files"), ".snapshot").metadata().unwrap().len();
+    // The smallest budget is 2 MiB.
+    for start_index in 0..=(2 << 20) / size {
+        assert_eq!(fixture.download_filter(vec![fixture.get_source("files")]).err(), None, "start_index={start_index}");
+        fs::remove_file(find_entry(&find_entry(&fixture.get_path("state"), "generation"), ".snapshot")).unwrap();
+    }
+}
+
+#[test]
 fn snapshot_that_is_changed_or_truncated_after_the_load_proves_no_absence() {
     let fixture = Fixture::new(1);
     let filter = fixture.download_filter(vec![fixture.get_source("files")]).unwrap();

@@ -5,7 +5,8 @@ use std::sync::{Arc, Mutex};
 
 use blindlist_client::{CallerId, CheckResult, CheckUpdate, DownloadFault};
 use blindlist_protocol::{
-    Delegated, DeltaEntry, FilterFile, FilterPointer, Operator, Profile, Role, SNAPSHOT_CHUNK_COUNT, decode,
+    Delegated, Delegation, DeltaEntry, FilterFile, FilterPointer, NodeId, Operator, Party, Profile, Role,
+    SNAPSHOT_CHUNK_COUNT, Signed, decode,
 };
 use blindlist_runtime::{Disk, Now, Random, SeededRandom};
 use blindlist_table::{Change, Geometry, PrefilterDelta, Table};
@@ -320,6 +321,46 @@ fn mirror_that_always_fails_late_costs_at_most_three_snapshots_a_day() {
         mirror.set_fault(|_, _| ());
         loader.fetch_filter(checker, read_clock((48 + recovery_hours) * 3600)).unwrap();
     }
+}
+
+#[test]
+fn mirror_without_ranges_cannot_use_the_budget_that_another_needs_to_finish_the_snapshot() {
+    let (cluster, mirror, size) = start_without_filter(300_000);
+    for cut_size in [size * 6 / 10, size - 10] {
+        let set_fault = |other_status: Option<u16>| {
+            mirror.set_fault(move |request, response| match request.url.contains("faulty") {
+                true => _ = (response.status = 200, response.contents.truncate(cut_size)),
+                false => response.status = other_status.unwrap_or(response.status),
+            });
+        };
+        let mut loader = mirror.create_loader(&["faulty", "a"], 0);
+        let mut fetch_filter = || loader.fetch_filter(&cluster.clients[0].1, Now::default()).err();
+        set_fault(Some(503));
+        assert_eq!([(); 3].map(|()| fetch_filter().unwrap().fault)[2], DownloadFault::BudgetExhausted);
+        set_fault(None);
+        assert!(fetch_filter().is_none(), "cut_size={cut_size}");
+    }
+}
+
+#[test]
+fn snapshot_that_was_signed_with_a_wrong_clock_is_not_downloaded() {
+    let (mut cluster, mirror, size) = start_without_filter(5000);
+    let mut deployment = (*cluster.deployment).clone();
+    let secret = deployment.secrets.get_mut(&NodeId::new_publisher(0)).unwrap();
+    let delegation = Delegation { not_after: 1, ..secret.delegation.get_unverified().clone() };
+    secret.delegation = Signed::sign(delegation, &deployment.root_secrets[Party::Publisher as usize]);
+    publish_empty_versions(&cluster, 253);
+    // Version 256 gets a snapshot.
+    cluster.history.borrow_mut().issue_time = 2;
+    publish_empty_versions(&cluster, 20);
+    let mut history = cluster.history.borrow_mut();
+    let manifest = &mut history.versions[255].certified.manifest;
+    *manifest = Delegated::sign(manifest.get_unverified().clone(), secret);
+    drop(history);
+    mirror.copy_files(&cluster, 3);
+    cluster.world.run_for(60 * SECOND);
+    assert_eq!(run_loader(&mut cluster, &mut mirror.create_loader(&["a"], 0), 10), Some(275));
+    assert_eq!((read_pointer(&mirror).snapshots.len(), mirror.count_bytes("snapshot")), (2, size));
 }
 
 #[test]
