@@ -1,4 +1,3 @@
-# expected-failure: 521
 """AVA11: a client closes its streams when UDP works, also if the name of a `udp://` endpoint failed to resolve once.
 
 The client has only IPv6, and the name resolves from 3 s after the agent's start, as when DNS comes after the route.

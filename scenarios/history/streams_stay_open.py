@@ -1,4 +1,3 @@
-# expected-failure: 521
 """AVA11: a client closes its streams when UDP works again. --control blocks UDP once instead of twice."""
 
 import sys

@@ -16,11 +16,9 @@ impl OperatorSilence {
         Self { deadlines: [Some(deadline); 2] }
     }
 
-    /// Records a request to both operators, which must send a datagram within `timeout`.
-    pub fn record_request(&mut self, now: Time, timeout: Duration) {
-        for deadline in &mut self.deadlines {
-            deadline.get_or_insert(now + timeout);
-        }
+    /// Records a request to `operator`, which must send a datagram within `timeout`.
+    pub fn record_request(&mut self, operator: Operator, now: Time, timeout: Duration) {
+        self.deadlines[operator.index()].get_or_insert(now + timeout);
     }
 
     /// Records a datagram from any frontend of `operator`.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{FRAME_LANE_CHUNK, Schedule};
-use blindlist_protocol::messages::client::{Intent, ResponseStatus};
+use blindlist_protocol::messages::client::ResponseStatus;
 use blindlist_protocol::messages::fragments::FragmentHeader;
 use blindlist_protocol::messages::keys::KeyAnnouncement;
 use blindlist_protocol::messages::{Fetcher, Message};
@@ -210,10 +210,6 @@ impl ClientNode {
     /// Returns the address of each frontend that gets the requests.
     pub(crate) fn iter_frontends(&self) -> impl Iterator<Item = (Operator, SocketAddr)> {
         self.links.iter().flat_map(|link| link.iter_addresses().map(|address| (link.operator, address)))
-    }
-
-    pub(crate) fn expects_response(&self) -> bool {
-        self.get_intent() != Intent::Release
     }
 
     fn handle_status(&mut self, now: Time, operator: Operator, member_index: usize, status: ResponseStatus) {

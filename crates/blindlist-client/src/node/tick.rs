@@ -110,7 +110,9 @@ impl ClientNode {
         self.links.iter_mut().for_each(|link| link.begin_request(now, self.sequence, intent));
         self.sequence = self.sequence.wrapping_add(1);
         self.send_times.push_back(now);
-        self.silence.record_request(now, (2 * generation.deadline()).max(VERSION_TIMEOUT));
+        for link in self.links.iter().filter(|link| link.expects_response()) {
+            self.silence.record_request(link.operator, now, (2 * generation.deadline()).max(VERSION_TIMEOUT));
+        }
         self.exchange_time = self.exchange_time.min(self.silence.get_deadline().max(now));
         let history_time = (2 * generation.deadline()).max(MAX_ROUND_TRIP_TIME);
         if self.send_times.len() > MIN_SEND_TIME_COUNT && now - self.send_times[0] > history_time {

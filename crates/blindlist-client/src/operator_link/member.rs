@@ -115,6 +115,9 @@ impl Member {
         };
         if is_answer {
             (self.unanswered_since, self.is_silent) = (None, false);
+        } else if has_new_keys {
+            // Every session gets both timeouts, so that the loss of its first request does not end it.
+            (self.unanswered_since, self.is_silent) = (None, true);
         }
         frames
     }

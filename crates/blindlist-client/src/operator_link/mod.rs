@@ -300,6 +300,11 @@ impl OperatorLink {
         self.header = RequestHeader { sequence, intent, ticket: self.ticket.map(|(ticket, _)| ticket) };
     }
 
+    /// Returns false if the current request releases the lease, which no frontend answers.
+    pub fn expects_response(&self) -> bool {
+        self.header.intent != Intent::Release
+    }
+
     /// Sends the current request to one member. `write_body` adds the slots and the lane request.
     pub fn send_request(
         &mut self,

@@ -1,8 +1,8 @@
 //! The listener's side of client handshakes: cookies, pending sessions, rekeys, and how each reply travels.
 //!
 //! The listener answers a hello at its next tick with one datagram that is no larger. The session opens with the
-//! client's first sealed datagram, which must come from the same IP address within the **handshake timeout**: 1.25
-//! client ticks plus 5 s. A repeated hello gets the cached response.
+//! client's first sealed datagram, which must come from the same IP address within one client tick plus the **handshake
+//! timeout** of 1.25 client ticks and 5 s. A repeated hello gets the cached response.
 //!
 //! If an earlier session with the same address and route still gets a response in every tick, the reply to a hello is
 //! the trailer of its next response, so the link's count and bytes stay the same. Such replies take turns with a rekey
@@ -226,7 +226,7 @@ impl Listener {
             HandshakeTarget::NewSession { source, hello_digest } => {
                 let session =
                     ListenerSession::new(ClientChannel::new(keys, route, now), source, connection_id, hello_digest);
-                let deadline = now + self.limits.get_handshake_timeout();
+                let deadline = now + self.limits.get_pending_timeout();
                 let pending = PendingSession { session, response, deadline, is_reply_queued: false };
                 self.pending.insert(connection_id, Box::new(pending));
                 self.pending_deadlines.push_back((deadline, connection_id));

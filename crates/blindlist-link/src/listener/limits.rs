@@ -31,11 +31,16 @@ impl ListenerLimits {
         }
     }
 
-    /// Returns how long a cookie or a pending session awaits the client's next datagram.
-    ///
-    /// The pending table has no limit of its own that a flood could fill: the handshake rate and this timeout bound it.
+    /// Returns how long a cookie awaits the client's next datagram.
     pub(super) fn get_handshake_timeout(&self) -> Duration {
         self.client_interval * 5 / 4 + HANDSHAKE_TIMEOUT_MARGIN
+    }
+
+    /// Returns how long a pending session awaits the client's second request, since the first may be lost.
+    ///
+    /// The pending table has no limit of its own that a flood could fill: the handshake rate and this timeout bound it.
+    pub(super) fn get_pending_timeout(&self) -> Duration {
+        self.get_handshake_timeout() + self.client_interval
     }
 
     /// Returns the most cookie replies of one tick.

@@ -24,10 +24,8 @@ fn start_with_spare_cell(seed: u64) -> (Cluster, usize) {
     (cluster, frontend_index)
 }
 
-#[test]
-fn client_leaves_a_group_that_a_new_directory_omits() {
-    let (mut cluster, frontend_index) = start_with_spare_cell(7);
-    let old_group = frontend_index / 2;
+/// Gives operator A's four frontends a directory without the group `old_group`.
+fn remove_group(cluster: &mut Cluster, old_group: usize) {
     let mut directory = cluster.deployment.directories[0].get_unverified().clone();
     directory.serial += 1;
     directory.groups.remove(old_group);
@@ -40,6 +38,56 @@ fn client_leaves_a_group_that_a_new_directory_omits() {
             frontend.reload(&config, &cluster.deployment.secrets[&config.node], now).unwrap()
         });
     }
+}
+
+/// Like [`start_with_spare_cell`], in profile `fleet` with its 30 s tick.
+fn start_fleet_with_spare_cell(seed: u64) -> (Cluster, usize) {
+    let mut spec = create_spec(Profile::Fleet, 30_000, 1, 1);
+    (spec.cell_count, spec.settings.control_interval_ms, spec.settings.worker_lane_bytes) = (2, 200, 30_000);
+    let mut cluster = Cluster::start(&spec, seed);
+    cluster.add_clients(1);
+    cluster.install_snapshot(0);
+    cluster.world.run_for(65 * SECOND);
+    let frontend_index = if cluster.get_frontend_report(Operator::A, 0).lease_count == 1 { 0 } else { 2 };
+    (cluster, frontend_index)
+}
+
+#[test]
+fn draining_a_group_refuses_no_check_at_a_long_tick() {
+    let (mut cluster, frontend_index) = start_fleet_with_spare_cell(7);
+    remove_group(&mut cluster, frontend_index / 2);
+    for host_number in 0..8 {
+        cluster.submit_check(0, host_number);
+        cluster.world.run_for(30 * SECOND);
+    }
+    let results = cluster.collect_results(120 * SECOND);
+    assert_eq!((results.answer_count, results.refusals), (8, Vec::new()));
+    assert_eq!(cluster.get_frontend_report(Operator::A, 2 - frontend_index).lease_count, 1);
+}
+
+#[test]
+fn client_recovers_although_the_first_request_of_each_session_is_dropped() {
+    const TICK: Duration = Duration::from_secs(30);
+    for mut cluster in [start_fleet(1, 5), start_fleet_with_spare_cell(5).0] {
+        let (client, outage_end) = (cluster.clients[0].0, cluster.world.get_time() + 11 * TICK);
+        let mut new_sessions = std::collections::BTreeSet::new();
+        cluster.world.set_drop_filter(move |sent, receiver, _| {
+            let is_unsealed = blindlist_link::is_unsealed(sent.bytes);
+            if receiver == client && is_unsealed {
+                new_sessions.insert(sent.host);
+            }
+            sent.host == client && !is_unsealed && (new_sessions.remove(&receiver) || sent.time < outage_end)
+        });
+        cluster.world.run_for(17 * TICK);
+        assert_eq!(crate::outage::count_unserved_clients(&mut cluster, TICK), 0);
+    }
+}
+
+#[test]
+fn client_leaves_a_group_that_a_new_directory_omits() {
+    let (mut cluster, frontend_index) = start_with_spare_cell(7);
+    let old_group = frontend_index / 2;
+    remove_group(&mut cluster, old_group);
     cluster.run_checks(10, TICK);
     assert_eq!(cluster.collect_results(SECOND).answer_count, 10);
     let lease_counts =

@@ -26,14 +26,14 @@ pub(super) struct TransportNode {
 
 impl TransportNode {
     pub fn new(node: ClientNode, proxy: Option<ureq::Proxy>, partition: PartitionSwitch) -> Self {
-        let reachability = Reachability::new(node.shared.trust.generation().deadline());
+        let reachability = create_reachability(&node);
         Self { node, paths: Vec::new(), reachability, proxy, partition }
     }
 
     /// Closes the streams and forgets what was known about the previous network.
     pub fn reset_paths(&mut self) {
         self.paths.clear();
-        self.reachability = Reachability::new(self.node.shared.trust.generation().deadline());
+        self.reachability = create_reachability(&self.node);
     }
 
     /// Delivers what the streams have received.
@@ -70,9 +70,15 @@ impl TransportNode {
     }
 }
 
+fn create_reachability(node: &ClientNode) -> Reachability {
+    let generation = node.shared.trust.generation();
+    Reachability::new(generation.deadline(), generation.request_interval())
+}
+
 impl Node for TransportNode {
     fn handle_datagram(&mut self, now: Now, socket: SocketIndex, source: SocketAddr, datagram: &mut [u8]) {
-        let Some(path) = self.paths.iter().find(|path| path.udp_address == source) else { return };
+        let Some(path) = self.paths.iter_mut().find(|path| path.udp_address == source) else { return };
+        path.resolution_time = Time::MAX;
         let get_sequence =
             |node: &ClientNode| node.links[path.operator.index()].get_acknowledged_sequence(path.address);
         let previous_sequence = get_sequence(&self.node);
@@ -85,20 +91,27 @@ impl Node for TransportNode {
 
     fn handle_timeout(&mut self, now: Now, udp: &mut dyn Transmit) {
         if now.time >= self.node.get_next_deadline() {
-            let (paths, reachability, expects_response) =
-                (&mut self.paths, &mut self.reachability, self.node.expects_response());
-            self.node.handle_timeout(now, &mut Router { now: now.time, udp, paths, reachability, expects_response });
+            let (paths, reachability) = (&mut self.paths, &self.reachability);
+            self.node.handle_timeout(now, &mut Router { now: now.time, udp, paths, reachability });
             for path in &mut self.paths {
                 path.flush_stream();
-                if std::mem::take(&mut path.has_premature_request) {
-                    self.node.links[path.operator.index()].cancel_timeout(path.address);
+                if !std::mem::take(&mut path.has_new_request) {
+                    continue;
+                }
+                let link = &mut self.node.links[path.operator.index()];
+                if link.expects_response() {
+                    self.reachability.record_request(path.operator, now.time);
+                }
+                if self.reachability.is_blocked(path.operator) && !path.has_attempted_stream {
+                    link.cancel_timeout(path.address);
                 }
             }
         }
     }
 
     fn get_next_deadline(&self) -> Time {
-        let deadlines = self.paths.iter().map(|path| path.get_attempt_time(&self.reachability));
+        let deadlines =
+            self.paths.iter().map(|path| path.get_attempt_time(&self.reachability).min(path.resolution_time));
         deadlines.fold(self.node.get_next_deadline().min(self.reachability.get_next_deadline()), Time::min)
     }
 }
@@ -107,8 +120,7 @@ struct Router<'a> {
     now: Time,
     udp: &'a mut dyn Transmit,
     paths: &'a mut [Path],
-    reachability: &'a mut Reachability,
-    expects_response: bool,
+    reachability: &'a Reachability,
 }
 
 impl Transmit for Router<'_> {
@@ -122,9 +134,6 @@ impl Transmit for Router<'_> {
         let Some(path) = self.paths.iter_mut().find(|path| path.address == destination) else {
             return self.udp.allocate_datagrams(socket, destination, size, count);
         };
-        if self.expects_response {
-            self.reachability.record_request(path.operator, self.now);
-        }
         let udp_buffer = self.udp.allocate_datagrams(socket, path.udp_address, size, count);
         path.select_buffer(self.now, self.reachability, udp_buffer, size)
     }

@@ -1,6 +1,7 @@
 //! The endpoints in use for one frontend.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use blindlist_protocol::{Endpoint, Operator, Transport};
 use blindlist_runtime::{ClientStream, OsRandom, SocketDriver, Time, find_local_address};
@@ -8,6 +9,9 @@ use blindlist_runtime::{ClientStream, OsRandom, SocketDriver, Time, find_local_a
 use super::attempt::{Attempt, connect_stream, resolve_endpoint};
 use super::reachability::{RESPONSE_TIMEOUT, Reachability};
 use crate::ClientNode;
+
+/// After a request without any datagram by UDP for this long, the names of the UDP endpoints are resolved again.
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct PathContext<'a> {
     pub now: Time,
@@ -32,30 +36,30 @@ pub(super) struct Path {
     pub address: SocketAddr,
     pub udp_address: SocketAddr,
     udp_attempt: Option<Attempt<SocketAddr>>,
+    /// When to choose `udp_address` again, unless a datagram arrives from it.
+    pub resolution_time: Time,
     stream: Option<Box<OpenStream>>,
     stream_attempt: Option<Attempt<ClientStream>>,
     attempt_time: Time,
     /// Whether an attempt to connect a stream has started.
-    has_attempted_stream: bool,
-    /// Whether the last request went to blocked UDP before the first attempt to connect a stream.
-    pub has_premature_request: bool,
+    pub has_attempted_stream: bool,
+    /// Whether the current step of the node has sent a request.
+    pub has_new_request: bool,
 }
 
 impl Path {
     pub fn new(context: &PathContext<'_>, operator: Operator, address: SocketAddr) -> Self {
-        let endpoints = list_endpoints(context.node, operator, address, Transport::Udp);
-        let udp_attempt = (!endpoints.is_empty() && find_local_address(address).is_none())
-            .then(|| Attempt::start(endpoints, &context.driver.get_waker(), resolve_endpoint));
         Self {
             operator,
             address,
             udp_address: address,
-            udp_attempt,
+            udp_attempt: None,
+            resolution_time: context.now,
             stream: None,
             stream_attempt: None,
             attempt_time: Time::MAX,
             has_attempted_stream: false,
-            has_premature_request: false,
+            has_new_request: false,
         }
     }
 
@@ -74,7 +78,7 @@ impl Path {
     pub fn update_endpoints(&mut self, context: &PathContext<'_>, reachability: &Reachability, is_partitioned: bool) {
         let &PathContext { now, node, driver, proxy } = context;
         let generation = node.shared.trust.generation();
-        self.udp_address = Attempt::take_success(&mut self.udp_attempt).unwrap_or(self.udp_address);
+        self.update_udp_address(context);
         if let Some(mut stream) = Attempt::take_success(&mut self.stream_attempt)
             && reachability.is_blocked(self.operator)
             && driver.register_stream(&mut stream).is_ok()
@@ -100,6 +104,21 @@ impl Path {
         }
     }
 
+    /// Uses the frontend's own address if the device has a route to it, and otherwise resolves its UDP endpoints.
+    fn update_udp_address(&mut self, context: &PathContext<'_>) {
+        self.udp_address = Attempt::take_success(&mut self.udp_attempt).unwrap_or(self.udp_address);
+        if context.now < self.resolution_time {
+            return;
+        }
+        self.resolution_time = Time::MAX;
+        let endpoints = list_endpoints(context.node, self.operator, self.address, Transport::Udp);
+        if endpoints.is_empty() || find_local_address(self.address).is_some() {
+            self.udp_address = self.address;
+        } else if self.udp_attempt.is_none() {
+            self.udp_attempt = Some(Attempt::start(endpoints, &context.driver.get_waker(), resolve_endpoint));
+        }
+    }
+
     /// A frontend without a stream endpoint has one at each of its UDP addresses.
     fn list_stream_endpoints(&self, node: &ClientNode) -> Vec<Endpoint> {
         let mut endpoints = list_endpoints(node, self.operator, self.address, Transport::Stream);
@@ -121,7 +140,8 @@ impl Path {
     ) -> &'a mut [u8] {
         self.stream.take_if(|_| !reachability.is_blocked(self.operator));
         self.attempt_time = self.attempt_time.min(now + RESPONSE_TIMEOUT);
-        self.has_premature_request = reachability.is_blocked(self.operator) && !self.has_attempted_stream;
+        self.has_new_request = true;
+        self.resolution_time = self.resolution_time.min(now + RESOLUTION_TIMEOUT);
         let Some(open) = &mut self.stream else { return udp_buffer };
         udp_buffer.copy_from_slice(&open.udp_probe);
         open.unanswered_since.get_or_insert(now);

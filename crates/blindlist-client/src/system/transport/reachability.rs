@@ -7,8 +7,9 @@ use blindlist_runtime::Time;
 
 /// How long a response may take beyond the time at which it is due.
 pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
-/// When UDP fails again after a return to it, streams stay for this long, doubling up to [`MAX_STREAM_TIME`].
-const MIN_STREAM_TIME: Duration = Duration::from_secs(60);
+/// When UDP fails again after a return to it, streams stay for two ticks and at least this long. That time doubles with
+/// each failure up to [`MAX_STREAM_TIME`], and falls by the time for which UDP works.
+const MIN_STREAM_TIME: Duration = Duration::from_secs(10);
 const MAX_STREAM_TIME: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Copy, Default)]
@@ -21,17 +22,24 @@ struct OperatorState {
     /// Once a stream has been open, the earliest return to UDP.
     return_time: Option<Time>,
     stream_time: Duration,
+    /// The last answer on UDP, unless a stream has been open since.
+    last_response_time: Option<Time>,
 }
 
 pub(super) struct Reachability {
     operators: [OperatorState; 2],
     /// The generation's deadline.
     response_time: Duration,
+    min_stream_time: Duration,
 }
 
 impl Reachability {
-    pub fn new(response_time: Duration) -> Self {
-        Self { operators: Default::default(), response_time }
+    pub fn new(response_time: Duration, request_interval: Duration) -> Self {
+        Self {
+            operators: Default::default(),
+            response_time,
+            min_stream_time: (2 * request_interval).clamp(MIN_STREAM_TIME, MAX_STREAM_TIME),
+        }
     }
 
     pub fn record_request(&mut self, operator: Operator, now: Time) {
@@ -45,15 +53,21 @@ impl Reachability {
     pub fn record_udp_response(&mut self, operator: Operator, now: Time) {
         let state = &mut self.operators[operator.index()];
         if state.return_time.is_none_or(|time| now >= time) {
-            *state = OperatorState { has_responded: true, stream_time: state.stream_time, ..OperatorState::default() };
+            let stream_time = state.stream_time.saturating_sub(now - state.last_response_time.unwrap_or(now));
+            *state = OperatorState {
+                has_responded: true,
+                stream_time,
+                last_response_time: Some(now),
+                ..OperatorState::default()
+            };
         }
     }
 
     pub fn record_stream(&mut self, operator: Operator, now: Time) {
         let state = &mut self.operators[operator.index()];
         if state.is_blocked && state.return_time.is_none() {
-            state.return_time = Some(now + state.stream_time);
-            state.stream_time = (2 * state.stream_time).clamp(MIN_STREAM_TIME, MAX_STREAM_TIME);
+            (state.return_time, state.last_response_time) = (Some(now + state.stream_time), None);
+            state.stream_time = (2 * state.stream_time).clamp(self.min_stream_time, MAX_STREAM_TIME);
         }
     }
 
@@ -89,6 +103,10 @@ mod tests {
 
     use super::*;
 
+    fn create_reachability() -> Reachability {
+        Reachability::new(Duration::from_secs(3), Duration::from_secs(30))
+    }
+
     /// Runs the tick at `seconds`, in which `responders` answer by UDP, and returns which operators are blocked.
     fn run_tick(reachability: &mut Reachability, seconds: u64, responders: &[Operator]) -> [bool; 2] {
         let now = Time(0) + Duration::from_secs(seconds);
@@ -103,7 +121,7 @@ mod tests {
 
     #[test]
     fn outage_of_one_operator_opens_no_stream_unless_it_has_never_responded() {
-        let mut reachability = Reachability::new(Duration::from_secs(3));
+        let mut reachability = create_reachability();
         assert_eq!(run_tick(&mut reachability, 0, &[A]), [false, true]);
         assert_eq!(run_tick(&mut reachability, 30, &[A, B]), [false; 2]);
         assert_eq!(run_tick(&mut reachability, 60, &[A]), [false; 2]);
@@ -111,8 +129,22 @@ mod tests {
     }
 
     #[test]
+    fn rare_failures_of_udp_do_not_delay_the_return_to_it() {
+        let mut reachability = create_reachability();
+        for tick_index in 0..100 {
+            let is_failing = tick_index % 10 == 0;
+            let responders: &[_] = if is_failing { &[] } else { &[A, B] };
+            assert_eq!(
+                run_tick(&mut reachability, 30 * tick_index, responders),
+                [is_failing; 2],
+                "tick_index={tick_index}"
+            );
+        }
+    }
+
+    #[test]
     fn each_failure_of_udp_delays_the_next_return_to_it() {
-        let (mut reachability, mut ticks) = (Reachability::new(Duration::from_secs(3)), (0..).step_by(30));
+        let (mut reachability, mut ticks) = (create_reachability(), (0..).step_by(30));
         for expected_seconds in [30, 90, 150, 270] {
             let start = ticks.next().unwrap();
             assert_eq!(run_tick(&mut reachability, start, &[]), [true; 2]);
