@@ -1,4 +1,3 @@
-# expected-failure: 201
 """ANS4, CLI2: an agent whose prefilter is newer than the version that its slots name answers from both versions.
 
 The agent starts while its mirror is down. Version N lists a URL, two more versions follow within one tick, and the mirror

@@ -1,4 +1,3 @@
-# expected-failure: 211
 """CLI2, CLI4, PUB3: a URL that more entries cover than the queue has room for is always refused with `too_many_lookups`,
 although the state is `protected` and the prefilter is current. The queue of `fleet` holds 5 lookups. --control lists 5 entries, not 6.
 """

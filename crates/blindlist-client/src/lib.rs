@@ -29,6 +29,7 @@
 #![forbid(unsafe_code)]
 #![cfg_attr(not(feature = "system"), allow(dead_code, reason = "only `system` has threads and files"))]
 
+mod answered_version;
 mod checker;
 mod config;
 mod directories;

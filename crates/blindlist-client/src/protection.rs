@@ -143,7 +143,8 @@ impl ProtectionMonitor {
     }
 
     pub fn get_protection(&self, now: Time, view: &ListView) -> Protection {
-        let is_filter_missing = self.needs_filter && view.get_fresh_filter_number(now).is_none();
+        let is_filter_missing = self.needs_filter
+            && (view.get_fresh_filter_number(now).is_none() || view.is_filter_behind(now) || view.is_filter_damaged());
         // The version can expire, as during a sleep, before the link thread reports that.
         let version_cause = view.get_fresh_version(now).is_none().then_some(ProtectionCause::Connecting);
         let add_download_fault =

@@ -121,7 +121,8 @@ pub enum CheckResult {
     Listed {
         /// The version that all expressions were looked up in.
         version: u64,
-        /// The listed expressions, most specific first.
+        /// The listed expressions, most specific first. Of more prefilter matches than the queue holds, the least
+        /// specific may be left out.
         matches: Vec<Match>,
     },
     /// No expression of the URL is listed.
@@ -133,7 +134,8 @@ pub enum CheckResult {
     Refused {
         /// The cause.
         reason: Refusal,
-        /// Whether a prefilter of any age matched or a record was verified. The URL is then very probably listed.
+        /// Whether a prefilter of any age matched, or is damaged where it could, or a record was verified. Treat the
+        /// URL as listed.
         suspected: bool,
     },
 }

@@ -34,6 +34,8 @@ pub(crate) struct ProvisionalUpdate {
 
 pub(crate) struct PendingCheck {
     pub client: HostId,
+    /// How often `client` had started when the check was submitted.
+    pub start_count: u64,
     pub url: String,
     pub submit_time: Time,
     /// The same on the client's clock.
@@ -126,6 +128,7 @@ impl Workload {
         process.checker.submit_check(now, caller, self.check_count, url.as_bytes(), &self.events.0);
         let check = PendingCheck {
             client,
+            start_count: cluster.get_start_count(client),
             url,
             submit_time: cluster.get_time(),
             local_submit_time: now.time,

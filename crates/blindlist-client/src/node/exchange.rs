@@ -56,8 +56,10 @@ impl ClientNode {
         }
         view.set_filter_deadline(self.filter_deadline);
         view.set_filter_validity(self.versions.get_filter_validity());
+        view.compare_filter_history(self.versions.get_current().map(|current| current.manifest()));
         view.set_version(version, self.versions.get_current().map(|current| current.id()), has_new_files);
-        let (is_filter_updating, filter_number) = (view.is_filter_updating(), view.get_filter_number());
+        let is_filter_updating = view.is_filter_updating();
+        let filter_number = view.get_filter_number().filter(|_| !view.is_filter_damaged());
         self.version_deadline =
             (now >= version.valid_until).then(|| self.version_deadline.unwrap_or(now + VERSION_TIMEOUT));
         let (global_refusal, cause) = self.find_outage(now).unzip();

@@ -83,6 +83,12 @@ impl From<VersionedFilter> for VerifiedFilterFile {
 pub struct SharedFilters(Arc<Mutex<BTreeMap<VersionId, Weak<FilterContents>>>>);
 
 impl SharedFilters {
+    /// Forgets the damaged prefilter of the version `id`, so that a snapshot of that version replaces it.
+    #[cfg(feature = "system")]
+    pub(crate) fn remove_filter(&self, id: VersionId) {
+        lock(&self.0).remove(&id);
+    }
+
     /// Returns the prefilter that `file` leads to, or `None` if it is a delta that does not yield it from `previous`.
     pub(crate) fn apply_file(
         &self,

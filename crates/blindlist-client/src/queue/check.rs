@@ -5,7 +5,7 @@ use std::time::Duration;
 use blindlist_runtime::Time;
 use blindlist_url::{CanonicalUrl, CheckTarget, UrlDefect, hash_expression};
 
-use super::{Answer, Hash};
+use super::{Answer, Hash, LookupTarget};
 use crate::{CallerId, CheckEvent, CheckResult, CheckUpdate, EventSink, Match, Refusal};
 
 /// A check weighs one more for each this many bytes of its URL, so that the weight limit bounds memory.
@@ -37,6 +37,8 @@ pub(crate) struct Check {
     pub(super) is_admitted: bool,
     /// The lookups of this attempt that have no answer yet.
     pub(super) remaining_count: usize,
+    /// Whether this attempt leaves out lookups, so that it can only prove that the URL is listed.
+    pub(super) has_deferred_targets: bool,
     /// The listed expressions found in this attempt, with their indices.
     pub(super) matches: Vec<(usize, Match)>,
     is_suspected: bool,
@@ -69,6 +71,7 @@ impl Check {
             attempt: 0,
             is_admitted: false,
             remaining_count: 0,
+            has_deferred_targets: false,
             matches: Vec::new(),
             is_suspected: false,
             has_reported_match: false,
@@ -105,6 +108,17 @@ impl Check {
             *filter_age = self.filter_age.map(|FilterAge { time, age }| age + (now - time));
         }
         self.send_update(now, CheckUpdate::Final(CheckResult::Refused { reason, suspected: self.is_suspected }));
+    }
+
+    /// Keeps the first, most specific `capacity` of `targets` if the prefilter matches them all.
+    ///
+    /// One record decides the verdict. If there is none among them, the next attempt continues with the others.
+    pub(super) fn defer_excess_targets(&mut self, targets: &mut Vec<LookupTarget>, capacity: usize) {
+        self.has_deferred_targets =
+            targets.len() > capacity && targets.iter().all(|target| self.filter_matches.contains(&target.hash));
+        if self.has_deferred_targets {
+            targets.truncate(capacity);
+        }
     }
 
     pub(super) fn get_weight(&self) -> usize {

@@ -13,6 +13,7 @@ use blindlist_runtime::Time;
 pub(crate) use self::caller::{Answer, Hash, LookupTarget};
 use self::caller::{Caller, Waiter};
 pub(crate) use self::check::Check;
+use crate::answered_version::AnsweredVersion;
 use crate::{CallerId, Refusal};
 
 /// The most callers with unfinished checks or a cache. An idle caller's cache makes room for a new caller.
@@ -38,6 +39,7 @@ pub(crate) struct FreshVersion {
 
 pub(crate) struct CheckQueue {
     version: FreshVersion,
+    pub answered_version: AnsweredVersion,
     /// Set while every check is refused at once.
     global_refusal: Option<Refusal>,
     /// By serial, which is the order of submission and so of deadlines.
@@ -56,6 +58,7 @@ impl CheckQueue {
     pub fn new(capacity: usize, cache_capacity: usize) -> Self {
         Self {
             version: FreshVersion::default(),
+            answered_version: AnsweredVersion::default(),
             global_refusal: None,
             checks: BTreeMap::new(),
             next_serial: 0,
@@ -93,8 +96,11 @@ impl CheckQueue {
             }
         }
         check.report_suspected(now);
-        if targets.as_ref().is_some_and(Vec::is_empty) {
+        if targets.take_if(|targets| targets.is_empty()).is_some() && self.answered_version.record_answer(version) {
             return check.send_answer(now, version);
+        }
+        if let Some(targets) = &mut targets {
+            check.defer_excess_targets(targets, self.capacity);
         }
         check.report_first_match(now, version);
         if let Err(reason) = self.admit_check(&check, targets.as_deref().unwrap_or_default()) {
@@ -119,7 +125,7 @@ impl CheckQueue {
     /// Adopts the version that the links name.
     ///
     /// Checks with unsent lookups restart, since a slot that named an older version would be known to be real. Checks
-    /// whose lookups are all in flight finish on their version.
+    /// whose lookups are all in flight finish on their version, unless a newer one answers first.
     pub fn set_version(&mut self, version: FreshVersion) {
         if version.number != self.version.number {
             self.unplan_queued_lookups();
@@ -273,6 +279,10 @@ impl CheckQueue {
         check.remaining_count -= 1;
         if check.remaining_count > 0 {
             check.report_first_match(now, lookup.version);
+        } else if check.has_deferred_targets && check.matches.is_empty()
+            || !self.answered_version.record_answer(lookup.version)
+        {
+            self.unplanned.push(waiter);
         } else if let Some(check) = self.remove_check(waiter.check_serial) {
             check.send_answer(now, lookup.version);
         }

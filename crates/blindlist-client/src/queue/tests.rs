@@ -265,3 +265,47 @@ fn random_operations_give_each_check_one_result_that_is_exact_for_its_version() 
         assert!(fixture.queue.callers.values().all(|caller| caller.check_weight == 0 && caller.queue.is_empty()));
     }
 }
+
+#[test]
+fn check_in_flight_restarts_after_an_answer_from_a_newer_version() {
+    let mut fixture = Fixture::new(10);
+    fixture.submit(1, 0, "a.test");
+    let old_lookups = fixture.take_lookups(1);
+    fixture.set_version(2);
+    fixture.submit(2, 0, "b.test");
+    let new_lookups = fixture.take_lookups(1);
+    fixture.answer(&[new_lookups, old_lookups].concat());
+    fixture.set_version(2);
+    let repeated_lookups = fixture.take_lookups(1);
+    fixture.answer(&repeated_lookups);
+    assert_eq!(fixture.take_outcomes(), [(2, Ok(2)), (1, Ok(2))]);
+}
+
+#[test]
+fn prefilter_matches_beyond_the_capacity_are_looked_up_until_one_is_listed() {
+    let url = b"https://www.evil.test/kit/login.php";
+    let expressions = CanonicalUrl::parse(url).unwrap().get_expressions();
+    assert_eq!(expressions.len(), 6);
+    for (listed_range, expected_range) in [(0..6, 0..5), (5..6, 5..6), (0..0, 0..0)] {
+        let listed_hashes = Vec::from_iter(expressions[listed_range].iter().map(|text| hash_expression(text)));
+        let mut fixture = Fixture::new(5);
+        let target = blindlist_url::CheckTarget::parse(url).unwrap();
+        let mut check = Check::new(0, CallerId(0), target, fixture.now + TIMEOUT, fixture.sender.clone());
+        check.filter_matches = check.get_hashes().to_vec();
+        fixture.plan_check(check);
+        while let Some(lookup) = fixture.queue.take_lookup(fixture.now) {
+            let record = Box::new(Record::new(lookup.target.hash, ThreatType::Malware, "").unwrap());
+            let answer = listed_hashes.contains(&lookup.target.hash).then_some(record);
+            fixture.queue.complete_lookup(fixture.now, lookup, Ok(answer));
+            fixture.set_version(1);
+        }
+        let actual = match &fixture.take_results()[..] {
+            [(0, CheckResult::Listed { matches, .. })] => {
+                matches.iter().map(|found| found.expression.clone()).collect()
+            }
+            [(0, CheckResult::NotListed { .. })] => Vec::new(),
+            results => panic!("{results:?}"),
+        };
+        assert_eq!(actual, expressions[expected_range]);
+    }
+}

@@ -81,6 +81,7 @@ impl Shared {
         let request_count = (timeout.as_millis() / 2 / u128::from(generation.request_interval_ms)).clamp(1, 1 << 16);
         let capacity = request_count as usize * usize::from(generation.slots_per_request);
         let queue = CheckQueue::new(capacity, options.cache_capacity);
+        let view = ListView::new(generation.get_slot_kind(), queue.answered_version.clone()).into();
         let state = QueueState {
             queue,
             link_status: ClientStatus::default(),
@@ -90,7 +91,6 @@ impl Shared {
             unsaved_directories: Vec::new(),
             unsaved_statements: Vec::new(),
         };
-        let view = ListView::new(trust.generation().get_slot_kind()).into();
         Self {
             trust,
             timeout,
@@ -147,7 +147,10 @@ impl Shared {
         loop {
             let view = lock(&self.view).clone();
             let targets = match view.plan_check(now, &mut check) {
-                CheckPlan::NotListed { version } => return check.send_answer(now.time, version),
+                CheckPlan::NotListed { version } if view.answered_version.record_answer(version) => {
+                    return check.send_answer(now.time, version);
+                }
+                CheckPlan::NotListed { .. } => continue,
                 CheckPlan::Lookups(targets) => Some(targets),
                 CheckPlan::Wait => None,
             };

@@ -6,6 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use blindlist_link::Schedule;
 use blindlist_runtime::{Executor, Job, OsRandom, Random, Time, lock, lower_thread_priority, read_clock};
 
 use super::SystemFetcher;
@@ -16,6 +17,8 @@ use crate::{Checker, Fetcher, FilterLoader};
 
 /// The largest random delay of a download. It hides the latency of the threads, which depends on the checks.
 const MAX_DOWNLOAD_DELAY: Duration = Duration::from_millis(100);
+/// How often a client with links verifies a part of its snapshot, which is all of it up to 262,144 records.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Passes jobs to the thread of [`spawn_worker`].
 pub(super) struct WorkerExecutor {
@@ -31,19 +34,37 @@ impl Executor for WorkerExecutor {
     }
 }
 
-/// Starts the thread that runs `jobs` and refuses checks at their deadlines.
+/// Starts the thread that runs `jobs`, scrubs the snapshot and refuses checks at their deadlines.
 pub(super) fn spawn_worker(shared: &Arc<Shared>, jobs: mpsc::Receiver<Job>) -> io::Result<JoinHandle<()>> {
     let thread_shared = Arc::clone(shared);
     spawn_notified_thread("blindlist-filter", &shared.filter_worker, move || {
+        let mut scrubs = Schedule::new(read_clock().time + SCRUB_INTERVAL, SCRUB_INTERVAL);
         while !thread_shared.is_stopped() {
             jobs.try_iter().for_each(|job| job());
+            if thread_shared.has_links
+                && let Some(round) = scrubs.poll_tick(read_clock().time)
+            {
+                scrub_filter(&thread_shared, round);
+            }
             let mut state = lock(&thread_shared.state);
             state.queue.expire_checks(read_clock().time);
             let deadline = state.queue.get_next_deadline();
             drop(state);
-            park_until(deadline);
+            park_until(deadline.into_iter().chain(thread_shared.has_links.then(|| scrubs.get_next_deadline())).min());
         }
     })
+}
+
+/// Makes the link thread ask for a new snapshot if one of the blocks of `round` is damaged.
+fn scrub_filter(shared: &Shared, round: u64) {
+    let Some(filter) = lock(&shared.view).get_filter().cloned() else { return };
+    if filter.contents.filter.scrub_snapshot(round).is_err() {
+        shared.filters.remove_filter(filter.version.id());
+        let state = lock(&shared.state);
+        lock(&shared.view).mark_filter_damaged();
+        drop(state);
+        shared.link_thread.notify_thread();
+    }
 }
 
 /// What the loader's thread needs.

@@ -3,10 +3,11 @@
 
 use std::time::Duration;
 
-use blindlist_protocol::{SlotKind, VersionId};
+use blindlist_protocol::{Manifest, SlotKind, VersionId};
 use blindlist_runtime::{Now, Time};
 use blindlist_table::Location;
 
+use crate::answered_version::AnsweredVersion;
 use crate::prefilter::VersionedFilter;
 use crate::queue::{Check, FreshVersion, Hash, LookupTarget};
 
@@ -16,7 +17,7 @@ pub(crate) enum CheckPlan {
     NotListed { version: u64 },
     /// These lookups in the view's version.
     Lookups(Vec<LookupTarget>),
-    /// A fresh version, or the prefilter that is being computed for it.
+    /// A fresh version that is new enough, or the prefilter that is being computed for it.
     Wait,
 }
 
@@ -39,11 +40,16 @@ pub(crate) struct ListView {
     is_filter_updating: bool,
     /// Until this time checks wait for the version's prefilter to be loaded, rather than look up every expression.
     filter_deadline: Time,
+    /// Whether `filter` belongs to a history that the links' version has replaced, whatever its number.
+    is_filter_replaced: bool,
+    /// Whether a scrub, and so no check, has found a damaged block in `filter`.
+    is_filter_damaged: bool,
+    pub answered_version: AnsweredVersion,
 }
 
 impl ListView {
-    pub fn new(slot_kind: SlotKind) -> Self {
-        Self { slot_kind, ..Self::default() }
+    pub fn new(slot_kind: SlotKind, answered_version: AnsweredVersion) -> Self {
+        Self { slot_kind, answered_version, ..Self::default() }
     }
 
     pub fn get_revision(&self) -> u64 {
@@ -66,7 +72,21 @@ impl ListView {
         self.is_filter_updating
     }
 
-    /// Returns the version that a check at `now` is answered from, if there is a fresh one.
+    pub fn is_filter_damaged(&self) -> bool {
+        self.is_filter_damaged
+    }
+
+    /// Lasts until [`replace_filter`](Self::replace_filter).
+    pub fn mark_filter_damaged(&mut self) {
+        self.is_filter_damaged = true;
+    }
+
+    /// Returns whether the links have left the prefilter's version, and checks no longer wait for its successor.
+    pub fn is_filter_behind(&self, now: Time) -> bool {
+        self.get_filter_number().is_some_and(|number| number < self.version.number) && !self.is_filter_expected(now)
+    }
+
+    /// Returns the prefilter's version if it is fresh at `now`, or else the links' version if that is.
     pub fn get_fresh_version(&self, now: Time) -> Option<u64> {
         self.get_fresh_filter_number(now).or((now < self.version.valid_until).then_some(self.version.number))
     }
@@ -74,7 +94,8 @@ impl ListView {
     /// Returns the time until which the version `number` is known to be fresh, if checks are answered from it.
     pub fn get_expiry(&self, number: u64) -> Option<Time> {
         let filter_expiry = (self.get_filter_number() == Some(number)).then_some(self.filter_valid_until);
-        (self.version.number == number).then_some(self.version.valid_until).or(filter_expiry)
+        let expiry = (self.version.number == number).then_some(self.version.valid_until).or(filter_expiry);
+        expiry.filter(|_| !self.answered_version.is_above(number))
     }
 
     /// Adopts the version that the links name. `has_new_files` starts an update of the prefilter.
@@ -94,10 +115,19 @@ impl ListView {
         self.filter_validity = validity;
     }
 
+    /// Compares the prefilter with the links' manifest `current`. Call [`set_version`](Self::set_version) afterwards.
+    pub fn compare_filter_history(&mut self, current: Option<&Manifest>) {
+        self.is_filter_replaced = self.filter.as_ref().zip(current).is_some_and(|(filter, current)| {
+            let manifest = filter.version.manifest();
+            current.generation != manifest.generation || current.replaces(manifest)
+        });
+    }
+
     /// Returns the previous prefilter, so that the caller frees it without holding a lock.
     pub fn replace_filter(&mut self, filter: Option<VersionedFilter>, is_updating: bool) -> Option<VersionedFilter> {
         let previous = std::mem::replace(&mut self.filter, filter);
         (self.filter_valid_until, self.is_filter_updating) = (Time::default(), is_updating);
+        (self.is_filter_replaced, self.is_filter_damaged) = (false, false);
         self.finish_change();
         previous
     }
@@ -106,12 +136,11 @@ impl ListView {
     ///
     /// The link thread must not call this: a read from the disk would delay it according to the URL.
     pub fn plan_check(&self, now: Now, check: &mut Check) -> CheckPlan {
-        let locate =
-            |hash| self.filter.as_ref().map_or(Some(Location::Absent), |filter| filter.contents.filter.locate(hash));
-        let Some(locations) = check.get_hashes().iter().map(locate).collect::<Option<Vec<_>>>() else {
-            // The block is damaged. A repair now would show this check, so it waits for a later version.
-            return Self { filter: None, ..self.clone() }.plan_check(now, check);
-        };
+        // A damaged block may hold any prefix. A repair now would show this check, so that is left to the scrub.
+        let locations = check.get_hashes().iter().map(|hash| {
+            let locate = |filter: &VersionedFilter| filter.contents.filter.locate(hash).unwrap_or(Location::Unknown);
+            self.filter.as_ref().map_or(Location::Absent, locate)
+        });
         let (matches, unmatched): (Vec<_>, Vec<_>) =
             check.get_hashes().iter().copied().zip(locations).partition(|(_, location)| *location != Location::Absent);
         if let Some(filter) = &self.filter {
@@ -121,11 +150,18 @@ impl ListView {
             );
         }
         check.filter_matches = matches.iter().map(|&(hash, _)| hash).collect();
-        if let Some(version) = self.get_fresh_filter_number(now.time).filter(|_| matches.is_empty()) {
+        if let Some(version) = self.get_fresh_filter_number(now.time)
+            && matches.is_empty()
+            && !self.answered_version.is_above(version)
+        {
             return CheckPlan::NotListed { version };
         }
-        let is_filter_expected = self.is_filter_updating || now.time < self.filter_deadline;
-        if now.time >= self.version.valid_until || is_filter_expected && !self.is_filter_current() {
+        if now.time >= self.version.valid_until
+            || self.is_filter_expected(now.time) && !self.is_filter_current()
+            || self.answered_version.is_above(self.version.number)
+            // An older version than the prefilter's cannot clear its match.
+            || !matches.is_empty() && self.get_newest_number() > self.version.number
+        {
             return CheckPlan::Wait;
         }
         let mut targets = Vec::new();
@@ -158,6 +194,15 @@ impl ListView {
         self.get_filter_number().filter(|_| now < self.filter_valid_until)
     }
 
+    /// Returns the number of the links' version or of the prefilter's, whichever is newer.
+    pub fn get_newest_number(&self) -> u64 {
+        self.get_filter_number().filter(|_| !self.is_filter_replaced).unwrap_or(0).max(self.version.number)
+    }
+
+    fn is_filter_expected(&self, now: Time) -> bool {
+        self.is_filter_updating || now < self.filter_deadline
+    }
+
     /// Compares digests, so that the prefilter of another manifest with the version's number proves nothing.
     fn is_filter_current(&self) -> bool {
         self.filter.as_ref().is_some_and(|filter| Some(filter.version.id()) == self.version_id)
@@ -166,6 +211,7 @@ impl ListView {
     /// While its successor is computed, a prefilter keeps the validity that it had as the current one.
     fn finish_change(&mut self) {
         self.revision += 1;
+        self.answered_version.limit_number(self.get_newest_number());
         let filter_id = self.filter.as_ref().filter(|_| self.version_id.is_some()).map(|filter| filter.version.id());
         if self.is_filter_current() {
             self.filter_valid_until = self.version.valid_until;

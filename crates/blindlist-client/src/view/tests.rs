@@ -1,13 +1,15 @@
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 
 use blindlist_protocol::*;
-use blindlist_table::Prefilter;
+use blindlist_table::{Prefilter, SnapshotStorage};
 use blindlist_url::{CheckTarget, hash_expression};
 
 use super::*;
 use crate::prefilter::{FilterContents, Snapshot};
 use crate::test_deployment::DEPLOYMENT;
-use crate::{CallerId, CheckUpdate};
+use crate::{CallerId, CheckResult, CheckUpdate, Refusal};
 
 const VALID_UNTIL: Time = Time(1000);
 
@@ -87,10 +89,84 @@ fn prefilter_answers_until_its_successor_replaces_it() {
 
 #[test]
 fn prefilter_of_another_manifest_proves_nothing() {
-    for (number, history) in [(1, ""), (2, "conflicting"), (3, "")] {
+    for (number, history, listed_outcome) in
+        [(1, "", Outcome::LookupCount(2)), (2, "conflicting", Outcome::LookupCount(2)), (3, "", Outcome::Wait)]
+    {
         let mut view = ListView::default();
         view.replace_filter(create_filter(number, history.as_bytes()), false);
         set_version(&mut view, create_id(2, b""), false);
-        assert_eq!(plan_checks(&view, Time(1)), [Outcome::LookupCount(2), Outcome::LookupCount(2)], "number={number}");
+        assert_eq!(plan_checks(&view, Time(1)), [listed_outcome, Outcome::LookupCount(2)], "number={number}");
     }
+}
+
+/// Returns a view whose links name `links_number`, with a valid prefilter of `filter_number`.
+fn create_split_view(filter_number: u64, links_number: u64) -> ListView {
+    let mut view = ListView::default();
+    view.replace_filter(create_filter(filter_number, b""), false);
+    view.set_filter_validity(Some((create_id(filter_number, b""), VALID_UNTIL)));
+    set_version(&mut view, create_id(links_number, b""), false);
+    view
+}
+
+#[test]
+fn match_of_a_newer_prefilter_waits_for_the_links() {
+    let mut view = create_split_view(3, 2);
+    assert_eq!(plan_checks(&view, Time(1)), [Outcome::Wait, Outcome::NotListed(3)]);
+    set_version(&mut view, create_id(5, b""), false);
+    assert_eq!(plan_checks(&view, Time(1)), [Outcome::LookupCount(2), Outcome::NotListed(3)]);
+}
+
+#[test]
+fn older_prefilter_answers_nothing_after_an_answer_from_the_links() {
+    let view = create_split_view(2, 10);
+    assert_eq!(plan_checks(&view, Time(1)), [Outcome::LookupCount(2), Outcome::NotListed(2)]);
+    assert!(view.answered_version.record_answer(10));
+    assert_eq!(plan_checks(&view, Time(1)), [Outcome::LookupCount(2), Outcome::LookupCount(2)]);
+    assert_eq!([2, 10].map(|number| view.get_expiry(number)), [None, Some(VALID_UNTIL)]);
+}
+
+#[test]
+fn restored_version_answers_although_a_lost_one_with_a_higher_number_has() {
+    let mut view = create_split_view(7, 7);
+    assert!(view.answered_version.record_answer(7));
+    let restored = Manifest { epoch: 1, ..create_filter(4, b"").unwrap().version.manifest().clone() };
+    view.set_filter_validity(None);
+    view.compare_filter_history(Some(&restored));
+    set_version(&mut view, create_id(4, b""), false);
+    assert_eq!(plan_checks(&view, Time(1)), [Outcome::LookupCount(2), Outcome::LookupCount(2)]);
+}
+
+#[test]
+fn refusal_of_a_url_in_an_unreadable_block_is_suspected() {
+    struct FailingStorage(Vec<u8>, AtomicBool);
+
+    impl SnapshotStorage for FailingStorage {
+        fn get_size(&self) -> io::Result<u64> {
+            self.0.get_size()
+        }
+
+        fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+            if self.1.load(Ordering::Relaxed) {
+                Err(io::ErrorKind::Other.into())
+            } else {
+                self.0.read_bytes(offset, buffer)
+            }
+        }
+    }
+
+    let bytes = Prefilter::build(40, [hash_expression("listed.test/")]).unwrap().encode();
+    let (storage, mut filter) = (Arc::new(FailingStorage(bytes, false.into())), create_filter(1, b"").unwrap());
+    filter.contents =
+        FilterContents::open(&filter.version, Snapshot { id: 0, storage: storage.clone() }, &[]).unwrap().into();
+    storage.1.store(true, Ordering::Relaxed);
+    let mut view = ListView::default();
+    view.replace_filter(Some(filter), false);
+    set_version(&mut view, create_id(1, b""), false);
+    let (sender, events) = mpsc::channel();
+    let mut check = Check::new(0, CallerId(0), CheckTarget::parse(b"listed.test/page").unwrap(), Time(1), sender);
+    view.plan_check(Now { time: Time(1), ..Now::default() }, &mut check);
+    check.report_suspected(Time(1));
+    check.send_refusal(Time(1), Refusal::Timeout);
+    let expected = CheckUpdate::Final(CheckResult::Refused { reason: Refusal::Timeout, suspected: true });
+    assert_eq!(events.try_iter().last().unwrap().update, expected);
 }

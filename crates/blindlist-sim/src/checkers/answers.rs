@@ -1,15 +1,17 @@
 //! P2 and P4: an answer is exact for the version that it names, and that version is fresh.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindlist_client::Match;
 use blindlist_protocol::{Operator, Role};
 use blindlist_runtime::Time;
+use blindlist_runtime::simulation::HostId;
 use blindlist_url::hash_expression;
 
 use crate::Cluster;
 use crate::ledger::Ledger;
-use crate::workload::list_url_expressions;
+use crate::workload::{PendingCheck, list_url_expressions};
 
 /// Returns the records of `url` in `version`.
 pub(super) fn find_matches(ledger: &Ledger, url: &str, version: u64) -> Result<Vec<Match>, String> {
@@ -60,4 +62,20 @@ pub(crate) fn check_listed_validity(cluster: &Cluster, ledger: &Ledger, operator
         }
     }
     Ok(())
+}
+
+/// The newest version that each client process has answered from, by its host and start count.
+#[derive(Default)]
+pub(crate) struct VersionOrderChecker(BTreeMap<(HostId, u64), u64>);
+
+impl VersionOrderChecker {
+    /// Checks that `check` was not answered from an older `version` than any earlier answer, even a concurrent check's.
+    pub fn check_version(&mut self, check: &PendingCheck, version: u64) -> Result<(), String> {
+        match self.0.insert((check.client, check.start_count), version) {
+            Some(previous) if previous > version => {
+                Err(format!("{} was answered from version {version} after an answer from {previous}", check.url))
+            }
+            _ => Ok(()),
+        }
+    }
 }

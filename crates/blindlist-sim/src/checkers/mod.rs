@@ -13,7 +13,7 @@ use std::fmt;
 
 use blindlist_runtime::Time;
 
-pub(crate) use self::answers::{check_answer, check_freshness, check_listed_validity};
+pub(crate) use self::answers::{VersionOrderChecker, check_answer, check_freshness, check_listed_validity};
 pub(crate) use self::durability::{check_durable_copies, check_stored_history, list_durable_copies};
 pub(crate) use self::liveness::{check_no_refusal, count_failed_slots, list_unrecovered_hosts};
 pub(crate) use self::overload::check_queues;

@@ -33,6 +33,7 @@ pub struct Simulation {
     ledger: Ledger,
     traffic: TrafficChecker,
     privacy: PrivacyChecker,
+    version_order: checkers::VersionOrderChecker,
     random: Box<dyn Random>,
     step_count: u64,
     /// Checks that are submitted from this time on must not be refused.
@@ -64,6 +65,7 @@ impl Simulation {
             traffic: TrafficChecker::new(&cluster),
             privacy: PrivacyChecker::new(cluster.generation().get_slot_format().expect("the generation is valid")),
             random: random.fork(),
+            version_order: checkers::VersionOrderChecker::default(),
             step_count: 0,
             strict_since: None,
             failed_slot_limit: None,

@@ -176,6 +176,8 @@ impl Simulation {
             checkers::check_answer(&self.ledger, &check.url, version, matches),
         )?;
         self.check_freshness(version, time)?;
+        let order = self.version_order.check_version(check, version);
+        self.require_promise(Promise::ExactAnswers, order)?;
         self.statistics.add_count("answers", 1);
         self.statistics.add_count(name, 1);
         Ok(())

@@ -76,3 +76,9 @@ fn slow_clocks_of_the_stores_extend_no_validity() {
 fn second_table_replacement_waits_for_the_listing_of_the_first() {
     assert!(run_seed(50_720).unwrap().get_count("reseeds") >= 2);
 }
+
+/// A client's prefilter arrives at a version that its statuses have skipped, ahead of the version that its slots name.
+#[test]
+fn prefilter_ahead_of_the_slots_is_not_overruled_by_their_cache() {
+    run_seed(401_675).unwrap();
+}

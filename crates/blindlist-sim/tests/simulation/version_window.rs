@@ -1,6 +1,6 @@
 //! Which versions stay served, at the client tick and the intervals of profile `fleet`.
 
-use blindlist_client::CheckResult;
+use blindlist_client::{CheckResult, Protection};
 use blindlist_protocol::{DeploymentSpec, MAX_LIVE_VERSIONS, MIN_LIVE_VERSIONS, Operator, Profile, Role};
 use blindlist_sim::{DiskFault, Parameters, Simulation, Violation};
 
@@ -146,5 +146,26 @@ fn two_table_replacements_without_static_files_stop_no_slot_beyond_one_tick() ->
     let newest = simulation.get_saved_version();
     assert_eq!(list_served_versions(&simulation), [[newest - 1, newest]; 2]);
     assert_eq!(count_failed_slots(&simulation), failed_count);
+    Ok(())
+}
+
+/// The simulator checks that no answer is from an older version than an earlier one.
+#[test]
+fn retired_prefilter_is_degraded_and_answers_only_until_the_slots_have() -> TestResult {
+    let mut simulation = start_fleet(8)?;
+    simulation.serve_filter_files(false);
+    let filter_number = simulation.get_saved_version();
+    (0..2).try_for_each(|_| save_version(&mut simulation, 3000))?;
+    run_with_unlisted_checks(&mut simulation, 2 * TICK_SECONDS + 5)?;
+    let (client, newest) = (simulation.cluster().list_clients()[0], simulation.get_saved_version());
+    assert_eq!(simulation.check_url(client, "unlisted.test")?, CheckResult::NotListed { version: filter_number });
+    let result = simulation.check_url(client, "marker.test")?;
+    assert!(matches!(result, CheckResult::Listed { version, .. } if version == newest), "{result:?}");
+    assert_eq!(simulation.check_url(client, "unlisted.test")?, CheckResult::NotListed { version: newest });
+    for client in simulation.cluster().list_clients() {
+        let status = simulation.cluster().get_client_status(client).unwrap();
+        assert!(matches!(status.protection, Protection::Degraded(_)), "{status:?}");
+        assert_eq!(status.version, Some(filter_number), "the prefilter must still be fresh");
+    }
     Ok(())
 }

@@ -148,6 +148,19 @@ fn snapshot_that_is_damaged_while_in_use_is_replaced_by_the_next_version_and_not
 }
 
 #[test]
+fn snapshot_that_is_damaged_while_in_use_is_replaced_without_a_check_or_a_version() {
+    let fixture = Fixture::start_cluster(CLUSTER_OPTIONS);
+    let (state, number) = create_state(&fixture);
+    let client = start_client(&fixture, &state, &[get_filter_source(&fixture)]);
+    wait_for_filter(&client, number);
+    let path = find_file(&state, "snapshot");
+    edit_file(&path, |bytes| bytes.fill(0));
+    wait_until("the snapshot is replaced", || !path.exists());
+    wait_for_filter(&client, number);
+    assert_right_answers(&client, &["listed-4.example", "first.example"], "replaced");
+}
+
+#[test]
 fn restart_without_a_network_suspects_listed_urls_and_proves_nothing() {
     let fixture = Fixture::start_cluster(CLUSTER_OPTIONS);
     let (state, _) = create_state(&fixture);
