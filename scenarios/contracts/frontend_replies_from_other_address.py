@@ -1,5 +1,5 @@
 # variant: --ipv6
-# expected-failure: 505
+# variant: --bindv6only
 """AVA11, OPS3: a frontend whose host declares `endpoints` must still serve UDP at its public address.
 
 The host has two addresses on one interface, and the placement names the second. With `endpoints` the frontend binds

@@ -15,6 +15,8 @@ mod disk;
 mod driver;
 #[cfg(feature = "system")]
 mod driver_state;
+#[cfg(feature = "system")]
+mod dual_stack;
 mod executor;
 #[cfg(feature = "server")]
 mod file_disk;

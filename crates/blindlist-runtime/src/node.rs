@@ -44,6 +44,13 @@ pub trait Node {
     /// Returns the time of the next call of [`handle_timeout`](Self::handle_timeout).
     fn get_next_deadline(&self) -> Time;
 
+    /// Returns the socket on which the node only replies, so that each reply leaves from the address of its request.
+    ///
+    /// The sources of its datagrams may then be IPv4-mapped and have a `flowinfo`. Reply to them unchanged.
+    fn get_reply_socket(&self) -> Option<SocketIndex> {
+        None
+    }
+
     /// Returns how long frequent datagrams may wait in their socket, so that many share one wake-up.
     fn get_coalescing_interval(&self) -> Duration {
         Duration::from_micros(500)

@@ -20,6 +20,7 @@ struct TestNode {
     timeouts: Vec<(Time, usize)>,
     /// Refills socket 0 for each datagram that it delivers, so that its queue is never empty.
     flood: Option<UdpSocket>,
+    reply_socket: Option<SocketIndex>,
     exit_reason: Option<String>,
 }
 
@@ -45,6 +46,10 @@ impl Node for TestNode {
 
     fn get_next_deadline(&self) -> Time {
         self.deadline
+    }
+
+    fn get_reply_socket(&self) -> Option<SocketIndex> {
+        self.reply_socket
     }
 
     fn get_exit_reason(&self) -> Option<String> {
@@ -169,4 +174,25 @@ fn partition_discards_both_directions() {
 fn run_returns_exit_reason() {
     let mut node = TestNode { exit_reason: Some("fenced".to_owned()), ..TestNode::default() };
     assert_eq!(bind_driver(1).0.run(&mut node, &AtomicBool::new(false)).unwrap_err().to_string(), "fenced");
+}
+
+#[test]
+fn socket_that_is_bound_to_all_addresses_replies_from_the_address_of_each_request() {
+    let has_ipv6 = UdpSocket::bind("[::]:0").is_ok();
+    for address in ["0.0.0.0:0"].into_iter().chain(has_ipv6.then_some("[::]:0")) {
+        let mut driver = Driver::bind(&[address.parse().unwrap()]).unwrap();
+        let port = driver.local_addresses()[0].port();
+        let clients = [2, 3, 3, 1].map(|last_octet| {
+            (UdpSocket::bind("127.0.0.1:0").unwrap(), SocketAddr::from(([127, 0, 0, last_octet], port)))
+        });
+        clients.iter().for_each(|(client, server)| _ = client.send_to(&[0], server).unwrap());
+        let mut node = TestNode { reply_socket: Some(0), ..TestNode::default() };
+        run_until(&mut driver, &mut node, |node| node.received.len() == clients.len());
+        (node.pending, node.deadline) = (node.received.iter().map(|request| (request.1, 100, 2)).collect(), Time(0));
+        run_until(&mut driver, &mut node, |node| node.pending.is_empty());
+        for (client, server) in clients {
+            client.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
+            assert_eq!([(); 2].map(|()| client.recv_from(&mut [0; 200]).unwrap()), [(100, server); 2], "{address}");
+        }
+    }
 }

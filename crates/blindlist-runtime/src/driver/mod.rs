@@ -1,5 +1,6 @@
 //! Runs a [`Node`] on UDP sockets, on one thread.
 
+mod local_addresses;
 mod receive;
 mod send;
 mod socket;
@@ -191,7 +192,12 @@ impl Driver {
             for &index in &self.ready_sockets {
                 let message_count = self.receive_buffers.receive_batch(&mut self.sockets[index], &self.counters);
                 if !self.partition.is_partitioned() {
-                    self.receive_buffers.deliver_batch(node, index, &self.counters);
+                    self.receive_buffers.deliver_batch(
+                        node,
+                        index,
+                        &mut self.sockets[index].local_addresses,
+                        &self.counters,
+                    );
                 }
                 has_backlog |= message_count == MESSAGES_PER_RECEIVE;
                 has_received |= message_count > 0;

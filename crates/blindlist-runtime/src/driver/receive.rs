@@ -1,13 +1,14 @@
 //! Batched receives: `recvmmsg` with generic receive offload.
 
 use std::io::IoSliceMut;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
 
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg};
 
 use super::DriverCounters;
+use super::local_addresses::{LocalAddresses, unmap_address};
 use super::socket::Socket;
 use crate::{Node, SocketIndex, read_clock};
 
@@ -19,6 +20,8 @@ const MESSAGE_CAPACITY: usize = 1 << 16;
 struct Message {
     buffer_index: usize,
     source: SocketAddr,
+    /// The destination, if the socket is bound to all addresses.
+    local_ip: Option<IpAddr>,
     size: usize,
     segment_size: usize,
 }
@@ -37,7 +40,7 @@ impl ReceiveBuffers {
     pub fn receive_batch(&mut self, socket: &mut Socket, counters: &DriverCounters) -> usize {
         self.messages.clear();
         // The kernel overwrites the lengths in the headers, so they are built for each call.
-        let control_buffer = Some(nix::cmsg_space!(i32, u32));
+        let control_buffer = Some(nix::cmsg_space!(i32, u32, libc::in6_pktinfo));
         let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(MESSAGES_PER_RECEIVE, control_buffer);
         let mut slices: Vec<_> =
             self.bytes.chunks_mut(MESSAGE_CAPACITY).map(|chunk| [IoSliceMut::new(chunk)]).collect();
@@ -46,7 +49,7 @@ impl ReceiveBuffers {
             return 0;
         };
         for (buffer_index, result) in results.enumerate() {
-            let mut segment_size = result.bytes;
+            let (mut segment_size, mut local_ip) = (result.bytes, None);
             for control_message in result.cmsgs().into_iter().flatten() {
                 match control_message {
                     ControlMessageOwned::UdpGroSegments(size) => segment_size = size as usize,
@@ -54,24 +57,36 @@ impl ReceiveBuffers {
                         counters.socket_drops.fetch_add(drop_count.wrapping_sub(socket.drop_count).into(), Relaxed);
                         socket.drop_count = drop_count;
                     }
+                    ControlMessageOwned::Ipv4PacketInfo(info) => {
+                        local_ip = Some(info.ipi_spec_dst.s_addr.to_ne_bytes().into())
+                    }
+                    ControlMessageOwned::Ipv6PacketInfo(info) => local_ip = Some(info.ipi6_addr.s6_addr.into()),
                     _ => {}
                 }
             }
             if let Some(source) = result.address.as_ref().and_then(convert_address) {
-                self.messages.push(Message { buffer_index, source, size: result.bytes, segment_size });
+                self.messages.push(Message { buffer_index, source, local_ip, size: result.bytes, segment_size });
             }
         }
         self.messages.len()
     }
 
     /// Passes each buffered datagram to `node`.
-    pub fn deliver_batch(&mut self, node: &mut (impl Node + ?Sized), socket: SocketIndex, counters: &DriverCounters) {
+    pub fn deliver_batch(
+        &mut self,
+        node: &mut (impl Node + ?Sized),
+        socket: SocketIndex,
+        local_addresses: &mut LocalAddresses,
+        counters: &DriverCounters,
+    ) {
         let (mut datagram_count, mut byte_count) = (0, 0);
         for message in &self.messages {
             let now = read_clock();
+            let local_ip = message.local_ip.filter(|_| node.get_reply_socket() == Some(socket));
+            let source = local_ip.map_or(message.source, |ip| local_addresses.encode_peer(message.source, ip));
             let bytes = &mut self.bytes[message.buffer_index * MESSAGE_CAPACITY..][..message.size];
             for datagram in bytes.chunks_mut(message.segment_size.max(1)) {
-                node.handle_datagram(now, socket, message.source, datagram);
+                node.handle_datagram(now, socket, source, datagram);
                 datagram_count += 1;
             }
             byte_count += message.size as u64;
@@ -86,6 +101,5 @@ fn convert_address(address: &SockaddrStorage) -> Option<SocketAddr> {
     if let Some(&address) = address.as_sockaddr_in() {
         return Some(address.into());
     }
-    let address = address.as_sockaddr_in6()?;
-    Some(address.ip().to_ipv4_mapped().map_or((*address).into(), |ip| (ip, address.port()).into()))
+    Some(unmap_address((*address.as_sockaddr_in6()?).into()))
 }

@@ -1,13 +1,13 @@
 //! Batched sends: `sendmmsg` across destinations, with generic segmentation offload for each.
 
 use std::io::IoSlice;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rustix::io::Errno;
-use rustix::net::addr::SocketAddrArg;
-use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, sendmmsg};
+use nix::errno::Errno;
+use nix::sys::socket::{ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, sendmmsg};
 
 use super::socket::Socket;
 use super::{DriverCounters, MAX_DATAGRAM_SIZE, PartitionSwitch};
@@ -93,7 +93,7 @@ impl SendBatch {
         // These errors mean that the segment size exceeds the MTU, or that the device cannot offload.
         let retries: Vec<Run> = failures
             .into_iter()
-            .filter(|(_, error)| matches!(*error, Errno::MSGSIZE | Errno::INVAL | Errno::IO))
+            .filter(|(_, error)| matches!(*error, Errno::EMSGSIZE | Errno::EINVAL | Errno::EIO))
             .map(|(index, _)| messages[index].clone())
             .collect();
         if retries.is_empty() {
@@ -116,30 +116,51 @@ impl SendBatch {
 
     /// Returns the number of bytes sent, and the index and error of each message that failed.
     fn send_messages(&self, socket: &Socket, messages: &[Run]) -> (usize, Vec<(usize, Errno)>) {
-        let mut parts: Vec<_> = messages
-            .iter()
-            .map(|run| {
-                let slices = [IoSlice::new(&self.bytes[run.range.clone()])];
-                (run.destination.as_any(), slices, SendAncillaryBuffer::default())
-            })
-            .collect();
-        let mut headers: Vec<_> = parts
-            .iter_mut()
-            .map(|(address, slices, control)| MMsgHdr::new_with_addr(address, slices, control))
-            .collect();
-        let mut failures = Vec::new();
-        let mut index = 0;
-        while index < headers.len() {
-            match sendmmsg(&socket.udp, &mut headers[index..], SendFlags::empty()) {
-                Ok(message_count) => index += message_count.max(1),
-                Err(Errno::INTR) => {}
+        let slices = Vec::from_iter(messages.iter().map(|run| [IoSlice::new(&self.bytes[run.range.clone()])]));
+        let peers = messages.iter().map(|run| socket.local_addresses.decode_peer(run.destination));
+        let (destinations, local_ips): (Vec<_>, Vec<_>) = peers.map(|(peer, ip)| (Some(peer.into()), ip)).unzip();
+        let (mut sent_size, mut failures, mut index) = (0, Vec::new(), 0);
+        while let Some(&local_ip) = local_ips.get(index) {
+            let end = index + local_ips[index..].iter().take_while(|&&ip| ip == local_ip).count();
+            match send_from_address(socket, local_ip, &slices[index..end], &destinations[index..end]) {
+                Ok(message_count) => {
+                    sent_size += messages[index..][..message_count].iter().map(|run| run.range.len()).sum::<usize>();
+                    index += message_count.max(1);
+                }
+                Err(Errno::EINTR) => {}
                 Err(error) => {
                     failures.push((index, error));
                     index += 1;
                 }
             }
         }
-        (headers.iter().map(MMsgHdr::bytes_sent).sum(), failures)
+        (sent_size, failures)
+    }
+}
+
+/// Sends messages from `local_ip`, or else from the source address of their routes, and returns how many it has sent.
+fn send_from_address(
+    socket: &Socket,
+    local_ip: Option<IpAddr>,
+    slices: &[[IoSlice<'_>; 1]],
+    destinations: &[Option<SockaddrStorage>],
+) -> Result<usize, Errno> {
+    let send = |control: &[ControlMessage<'_>], control_buffer| {
+        let mut headers = MultiHeaders::preallocate(slices.len(), control_buffer);
+        sendmmsg(socket.udp.as_raw_fd(), &mut headers, slices, destinations, control, MsgFlags::empty())
+            .map(Iterator::count)
+    };
+    match local_ip {
+        None => send(&[], None),
+        Some(IpAddr::V4(ip)) => {
+            let address = libc::in_addr { s_addr: u32::from_ne_bytes(ip.octets()) };
+            let info = libc::in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: address, ipi_addr: address };
+            send(&[ControlMessage::Ipv4PacketInfo(&info)], Some(nix::cmsg_space!(libc::in_pktinfo)))
+        }
+        Some(IpAddr::V6(ip)) => {
+            let info = libc::in6_pktinfo { ipi6_addr: libc::in6_addr { s6_addr: ip.octets() }, ipi6_ifindex: 0 };
+            send(&[ControlMessage::Ipv6PacketInfo(&info)], Some(nix::cmsg_space!(libc::in6_pktinfo)))
+        }
     }
 }
 

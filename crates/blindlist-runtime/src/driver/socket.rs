@@ -6,6 +6,9 @@ use std::net::{SocketAddr, UdpSocket};
 use nix::sys::socket::{setsockopt, sockopt};
 use rustix::net::sockopt::{self as options, Ipv4PathMtuDiscovery};
 
+use super::local_addresses::LocalAddresses;
+use crate::dual_stack::create_dual_stack_socket;
+
 /// Holds about 200 ms of a frontend's traffic at 16M records. The kernel allocates only what is queued.
 const BUFFER_SIZE: usize = 64 << 20;
 
@@ -13,6 +16,7 @@ pub(super) struct Socket {
     /// Unconnected and without `IP_RECVERR`, so the kernel reports no ICMP error to it.
     pub udp: UdpSocket,
     pub address: SocketAddr,
+    pub local_addresses: LocalAddresses,
     pub receive_buffer_size: usize,
     /// The kernel's cumulative drop count at the last receive.
     pub drop_count: u32,
@@ -23,9 +27,14 @@ pub(super) struct Socket {
 
 impl Socket {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let udp = UdpSocket::bind(address)
+        let udp = create_dual_stack_socket(address, socket2::Type::DGRAM)
+            .and_then(|socket| socket.bind(&address.into()).map(|()| UdpSocket::from(socket)))
             .map_err(|error| io::Error::new(error.kind(), format!("cannot bind UDP address {address}: {error}")))?;
-        udp.set_nonblocking(true)?;
+        match address {
+            _ if !address.ip().is_unspecified() => {}
+            SocketAddr::V4(_) => setsockopt(&udp, sockopt::Ipv4PacketInfo, &true)?,
+            SocketAddr::V6(_) => setsockopt(&udp, sockopt::Ipv6RecvPacketInfo, &true)?,
+        }
         options::set_socket_recv_buffer_size_force(&udp, BUFFER_SIZE)
             .or_else(|_| options::set_socket_recv_buffer_size(&udp, BUFFER_SIZE))?;
         options::set_socket_send_buffer_size_force(&udp, BUFFER_SIZE)
@@ -40,6 +49,7 @@ impl Socket {
             address: udp.local_addr()?,
             receive_buffer_size: options::socket_recv_buffer_size(&udp)?,
             udp,
+            local_addresses: LocalAddresses::default(),
             drop_count: 0,
             min_unsegmented_size: if has_segmentation { usize::MAX } else { 0 },
             segment_size: 0,

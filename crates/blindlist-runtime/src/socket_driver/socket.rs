@@ -7,9 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use mio::net::UdpSocket;
 use mio::{Interest, Registry};
-use socket2::{Domain, Socket, Type};
+use socket2::Type;
 
 use super::SOCKET_TOKEN;
+use crate::dual_stack::create_dual_stack_socket;
 use crate::{DriverCounters, PartitionSwitch, SocketIndex, Transmit};
 
 /// The socket buffer sizes to try, in order. A tick of profile `reference` needs the first; macOS rejects it.
@@ -67,11 +68,7 @@ impl Transmit for ClientSocket {
 }
 
 fn create_socket(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-    socket.set_nonblocking(true)?;
-    if address.is_ipv6() {
-        socket.set_only_v6(false)?;
-    }
+    let socket = create_dual_stack_socket(address, Type::DGRAM)?;
     // The remaining options are optional.
     let _ = BUFFER_SIZES.iter().find(|&&size| socket.set_recv_buffer_size(size).is_ok());
     let _ = BUFFER_SIZES.iter().find(|&&size| socket.set_send_buffer_size(size).is_ok());

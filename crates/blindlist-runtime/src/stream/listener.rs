@@ -20,6 +20,7 @@ use tungstenite::{HandshakeError, ServerHandshake};
 
 use super::{BudgetedSocket, DatagramStream, TlsStream, get_crypto_provider, get_websocket_config};
 use crate::clock::read_time;
+use crate::dual_stack::create_dual_stack_socket;
 use crate::{PartitionSwitch, Time, get_subscriber_prefix, lock};
 
 /// The `flowinfo` of a stream's address, whose `scope_id` is the connection's ID. A real flow label has 20 bits.
@@ -34,6 +35,7 @@ const HANDSHAKE_BYTES: usize = 16 << 10;
 const ADDRESS_SHARE: usize = 256;
 /// The connections that are accepted between two rounds of events. Each handshake takes most of a millisecond.
 const MAX_ACCEPT_COUNT: usize = 8;
+const LISTEN_BACKLOG: i32 = 128;
 const MAX_QUEUED_DATAGRAMS: usize = 1 << 16;
 
 /// What the clients of a stream listener may use.
@@ -105,7 +107,7 @@ impl Listener {
         let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
         let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         limits.max_connections = limits.max_connections.min(descriptor_count as usize / 2);
-        let mut socket = TcpListener::bind(address)
+        let mut socket = bind_listener(address)
             .map_err(|error| io::Error::new(error.kind(), format!("cannot bind TCP address {address}: {error}")))?;
         let poll = Poll::new()?;
         poll.registry().register(&mut socket, LISTENER_TOKEN, Interest::READABLE)?;
@@ -238,4 +240,12 @@ fn create_tls_config(pem: &[u8]) -> Result<ServerConfig, Box<dyn std::error::Err
     let mut config = builder.with_no_client_auth().with_single_cert(chain, key)?;
     config.send_tls13_tickets = 0;
     Ok(config)
+}
+
+fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = create_dual_stack_socket(address, socket2::Type::STREAM)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(LISTEN_BACKLOG)?;
+    Ok(TcpListener::from_std(socket.into()))
 }

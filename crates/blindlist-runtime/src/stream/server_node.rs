@@ -90,6 +90,10 @@ impl<N: Node> Node for StreamNode<N> {
         self.node.get_next_deadline().min(self.poll_time)
     }
 
+    fn get_reply_socket(&self) -> Option<SocketIndex> {
+        Some(self.socket)
+    }
+
     fn get_coalescing_interval(&self) -> Duration {
         self.node.get_coalescing_interval()
     }
