@@ -1,4 +1,3 @@
-# expected-failure: 503
 """AVA2, AVA6: the datagrams of one worker of a pool with a spare are delayed by 3 s. No check may be refused.
 --control drops those datagrams instead."""
 

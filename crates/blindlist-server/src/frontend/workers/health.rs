@@ -13,6 +13,9 @@ use crate::operator_links::MAX_SILENT_TICKS;
 const EXCLUSION_TIME: Duration = Duration::from_secs(60);
 /// For this many batch ticks, more stalled workers than a pool can spare are taken to have a common, passing cause.
 const MAX_COMMON_STALL_TICKS: u32 = 20;
+/// A worker of a pool is late from this value of `missed_probe_count`. One miss may be a lost datagram.
+const LATE_PROBE_COUNT: u8 = 2;
+const MAX_MISSED_PROBE_COUNT: u8 = 3;
 
 #[derive(Clone, Default)]
 struct WorkerState {
@@ -23,6 +26,8 @@ struct WorkerState {
     /// Only ticks that ran count, so that a frontend does not take its own pause for that of every worker.
     silent_tick_count: u32,
     excluded_until: Time,
+    /// Rises with each probe that only other workers have answered in time, and falls with each that this one has.
+    missed_probe_count: u8,
 }
 
 /// How far a version has spread among the responsive workers.
@@ -45,6 +50,8 @@ pub(in crate::frontend) struct WorkerHealth {
     min_usable_count: usize,
     /// A worker that has stalled for this many ticks is unusable.
     max_stalled_ticks: u32,
+    /// Whether a worker that is not late can take the keys of those that are.
+    has_timely_worker: bool,
     now: Time,
     /// How often answers disagreed with too few others to name the wrong one.
     pub inconsistency_count: u64,
@@ -58,6 +65,7 @@ impl WorkerHealth {
             workers,
             min_usable_count: 0,
             max_stalled_ticks: u32::MAX,
+            has_timely_worker: false,
             now: Time::default(),
             inconsistency_count: 0,
         }
@@ -82,6 +90,10 @@ impl WorkerHealth {
             worker.silent_tick_count = worker.silent_tick_count.saturating_add(1);
             worker.stalled_tick_count = worker.stalled_tick_count.map(|count| MAX_COMMON_STALL_TICKS.min(count + 1));
         }
+        self.has_timely_worker = self.workers.iter().enumerate().any(|(index, worker)| {
+            let is_timely = worker.missed_probe_count < LATE_PROBE_COUNT && worker.stalled_tick_count.is_none();
+            is_timely && self.get_responsive_status(index).is_some() && !self.is_excluded(index)
+        });
         self.max_stalled_ticks = self.choose_stall_limit();
         self.min_usable_count = self.iter_sets().map(Iterator::count).min().unwrap_or(0);
     }
@@ -123,7 +135,7 @@ impl WorkerHealth {
         (0..self.workers.len()).filter(|&index| self.is_excluded(index)).collect()
     }
 
-    /// Returns the indices within the cell of the workers that are silent, empty, stalled or left out.
+    /// Returns the indices within the cell of the workers that are silent, empty, stalled, late or left out.
     pub fn get_unusable_workers(&self) -> Vec<usize> {
         (0..self.workers.len()).filter(|&index| self.get_usable_status(index).is_none()).collect()
     }
@@ -134,10 +146,22 @@ impl WorkerHealth {
         (worker.silent_tick_count <= MAX_SILENT_TICKS && !worker.status.held.is_empty()).then_some(&worker.status)
     }
 
-    /// Returns the status of a worker that is neither silent, empty, stalled nor left out.
+    /// Returns the status of a worker that is neither silent, empty, stalled, late nor left out.
     pub(super) fn get_usable_status(&self, worker_index: usize) -> Option<&WorkerStatus> {
         let is_stalled = self.workers[worker_index].stalled_tick_count >= Some(self.max_stalled_ticks);
-        self.get_responsive_status(worker_index).filter(|_| !is_stalled && !self.is_excluded(worker_index))
+        let is_late = self.has_timely_worker && self.workers[worker_index].missed_probe_count >= LATE_PROBE_COUNT;
+        self.get_responsive_status(worker_index).filter(|_| !is_stalled && !is_late && !self.is_excluded(worker_index))
+    }
+
+    /// Records whether a worker has answered in time a probe that some worker has. Silence and stalls count by themselves.
+    pub(super) fn record_probe(&mut self, worker_index: usize, is_answered: bool) {
+        let is_responsive = self.get_responsive_status(worker_index).is_some();
+        let worker = &mut self.workers[worker_index];
+        if is_answered {
+            worker.missed_probe_count = worker.missed_probe_count.saturating_sub(1);
+        } else if is_responsive && worker.stalled_tick_count.is_none() {
+            worker.missed_probe_count = MAX_MISSED_PROBE_COUNT.min(worker.missed_probe_count + 1);
+        }
     }
 
     pub(super) fn is_excluded(&self, worker_index: usize) -> bool {

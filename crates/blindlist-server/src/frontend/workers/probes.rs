@@ -1,4 +1,4 @@
-//! Finds a worker of a pool that returns wrong data, which no parity would notice.
+//! Finds a worker of a pool that returns wrong data, which no parity would notice, or whose answers arrive too late.
 //!
 //! A probe is a random key that goes to three workers. It selects half of all rows, so one flipped bit in a worker's
 //! table spoils half of its probes, and the two answers that agree name the third.
@@ -131,6 +131,11 @@ impl Probes {
 impl Probe {
     fn compare_answers(&self, health: &mut WorkerHealth) {
         let complete = self.answers.iter().filter(|(_, answers)| answers.decodable_time.is_some());
+        if complete.clone().next().is_some() {
+            for (worker_index, answers) in &self.answers {
+                health.record_probe(*worker_index, answers.decodable_time.is_some());
+            }
+        }
         let count_equal = |bytes: &[u8]| complete.clone().filter(|(_, other)| other.bytes == bytes).count();
         let outliers: Vec<_> = complete.clone().filter(|(_, answers)| count_equal(&answers.bytes) == 1).collect();
         match (complete.clone().count(), &outliers[..]) {

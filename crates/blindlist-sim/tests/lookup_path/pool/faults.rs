@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use blindlist_protocol::{Operator, Role};
-use blindlist_runtime::simulation::Crash;
+use blindlist_runtime::simulation::{Crash, NetworkConditions};
 use blindlist_server::Worker;
 
 use super::{Pool, PoolParameters, TICK};
@@ -60,6 +60,18 @@ fn keys_of_a_worker_that_receives_nothing_go_to_others() {
 fn keys_of_a_worker_whose_scan_hangs_go_to_others() {
     let mut pool = assert_fault_is_hidden(3, |pool| pool.set_speed(Operator::A, 2, 0.1));
     assert_is_replaced(&mut pool, 2);
+}
+
+#[test]
+fn worker_whose_answers_arrive_late_is_left_out_until_they_are_on_time() {
+    let mut pool = Pool::start(PoolParameters::new(&[200.0; 3], 0.1), 10);
+    for (delay, expected) in [(3 * SECOND, vec![0]), (SECOND / 1000, vec![])] {
+        let conditions = NetworkConditions { delay: delay..=delay, ..NetworkConditions::default() };
+        pool.cluster.world.set_host_conditions(pool.get_worker(0), conditions);
+        pool.run_for(3 * TICK);
+        assert_eq!(pool.run_for(3 * TICK).failed_count, 0, "delay={delay:?}");
+        assert_eq!(pool.cluster.get_frontend_report(Operator::A, 0).unusable_workers, expected);
+    }
 }
 
 #[test]
