@@ -1,4 +1,3 @@
-# expected-failure: 516
 """AVA3 and the target of 99.9% of slots on time: in profile `small` each request is delayed by a random 0 to 180 ms, so that
 some overtake their predecessor. No datagram is lost and the deadline is 1 s. --control uses a constant 180 ms."""
 

@@ -26,7 +26,7 @@ use zeroize::Zeroize;
 use crate::Refusal;
 use crate::queue::{Answer, Hash, Lookup, LookupTarget};
 
-/// The responses that may overtake a fragment in the network before it counts as lost.
+/// The later requests that may be answered before one counts as lost, or those of half a deadline if they are more.
 const REORDER_TOLERANCE: u32 = 2;
 /// More than the time from the start of a tick to its send, so that a lost lookup can take the next slot.
 const MAX_SEND_DELAY: Duration = Duration::from_millis(250);
@@ -234,13 +234,13 @@ impl SlotTracker {
 
     /// Gives up lost slots, so that their lookups take new ones. `serving_masks` is indexed by operator.
     ///
-    /// Frontends answer in order, so a request is lost once every serving one has moved on, or at its timeout.
+    /// Frontends answer in the order of arrival, so a request is lost once every serving one has moved on, or at its timeout.
     pub fn expire_requests(&mut self, now: Time, serving_masks: [u8; 2]) {
         let timeout = self.get_timeout();
+        let tolerance = REORDER_TOLERANCE.max((self.deadline / 2).div_duration_f64(self.request_interval) as u32);
         let is_overtaken = |sequence: u32| {
             serving_masks.iter().zip(&self.answered_sequences).all(|(&mask, sequences)| {
-                let has_moved_on =
-                    |index: usize| is_sequence_after(sequences[index], sequence.wrapping_add(REORDER_TOLERANCE));
+                let has_moved_on = |index: usize| is_sequence_after(sequences[index], sequence.wrapping_add(tolerance));
                 mask != 0 && (0..sequences.len()).filter(|index| mask >> index & 1 == 1).all(has_moved_on)
             })
         };

@@ -60,6 +60,8 @@ pub(super) struct RequestLimiter {
     request_time: Time,
     /// The same, if each sequence number takes one tick.
     sequence_time: Time,
+    /// Bit `n` is set if `newest_sequence - 1 - n` has not arrived, and `sequence_time` has been charged for it.
+    missing_sequences: u32,
 }
 
 impl RequestLimiter {
@@ -70,14 +72,25 @@ impl RequestLimiter {
             return None;
         }
         self.newest_sequence = Some(sequence);
+        let distance = sequence.wrapping_sub(previous);
+        self.missing_sequences = self.missing_sequences.unbounded_shl(distance);
         Some(if !rate.charge_requests(now, &mut self.request_time, 1) {
             RateClass::OverRate
-        } else if rate.charge_requests(now, &mut self.sequence_time, sequence.wrapping_sub(previous)) {
+        } else if rate.charge_requests(now, &mut self.sequence_time, distance) {
+            self.missing_sequences |= !u32::MAX.unbounded_shl(distance - 1);
             RateClass::Conforming
         } else {
             rate.charge_requests(now, &mut self.sequence_time, 1);
             RateClass::SkippedSequence
         })
+    }
+
+    /// Charges the request `sequence` and returns true, once, if a successor has overtaken it and it is within the rate.
+    pub fn accept_reordered_request(&mut self, now: Time, sequence: u32, rate: RequestRate) -> bool {
+        let Some(newest) = self.newest_sequence else { return false };
+        let bit = self.missing_sequences & 1_u32.unbounded_shl(newest.wrapping_sub(sequence).wrapping_sub(1));
+        self.missing_sequences ^= bit;
+        bit != 0 && rate.charge_requests(now, &mut self.request_time, 1)
     }
 }
 
@@ -118,6 +131,18 @@ mod tests {
                     assert_eq!(class, Some(RateClass::Conforming), "seed={seed} index={index}");
                 }
             }
+        }
+    }
+
+    #[test]
+    fn overtaken_request_is_accepted_once_and_only_after_a_conforming_successor() {
+        let (rate, mut limiter) = (RequestRate::new(&create_generation(Profile::Fleet)), RequestLimiter::default());
+        let now = Time(10_u64.pow(12));
+        for (newest, expected) in [(10, vec![]), (13, vec![11, 12]), (30, vec![])] {
+            limiter.classify_request(now, newest, rate);
+            let accepted =
+                (0..40).chain(0..40).filter(|&sequence| limiter.accept_reordered_request(now, sequence, rate));
+            assert_eq!(Vec::from_iter(accepted), expected);
         }
     }
 

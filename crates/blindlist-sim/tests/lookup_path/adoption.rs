@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use blindlist_protocol::messages::client::{Intent, RequestHeader, Ticket};
 use blindlist_protocol::{Operator, Profile, Role};
+use blindlist_runtime::simulation::NetworkConditions;
 
 use crate::cluster::{Cluster, SECOND, create_spec};
 use crate::manual_client::{ManualClient, Request};
@@ -141,4 +142,18 @@ fn requests_that_keep_moving_their_batch_do_not_postpone_the_responses() {
         let acknowledged_sequence = client.get_received(&cluster, 0).status.unwrap().acknowledged_sequence;
         assert!(sequence - acknowledged_sequence <= 3, "no response for over one and a half ticks at {sequence}");
     }
+}
+
+#[test]
+fn requests_that_their_successors_overtake_lose_no_slot() {
+    let mut cluster = Cluster::start(&create_spec(Profile::Small, 200, 16, 4), 1);
+    cluster.add_clients(4);
+    cluster.wait_until_ready(4, 5 * SECOND);
+    let conditions =
+        NetworkConditions { delay: Duration::ZERO..=Duration::from_millis(180), ..NetworkConditions::default() };
+    cluster.clients.iter().for_each(|client| cluster.world.set_host_conditions(client.0, conditions.clone()));
+    cluster.world.run_for(30 * SECOND);
+    let (failed_count, sent_count) =
+        (crate::count_failed_slots(&cluster), cluster.sum_slot_counters(|slots| slots.sent));
+    assert!(failed_count <= sent_count / 1000, "{:?}", cluster.get_client_status(0).slots);
 }

@@ -41,6 +41,10 @@ impl ClientSet {
         session.version_number = version.and(NonZeroU64::new(header.version.get()));
         let max_requests = ((self.timing.delay + self.timing.slack) / self.timing.period) as usize + 4;
         let unopened = session.unopened_request.take_if(|unopened| unopened.0 == sequence);
+        // An overtaken request moves no phase, and waits for the session's next batch.
+        let is_reordered = !self.phases.is_tick_past_deadline()
+            && session.limiter.accept_reordered_request(now, sequence, self.request_rate);
+        let unopened = unopened.or(is_reordered.then_some((sequence, RateClass::Conforming)));
         let pending = session.get_or_create_pending(&mut self.buffers);
         if let Some((_, class)) = unopened {
             if self.phases.is_tick_past_deadline() {
