@@ -97,6 +97,7 @@ impl ClientNode {
         } else if is_joined && reason == JoinReason::Recovery {
             let deadline = self.shared.trust.generation().deadline().min(request_interval);
             let advance = self.random.next_below((request_interval - deadline).as_nanos() as u64 + 1);
+            self.links.iter_mut().for_each(|link| link.early_sequence = Some(self.sequence));
             let second_slot_time = now + (request_interval - Duration::from_nanos(advance));
             (self.mode, self.schedule) = (Mode::Querying, Schedule::new(second_slot_time, request_interval));
         } else if is_joined && (reason == JoinReason::NetworkChange || self.stream_count > 0) {

@@ -56,6 +56,8 @@ pub(crate) struct OperatorLink {
     header: RequestHeader,
     /// The groups in a row that were full.
     full_group_count: usize,
+    /// A request outside the client's phase. If it is refused, that shows only that the batches at its time were full.
+    pub early_sequence: Option<u32>,
 }
 
 impl OperatorLink {
@@ -82,6 +84,7 @@ impl OperatorLink {
             has_left: false,
             header: RequestHeader { sequence: 0, intent: Intent::Join, ticket: None },
             full_group_count: 0,
+            early_sequence: None,
         };
         link.join_next_group(random);
         link
@@ -244,6 +247,9 @@ impl OperatorLink {
         }
         member.reset_timeouts();
         if member.status.as_ref().is_some_and(|newest| is_sequence_after(newest.acknowledged_sequence, sequence)) {
+            return;
+        }
+        if self.early_sequence == Some(sequence) && matches!(status.admission, Admission::Full(_)) {
             return;
         }
         if let Admission::Admitted(offered) = status.admission {
@@ -418,7 +424,7 @@ impl OperatorLink {
     }
 
     fn join_group(&mut self, position: usize) {
-        self.trial = None;
+        (self.trial, self.early_sequence) = (None, None);
         let group = &self.directory.groups[position];
         self.members = (0..group.frontends.len()).map(|member_index| self.create_member(group, member_index)).collect();
         (self.group_position, self.ticket, self.leave_time, self.has_left) = (Some(position), None, None, false);

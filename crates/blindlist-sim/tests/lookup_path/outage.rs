@@ -115,6 +115,21 @@ fn clients_that_start_during_an_outage_spread_over_the_tick() {
 }
 
 #[test]
+fn clients_whose_first_slot_after_an_outage_finds_no_batch_are_served_in_the_next_tick() {
+    let mut spec = create_spec(Profile::Fleet, 30_000, 300, 1);
+    (spec.settings.control_interval_ms, spec.settings.worker_lane_bytes) = (200, 30_000);
+    let mut cluster = Cluster::start(&spec, 1);
+    let frontends = Operator::BOTH.map(|operator| cluster.list_hosts(operator, Role::Frontend)).concat();
+    cluster.add_clients(150);
+    (0..150).for_each(|index| cluster.install_snapshot(index));
+    cluster.world.partition_one_way(&Vec::from_iter(cluster.clients.iter().map(|client| client.0)), &frontends);
+    cluster.world.run_for(20 * SECOND);
+    cluster.world.heal_partitions();
+    cluster.world.run_for(35 * SECOND);
+    assert_eq!([(); 3].map(|()| count_unserved_clients(&mut cluster, 30 * SECOND)), [0; 3]);
+}
+
+#[test]
 fn clients_return_while_one_address_floods_every_frontend_with_hellos() {
     const TICK: Duration = Duration::from_secs(3);
     for kind in SLOT_KINDS {
