@@ -1,4 +1,3 @@
-# expected-failure: 509
 """AVA2: both frontends of one group lose their workers, while another cell is healthy and has free leases.
 Every agent must get records again. --control kills both frontends instead, after which the agents move."""
 

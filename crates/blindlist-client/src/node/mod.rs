@@ -244,7 +244,10 @@ impl Node for ClientNode {
                 KeyAnnouncement::KIND => self.links[operator.index()].handle_key_announcement(member_index, body),
                 FRAME_LANE_CHUNK => self.handle_chunk(now, operator, member_index, is_authenticated, body),
                 _ if !is_authenticated => {}
-                FragmentHeader::KIND => self.slots.handle_fragment(now.time, frame_source, body),
+                FragmentHeader::KIND => {
+                    self.links[operator.index()].outage.record_fragment(body);
+                    self.slots.handle_fragment(now.time, frame_source, body);
+                }
                 ResponseStatus::KIND => {
                     if let Ok(status) = ResponseStatus::decode_frame(body) {
                         self.handle_status(now.time, operator, member_index, status);

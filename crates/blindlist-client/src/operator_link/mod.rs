@@ -3,6 +3,7 @@
 //! Every decision here is a function of time and of received messages. None can see the queue.
 
 mod member;
+mod outage;
 mod provisional;
 
 use std::net::SocketAddr;
@@ -17,6 +18,7 @@ use blindlist_protocol::{Digest, Directory, DirectoryGroup, NodeId, Operator, Ro
 use blindlist_runtime::{Now, Random, Time, Transmit};
 
 use self::member::Member;
+use self::outage::OutageDetector;
 
 /// The most groups that a client asks before it takes the service to be full.
 const MAX_GROUP_ATTEMPTS: usize = 64;
@@ -50,6 +52,9 @@ pub(crate) struct OperatorLink {
     ticket: Option<(Ticket, u32)>,
     /// When to give up on a group that has a full member.
     leave_time: Option<Time>,
+    pub outage: OutageDetector,
+    /// Whether the group has served nothing for too long, so that the next request releases the lease.
+    is_group_failing: bool,
     /// Whether the last request released the lease, so that the next goes to another group.
     has_left: bool,
     /// The header of the current request, which is the same for all members.
@@ -71,6 +76,8 @@ impl OperatorLink {
     ) -> Self {
         let mut link = Self {
             key_digest: trust.get_key_digest(operator.into()),
+            outage: OutageDetector::new(trust.generation()),
+            is_group_failing: false,
             trust,
             operator,
             shape,
@@ -199,6 +206,7 @@ impl OperatorLink {
     pub fn reconnect(&mut self) {
         self.full_group_count = 0;
         self.leave_time = None;
+        self.outage.restart_timeout();
         for member in &mut self.members {
             member.link.reconnect();
             member.status = None;
@@ -209,6 +217,7 @@ impl OperatorLink {
     /// Starts again in a random group, with nothing that ties the new sessions to the previous ones.
     pub fn restart(&mut self, directory: Arc<Directory>, route: u32, random: &mut dyn Random) {
         (self.directory, self.route, self.group_position, self.full_group_count) = (directory, route, None, 0);
+        self.outage = OutageDetector::new(self.trust.generation());
         self.join_next_group(random);
     }
 
@@ -273,6 +282,9 @@ impl OperatorLink {
     /// Reconnects to silent members and changes group if needed. `silence_timeout` is how long an answer may take.
     pub fn check_members(&mut self, now: Time, silence_timeout: Duration, random: &mut dyn Random) {
         self.members.iter_mut().for_each(|member| member.check_timeout(now, silence_timeout));
+        let statuses = self.members.iter().filter_map(|member| member.status.as_ref());
+        self.is_group_failing |=
+            self.directory.groups.len() > 1 && !self.has_left && self.outage.poll_departure(now, statuses, random);
         let is_group_silent = self.members.iter().all(|member| member.is_silent) && self.directory.groups.len() > 1;
         if self.has_left || is_group_silent && self.members.len() == 1 {
             // A group that is down may have room, so it does not count towards a full service.
@@ -301,7 +313,8 @@ impl OperatorLink {
 
     /// Decides on the header of the request with `sequence`.
     pub fn begin_request(&mut self, now: Time, sequence: u32, intent: Intent) {
-        self.has_left = self.group_position.is_none() || self.leave_time.is_some_and(|time| now >= time);
+        self.has_left =
+            self.group_position.is_none() || self.is_group_failing || self.leave_time.is_some_and(|time| now >= time);
         let intent = if self.has_left { Intent::Release } else { intent };
         self.header = RequestHeader { sequence, intent, ticket: self.ticket.map(|(ticket, _)| ticket) };
     }
@@ -424,7 +437,8 @@ impl OperatorLink {
     }
 
     fn join_group(&mut self, position: usize) {
-        (self.trial, self.early_sequence) = (None, None);
+        (self.trial, self.early_sequence, self.is_group_failing) = (None, None, false);
+        self.outage.restart_timeout();
         let group = &self.directory.groups[position];
         self.members = (0..group.frontends.len()).map(|member_index| self.create_member(group, member_index)).collect();
         (self.group_position, self.ticket, self.leave_time, self.has_left) = (Some(position), None, None, false);

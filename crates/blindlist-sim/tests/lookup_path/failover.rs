@@ -65,6 +65,68 @@ fn draining_a_group_refuses_no_check_at_a_long_tick() {
     assert_eq!(cluster.get_frontend_report(Operator::A, 2 - frontend_index).lease_count, 1);
 }
 
+/// Cuts the members of operator A's group from `frontend_index` off from its nodes of `role`.
+fn isolate_group(cluster: &mut Cluster, frontend_index: usize, role: Role) {
+    let members = &cluster.list_hosts(Operator::A, Role::Frontend)[frontend_index..][..2];
+    cluster.world.partition_both_ways(members, &cluster.list_hosts(Operator::A, role));
+}
+
+#[test]
+fn client_leaves_a_group_that_is_cut_off_from_its_workers_or_stores() {
+    for (role, tick_count) in [(Role::Worker, 12), (Role::Store, 21)] {
+        let (mut cluster, frontend_index) = start_fleet_with_spare_cell(9);
+        isolate_group(&mut cluster, frontend_index, role);
+        cluster.world.run_for(tick_count * 30 * SECOND);
+        cluster.submit_check(0, 3);
+        assert_eq!(cluster.collect_results(35 * SECOND).answer_count, 1, "{role}");
+        assert_eq!(cluster.get_frontend_report(Operator::A, 2 - frontend_index).lease_count, 1);
+    }
+}
+
+#[test]
+fn client_stays_in_a_group_while_one_member_serves() {
+    let (mut cluster, frontend_index) = start_with_spare_cell(16);
+    let member = cluster.get_host(Operator::A, Role::Frontend, frontend_index);
+    cluster.world.partition_both_ways(&[member], &cluster.list_hosts(Operator::A, Role::Worker));
+    cluster.run_checks(25, SECOND);
+    assert_eq!(cluster.collect_results(SECOND).answer_count, 25);
+    assert_eq!(cluster.get_frontend_report(Operator::A, 2 - frontend_index).client_links.handshakes_completed, 0);
+}
+
+#[test]
+fn moves_in_an_outage_of_the_whole_operator_slow_down_and_keep_the_requests_constant() {
+    const TICK: Duration = Duration::from_secs(1);
+    let record_requests = |checks_per_second: u64| {
+        let mut spec = create_spec(Profile::Fleet, 1000, 1, 1);
+        spec.cell_count = 2;
+        let mut cluster = Cluster::start(&spec, 17);
+        cluster.add_clients(1);
+        cluster.install_snapshot(0);
+        cluster.world.run_for(10 * SECOND);
+        let (client, (sender, receiver)) = (cluster.clients[0].0, std::sync::mpsc::channel());
+        cluster.world.set_send_observer(move |sent| {
+            if sent.host == client {
+                sender.send((sent.time, sent.destination, sent.bytes.len())).unwrap();
+            }
+        });
+        [0, 2].into_iter().for_each(|index| isolate_group(&mut cluster, index, Role::Worker));
+        for _ in 0..150 {
+            (0..checks_per_second).for_each(|host_number| cluster.submit_check(0, host_number));
+            cluster.world.run_for(SECOND);
+        }
+        // The timeouts are 10 to 20 s, 20 to 40 s, 40 to 80 s and 80 to 160 s.
+        let reports = [0, 2].map(|index| cluster.get_frontend_report(Operator::A, index));
+        let move_count = reports.iter().map(|report| report.client_links.handshakes_completed).sum::<u64>() - 1;
+        assert!((2..=3).contains(&move_count), "move_count={move_count}");
+        Vec::from_iter(receiver.try_iter())
+    };
+    let requests = record_requests(0);
+    assert!(requests == record_requests(20));
+    for [previous, _, _, _, next] in requests.array_windows() {
+        assert!(previous.2 == next.2 && (next.0 - previous.0).abs_diff(TICK) < TICK / 20, "{previous:?} {next:?}");
+    }
+}
+
 #[test]
 fn client_recovers_although_the_first_request_of_each_session_is_dropped() {
     const TICK: Duration = Duration::from_secs(30);

@@ -1,0 +1,77 @@
+//! The decision to leave a frontend group that responds but does not serve: it has lost its workers or its stores.
+//!
+//! An operator treats real and dummy slots alike, so nothing here depends on demand.
+
+use std::time::Duration;
+
+use blindlist_protocol::Generation;
+use blindlist_protocol::messages::client::ResponseStatus;
+use blindlist_protocol::messages::fragments::FragmentHeader;
+use blindlist_runtime::{Random, Time};
+
+/// The shortest outage that moves a client, unless three ticks are longer. A restart of several workers is over sooner.
+const MIN_OUTAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each move that does not help doubles the timeout up to this factor, because the whole operator may be down.
+const MAX_BACKOFF_FACTOR: u32 = 8;
+
+pub(crate) struct OutageDetector {
+    timeout: Duration,
+    /// Two thirds of the freshness bound, in which the client can move before its version expires.
+    min_validity_ms: u32,
+    /// Whether a share and whether a refusal has arrived since the last tick.
+    has_share: bool,
+    has_refusal: bool,
+    leave_time: Option<Time>,
+    backoff_factor: u32,
+}
+
+impl OutageDetector {
+    pub fn new(generation: &Generation) -> Self {
+        Self {
+            timeout: MIN_OUTAGE_TIMEOUT.max(3 * generation.request_interval()),
+            min_validity_ms: generation.freshness_ms / 3 * 2,
+            has_share: false,
+            has_refusal: false,
+            leave_time: None,
+            backoff_factor: 1,
+        }
+    }
+
+    /// Records the `body` of a fragment frame from any member of the group. A refusal has only the header.
+    pub fn record_fragment(&mut self, body: &[u8]) {
+        *if body.len() > size_of::<FragmentHeader>() { &mut self.has_share } else { &mut self.has_refusal } = true;
+    }
+
+    /// Returns whether the client must leave the group whose responding members have sent `statuses`. Runs once per tick.
+    pub fn poll_departure<'a>(
+        &mut self,
+        now: Time,
+        statuses: impl Iterator<Item = &'a ResponseStatus>,
+        random: &mut dyn Random,
+    ) -> bool {
+        let get_validity_ms = |status: &ResponseStatus| status.versions.iter().map(|version| version.validity_ms).max();
+        let is_stale =
+            statuses.map(get_validity_ms).max().is_some_and(|validity| validity < Some(self.min_validity_ms));
+        let (has_share, has_refusal) = (std::mem::take(&mut self.has_share), std::mem::take(&mut self.has_refusal));
+        if has_share && !is_stale {
+            (self.leave_time, self.backoff_factor) = (None, 1);
+            return false;
+        }
+        if !has_refusal && !is_stale {
+            return false;
+        }
+        // The random part keeps the clients of one group from arriving at the others together.
+        let timeout = self.timeout * self.backoff_factor;
+        let draw_leave_time = || now + timeout + Duration::from_nanos(random.next_below(timeout.as_nanos() as u64));
+        let is_due = now >= *self.leave_time.get_or_insert_with(draw_leave_time);
+        if is_due {
+            self.backoff_factor = (2 * self.backoff_factor).min(MAX_BACKOFF_FACTOR);
+        }
+        is_due
+    }
+
+    /// Restarts the timeout for another group or new sessions.
+    pub fn restart_timeout(&mut self) {
+        (self.has_share, self.has_refusal, self.leave_time) = (false, false, None);
+    }
+}
