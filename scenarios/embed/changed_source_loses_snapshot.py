@@ -1,4 +1,3 @@
-# expected-failure: 517
 """PRE8, PRE9: an agent with a healthy state directory keeps its prefilter there, and reports no storage_fault.
 
 The first mirror is slow, so filter_source is changed. The previous connection writes to the same store for two check timeouts.

@@ -10,11 +10,11 @@
 //! | `*.partial`, `download.budget` | An unfinished snapshot, and the used budget. |
 //! | `confirmed-*.directory` | The newest directory of each operator. |
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 use blindlist_protocol::{
     Digest, Directory, FileId, IssuedVersion, KeyStatement, Operator, Party, Signed, Trust, decode, encode,
@@ -42,6 +42,8 @@ pub(super) struct GenerationStore {
     pub predecessors: Mutex<Vec<PathBuf>>,
     /// The snapshot that the log on disk names. Any other is removed when nothing reads it.
     logged_id: Arc<AtomicU64>,
+    /// The snapshots that any connection of the client reads or writes.
+    open_snapshots: Mutex<Vec<Weak<SnapshotPath>>>,
     log: Mutex<Option<OpenLog>>,
 }
 
@@ -54,7 +56,14 @@ struct OpenLog {
 
 impl GenerationStore {
     pub fn new(path: PathBuf, fault: Option<StorageFault>) -> Self {
-        Self { path, fault, predecessors: Mutex::default(), logged_id: Arc::default(), log: Mutex::default() }
+        Self {
+            path,
+            fault,
+            predecessors: Mutex::default(),
+            logged_id: Arc::default(),
+            open_snapshots: Mutex::default(),
+            log: Mutex::default(),
+        }
     }
 
     /// Returns the stored prefilter of this generation, or else of a predecessor, if a publisher has signed its digest.
@@ -98,8 +107,20 @@ impl GenerationStore {
         }
     }
 
-    fn create_snapshot_path(&self, id: u64) -> SnapshotPath {
-        SnapshotPath { id, path: self.path.join(get_snapshot_name(id)), logged_id: Arc::clone(&self.logged_id) }
+    /// All users of the snapshot `id` share the result, so that only the last one removes the file.
+    fn create_snapshot_path(&self, id: u64) -> Arc<SnapshotPath> {
+        let mut open_snapshots = lock(&self.open_snapshots);
+        open_snapshots.retain(|snapshot| snapshot.strong_count() > 0);
+        if let Some(snapshot) = open_snapshots.iter().filter_map(Weak::upgrade).find(|snapshot| snapshot.id == id) {
+            return snapshot;
+        }
+        let snapshot = Arc::new(SnapshotPath {
+            id,
+            path: self.path.join(get_snapshot_name(id)),
+            logged_id: Arc::clone(&self.logged_id),
+        });
+        open_snapshots.push(Arc::downgrade(&snapshot));
+        snapshot
     }
 
     fn get_partial_path(&self, download: FileId) -> PathBuf {
@@ -126,8 +147,11 @@ impl GenerationStore {
     /// Fails if another connection of this client is downloading the same snapshot.
     fn open_partial(&self, path: PathBuf) -> io::Result<(File, PathBuf)> {
         let is_resumable = |other: &PathBuf| *other == path && is_regular_file(other) && !has_other_name(other);
+        let is_locked = |other: &PathBuf| {
+            open_regular_file(other).is_some_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
+        };
         list_entries(&self.path)
-            .filter(|other| is_partial(other) && !is_resumable(other))
+            .filter(|other| is_partial(other) && !is_resumable(other) && (*other == path || !is_locked(other)))
             .for_each(|other| remove_entry(&other));
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         file.try_lock()?;
@@ -154,10 +178,8 @@ impl GenerationStore {
         snapshot_file.sync_all()?;
         let contents = encode_record(filter, None);
         let file = self.replace_file(LOG_NAME, &contents)?;
-        let previous_id = self.logged_id.swap(id, Ordering::Relaxed);
-        if previous_id != id {
-            remove_entry(&self.path.join(get_snapshot_name(previous_id)));
-        }
+        // This removes the previous snapshot, unless a connection still reads it.
+        drop(self.create_snapshot_path(self.logged_id.swap(id, Ordering::Relaxed)));
         lock(&self.predecessors).drain(..).for_each(|path| remove_entry(&path));
         Ok(OpenLog { file, size: contents.len(), newest })
     }

@@ -15,7 +15,7 @@ use blindlist_server::FilterWriter;
 use blindlist_table::{Location, PopularSites, PrefilterState, Record, Table, ThreatType};
 use blindlist_url::hash_expression;
 
-use super::generation_store::list_entries;
+use super::generation_store::{GenerationStore, list_entries};
 use super::snapshot_file::FileOutput;
 use super::state_directory::StateDirectory;
 use crate::prefilter::{ClientStore, SnapshotOutput, VersionedFilter};
@@ -90,7 +90,18 @@ impl Fixture {
 
     /// Downloads the prefilter, and saves it in the directory `state`.
     fn download_filter(&self, sources: Vec<String>) -> Result<VersionedFilter, DownloadFault> {
-        let store = Arc::new(StateDirectory::open(&self.get_path("state")).open_first_store(&self.trust));
+        self.download_to_store(&self.open_store(), sources)
+    }
+
+    fn open_store(&self) -> Arc<GenerationStore> {
+        Arc::new(StateDirectory::open(&self.get_path("state")).open_first_store(&self.trust))
+    }
+
+    fn download_to_store(
+        &self,
+        store: &Arc<GenerationStore>,
+        sources: Vec<String>,
+    ) -> Result<VersionedFilter, DownloadFault> {
         let (options, create_random) = (ClientOptions::default(), || Box::new(SeededRandom::new(0)));
         let (_node, checker) = ClientNode::with_store(
             &self.config,
@@ -325,6 +336,18 @@ fn client_starts_and_reports_the_cause_if_it_cannot_write_its_state_directory() 
         assert_eq!(client.checker().get_status(read_clock()).storage_fault, Some(expected));
     }
     assert!(list_files() == expected_files, "a client without the lock has changed the directory");
+}
+
+#[test]
+fn two_connections_of_one_store_keep_their_snapshots_until_neither_the_log_nor_they_need_them() {
+    let fixture = Fixture::new(1);
+    let store = fixture.open_store();
+    let [active, previous] =
+        [(); 2].map(|()| fixture.download_to_store(&store, vec![fixture.get_source("files")]).unwrap());
+    assert_eq!(store.save_filter(&active), Ok(()));
+    drop((active, previous));
+    assert_eq!(list_entries(&store.path).filter(|path| path.extension() == Some("snapshot".as_ref())).count(), 1);
+    assert!(fixture.open_store().load_filter(&fixture.trust).is_some());
 }
 
 #[test]
