@@ -1,6 +1,7 @@
 # A fault fires one alert of kind "cause". Alerts of kind "impact" tell what follows from it.
 # The thresholds assume the default freshness_ms, publish_interval_ms and recovery targets, a job named blindlist, and a
 # scrape_interval of at most 30 s. A duration in seconds is written as MINUTES * 60, so that the tests can scale it.
+# The target label generation separates the nodes of two sites, which have the same names.
 groups:
   - name: blindlist
     rules:
@@ -12,12 +13,14 @@ groups:
           * on (instance) group_left (node) topk by (instance) (1, last_over_time(blindlist_ready[7d]))
           or on (instance) up{job="blindlist"} == 0
       - alert: BlindlistProcessDown
-        # A standby publisher does not run.
+        # A standby publisher does not run. A publisher's successor has the same generation and another name.
         expr: >-
-          blindlist:down unless (blindlist:down{node=~"publisher-.*"} and on () blindlist_ready{role="publisher"})
+          blindlist:down
+          unless (blindlist:down{node=~"publisher-.*"} and on (generation) blindlist_ready{role="publisher"}
+            unless on (generation, node) blindlist_ready)
           unless (blindlist:down{node=~"publisher-.*"}
-            unless on (instance) topk(1, last_over_time(blindlist_clock_timestamp_seconds{role="publisher"}[7d]))
-            and on () last_over_time(blindlist_clock_timestamp_seconds{role="publisher"}[7d]))
+            unless on (generation, node) topk by (generation) (1, last_over_time(blindlist_clock_timestamp_seconds{role="publisher"}[7d]))
+            and on (generation) last_over_time(blindlist_clock_timestamp_seconds{role="publisher"}[7d]))
         for: 2m
         labels: {severity: warning, kind: cause}
         annotations:
@@ -28,7 +31,10 @@ groups:
           last_over_time(blindlist_list_version{role="store"}[7d] offset 2m) - blindlist_loaded_version > 0
           and time() - timestamp(blindlist_uptime_seconds) + blindlist_uptime_seconds < 2 * 60
       - alert: BlindlistDamagedFiles
-        expr: increase(blindlist_damaged_files_total[15m]) > 0
+        # Damage that is found at a start is in the counter's first sample, so it is no increase.
+        expr: >-
+          increase(blindlist_damaged_files_total[15m]) > 0
+          or blindlist_damaged_files_total > 0 and blindlist_uptime_seconds < 15 * 60
         labels: {severity: warning, kind: cause}
         annotations:
           summary: Files of {{ $labels.node }} were missing or corrupt, and are fetched again. Its log names them. Test the disk.
@@ -48,7 +54,7 @@ groups:
       - alert: BlindlistPublisherChanged
         expr: >-
           blindlist_ready{role="publisher"} == 1
-          and on () count(max by (node) (max_over_time(blindlist_ready{role="publisher"}[10m])) == 1) > 1
+          and on (generation) count by (generation) (max by (generation, node) (max_over_time(blindlist_ready{role="publisher"}[10m])) == 1) > 1
         labels: {severity: warning, kind: cause}
         annotations:
           summary: "{{ $labels.node }} has replaced another publisher. Check its feeds, and that the mirrors serve its files."
@@ -62,7 +68,7 @@ groups:
       - alert: BlindlistMemoryFault
         expr: >-
           increase(blindlist_table_mismatches_total[1h]) > 0
-          unless on (node) max_over_time(ALERTS{alertname="BlindlistWorkerExcluded"}[1h])
+          unless on (generation, node) max_over_time(ALERTS{alertname="BlindlistWorkerExcluded"}[1h])
         labels: {severity: warning, kind: cause}
         annotations:
           summary: The table in the memory of {{ $labels.node }} was corrupt, and has been loaded again. Test the memory.
@@ -98,7 +104,7 @@ groups:
         annotations:
           summary: "{{ $labels.node }} does not apply the saved versions. Check its disk and the CPU load."
       - alert: BlindlistWorkerExcluded
-        expr: max by (node) (label_replace(max_over_time(blindlist_worker_excluded[10m]), "node", "$1", "worker", "(.+)")) > 0
+        expr: max by (generation, node) (label_replace(max_over_time(blindlist_worker_excluded[10m]), "node", "$1", "worker", "(.+)")) > 0
         labels: {severity: critical, kind: cause}
         annotations:
           summary: "{{ $labels.node }} returned wrong data. Test its memory, erase its data directory and restart it."
@@ -131,7 +137,7 @@ groups:
       - alert: BlindlistKeyStatementMissing
         expr: >-
           count(blindlist_key_statement_serial < on (issuer) group_left () max by (issuer) (blindlist_key_statement_serial)
-          unless on (node) blindlist:isolated)
+          unless on (generation, node) blindlist:isolated)
         for: 10m
         labels: {severity: critical, kind: cause}
         annotations:
@@ -141,20 +147,20 @@ groups:
       - record: blindlist:link_rate
         expr: rate(blindlist_peer_received_datagrams_total[2m])
       - record: blindlist:explained_silence
-        expr: group by (node) (blindlist:down or ALERTS{alertname="BlindlistKeyInvalid"})
+        expr: group by (generation, node) (blindlist:down or ALERTS{alertname="BlindlistKeyInvalid"})
       - record: blindlist:silent_link
         # A publisher that a store has never heard, or whose successor it hears, is a standby.
         expr: >-
           blindlist:link_rate == 0
           unless blindlist_peer_received_datagrams_total{peer=~"publisher-.*"} == 0
           unless (blindlist:link_rate{peer=~"publisher-.*"} and on (instance) blindlist:link_rate{peer=~"publisher-.*"} > 0)
-          unless on (node) blindlist:explained_silence
-          unless on (peer) label_replace(blindlist:explained_silence, "peer", "$1", "node", "(.+)")
+          unless on (generation, node) blindlist:explained_silence
+          unless on (generation, peer) label_replace(blindlist:explained_silence, "peer", "$1", "node", "(.+)")
       - record: blindlist:isolated
         expr: >-
-          group by (node) (blindlist:silent_link unless on (node) blindlist:link_rate > 0)
-          or group by (node) (label_replace(
-            blindlist:silent_link unless on (peer) blindlist:link_rate > 0, "node", "$1", "peer", "(.+)"))
+          group by (generation, node) (blindlist:silent_link unless on (generation, node) blindlist:link_rate > 0)
+          or group by (generation, node) (label_replace(
+            blindlist:silent_link unless on (generation, peer) blindlist:link_rate > 0, "node", "$1", "peer", "(.+)"))
       - alert: BlindlistNodeIsolated
         expr: blindlist:isolated unless on () ALERTS{alertname="BlindlistKeyRejected"}
         for: 1m
@@ -163,8 +169,8 @@ groups:
           summary: "{{ $labels.node }} hears no peer, or none hears it. Check its firewall. Another party's node may be down."
       - record: blindlist:partitioned_link
         expr: >-
-          blindlist:silent_link unless on (node) blindlist:isolated
-          unless on (peer) label_replace(blindlist:isolated, "peer", "$1", "node", "(.+)")
+          blindlist:silent_link unless on (generation, node) blindlist:isolated
+          unless on (generation, peer) label_replace(blindlist:isolated, "peer", "$1", "node", "(.+)")
       - alert: BlindlistPartition
         expr: count(blindlist:partitioned_link)
         for: 2m
@@ -255,9 +261,11 @@ groups:
         expr: group(blindlist:down{node=~".*-frontend-.*"} or blindlist_ready{role="frontend"} == 0)
       - alert: BlindlistOperatorsDisagree
         # An operator also lags while its workers download a large update, or while it cannot vouch.
+        # If both list a number under different manifests, the canary stays below it.
         expr: >-
           (max without (cause) (blindlist_agent_protection_cause{cause="no_fresh_version"})
           or max without (operator) (blindlist_agent_operator_version) > min without (operator) (blindlist_agent_operator_version)
+          or min without (operator) (blindlist_agent_operator_version offset 2m) > blindlist_list_version
           or max without (operator) (blindlist_agent_operator_key_serials) > min without (operator) (blindlist_agent_operator_key_serials))
           unless on () (blindlist:frontend_fault or blindlist:silent_link or blindlist_lane_backlog_bytes{role="worker"} > 0)
           unless on (instance) ALERTS{alertname=~"BlindlistVerificationFailed|BlindlistDownloadFailed"}

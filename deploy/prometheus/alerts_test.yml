@@ -273,3 +273,40 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: [{labels: '{alertname="BlindlistKeyRejected"}', value: 1}]
+  # The publisher of generation 1 dies beside its standby, and beside generation 2, whose standby has taken over.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="blindlist", instance="failing", generation="1", node="publisher-0"}', values: 1x5 0x24}
+      - {series: 'up{job="blindlist", instance="standby", generation="1", node="publisher-1"}', values: 0x30}
+      - {series: 'up{job="blindlist", instance="replaced", generation="2", node="publisher-0"}', values: 0x30}
+      - {series: 'blindlist_ready{instance="failing", generation="1", node="publisher-0", role="publisher"}', values: 1x5 stale}
+      - {series: 'blindlist_ready{instance="healthy", generation="2", node="publisher-1", role="publisher"}', values: 1x30}
+      - {series: 'blindlist_clock_timestamp_seconds{instance="failing", generation="1", node="publisher-0", role="publisher"}', values: 0+60x5 stale}
+      - {series: 'blindlist_clock_timestamp_seconds{instance="healthy", generation="2", node="publisher-1", role="publisher"}', values: 0+60x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="BlindlistProcessDown", instance="failing"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_damaged_files_total{instance="healthy"}', values: 1x30}
+      - {series: 'blindlist_damaged_files_total{instance="failing"}', values: _x25 1x5}
+      - {series: 'blindlist_uptime_seconds{instance="healthy"}', values: 0+60x30}
+      - {series: 'blindlist_uptime_seconds{instance="failing"}', values: _x25 0+60x5}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="BlindlistDamagedFiles", instance="failing"}', value: 1}]
+  # From minute 1 both operators list the same numbers, and one lists other manifests. Version 1 is fresh until minute 11.
+  - interval: 1m
+    input_series:
+      - {series: 'blindlist_agent_operator_version{instance="healthy", operator="a"}', values: 1+1x10}
+      - {series: 'blindlist_agent_operator_version{instance="healthy", operator="b"}', values: 1+1x10}
+      - {series: 'blindlist_agent_operator_version{instance="failing", operator="a"}', values: 1+1x10}
+      - {series: 'blindlist_agent_operator_version{instance="failing", operator="b"}', values: 1+1x10}
+      - {series: 'blindlist_list_version{instance="healthy"}', values: 0+1x10}
+      - {series: 'blindlist_list_version{instance="failing"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="BlindlistOperatorsDisagree", instance="failing"}', value: 1}]

@@ -1,4 +1,3 @@
-# expected-failure: 519
 """OPS10, COM5: while two generations run side by side, the death of one's publisher must fire ProcessDown.
 
 The publisher's party scrapes its own nodes, in both sites. The control has only one generation.

@@ -16,11 +16,12 @@ impl Site {
     /// Writes `firewall.csv`, and a Prometheus `file_sd` file for each host.
     pub(super) fn write_inventory(&self, plan: &SitePlan) -> Result<(), ApiError> {
         let mut targets = BTreeMap::<_, Vec<_>>::new();
+        let generation = plan.spec.generation.number.to_string();
         for (node, host) in plan.iter_nodes() {
             let [name, role, party] = [node.to_string(), node.role.to_string(), node.party.to_string()];
             targets.entry(self.get_targets_file(host)).or_default().push(json!({
                 "targets": [plan.get_management_address(node)],
-                "labels": { "node": name, "role": role, "party": party, "host": host },
+                "labels": { "node": name, "role": role, "party": party, "host": host, "generation": generation },
             }));
         }
         let mut files: BTreeMap<_, _> =

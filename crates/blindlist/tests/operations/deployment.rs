@@ -26,7 +26,7 @@ fn planned_fleet_answers_at_the_listed_targets_and_ports() {
             let name = report.name;
             assert_eq!(
                 group["labels"],
-                json!({ "node": name, "role": name.get_role_name(), "party": party, "host": host })
+                json!({ "node": name, "role": name.get_role_name(), "party": party, "host": host, "generation": "1" })
             );
             let node = NodeFile::load(&rehearsal.get_path(&format!("{party}/g1/nodes/{name}/config.toml"))).unwrap();
             let sockets = node.get_bind_addresses().unwrap().into_iter();
