@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use blindlist_api::ProcessName;
-use blindlist_api::config::{AgentFile, read_toml};
+use blindlist_api::config::{AgentFile, format_restart_warning, list_changed_keys, read_toml};
 use blindlist_client::{Client, ClientConfig, ClientOptions, read_clock};
 
 use self::canary::Canary;
@@ -39,7 +39,7 @@ pub struct Arguments {
 pub fn run_agent(arguments: Arguments) -> Result<()> {
     backlog::fix_mmap_threshold();
     let file = AgentFile::read(&arguments.config)?;
-    let config = read_client_config(&file)?;
+    let (config, initial_file) = (read_client_config(&file)?, file.clone());
     let service = Service::new(ProcessName::Agent, &[], file.partition_file)?;
     let reload_flag = Arc::new(AtomicBool::new(false));
     let (handler_flag, main_thread) = (Arc::clone(&reload_flag), std::thread::current());
@@ -83,11 +83,14 @@ pub fn run_agent(arguments: Arguments) -> Result<()> {
             tracing::info!("agent stopped");
             return Ok(());
         }
-        ensure!(client.is_running(), "the link thread has ended");
+        ensure!(client.is_running(), "a thread of the client has ended");
         let is_requested = reload_flag.swap(false, Ordering::Relaxed);
-        let error = reload_config(&client, &arguments.config).err().map(|error| format!("{error:#}"));
+        let error = match reload_config(&client, &arguments.config, &initial_file) {
+            Ok(keys) => format_restart_warning(&keys),
+            Err(error) => Some(format!("kept the previous configuration: {error:#}")),
+        };
         if let Some(error) = error.as_ref().filter(|_| is_requested || error != reload_error) {
-            tracing::warn!("kept the previous configuration: {error}");
+            tracing::warn!("{error}");
         }
         reload_error = error;
     }
@@ -103,8 +106,11 @@ fn read_client_config(file: &AgentFile) -> Result<ClientConfig> {
     Ok(config)
 }
 
-fn reload_config(client: &Client, config_path: &Path) -> Result<()> {
+/// Returns the keys that differ from `initial_file` and need a restart.
+fn reload_config(client: &Client, config_path: &Path, initial_file: &AgentFile) -> Result<Vec<String>> {
     let file = AgentFile::read(config_path)?;
     let config = read_client_config(&file)?;
-    Ok(client.update_config(&config, Some(file.filter_source.into_iter().chain(file.filter_mirrors).collect()))?)
+    let changed_keys = list_changed_keys(initial_file, &file, &["client_file", "filter_source", "filter_mirrors"]);
+    client.update_config(&config, Some(file.filter_source.into_iter().chain(file.filter_mirrors).collect()))?;
+    Ok(changed_keys)
 }

@@ -79,6 +79,32 @@ impl AgentFile {
     }
 }
 
+/// Returns the keys whose values differ between the files `initial` and `new`, other than `reloadable_keys`.
+///
+/// A key within a section has the form `section.key`.
+pub fn list_changed_keys<T: Serialize>(initial: &T, new: &T, reloadable_keys: &[&str]) -> Vec<String> {
+    let [initial, new] = [initial, new].map(|file| {
+        let mut values = toml::Table::new();
+        for (name, value) in toml::Table::try_from(file).unwrap_or_default() {
+            match value {
+                toml::Value::Table(section) => {
+                    values.extend(section.into_iter().map(|(key, value)| (format!("{name}.{key}"), value)));
+                }
+                value => _ = values.insert(name, value),
+            }
+        }
+        values
+    });
+    let keys = initial.keys().chain(new.keys().filter(|key| !initial.contains_key(*key)));
+    keys.filter(|key| initial.get(*key) != new.get(*key) && !reloadable_keys.contains(&key.as_str())).cloned().collect()
+}
+
+/// Returns the log line of a reload that cannot adopt `changed_keys`, if there are any.
+pub fn format_restart_warning(changed_keys: &[String]) -> Option<String> {
+    (!changed_keys.is_empty())
+        .then(|| format!("ignored a change of {}, which needs a restart", changed_keys.join(", ")))
+}
+
 /// Returns the location of `path`, as written in the file at `file_path`.
 pub fn resolve_path(file_path: &Path, path: &Path) -> PathBuf {
     file_path.parent().unwrap_or(Path::new("")).join(path)
@@ -102,4 +128,30 @@ pub fn create_invalid_file_error(path: &Path, message: impl ToString) -> ApiErro
 /// Parses the TOML file at `path`.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ApiError> {
     toml::from_str(&read_text(path)?).map_err(|error| create_invalid_file_error(path, error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn added_removed_and_changed_keys_are_listed_unless_they_are_reloadable() {
+        let create_canary = |url: &str| {
+            Some(CanarySection { listed: vec![url.into()], unlisted: Vec::new(), interval_ms: NonZeroU32::MIN })
+        };
+        let initial = AgentFile {
+            proxy: Some("http://proxy.test".into()),
+            canary: create_canary("a.test"),
+            ..AgentFile::default()
+        };
+        let new = AgentFile {
+            client_file: "new.toml".into(),
+            disable_links: true,
+            canary: create_canary("b.test"),
+            ..AgentFile::default()
+        };
+        let mut keys = list_changed_keys(&initial, &new, &["client_file"]);
+        keys.sort();
+        assert_eq!(keys, ["canary.listed", "disable_links", "proxy"]);
+    }
 }
