@@ -54,5 +54,5 @@ pub use {
     driver::Driver,
     file_disk::FileDisk,
     stream::{StreamLimits, StreamNode},
-    thread_executor::{Priority, ThreadExecutor, count_cpus},
+    thread_executor::{Priority, ThreadExecutor, abort_on_panic, count_cpus},
 };

@@ -21,6 +21,13 @@ pub fn count_cpus() -> usize {
     thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
+/// Runs `body`, and aborts the process if it panics. A server that has lost a thread would otherwise appear healthy.
+pub fn abort_on_panic(body: impl FnOnce()) {
+    if catch_unwind(AssertUnwindSafe(body)).is_err() {
+        std::process::abort();
+    }
+}
+
 /// Runs jobs on one thread, which ends after the executor is dropped and its queue is empty.
 ///
 /// A panic in a job aborts the process: otherwise the node would wait for the result forever while it appears healthy.
@@ -37,11 +44,7 @@ impl ThreadExecutor {
             if priority == Priority::Background {
                 lower_thread_priority();
             }
-            for job in receiver {
-                if catch_unwind(AssertUnwindSafe(job)).is_err() {
-                    std::process::abort();
-                }
-            }
+            receiver.into_iter().for_each(abort_on_panic);
         };
         thread::Builder::new().name(name.to_owned()).spawn(run_jobs).expect("the executor thread can be created");
         Self(sender)

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use blindlist_api::ProcessName;
-use blindlist_runtime::{Driver, DriverCounters, Node, PartitionSwitch, raise_thread_priority};
+use blindlist_runtime::{Driver, DriverCounters, Node, PartitionSwitch, abort_on_panic, raise_thread_priority};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Handle;
 use tokio::signal::unix::SignalKind;
@@ -143,9 +143,12 @@ impl Service {
     }
 }
 
-/// Runs `body` on a new thread called `name`.
+/// Runs `body` on a new thread called `name`. Its panic aborts the process.
 pub fn spawn_thread(name: &str, body: impl FnOnce() + Send + 'static) -> Result<()> {
-    std::thread::Builder::new().name(name.into()).spawn(body).with_context(|| format!("cannot start thread {name}"))?;
+    std::thread::Builder::new()
+        .name(name.into())
+        .spawn(|| abort_on_panic(body))
+        .with_context(|| format!("cannot start thread {name}"))?;
     Ok(())
 }
 
@@ -159,4 +162,24 @@ pub fn start_logging() {
         .with_target(false)
         .log_internal_errors(false)
         .init();
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+
+    use super::*;
+
+    #[test]
+    fn panic_of_a_service_thread_aborts_the_process() {
+        const CHILD_VARIABLE: &str = "BLINDLIST_TEST_PANIC";
+        if std::env::var_os(CHILD_VARIABLE).is_some() {
+            setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+            spawn_thread("failing", || panic!("planted")).unwrap();
+            return std::thread::sleep(Duration::from_secs(30));
+        }
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        let status = command.arg("panic_of_a_service_thread").env(CHILD_VARIABLE, "1").output().unwrap().status;
+        assert_eq!(status.signal(), Some(rustix::process::Signal::ABORT.as_raw()));
+    }
 }

@@ -37,8 +37,10 @@ pub fn serve_local_api(
                 std::thread::sleep(RETRY_INTERVAL);
             }
             let serve_connection = Arc::clone(&shared);
-            // An error concerns only the peer, which sees the connection close. A log line would record its activity.
-            let _ = spawn_thread("api-connection", move || drop(serve_connection(&connection)));
+            // An error or a panic concerns only the peer, which sees the connection close. A log line would record its activity.
+            let _ = std::thread::Builder::new()
+                .name("api-connection".into())
+                .spawn(move || drop(serve_connection(&connection)));
         }
     })
 }

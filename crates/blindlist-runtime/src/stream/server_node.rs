@@ -41,7 +41,7 @@ impl<N> StreamNode<N> {
     ) -> io::Result<Self> {
         let listener = Listener::bind(address, certificate, limits, partition)?;
         let queues = Arc::clone(&listener.queues);
-        std::thread::Builder::new().name("streams".into()).spawn(move || listener.run())?;
+        std::thread::Builder::new().name("streams".into()).spawn(move || crate::abort_on_panic(|| listener.run()))?;
         Ok(Self { node, socket, queues, incoming: VecDeque::new(), outgoing: Vec::new(), poll_time: Time::MAX })
     }
 

@@ -6,7 +6,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Seek, Write};
 use std::iter::Peekable;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::{fmt, thread};
 
 use twox_hash::XxHash3_64;
@@ -78,12 +78,16 @@ impl LayeredPrefilter {
         let block_count = filter.snapshot.index.blocks.len();
         let mut blocks = vec![BlockSummary::default(); block_count];
         let chunk_length = BLOCKS_PER_THREAD.max(block_count / MAX_OPEN_THREADS);
-        let summarize_chunk = |(chunk_index, chunk)| filter.summarize_blocks(chunk_index * chunk_length, chunk);
+        let chunks = Mutex::new(blocks.chunks_mut(chunk_length).enumerate());
+        let summarize_chunks = || {
+            std::iter::from_fn(|| chunks.lock().expect("the iterator does not panic").next())
+                .try_for_each(|(chunk_index, chunk)| filter.summarize_blocks(chunk_index * chunk_length, chunk))
+        };
         thread::scope(|scope| {
-            let mut chunks = blocks.chunks_mut(chunk_length).enumerate();
-            let own_chunk = chunks.next();
-            let threads: Vec<_> = chunks.map(|chunk| scope.spawn(move || summarize_chunk(chunk))).collect();
-            own_chunk.map_or(Ok(()), summarize_chunk)?;
+            // The running threads take the chunks of any that the operating system refuses.
+            let spawn_thread = |_| thread::Builder::new().spawn_scoped(scope, summarize_chunks).ok();
+            let threads: Vec<_> = (1..block_count.div_ceil(chunk_length)).filter_map(spawn_thread).collect();
+            summarize_chunks()?;
             threads.into_iter().try_for_each(|thread| thread.join().expect("hashing does not panic"))
         })?;
         filter.blocks = blocks;
