@@ -1,4 +1,3 @@
-# expected-failure: 506
 """PRE5, CLI4: a client must recover after its user could not create a thread for three seconds.
 
 The limit on threads (RLIMIT_NPROC here; TasksMax has the same effect) is reached while a snapshot of 2.2 million records

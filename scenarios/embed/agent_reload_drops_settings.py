@@ -1,4 +1,3 @@
-# expected-failure: 520
 """OPS6, CLI6: a reload adopts a change, or logs that it needs a restart.
 
 After `disable_links = true` and SIGHUP the agent keeps its links and logs nothing. --control restarts the agent.

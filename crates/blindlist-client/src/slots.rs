@@ -26,8 +26,10 @@ use zeroize::Zeroize;
 use crate::Refusal;
 use crate::queue::{Answer, Hash, Lookup, LookupTarget};
 
-/// The later requests that may be answered before one counts as lost, or those of half a deadline if they are more.
+/// The later requests that may be answered before one counts as lost.
 const REORDER_TOLERANCE: u32 = 2;
+/// For this long after answers have arrived out of order, that tolerance is the requests of half a deadline.
+const REORDERING_DURATION: Duration = Duration::from_secs(60);
 /// More than the time from the start of a tick to its send, so that a lost lookup can take the next slot.
 const MAX_SEND_DELAY: Duration = Duration::from_millis(250);
 
@@ -120,6 +122,8 @@ pub(crate) struct SlotTracker {
     requests: VecDeque<SentRequest>,
     /// For each operator and group member, the sequence number in its most recent fragment.
     answered_sequences: [[u32; 2]; 2],
+    /// Until this time the path is taken to reorder requests or responses.
+    reordering_end: Time,
     /// The outcomes of real slots that the queue has not collected.
     pub outcomes: Vec<(Lookup, Result<Answer, Refusal>)>,
     pub counters: SlotCounters,
@@ -135,6 +139,7 @@ impl SlotTracker {
             round_trip_times: Default::default(),
             requests: VecDeque::new(),
             answered_sequences: Default::default(),
+            reordering_end: Time(0),
             outcomes: Vec::new(),
             counters: SlotCounters::default(),
         }
@@ -199,7 +204,10 @@ impl SlotTracker {
         body: &[u8],
     ) -> Option<(Lookup, Result<Answer, Refusal>)> {
         let (header, fragment) = FragmentHeader::ref_from_prefix(body).ok()?;
-        self.answered_sequences[source.operator.index()][source.member_index] = header.sequence.get();
+        let answered_sequence = &mut self.answered_sequences[source.operator.index()][source.member_index];
+        if is_sequence_after(std::mem::replace(answered_sequence, header.sequence.get()), header.sequence.get()) {
+            self.reordering_end = now + REORDERING_DURATION;
+        }
         let request = self.requests.iter_mut().find(|request| request.sequence == header.sequence.get())?;
         let entry = request.slots.get_mut(usize::from(header.slot_index.get()))?;
         let slot = entry.as_mut()?;
@@ -237,7 +245,8 @@ impl SlotTracker {
     /// Frontends answer in the order of arrival, so a request is lost once every serving one has moved on, or at its timeout.
     pub fn expire_requests(&mut self, now: Time, serving_masks: [u8; 2]) {
         let timeout = self.get_timeout();
-        let tolerance = REORDER_TOLERANCE.max((self.deadline / 2).div_duration_f64(self.request_interval) as u32);
+        let reordering_window = if now < self.reordering_end { self.deadline / 2 } else { Duration::ZERO };
+        let tolerance = REORDER_TOLERANCE.max(reordering_window.div_duration_f64(self.request_interval) as u32);
         let is_overtaken = |sequence: u32| {
             serving_masks.iter().zip(&self.answered_sequences).all(|(&mask, sequences)| {
                 let has_moved_on = |index: usize| is_sequence_after(sequences[index], sequence.wrapping_add(tolerance));
