@@ -245,7 +245,8 @@ impl Node for ClientNode {
                 FRAME_LANE_CHUNK => self.handle_chunk(now, operator, member_index, is_authenticated, body),
                 _ if !is_authenticated => {}
                 FragmentHeader::KIND => {
-                    self.links[operator.index()].outage.record_fragment(body);
+                    let version_number = self.versions.get_current().map(|current| current.id().number);
+                    self.links[operator.index()].record_fragment(body, version_number);
                     self.slots.handle_fragment(now.time, frame_source, body);
                 }
                 ResponseStatus::KIND => {

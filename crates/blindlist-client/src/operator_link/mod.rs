@@ -52,7 +52,7 @@ pub(crate) struct OperatorLink {
     ticket: Option<(Ticket, u32)>,
     /// When to give up on a group that has a full member.
     leave_time: Option<Time>,
-    pub outage: OutageDetector,
+    outage: OutageDetector,
     /// Whether the group has served nothing for too long, so that the next request releases the lease.
     is_group_failing: bool,
     /// Whether the last request released the lease, so that the next goes to another group.
@@ -270,6 +270,15 @@ impl OperatorLink {
             });
         }
         member.status = Some(status);
+    }
+
+    /// Records the `body` of a fragment frame, while the slots name `version_number`.
+    pub fn record_fragment(&mut self, body: &[u8], version_number: Option<u64>) {
+        let is_listed = self
+            .iter_statuses()
+            .flat_map(|status| &status.versions)
+            .any(|version| Some(version.number) == version_number);
+        self.outage.record_fragment(body, is_listed);
     }
 
     /// Keeps a `pause` of the client itself from counting as silence of its members.

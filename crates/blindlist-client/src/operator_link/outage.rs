@@ -14,14 +14,16 @@ const MIN_OUTAGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each move that does not help doubles the timeout up to this factor, because the whole operator may be down.
 const MAX_BACKOFF_FACTOR: u32 = 8;
 
-pub(crate) struct OutageDetector {
+pub(super) struct OutageDetector {
     timeout: Duration,
     /// Two thirds of the freshness bound, in which the client can move before its version expires.
     min_validity_ms: u32,
     /// Whether a share and whether a refusal has arrived since the last tick.
     has_share: bool,
     has_refusal: bool,
-    leave_time: Option<Time>,
+    /// The duration of failed ticks after which the client leaves. Ticks without a response do not count.
+    remaining_time: Option<Duration>,
+    last_poll_time: Time,
     backoff_factor: u32,
 }
 
@@ -32,14 +34,19 @@ impl OutageDetector {
             min_validity_ms: generation.freshness_ms / 3 * 2,
             has_share: false,
             has_refusal: false,
-            leave_time: None,
+            remaining_time: None,
+            last_poll_time: Time(0),
             backoff_factor: 1,
         }
     }
 
     /// Records the `body` of a fragment frame from any member of the group. A refusal has only the header.
-    pub fn record_fragment(&mut self, body: &[u8]) {
-        *if body.len() > size_of::<FragmentHeader>() { &mut self.has_share } else { &mut self.has_refusal } = true;
+    ///
+    /// Unless `is_version_served`, every other group would refuse the slot too.
+    pub fn record_fragment(&mut self, body: &[u8], is_version_served: bool) {
+        let is_share = body.len() > size_of::<FragmentHeader>();
+        self.has_share |= is_share;
+        self.has_refusal |= !is_share && is_version_served;
     }
 
     /// Returns whether the client must leave the group whose responding members have sent `statuses`. Runs once per tick.
@@ -53,8 +60,9 @@ impl OutageDetector {
         let is_stale =
             statuses.map(get_validity_ms).max().is_some_and(|validity| validity < Some(self.min_validity_ms));
         let (has_share, has_refusal) = (std::mem::take(&mut self.has_share), std::mem::take(&mut self.has_refusal));
+        let elapsed = now - std::mem::replace(&mut self.last_poll_time, now);
         if has_share && !is_stale {
-            (self.leave_time, self.backoff_factor) = (None, 1);
+            (self.remaining_time, self.backoff_factor) = (None, 1);
             return false;
         }
         if !has_refusal && !is_stale {
@@ -62,8 +70,9 @@ impl OutageDetector {
         }
         // The random part keeps the clients of one group from arriving at the others together.
         let timeout = self.timeout * self.backoff_factor;
-        let draw_leave_time = || now + timeout + Duration::from_nanos(random.next_below(timeout.as_nanos() as u64));
-        let is_due = now >= *self.leave_time.get_or_insert_with(draw_leave_time);
+        let draw_timeout = || timeout + Duration::from_nanos(random.next_below(timeout.as_nanos() as u64));
+        self.remaining_time = Some(self.remaining_time.map_or_else(draw_timeout, |time| time.saturating_sub(elapsed)));
+        let is_due = self.remaining_time == Some(Duration::ZERO);
         if is_due {
             self.backoff_factor = (2 * self.backoff_factor).min(MAX_BACKOFF_FACTOR);
         }
@@ -72,6 +81,6 @@ impl OutageDetector {
 
     /// Restarts the timeout for another group or new sessions.
     pub fn restart_timeout(&mut self) {
-        (self.has_share, self.has_refusal, self.leave_time) = (false, false, None);
+        (self.has_share, self.has_refusal, self.remaining_time) = (false, false, None);
     }
 }
