@@ -132,6 +132,11 @@ pub(crate) fn get_key_statement_file(trust_file: &Path, party: Party) -> PathBuf
     trust_file.with_file_name(format!("{party}-keys.toml"))
 }
 
+/// Returns the file whose change makes the node with the configuration file `config_path` reload.
+pub fn get_reload_request_file(config_path: &Path) -> PathBuf {
+    config_path.with_file_name("reload-request")
+}
+
 /// Reads the key statements that exist beside `trust_file`, without verifying them.
 pub(crate) fn read_key_statements(trust_file: &Path) -> Result<Vec<Signed<KeyStatement>>, ApiError> {
     let paths = Party::ALL.map(|party| get_key_statement_file(trust_file, party));

@@ -2,6 +2,7 @@
 
 use blindlist_api::agent_report::AgentReport;
 use blindlist_api::management::ProcessReport;
+use blindlist_protocol::{Delegation, Signed};
 use blindlist_server::{FrontendReport, PublisherStatus, ReplicaStatus, StoreStatus, WorkerReport};
 use blindlist_sources::FeedsReport;
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,9 @@ pub struct ServerReport {
     pub max_records: u64,
     /// The last Unix second at which the node's delegation is valid.
     pub delegation_not_after: u64,
+    /// The delegation that the node uses.
+    #[serde(default)]
+    pub delegation: Option<Signed<Delegation>>,
     /// The serials of the key statements of `a`, `b` and the publisher that the node holds, or 0.
     #[serde(default)]
     pub key_statement_serials: [u16; 3],

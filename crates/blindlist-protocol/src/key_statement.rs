@@ -75,8 +75,7 @@ impl KeyStatement {
 
     /// Returns a positive number that every change raises. It is derived, so that no signer can exhaust it.
     pub fn get_serial(&self) -> u16 {
-        let stage = 2 * self.rotations.len() + usize::from(self.previously_revoked.is_none());
-        (1000 * stage + self.revoked.len()) as u16
+        (1000 * self.get_stage() + self.revoked.len()) as u16
     }
 
     /// Returns whether the node key `verifying_key` is revoked.
@@ -102,16 +101,41 @@ impl KeyStatement {
         self.previously_revoked = None;
     }
 
-    /// Returns whether the three changes above can lead from `earlier` to this statement.
+    /// Returns whether the three changes above can lead from `earlier` to this statement, in any order of revocations.
     pub fn extends(&self, earlier: &Self) -> bool {
-        let keeps_revocations = self.revoked.starts_with(&earlier.revoked)
+        let is_subset = |ids: &[KeyId], others: &[KeyId]| ids.iter().all(|id| others.contains(id));
+        let keeps_revocations = is_subset(&earlier.revoked, &self.revoked)
+            // Repeated IDs must not let a statement change without a higher serial.
+            && (self.revoked.len() > earlier.revoked.len() || is_subset(&self.revoked, &earlier.revoked))
             && (self.previously_revoked.is_none() || self.previously_revoked == earlier.previously_revoked);
         (self.party, self.first_root) == (earlier.party, earlier.first_root)
             && self.rotations.starts_with(&earlier.rotations)
             && (self.rotations.len() > earlier.rotations.len() || keeps_revocations)
     }
 
-    fn iter_revoked(&self) -> impl Iterator<Item = &KeyId> {
+    /// Returns the statement with the later roots of the two, and every revocation of either that those still need.
+    pub fn merge_statement(&self, other: &Self) -> Result<Self, TrustError> {
+        let (later, earlier) = if other.get_stage() > self.get_stage() { (other, self) } else { (self, other) };
+        let mut merged = later.clone();
+        // The keys of `previously_revoked` have delegations of the previous root, and those of `revoked` of either.
+        let oldest_valid_index = later.rotations.len().saturating_sub(later.previously_revoked.is_some().into());
+        let previous_ids = earlier.previously_revoked.iter().flatten();
+        let previous_ids = previous_ids.filter(|_| earlier.rotations.len() > oldest_valid_index);
+        for id in previous_ids.chain(earlier.revoked.iter().filter(|_| earlier.rotations.len() >= oldest_valid_index)) {
+            if merged.iter_revoked().all(|present| present != id) {
+                merged.revoked.push(*id);
+            }
+        }
+        merged.extends(earlier).then_some(merged).ok_or(TrustError::ConflictingKeyStatement { party: self.party })
+    }
+
+    /// Returns a number that each rotation and each retirement raises.
+    fn get_stage(&self) -> usize {
+        2 * self.rotations.len() + usize::from(self.previously_revoked.is_none())
+    }
+
+    /// Returns the IDs of the revoked keys.
+    pub fn iter_revoked(&self) -> impl Iterator<Item = &KeyId> {
         self.previously_revoked.iter().flatten().chain(&self.revoked)
     }
 }

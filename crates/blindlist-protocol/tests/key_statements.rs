@@ -112,3 +112,24 @@ fn largest_statement_fits_its_bound_and_a_larger_one_is_rejected() {
         assert!(matches!(result, Err(TrustError::OversizedKeyStatement { .. })), "{result:?}");
     }
 }
+
+#[test]
+fn merged_statement_replaces_both_forks_and_keeps_their_revocations() {
+    let (deployment, pinned, first) = generate_deployment();
+    let root = &deployment.root_secrets[0];
+    let keys = [1, 2].map(|byte| ByteArray([byte; 32]));
+    let mut forks = [first.clone(), first];
+    forks.iter_mut().zip(&keys).for_each(|(fork, key)| fork.revoke_key(key));
+    for is_rotated in [false, true] {
+        if is_rotated {
+            forks[1].rotate_root(root, root.derive_verifying_key());
+        }
+        let merged = forks[0].merge_statement(&forks[1]).unwrap();
+        assert!(keys.iter().all(|key| merged.is_revoked(key)), "is_rotated={is_rotated}");
+        for fork in &forks {
+            let trust = pinned.fork().with_key_statements(&[Signed::sign(fork.clone(), root)]).unwrap();
+            assert_eq!(trust.add_key_statement(&Signed::sign(merged.clone(), root)), Ok(true));
+            assert!(merged.get_serial() > fork.get_serial());
+        }
+    }
+}

@@ -67,9 +67,19 @@ impl NodeKeys {
         resources: &Resources,
         now: Now,
     ) -> Result<Self, ConfigError> {
-        // The configured statements come first, so that a restart replaces a stored one that conflicts with them.
-        let trust = config.create_trust()?;
-        load_key_statements(&*resources.disk, &trust);
+        let (trust, stored) = (config.create_trust()?, Trust::new(&config.trust)?);
+        load_key_statements(&*resources.disk, &stored);
+        for signed in stored.list_key_statements() {
+            let statement = signed.get_unverified();
+            // A restart replaces the stored successor that a root's thief has signed, but it undoes no revocation.
+            if trust.add_key_statement(&signed).is_err()
+                && (trust.get_key_statement(statement.party))
+                    .is_some_and(|configured| configured.get_unverified().rotations == statement.rotations)
+            {
+                tracing::error!("ignored the key statement of party {}: it lacks stored revocations", statement.party);
+                trust.copy_key_statement(statement.party, &stored);
+            }
+        }
         config.validate(&trust, role, secret, now.unix_seconds)?;
         let mut keys = Self {
             trust: Arc::new(trust),
@@ -193,6 +203,11 @@ impl NodeKeys {
 /// Adds the statements in a node's data directory to `trust`, which then knows the roots of the versions beside them.
 pub fn load_key_statements(disk: &dyn Disk, trust: &Trust) {
     add_statements(trust, &disk.read_file(FILE_NAME).unwrap_or_default());
+}
+
+/// Returns the statements in a node's data directory, without verifying them.
+pub fn read_stored_statements(disk: &dyn Disk) -> Vec<Signed<KeyStatement>> {
+    decode(&disk.read_file(FILE_NAME).unwrap_or_default()).unwrap_or_default()
 }
 
 /// Adds those of the encoded statements that are valid and extend the present ones.

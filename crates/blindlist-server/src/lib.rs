@@ -22,7 +22,7 @@ mod worker;
 pub use frontend::{
     DirectorySummary, Frontend, FrontendCounters, FrontendReport, MarginHistogram, RefusalCounters, ServedVersion,
 };
-pub use keys::{KeyStatus, load_key_statements};
+pub use keys::{KeyStatus, load_key_statements, read_stored_statements};
 pub use peer_traffic::PeerTraffic;
 pub use publisher::{
     Edit, FilterVersion, FilterWriter, Outcome, Planner, Publication, PublicationId, PublishError, Publisher,

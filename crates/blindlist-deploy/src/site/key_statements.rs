@@ -1,5 +1,6 @@
 //! Revocation and root rotation, which change the party's `PARTY-keys.toml`. They run on the offline machine.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -7,8 +8,22 @@ use blindlist_api::ApiError;
 use blindlist_protocol::{Delegation, Directory, KeyStatement, NodeId, Party, PublicKey, Signable, Signed};
 use serde::de::DeserializeOwned;
 
+use super::key_ledger::KeyLedger;
+use super::node_keys::KeyRequest;
 use super::{RootKey, Site, SitePlan};
-use crate::config::{create_invalid_file_error, get_key_statement_file, read_toml, replace_toml};
+use crate::config::{create_invalid_file_error, get_key_statement_file, read_toml};
+
+/// What [`Site::revoke_keys`] invalidates.
+pub struct Revocation {
+    /// These node keys.
+    pub keys: BTreeSet<PublicKey>,
+    /// Every unexpired or requested key of these nodes, in the site's generation.
+    pub nodes: BTreeSet<NodeId>,
+    /// Every unexpired key that these hosts have had, in any generation.
+    pub hosts: Vec<String>,
+    /// The root before the newest. The newest must have signed every delegation and the directory of the site.
+    pub retires_previous_root: bool,
+}
 
 impl Site {
     /// Returns the verified statement of `party`, which is empty if the site has none.
@@ -26,62 +41,75 @@ impl Site {
         Ok(read_toml::<Signed<Delegation>>(&self.get_delegation_file(node))?.get_unverified().verifying_key)
     }
 
-    /// Revokes the node keys `verifying_keys` of `party`.
-    pub fn revoke_keys(&self, key: &RootKey, party: Party, verifying_keys: &[PublicKey]) -> Result<(), ApiError> {
-        let mut statement = self.read_key_statement(party)?;
-        verifying_keys.iter().for_each(|verifying_key| statement.revoke_key(verifying_key));
-        self.write_key_statement(Signed::sign(statement, key.get_secret(self, party)?))
+    /// Applies `revocation` at `unix_seconds`, and returns the keys that it selects.
+    pub fn revoke_keys(
+        &self,
+        key: &RootKey,
+        plan: &SitePlan,
+        revocation: Revocation,
+        unix_seconds: u64,
+    ) -> Result<BTreeSet<PublicKey>, ApiError> {
+        let Revocation { mut keys, nodes, hosts, retires_previous_root } = revocation;
+        let mut ledger = KeyLedger::open_with_delegations(self, key, plan)?;
+        for &node in &nodes {
+            keys.insert(self.read_delegated_key(node)?);
+            // The next signature would delegate to a requested key, whose secret is on the host already.
+            let path = self.get_request_file(node);
+            if path.exists() {
+                keys.insert(read_toml::<KeyRequest>(&path)?.verifying_key);
+            }
+        }
+        let selected = ledger.iter_valid_keys(unix_seconds).filter(|entry| {
+            entry.generation == plan.spec.generation.number && nodes.contains(&entry.node)
+                || hosts.contains(&entry.host)
+        });
+        keys.extend(selected.map(|entry| entry.verifying_key));
+        if retires_previous_root {
+            if ledger.statement.rotations.is_empty() {
+                return Err(ApiError::InvalidRequest(format!("party {} has no previous root", plan.file.party)));
+            }
+            ledger.statement.retire_previous_root();
+            self.check_signers(plan, &ledger.statement)?;
+        }
+        keys.iter().for_each(|verifying_key| ledger.statement.revoke_key(verifying_key));
+        ledger.save_files(&key.root_key).map(|()| keys)
     }
 
     /// Writes a new root key to `secret_path`, and makes it the successor of `key`.
     pub fn rotate_root(&self, key: &RootKey, party: Party, secret_path: &Path) -> Result<(), ApiError> {
-        let (mut statement, root) = (self.read_key_statement(party)?, key.get_secret(self, party)?);
-        if statement.previously_revoked.is_some() {
+        let mut ledger = KeyLedger::open(self, key, party)?;
+        if ledger.statement.previously_revoked.is_some() {
             let message = "the last rotation is unfinished; run `init revoke --previous-root` first";
             return Err(ApiError::InvalidRequest(message.into()));
         }
         let successor = self.create_root_secret(secret_path)?;
-        statement.rotate_root(root, successor.derive_verifying_key());
-        self.write_key_statement(Signed::sign(statement, &successor)).inspect_err(|_| {
+        ledger.statement.rotate_root(&key.root_key, successor.derive_verifying_key());
+        ledger.save_files(&successor).inspect_err(|_| {
             // The secret would block the next attempt. It must stay if the statement was replaced before the error.
-            if key.get_secret(self, party).is_ok() {
+            if KeyLedger::open(self, key, party).is_ok() {
                 drop(fs::remove_file(secret_path));
             }
         })
     }
 
-    /// Retires the root before `key`, once `key` has signed every delegation and the directory of the site.
-    pub fn retire_previous_root(&self, key: &RootKey, plan: &SitePlan) -> Result<(), ApiError> {
-        let party = plan.file.party;
-        let (mut statement, root) = (self.read_key_statement(party)?, key.get_secret(self, party)?);
-        if statement.rotations.is_empty() {
-            return Err(ApiError::InvalidRequest(format!("party {party} has no previous root")));
-        }
-        let newest_root = statement.get_newest_root();
+    /// Fails unless roots that are valid under `statement` have signed every delegation and the directory of the site.
+    pub(super) fn check_signers(&self, plan: &SitePlan, statement: &KeyStatement) -> Result<(), ApiError> {
         for (node, _) in plan.iter_nodes() {
-            check_signer::<Delegation>(&self.get_delegation_file(node), &newest_root)?;
+            check_signer::<Delegation>(&self.get_delegation_file(node), statement)?;
         }
-        check_signer::<Directory>(&self.get_directory_file(party), &newest_root)?;
-        statement.retire_previous_root();
-        self.write_key_statement(Signed::sign(statement, root))
+        check_signer::<Directory>(&self.get_directory_file(statement.party), statement)
     }
 
     /// Returns the path of the statement of `party`, which need not exist.
     pub fn get_key_statement_file(&self, party: Party) -> PathBuf {
         get_key_statement_file(&self.get_public_file("trust"), party)
     }
-
-    fn write_key_statement(&self, signed: Signed<KeyStatement>) -> Result<(), ApiError> {
-        let party = signed.get_unverified().party;
-        let result = signed.verify_chain(&self.read_first_root(party)?);
-        result.map_err(|error| ApiError::InvalidRequest(format!("{error}; see the limits in docs/keys.md")))?;
-        replace_toml(&self.get_key_statement_file(party), &signed)
-    }
 }
 
-/// Fails if `path` exists and `root` has not signed it.
-fn check_signer<T: Signable + DeserializeOwned>(path: &Path, root: &PublicKey) -> Result<(), ApiError> {
-    if path.exists() && read_toml::<Signed<T>>(path)?.verify(root).is_err() {
+/// Fails if `path` exists and no valid root of `statement` has signed it.
+fn check_signer<T: Signable + DeserializeOwned>(path: &Path, statement: &KeyStatement) -> Result<(), ApiError> {
+    let signed = path.exists().then(|| read_toml::<Signed<T>>(path)).transpose()?;
+    if signed.is_some_and(|signed| statement.iter_valid_roots().all(|root| signed.verify(&root).is_err())) {
         return Err(create_invalid_file_error(
             path,
             "an earlier root has signed it; run `init sign` and reload the nodes first",

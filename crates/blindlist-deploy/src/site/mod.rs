@@ -7,6 +7,8 @@ mod addresses;
 mod configure;
 mod creation;
 mod inventory;
+mod key_forwarding;
+mod key_ledger;
 mod key_statements;
 mod node_keys;
 mod receiver;
@@ -24,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::addresses::SitePlan;
 pub use self::creation::SiteOptions;
+pub use self::key_statements::Revocation;
 pub use self::node_keys::KeyMode;
 pub use self::receiver::receive_request;
 pub use self::remote::NodeKeyState;

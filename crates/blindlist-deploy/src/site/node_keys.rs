@@ -59,9 +59,16 @@ impl Site {
         write_secret_toml(&path, &TicketKey { ticket_key: SecretKey::generate(&mut OsRandom) }).map(|()| path)
     }
 
-    /// Writes the node's key request, and returns its Ed25519 key. Keys that await their delegation are kept.
+    /// Writes the node's key request, and returns its Ed25519 key. Keys that await their delegation are kept,
+    /// unless they are revoked and `mode` rotates.
     pub fn request_delegation(&self, node: NodeId, mode: KeyMode) -> Result<PublicKey, ApiError> {
         let [pending, installed] = self.get_key_files(node);
+        if mode == KeyMode::Rotate && pending.exists() && self.get_root_file(node.party).exists() {
+            let request = read_secret_toml::<NodeKeys>(&pending)?.create_request();
+            if self.read_key_statement(node.party)?.is_revoked(&request.verifying_key) {
+                std::fs::remove_file(&pending).map_err(wrap_file_error("remove", &pending))?;
+            }
+        }
         if !pending.exists() && (mode == KeyMode::Rotate || !installed.exists()) {
             let [signing_key, link_key] = [(); 2].map(|()| SecretKey::generate(&mut OsRandom));
             write_secret_toml(&pending, &NodeKeys { signing_key, link_key })?;

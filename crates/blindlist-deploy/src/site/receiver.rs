@@ -9,12 +9,12 @@ use blindlist_api::ApiError;
 use blindlist_api::error::wrap_file_error;
 use blindlist_api::local_socket::read_message;
 use blindlist_api::management::fetch_status;
-use blindlist_protocol::{Delegation, NodeId, Signed};
+use blindlist_protocol::{Delegation, KeyStatement, NodeId, Signed};
 use serde_json::{Value, json};
 
 use super::remote::{HostRequest, HostUpdate, NodeKeyState};
-use super::{KeyMode, Site};
-use crate::config::read_toml;
+use super::{KeyMode, Site, SiteFile};
+use crate::config::{create_invalid_file_error, read_toml};
 use crate::durable_file::{PUBLIC_MODE, SECRET_MODE, update_file};
 use crate::map_in_parallel;
 
@@ -43,6 +43,7 @@ fn apply_update(
     }
     let site = Site::new(&root.join(&update.site_name));
     site.check_identity(update)?;
+    site.check_pushed_statement(update)?;
     for (path, text) in &update.files {
         let path = site.directory.join(path);
         let mode = if path == site.get_ticket_key_file() { SECRET_MODE } else { PUBLIC_MODE };
@@ -83,6 +84,20 @@ impl Site {
             ))),
             _ => Ok(()),
         }
+    }
+
+    /// Refuses a site that would undo a revocation of its party.
+    fn check_pushed_statement(&self, update: &HostUpdate) -> Result<(), ApiError> {
+        let Ok(SiteFile { party, .. }) = read_toml(&self.get_site_file()) else { return Ok(()) };
+        // A push repairs a missing or damaged file.
+        let Ok(present) = self.read_key_statement(party) else { return Ok(()) };
+        let path = Self::new("".as_ref()).get_key_statement_file(party);
+        let received = match update.files.get(&path).map(|text| toml::from_str::<Signed<KeyStatement>>(text)) {
+            Some(signed) => signed.map_err(|error| create_invalid_file_error(&path, error))?.get_unverified().clone(),
+            None if update.nodes.is_empty() => return Ok(()),
+            None => KeyStatement::new(party, present.first_root),
+        };
+        self.check_key_statement(&received, &update.nodes)
     }
 
     fn update_keys(&self, node: NodeId, mode: KeyMode, unix_seconds: u64) -> Result<NodeKeyState, ApiError> {

@@ -105,7 +105,11 @@ impl Site {
     pub fn fetch_reports(&self, plan: &SitePlan) -> BTreeMap<NodeId, StatusReport> {
         let (mut reports, trust) = (plan.fetch_reports(), self.read_trust().ok());
         for (&node, report) in &mut reports {
-            if let (Some((_, trust)), Ok(delegation)) = (&trust, read_toml(&self.get_delegation_file(node)))
+            // The node may still use an earlier delegation than the site's. An earlier release does not report which.
+            let reported = report.details.process.as_server().and_then(|server| server.delegation.clone());
+            let delegation = reported.or_else(|| read_toml(&self.get_delegation_file(node)).ok());
+            if let (Some((_, trust)), Some(delegation)) = (&trust, delegation)
+                && report.health.cause != Some(NotReadyCause::ReloadRequired)
                 && trust.is_revoked(&delegation)
             {
                 (report.health.is_ready, report.health.cause) = (false, Some(NotReadyCause::KeyRevoked));
@@ -132,7 +136,7 @@ impl Site {
 
 impl SitePlan {
     /// Returns the report of each node that responds. Loopback endpoints of other machines need `remote_command`.
-    fn fetch_reports(&self) -> BTreeMap<NodeId, StatusReport> {
+    pub(super) fn fetch_reports(&self) -> BTreeMap<NodeId, StatusReport> {
         let fetch_host_reports = |(host, nodes): (&str, Vec<NodeId>)| {
             let addresses = nodes.iter().map(|&node| self.get_management_address(node));
             let is_local = || UdpSocket::bind((self.get_host_ip(nodes[0]), 0)).is_ok();
@@ -154,7 +158,7 @@ impl SitePlan {
         reports.filter_map(|(node, report)| Some((node, report.filter(|report| is_own(node, report))?))).collect()
     }
 
-    fn send_request<T: DeserializeOwned>(
+    pub(super) fn send_request<T: DeserializeOwned>(
         &self,
         host: &str,
         request: &HostRequest,

@@ -11,6 +11,7 @@ use blindlist_protocol::{
 use blindlist_runtime::OsRandom;
 use serde::{Deserialize, Serialize};
 
+use super::key_ledger::KeyLedger;
 use super::node_keys::KeyRequest;
 use super::{Site, SitePlan, check_absent};
 use crate::config::{
@@ -21,7 +22,9 @@ use crate::placement::collect_endpoints;
 /// The contents of a root key file.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RootKey {
-    root_key: SecretKey,
+    pub(super) root_key: SecretKey,
+    #[serde(skip)]
+    pub(super) path: PathBuf,
 }
 
 /// The contents of `PARTY-root.toml`.
@@ -34,17 +37,12 @@ struct PublicRoot {
 impl RootKey {
     /// Reads the key file at `path`.
     pub fn read(path: &Path) -> Result<Self, ApiError> {
-        read_secret_toml(path)
+        Ok(Self { path: resolve_links(path), ..read_secret_toml(path)? })
     }
 
-    /// Returns the secret if it is the newest root of `party`.
+    /// Returns the secret if it is the newest root of `party`, and gives `site` the statement of the key's ledger.
     pub(super) fn get_secret(&self, site: &Site, party: Party) -> Result<&SecretKey, ApiError> {
-        let (actual, expected) = (self.root_key.derive_verifying_key(), site.read_root(party)?);
-        if actual != expected {
-            let message = format!("the root key is {actual}; expected {expected}, the root of party {party}");
-            return Err(ApiError::InvalidRequest(message));
-        }
-        Ok(&self.root_key)
+        KeyLedger::open(site, self, party)?.save_files(&self.root_key).map(|()| &self.root_key)
     }
 }
 
@@ -66,7 +64,7 @@ impl Site {
             let message = format!("{} is inside the site directory, which is copied to servers", secret.display());
             return Err(ApiError::InvalidRequest(message));
         }
-        let key = RootKey { root_key: SecretKey::generate(&mut OsRandom) };
+        let key = RootKey { root_key: SecretKey::generate(&mut OsRandom), path: secret };
         write_secret_toml(secret_path, &key).map(|()| key.root_key)
     }
 
@@ -142,27 +140,32 @@ impl Site {
         nodes: &[NodeId],
         not_after: u64,
     ) -> Result<Vec<Delegation>, ApiError> {
-        let secret = key.get_secret(self, plan.file.party)?;
+        let mut ledger = KeyLedger::open_with_delegations(self, key, plan)?;
         let read_request = |&node: &NodeId| {
             let KeyRequest { verifying_key, link_key } = read_toml(&self.get_request_file(node))?;
             Ok(Delegation { node, verifying_key, link_key, not_after })
         };
         let delegations = nodes.iter().map(read_request).collect::<Result<Vec<_>, ApiError>>()?;
-        let (statement, mut replaced_keys) = (self.read_key_statement(plan.file.party)?, Vec::new());
-        for &Delegation { node, verifying_key, .. } in &delegations {
-            if statement.is_revoked(&verifying_key) {
+        for delegation @ &Delegation { node, verifying_key, .. } in &delegations {
+            if ledger.is_revoked(&verifying_key) {
                 let message = "its key is revoked; create another with --rotate";
                 return Err(create_invalid_file_error(&self.get_request_file(node), message));
             }
-            if node.role == Role::Publisher && self.get_delegation_file(node).exists() {
-                replaced_keys.extend(Some(self.read_delegated_key(node)?).filter(|key| *key != verifying_key));
+            ledger.add_delegation(plan, delegation);
+            // An expired key counts too, since a restored host would request its renewal.
+            let replaced = ledger.iter_valid_keys(0).filter(|entry| {
+                (entry.generation, entry.node) == (plan.spec.generation.number, node)
+                    && node.role == Role::Publisher
+                    && entry.verifying_key != verifying_key
+            });
+            for replaced_key in Vec::from_iter(replaced.map(|entry| entry.verifying_key)) {
+                ledger.statement.revoke_key(&replaced_key);
             }
         }
-        if !replaced_keys.is_empty() {
-            self.revoke_keys(key, plan.file.party, &replaced_keys)?;
-        }
+        // First, so that no delegation exists that the ledger lacks.
+        ledger.save_files(&key.root_key)?;
         for delegation in &delegations {
-            replace_toml(&self.get_delegation_file(delegation.node), &Signed::sign(delegation.clone(), secret))?;
+            replace_toml(&self.get_delegation_file(delegation.node), &Signed::sign(delegation.clone(), &key.root_key))?;
         }
         Ok(delegations)
     }

@@ -15,7 +15,7 @@ use crate::launcher::LocalCluster;
 pub struct NodeSelection {
     /// Select the nodes of this host; may be repeated
     #[arg(long, value_name = "NAME")]
-    host: Vec<String>,
+    pub host: Vec<String>,
     /// Node names, such as a-worker-3, a-store-* or a-worker-{6..11}
     #[arg(value_name = "NODE")]
     patterns: Vec<String>,

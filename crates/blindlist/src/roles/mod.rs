@@ -17,12 +17,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use blindlist_api::management::Health;
-use blindlist_deploy::config::{LoadedNode, NodeFile};
+use blindlist_deploy::config::{LoadedNode, NodeFile, get_reload_request_file};
 use blindlist_deploy::reports::{RoleReport, ServerReport};
-use blindlist_protocol::{NodeConfig, NodeSecret, Role, Trust};
+use blindlist_protocol::{Delegation, NodeConfig, NodeSecret, Role, Signed, Trust};
 use blindlist_runtime::{FileDisk, Node, Now, OsRandom, Priority, ThreadExecutor, read_clock};
 use blindlist_server::{KeyStatus, Resources};
-use blindlist_service::{Service, StatusSource};
+use blindlist_service::{Service, StatusSource, spawn_thread};
 
 use self::health::{ProcessMonitor, spawn_health_logger};
 pub use self::operator::{WorkerArguments, run_frontend, run_store, run_worker};
@@ -31,6 +31,7 @@ use self::run_marker::RunMarker;
 
 /// The link thread takes status snapshots on a timer, so that management requests do not affect its timing.
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
+const RELOAD_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct NodeArguments {
@@ -108,9 +109,11 @@ impl NodeProcess {
         mut between_steps: impl FnMut(&mut N),
         create_role_report: impl Fn(N::Status) -> RoleReport + Send + Sync + 'static,
     ) -> Result<()> {
-        let create_snapshot =
-            |node: &N, now: Now| Arc::new((now.time, node.create_snapshot(now), node.get_key_status()));
-        let snapshot = Arc::new(Mutex::new(create_snapshot(&node, read_clock())));
+        let create_snapshot = |node: &N, delegation: &Signed<Delegation>, now: Now| {
+            Arc::new((now.time, node.create_snapshot(now), node.get_key_status(), delegation.clone()))
+        };
+        let mut delegation = self.loaded.secret.delegation.clone();
+        let snapshot = Arc::new(Mutex::new(create_snapshot(&node, &delegation, read_clock())));
         let shared_snapshot = Arc::clone(&snapshot);
         let generation = self.trust.generation().clone();
         let monitor = ProcessMonitor { config_path: self.config_path };
@@ -119,7 +122,7 @@ impl NodeProcess {
         let read_state = Arc::new(move || {
             let snapshot =
                 Arc::clone(&shared_snapshot.lock().expect("the snapshot lock is held only to copy a pointer"));
-            let (time, status, keys) = &*snapshot;
+            let (time, status, keys, _) = &*snapshot;
             (monitor.check_health(N::get_health(status), keys, *time), snapshot)
         });
         let read_logged_state = Arc::clone(&read_state);
@@ -135,6 +138,7 @@ impl NodeProcess {
                     generation,
                     max_records,
                     delegation_not_after,
+                    delegation: Some(snapshot.3.clone()),
                     key_statement_serials,
                     follows_crash,
                     role,
@@ -152,26 +156,41 @@ impl NodeProcess {
             }
             next_snapshot_time = now.time + SNAPSHOT_INTERVAL;
             if let Some(loaded) = self.new_config.try_lock().ok().and_then(|mut config| config.take()) {
-                log_reload_result(node.apply_config(&loaded.config, &loaded.secret, now));
+                let result = node.apply_config(&loaded.config, &loaded.secret, now);
+                log_reload_result(result.map(|()| delegation = loaded.secret.delegation));
             }
             if let Ok(mut snapshot) = snapshot.try_lock() {
-                *snapshot = create_snapshot(node, now);
+                *snapshot = create_snapshot(node, &delegation, now);
             }
         })
     }
 }
 
-/// Reads the configuration at `path` and its secret after each `SIGHUP`. The node validates them.
+/// Reads the configuration at `path` and its secret after each `SIGHUP` or reload request. The node validates them.
 fn watch_config(service: &Service, path: PathBuf, initial: NodeConfig) -> Result<NewConfig> {
     let new_config = NewConfig::default();
     let output = Arc::clone(&new_config);
+    let request_path = get_reload_request_file(&path);
     let load_config = move || -> Result<()> {
         let loaded = NodeFile::load(&path)?;
         initial.check_reload(&loaded.config)?;
         *output.lock().expect("the lock is held only to move a configuration") = Some(loaded);
         Ok(())
     };
-    service.handle_reload(move || load_config().unwrap_or_else(|error| log_reload_result(Err(error))))?;
+    let reload_config = move || load_config().unwrap_or_else(|error| log_reload_result(Err(error)));
+    service.handle_reload(reload_config.clone())?;
+    // A request that exists at the start may be newer than the configuration that has been read.
+    let mut handled_request = None;
+    spawn_thread("reload", move || {
+        loop {
+            let request = std::fs::read(&request_path).ok();
+            if request.is_some() && request != handled_request {
+                reload_config();
+                handled_request = request;
+            }
+            std::thread::sleep(RELOAD_POLL_INTERVAL);
+        }
+    })?;
     Ok(new_config)
 }
 

@@ -10,5 +10,6 @@ mod load;
 mod metrics;
 mod rehearsal;
 mod restore;
+mod revocation;
 mod rolling_restart;
 mod runbook;

@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use blindlist_deploy::site::{RootKey, Site};
+use blindlist_deploy::site::{Revocation, RootKey, Site};
 use blindlist_protocol::{Party, PublicKey};
+use blindlist_runtime::read_clock;
 use serde::Deserialize;
 use serde::de::value::{Error, StrDeserializer};
 
@@ -40,16 +41,20 @@ fn parse_public_key(text: &str) -> Result<PublicKey, Error> {
 }
 
 pub fn revoke_keys(site: &Site, arguments: RevokeArguments) -> Result<()> {
-    let RevokeArguments { root, mut keys, previous_root, nodes } = arguments;
+    let RevokeArguments { root, keys, previous_root, nodes: selection } = arguments;
     let (plan, root) = (site.read_plan()?, RootKey::read(&root.root_key)?);
-    for node in nodes.resolve(&Vec::from_iter(plan.iter_nodes()))?.into_iter().flatten() {
-        keys.push(site.read_delegated_key(node)?);
-    }
-    ensure!(previous_root || !keys.is_empty(), "expected a node, --host, --key or --previous-root");
-    if previous_root {
-        site.retire_previous_root(&root, &plan)?;
-    }
-    site.revoke_keys(&root, plan.file.party, &keys)?;
+    let nodes = selection.resolve(&Vec::from_iter(plan.iter_nodes()))?.unwrap_or_default();
+    ensure!(
+        previous_root || !keys.is_empty() || !nodes.is_empty(),
+        "expected a node, --host, --key or --previous-root"
+    );
+    let revocation = Revocation {
+        keys: keys.into_iter().collect(),
+        nodes,
+        hosts: selection.host,
+        retires_previous_root: previous_root,
+    };
+    let keys = site.revoke_keys(&root, &plan, revocation, read_clock().unix_seconds)?;
     keys.iter().try_for_each(|key| print_line(format_args!("revoked key {key}")))?;
     print_statement(site, plan.file.party)
 }

@@ -1,0 +1,120 @@
+//! Every node key that a party's roots have delegated to or revoked, in all generations.
+//!
+//! A delegation is valid in every generation, and a site may be an old backup. So each command with a root key first
+//! merges the site with the ledger beside that key. The site holds a second copy, in case the key comes from a backup.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use blindlist_api::ApiError;
+use blindlist_protocol::{Delegation, KeyId, KeyStatement, NodeId, Party, PublicKey, SecretKey, Signed};
+use serde::{Deserialize, Serialize};
+
+use super::{RootKey, Site, SitePlan};
+use crate::config::{create_invalid_file_error, read_toml, replace_toml};
+
+/// A key with the latest expiry of its delegations.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct DelegatedKey {
+    pub verifying_key: PublicKey,
+    pub generation: u32,
+    pub node: NodeId,
+    pub host: String,
+    pub not_after: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LedgerFile {
+    /// Unlike those of `statement`, these keys stay after the retirement of their root.
+    revoked_keys: BTreeSet<KeyId>,
+    statement: Option<Signed<KeyStatement>>,
+    delegated_keys: Vec<DelegatedKey>,
+}
+
+pub(super) struct KeyLedger<'a> {
+    site: &'a Site,
+    /// Beside the root key, and in the site.
+    paths: [PathBuf; 2],
+    file: LedgerFile,
+    pub statement: KeyStatement,
+}
+
+impl<'a> KeyLedger<'a> {
+    /// Merges both copies with the statement of `site`. Fails unless `key` is the newest root of `party`.
+    pub fn open(site: &'a Site, key: &RootKey, party: Party) -> Result<Self, ApiError> {
+        let statement = site.read_key_statement(party)?;
+        // Several parties or deployments may keep their root keys in one directory.
+        let name = format!("key-ledger.{:.16}", statement.first_root.to_string());
+        let paths = [key.path.with_file_name(name), site.get_file("key-ledger")];
+        let file = LedgerFile { revoked_keys: statement.iter_revoked().copied().collect(), ..LedgerFile::default() };
+        let mut ledger = Self { site, paths, file, statement };
+        for path in ledger.paths.clone().iter().filter(|path| path.exists()) {
+            let LedgerFile { revoked_keys, statement, delegated_keys } = read_toml(path)?;
+            if let Some(signed) = statement {
+                let verified = signed.verify_chain(&ledger.statement.first_root);
+                let merged = verified.and_then(|stored| stored.merge_statement(&ledger.statement));
+                ledger.statement = merged.map_err(|error| create_invalid_file_error(path, error))?;
+            }
+            ledger.file.revoked_keys.extend(revoked_keys);
+            delegated_keys.into_iter().for_each(|entry| ledger.add_entry(entry));
+        }
+        let (actual, expected) = (key.root_key.derive_verifying_key(), ledger.statement.get_newest_root());
+        if actual != expected {
+            let message = format!("the root key is {actual}; expected {expected}, the root of party {party}");
+            return Err(ApiError::InvalidRequest(message));
+        }
+        Ok(ledger)
+    }
+
+    /// Like [`open`](Self::open), and adds the delegations of `site`, which an earlier release may have signed.
+    pub fn open_with_delegations(site: &'a Site, key: &RootKey, plan: &SitePlan) -> Result<Self, ApiError> {
+        let mut ledger = Self::open(site, key, plan.file.party)?;
+        for path in plan.iter_nodes().map(|(node, _)| site.get_delegation_file(node)).filter(|path| path.exists()) {
+            ledger.add_delegation(plan, read_toml::<Signed<Delegation>>(&path)?.get_unverified());
+        }
+        Ok(ledger)
+    }
+
+    pub fn add_delegation(&mut self, plan: &SitePlan, delegation: &Delegation) {
+        let Delegation { node, verifying_key, not_after, .. } = *delegation;
+        let host = plan.iter_nodes().find(|&(other, _)| other == node).map_or("", |(_, host)| host).to_owned();
+        self.add_entry(DelegatedKey { verifying_key, generation: plan.spec.generation.number, node, host, not_after });
+    }
+
+    fn add_entry(&mut self, entry: DelegatedKey) {
+        let is_same = |other: &&mut DelegatedKey| {
+            (other.verifying_key, other.generation, other.node, &other.host)
+                == (entry.verifying_key, entry.generation, entry.node, &entry.host)
+        };
+        match self.file.delegated_keys.iter_mut().find(is_same) {
+            Some(present) => present.not_after = present.not_after.max(entry.not_after),
+            None => self.file.delegated_keys.push(entry),
+        }
+    }
+
+    /// Returns the keys that are not revoked and have a delegation that is valid at `unix_seconds`.
+    pub fn iter_valid_keys(&self, unix_seconds: u64) -> impl Iterator<Item = &DelegatedKey> {
+        let entries = self.file.delegated_keys.iter();
+        entries.filter(move |entry| unix_seconds <= entry.not_after && !self.is_revoked(&entry.verifying_key))
+    }
+
+    pub fn is_revoked(&self, verifying_key: &PublicKey) -> bool {
+        self.file.revoked_keys.iter().any(|id| verifying_key.0.starts_with(&id.0))
+            || self.statement.is_revoked(verifying_key)
+    }
+
+    /// Signs the statement with `root`, unless it is empty, and writes both copies and then the site's statement.
+    pub fn save_files(mut self, root: &SecretKey) -> Result<(), ApiError> {
+        let KeyStatement { party, first_root, .. } = self.statement;
+        self.file.revoked_keys.extend(self.statement.iter_revoked());
+        if self.statement != KeyStatement::new(party, first_root) {
+            let signed = self.file.statement.insert(Signed::sign(self.statement, root));
+            let result = signed.verify_chain(&first_root);
+            result.map_err(|error| ApiError::InvalidRequest(format!("{error}; see the limits in docs/keys.md")))?;
+        }
+        self.paths.iter().try_for_each(|path| replace_toml(path, &self.file))?;
+        self.file.statement.iter().try_for_each(|signed| replace_toml(&self.site.get_key_statement_file(party), signed))
+    }
+}

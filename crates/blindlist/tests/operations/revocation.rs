@@ -1,0 +1,109 @@
+//! A revocation holds in every generation, during a rotation, and after files are restored from a backup.
+
+use blindlist_deploy::site::Site;
+use blindlist_protocol::{KeyStatement, NodeId, Operator, Party, PublicKey, Role};
+
+use crate::harness::{Outcome, wait_until};
+use crate::rehearsal::{Rehearsal, SMALL_PLAN, get_commands};
+
+/// Leaves the files that a release without ledgers has.
+const REMOVE_LEDGERS: &str = "find . -name 'key-ledger*' -delete";
+
+fn revoke_keys(rehearsal: &Rehearsal, site: &str, selection: &str) -> Outcome {
+    let script = format!("blindlist init revoke --dir a/{site} --root-key a/offline/root.toml {selection}");
+    rehearsal.run_script(&script).expect_exit_code(0)
+}
+
+fn read_store_key(rehearsal: &Rehearsal, site: &str, index: usize) -> PublicKey {
+    let node = NodeId::new(Operator::A, Role::Store, index);
+    Site::new(&rehearsal.get_path(&format!("a/{site}"))).read_delegated_key(node).unwrap()
+}
+
+fn read_statement(rehearsal: &Rehearsal, site: &str) -> KeyStatement {
+    Site::new(&rehearsal.get_path(&format!("a/{site}"))).read_key_statement(Party::A).unwrap()
+}
+
+fn create_second_generation(rehearsal: &Rehearsal) {
+    let script = [get_commands("Raise `max_records`"), SMALL_PLAN, get_commands("Create the sites")].concat();
+    rehearsal.run_script(&script).expect_exit_code(0);
+}
+
+#[test]
+fn push_of_one_generation_revokes_in_the_running_nodes_of_the_other() {
+    let rehearsal = Rehearsal::start("");
+    create_second_generation(&rehearsal);
+    revoke_keys(&rehearsal, "g2", "a-store-1");
+    rehearsal.run_script("blindlist init push --dir a/g2 a-store-0").expect_exit_code(0);
+    assert!(read_statement(&rehearsal, "g1").is_revoked(&read_store_key(&rehearsal, "g2", 1)));
+    wait_until("the other operator's nodes of generation 1 have the statement", || {
+        let reports = rehearsal.get_reports("b/g1");
+        let mut servers = reports.values().map(|report| report.details.process.as_server().unwrap());
+        !reports.is_empty() && servers.all(|server| server.key_statement_serials == [1001, 0, 0])
+    });
+}
+
+#[test]
+fn forked_statements_of_two_generations_fail_a_push_until_signing_merges_them() {
+    let rehearsal = Rehearsal::configure("");
+    create_second_generation(&rehearsal);
+    let keys = [1, 2].map(|byte| blindlist_protocol::ByteArray([byte; 32]));
+    for (site, key) in ["g1", "g2"].into_iter().zip(keys) {
+        rehearsal.run_script(REMOVE_LEDGERS).expect_exit_code(0);
+        revoke_keys(&rehearsal, site, &format!("--key {key}"));
+    }
+    rehearsal.run_script(REMOVE_LEDGERS).expect_exit_code(0);
+    rehearsal.run_script("blindlist init push --dir a/g2 >/dev/null").expect_error("may still accept revoked keys");
+    rehearsal.run_script("sign_offline a; site=g2; sign_offline a; blindlist init push --dir a/g2").expect_exit_code(0);
+    for site in ["g1", "g2"] {
+        assert!(keys.iter().all(|key| read_statement(&rehearsal, site).is_revoked(key)), "{site}");
+    }
+}
+
+#[test]
+fn revocation_of_a_host_covers_installed_and_pending_keys_and_other_generations() {
+    let rehearsal = Rehearsal::configure("");
+    create_second_generation(&rehearsal);
+    let installed_key = read_store_key(&rehearsal, "g1", 1);
+    rehearsal.run_script("blindlist init push --dir a/g1 --rotate --host a-1; sign_offline a").expect_exit_code(0);
+    revoke_keys(&rehearsal, "g1", "--host a-1");
+    let statement = read_statement(&rehearsal, "g1");
+    let keys = [installed_key, read_store_key(&rehearsal, "g1", 1), read_store_key(&rehearsal, "g2", 1)];
+    assert_eq!(keys.map(|key| statement.is_revoked(&key)), [true; 3]);
+    rehearsal.run_sections(&["Replace the stolen key"]);
+    assert!((0..3).all(|index| !statement.is_revoked(&read_store_key(&rehearsal, "g1", index))));
+}
+
+#[test]
+fn revocation_survives_the_restore_of_the_site_or_of_the_root_key() {
+    for directory in ["a/g1", "a/offline"] {
+        let rehearsal = Rehearsal::configure("");
+        rehearsal.run_script(&format!("cp -a {directory} backup")).expect_exit_code(0);
+        revoke_keys(&rehearsal, "g1", "a-store-1");
+        rehearsal.run_script(&format!("rm -r {directory}; mv backup {directory}")).expect_exit_code(0);
+        revoke_keys(&rehearsal, "g1", "a-store-2");
+        let statement = read_statement(&rehearsal, "g1");
+        assert!((1..3).all(|index| statement.is_revoked(&read_store_key(&rehearsal, "g1", index))), "{directory}");
+    }
+}
+
+#[test]
+fn host_refuses_a_site_that_lacks_one_of_its_revocations() {
+    let rehearsal = Rehearsal::configure("");
+    rehearsal.run_script("mkdir restored; cp -a a/g1 a/offline restored").expect_exit_code(0);
+    revoke_keys(&rehearsal, "g1", "a-store-1");
+    let script = "blindlist init revoke --dir restored/g1 --root-key restored/offline/root.toml a-store-2 >/dev/null
+                  blindlist init push --dir restored/g1 a-store-0";
+    rehearsal.run_script(script).expect_error("lacks changes of the host's");
+    assert!(read_statement(&rehearsal, "g1").is_revoked(&read_store_key(&rehearsal, "g1", 1)));
+}
+
+#[test]
+fn revoked_key_gets_no_delegation_after_its_root_is_retired() {
+    let rehearsal = Rehearsal::configure("");
+    rehearsal.run_script("cp -a a/g1/nodes backup").expect_exit_code(0);
+    rehearsal.run_sections(&["A stolen key", "Replace the stolen key"]);
+    rehearsal.run_script(REMOVE_LEDGERS).expect_exit_code(0);
+    rehearsal.run_sections(&["Replace a root", "Retire the previous root"]);
+    rehearsal.run_script("rm -r a/g1/nodes; mv backup a/g1/nodes; blindlist init push --dir a/g1").expect_exit_code(0);
+    rehearsal.run_script("sign_offline a").expect_error("its key is revoked");
+}
