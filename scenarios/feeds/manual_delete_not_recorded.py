@@ -1,4 +1,3 @@
-# expected-failure: 301
 """PUB14: a confirmed manual delete is not recorded while no feed has the entry. Control: the feed has it at the time of the delete."""
 
 from common import create_hosts, run_scenario

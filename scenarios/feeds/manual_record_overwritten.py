@@ -1,4 +1,3 @@
-# expected-failure: 301
 """PUB14: a feed replaces a manual record of type other, and its record stays after it drops the entry. Control: type unwanted."""
 
 from common import run_scenario

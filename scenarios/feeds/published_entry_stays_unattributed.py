@@ -1,4 +1,3 @@
-# expected-failure: 301
 """PUB14: an entry of publish that no feed has is not manual if the list already has it. Control: it is not in the first list."""
 
 from common import create_hosts, run_scenario

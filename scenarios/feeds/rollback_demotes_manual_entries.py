@@ -1,4 +1,3 @@
-# expected-failure: 301
 """PUB14: rollback restores manual entries and deletes as temporary overrides, so feeds reset undoes them. Control: no mistaken publish."""
 
 from common import create_hosts, run_scenario

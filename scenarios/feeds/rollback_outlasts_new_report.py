@@ -1,4 +1,3 @@
-# expected-failure: 302
 """PUB14: a rollback that restores an entry outlasts a feed's new report with another record, and its withdrawal. Control: no rollback."""
 
 from common import run_scenario

@@ -1,4 +1,3 @@
-# expected-failure: 301
 """PUB13, PUB14: `allow` overrides `publish` only until `allow --remove`, but it erases the published entry.
 
 Control: the entry comes from a feed.

@@ -1,4 +1,3 @@
-# expected-failure: 307
 """PUB13, PUB15: a new entry is not held if it covers an allowlisted URL only through its path before decoding.
 
 Control: the URL has no encoded dot segment.

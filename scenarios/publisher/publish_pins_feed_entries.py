@@ -1,4 +1,3 @@
-# expected-failure: 302
 """PUB14, PUB11: `publish` makes an entry manual although a feed has it, if the type or detail differs.
 
 It reports no change, and the feed can never withdraw the entry. Control: the published records equal the feed's.

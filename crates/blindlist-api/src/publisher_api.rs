@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 pub use blindlist_sources::PublishReport;
-use blindlist_sources::{BlockedEntries, EntryCounts, FeedsReport, FileEnding};
+use blindlist_sources::{BlockedEntries, EntryCounts, FeedsReport, FileEnding, RollbackState};
 use blindlist_table::{Change, Record, ThreatType};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -58,6 +58,9 @@ pub struct RequestHeader {
     pub change_count: u64,
     /// With `replace`, the changes are an earlier version, whose entries return to their feeds.
     pub rollback: bool,
+    /// The size of the encoded [`RollbackState`] of that version, which follows the changes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub state_size: Option<u64>,
     /// Leaves out additions that cover the whole of a popular site.
     pub hold_popular_sites: bool,
     /// What the guard is told. Without it the guard judges by the size alone.
@@ -104,7 +107,7 @@ pub enum Command {
 #[derive(Debug)]
 pub enum Request {
     /// Changes to the list.
-    Publish(RequestHeader, Vec<Change>),
+    Publish(RequestHeader, Vec<Change>, Option<RollbackState>),
     /// Any other request.
     Command(Command),
 }
@@ -162,21 +165,23 @@ pub fn publish_changes(
     let PublishOptions { replace, dry_run, accept_size, hold_popular_sites, timeout } = options;
     let change_count = changes.len() as u64;
     let guard = accept_size.then(|| GuardInput { accept_size, ..GuardInput::default() });
-    let header = RequestHeader { replace, dry_run, change_count, rollback: false, hold_popular_sites, guard };
-    let PublicationResult { report, blocked } = send_publication(socket_path, &header, changes, timeout)?;
+    let header =
+        RequestHeader { replace, dry_run, change_count, rollback: false, state_size: None, hold_popular_sites, guard };
+    let PublicationResult { report, blocked } = send_publication(socket_path, &header, changes, &[], timeout)?;
     let allowlisted = blocked.allowlisted.first().map(|expression| format!("{expression} is on the allowlist"));
     let cause = blocked.held.first().map(ToString::to_string).or(allowlisted);
     cause.map_or(Ok(report), |cause| Err(ApiError::InvalidRequest(format!("the publisher omits an entry: {cause}"))))
 }
 
-/// Like [`publish_changes`], with all fields of the `header`.
+/// Like [`publish_changes`], with all fields of the `header`. `state` has `state_size` bytes.
 pub fn send_publication(
     socket_path: &Path,
     header: &RequestHeader,
     changes: &[Change],
+    state: &[u8],
     timeout: Duration,
 ) -> Result<PublicationResult, ApiError> {
-    send_request(socket_path, header, changes, timeout)
+    send_request(socket_path, header, changes, state, timeout)
 }
 
 /// Sends `command` to the publisher at `socket_path` and waits for its result.
@@ -185,13 +190,14 @@ pub fn send_command<T: DeserializeOwned>(
     command: &Command,
     timeout: Duration,
 ) -> Result<T, ApiError> {
-    send_request(socket_path, command, &[], timeout)
+    send_request(socket_path, command, &[], &[], timeout)
 }
 
 fn send_request<T: DeserializeOwned>(
     socket_path: &Path,
     first_line: &impl Serialize,
     changes: &[Change],
+    state: &[u8],
     timeout: Duration,
 ) -> Result<T, ApiError> {
     let report_unavailable = |cause| ApiError::Unavailable { service: "publisher", cause };
@@ -202,8 +208,11 @@ fn send_request<T: DeserializeOwned>(
         stream.set_write_timeout(Some(timeout))?;
         let mut writer = BufWriter::new(&stream);
         write_message(&mut writer, first_line)?;
-        let result =
-            changes.iter().try_for_each(|change| write_change(&mut writer, change)).and_then(|()| writer.flush());
+        let result = changes
+            .iter()
+            .try_for_each(|change| write_change(&mut writer, change))
+            .and_then(|()| writer.write_all(state))
+            .and_then(|()| writer.flush());
         // A publisher that refuses a request by its header responds and closes without reading the changes.
         result.or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })?;
         read_message(&mut BufReader::new(&stream))?.ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))
@@ -235,7 +244,16 @@ pub fn read_request(reader: &mut impl BufRead, max_change_count: u64) -> io::Res
         return Err(io::Error::other(message));
     }
     let changes = (0..header.change_count).map(|_| read_change(reader)).collect::<io::Result<_>>()?;
-    Ok(Request::Publish(header, changes))
+    let state = header.state_size.map(|size| read_rollback_state(reader, size)).transpose()?;
+    Ok(Request::Publish(header, changes, state))
+}
+
+fn read_rollback_state(reader: &mut impl Read, size: u64) -> io::Result<RollbackState> {
+    let mut bytes = Vec::new();
+    if reader.take(size).read_to_end(&mut bytes)? as u64 != size {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    RollbackState::decode(&bytes).map_err(io::Error::other)
 }
 
 /// Writes the hash, the code, the size of the detail and the detail.
@@ -276,7 +294,7 @@ mod tests {
         write_message(&mut bytes, &serde_json::json!({ "replace": true, "dry_run": false, "change_count": 2, "rollback": false, "hold_popular_sites": true }))
             .unwrap();
         changes.iter().for_each(|change| write_change(&mut bytes, change).unwrap());
-        assert!(matches!(read_request(&mut &bytes[..], 2), Ok(Request::Publish(_, actual)) if actual == changes));
+        assert!(matches!(read_request(&mut &bytes[..], 2), Ok(Request::Publish(_, actual, None)) if actual == changes));
         assert!(read_request(&mut &bytes[..], 1).is_err());
         for size in 0..bytes.len() {
             assert!(read_request(&mut &bytes[..size], 2).is_err(), "size={size}");

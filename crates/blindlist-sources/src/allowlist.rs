@@ -1,5 +1,7 @@
 //! The allowlist and the held entries. No expression of an allowlisted URL is ever listed.
 
+use std::collections::BTreeSet;
+
 use blindlist_table::Metadata;
 use blindlist_url::{CanonicalUrl, hash_expression};
 
@@ -15,9 +17,13 @@ fn list_variants(expression: &str) -> [String; 3] {
 
 /// Returns the hashes that the allowlist in `metadata` exempts from prefix collisions in the prefilter.
 pub fn list_exempt_hashes(metadata: &Metadata) -> Vec<Hash> {
-    let allowlist = Catalog::decode(metadata).map(|catalog| catalog.allowlist).unwrap_or_default();
-    let urls = allowlist.into_values().flat_map(|expression| [format!("www.{expression}"), expression]);
-    urls.flat_map(|url| list_expressions(&url)).map(|expression| hash_expression(&expression)).collect()
+    let Ok(catalog) = Catalog::decode(metadata) else { return Vec::new() };
+    let urls = catalog.allowlist.into_values().flat_map(|expression| [format!("www.{expression}"), expression]);
+    let requested = catalog.requested_expressions.into_values().flatten();
+    urls.flat_map(|url| list_expressions(&url))
+        .chain(requested)
+        .map(|expression| hash_expression(&expression))
+        .collect()
 }
 
 /// Parses an argument that must name exactly one entry.
@@ -49,6 +55,12 @@ impl Sources<'_> {
         let mut catalog = self.catalog.clone();
         let mut hashes: Vec<_> = urls.iter().map(|url| hash_expression(url.as_entry_expression())).collect();
         catalog.allowlist.extend(hashes.iter().copied().zip(urls.iter().map(|url| url.get_entry_expression())));
+        for (url, hash) in urls.iter().zip(&hashes) {
+            let canonical = list_expressions(url.as_entry_expression());
+            for expression in url.get_expressions().into_iter().filter(|expression| !canonical.contains(expression)) {
+                catalog.requested_expressions.entry(*hash).or_default().insert(expression);
+            }
+        }
         let stays_listed = |expression: &String| {
             let hash = hash_expression(expression);
             self.is_listed(&hash) && !catalog.allowlist.contains_key(&hash)
@@ -78,25 +90,31 @@ impl Sources<'_> {
         Ok((self.rewrite_entries(&catalog, &hashes, Scope::Items, |_, _, _| Effect::Changed)?, not_listed))
     }
 
-    /// Lets the feeds list `urls` again, after [`allow_urls`](Self::allow_urls), a manual delete or a rollback.
+    /// Undoes [`allow_urls`](Self::allow_urls). For a URL that is not allowlisted, ends its manual or temporary delete.
     pub fn disallow_urls(&self, urls: &[String]) -> Result<Update, SourceError> {
         let mut catalog = self.catalog.clone();
         let mut hashes: Vec<_> = catalog.held.keys().copied().collect();
+        let mut deleted_hashes = BTreeSet::new();
         for url in urls {
             // The allowlist may have expressions that are not valid arguments.
             let is_verbatim = self.catalog.allowlist.contains_key(&hash_expression(url));
             let expression = if is_verbatim { url.clone() } else { parse_entry(url)?.get_entry_expression() };
             let hash = hash_expression(&expression);
-            let is_deleted = self.find_entry(&hash)?.manual_override.is_some() && !self.is_listed(&hash);
-            if !self.catalog.allowlist.contains_key(&hash) && !is_deleted {
+            if self.catalog.allowlist.contains_key(&hash) {
+                catalog.allowlist.remove(&hash);
+                catalog.requested_expressions.remove(&hash);
+            } else if self.find_entry(&hash)?.statements.remove_deletes() {
+                deleted_hashes.insert(hash);
+            } else {
                 return Err(SourceError::NotAllowlisted { expression });
             }
-            catalog.allowlist.remove(&hash);
             hashes.push(hash);
         }
         hashes.sort_unstable();
-        self.rewrite_entries(&catalog, &hashes, Scope::Items, |_, _, entry| {
-            entry.manual_override = None;
+        self.rewrite_entries(&catalog, &hashes, Scope::Items, |hash, _, entry| {
+            if deleted_hashes.contains(hash) {
+                entry.statements.remove_deletes();
+            }
             Effect::Changed
         })
     }
@@ -108,12 +126,13 @@ impl Sources<'_> {
         if !self.catalog.held.contains_key(&hash) {
             return Err(SourceError::NotHeld { expression });
         }
-        let hold = Resolver::new(self, &self.catalog).find_hold(&hash);
+        let hold = Resolver::new(self, &self.catalog).find_hold(&hash, true);
         if let Some(HeldEntry { cause: HoldCause::CoversAllowlisted(allowed), .. }) = hold {
             return Err(SourceError::CoversAllowlisted { expression, allowed });
         }
-        self.rewrite_entries(&self.catalog, &[hash], Scope::Items, |hash, _, entry| {
-            Effect::Overwritten(entry.select_feed_record(hash))
+        self.rewrite_entries(&self.catalog, &[hash], Scope::Items, |_, _, entry| {
+            entry.statements.is_approved = true;
+            Effect::Changed
         })
     }
 }

@@ -1,16 +1,20 @@
 //! The state that is not per entry: the feeds, the allowlist and the held entries.
 //!
-//! The encodings are those of release 0.2.0, so that publishers of both releases can succeed each other. A new field needs
-//! a new reserved key.
+//! A new field needs a new reserved key. Earlier publishers would drop the statements that they do not know, so the
+//! first change to their state replaces [`ReservedKey::Feeds`] by [`FORMAT_MARKER`], which they refuse.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use blindlist_table::{Metadata, MetadataKey, write_metadata_entry};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::entry::Origin;
 use crate::{Hash, SourceError};
+
+/// An incomplete integer, and so no encoding of feeds.
+const FORMAT_MARKER: &[u8] = &[0x82];
 
 /// The last byte of a reserved key. The other bytes are 0xff, so these keys follow those of all entries.
 #[derive(Clone, Copy)]
@@ -19,6 +23,10 @@ enum ReservedKey {
     Allowlist,
     Held,
     FeedFlags,
+    /// The feeds of a state with [`FORMAT_MARKER`].
+    MigratedFeeds,
+    RequestedExpressions,
+    LastReplacement,
 }
 
 impl ReservedKey {
@@ -157,31 +165,57 @@ impl fmt::Display for HeldEntry {
 /// Each field is one metadata value, so a change to a feed does not replicate the allowlist again.
 #[derive(Clone)]
 pub(crate) struct Catalog {
+    /// Whether the state has [`FORMAT_MARKER`].
+    is_migrated: bool,
     /// By file name.
     pub feeds: BTreeMap<String, FeedState>,
     /// The expression of each allowlisted hash.
     pub allowlist: BTreeMap<Hash, String>,
     pub held: BTreeMap<Hash, HeldEntry>,
+    /// For an allowlisted hash, the further expressions that its URLs have through their paths before decoding.
+    pub requested_expressions: BTreeMap<Hash, BTreeSet<String>>,
+    /// The last entries of each file of the last replacement of the whole list, if there has been one.
+    pub last_replacement: Option<Vec<Vec<Hash>>>,
 }
 
 impl Catalog {
     pub fn decode(metadata: &Metadata) -> Result<Self, SourceError> {
-        let mut feeds: BTreeMap<String, FeedState> = ReservedKey::Feeds.read_value(metadata)?;
+        let is_migrated = metadata.get_value(&ReservedKey::Feeds.to_bytes()) == Some(FORMAT_MARKER);
+        let feeds_key = if is_migrated { ReservedKey::MigratedFeeds } else { ReservedKey::Feeds };
+        let mut feeds: BTreeMap<String, FeedState> = feeds_key.read_value(metadata)?;
         let flags: BTreeMap<String, FeedFlags> = ReservedKey::FeedFlags.read_value(metadata)?;
         feeds.iter_mut().for_each(|(name, feed)| feed.flags = flags.get(name).copied().unwrap_or_default());
         Ok(Self {
+            is_migrated,
             feeds,
             allowlist: ReservedKey::Allowlist.read_value(metadata)?,
             held: ReservedKey::Held.read_value(metadata)?,
+            requested_expressions: ReservedKey::RequestedExpressions.read_value(metadata)?,
+            last_replacement: ReservedKey::LastReplacement.read_value(metadata)?,
         })
+    }
+
+    /// Returns the origin of the records without state. A replacement names or removes every unattributed record.
+    pub fn get_default_origin(&self) -> Origin {
+        if self.last_replacement.is_some() { Origin::Replacement } else { Origin::Unattributed }
     }
 
     /// Appends the metadata changes that turn `previous` into `self`.
     pub fn write_changes(&self, output: &mut Vec<u8>, previous: &Self) {
-        ReservedKey::Feeds.write_change(output, &previous.feeds, &self.feeds);
+        if !previous.is_migrated {
+            write_metadata_entry(output, &ReservedKey::Feeds.to_bytes(), FORMAT_MARKER);
+        }
         ReservedKey::Allowlist.write_change(output, &previous.allowlist, &self.allowlist);
         ReservedKey::Held.write_change(output, &previous.held, &self.held);
         ReservedKey::FeedFlags.write_change(output, &previous.list_flags(), &self.list_flags());
+        let stored_feeds = if previous.is_migrated { &previous.feeds } else { &BTreeMap::new() };
+        ReservedKey::MigratedFeeds.write_change(output, stored_feeds, &self.feeds);
+        ReservedKey::RequestedExpressions.write_change(
+            output,
+            &previous.requested_expressions,
+            &self.requested_expressions,
+        );
+        ReservedKey::LastReplacement.write_change(output, &previous.last_replacement, &self.last_replacement);
     }
 
     fn list_flags(&self) -> BTreeMap<&String, FeedFlags> {

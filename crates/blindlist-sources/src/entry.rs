@@ -1,10 +1,11 @@
-//! The state of one entry: the feeds that list it, and a person's decision.
+//! The state of one entry: what each of its sources states about it.
 
 use std::borrow::Cow;
 
 use blindlist_feed::get_specificity;
-use blindlist_table::{Record, ThreatType};
-use serde::{Deserialize, Serialize};
+use blindlist_table::{MAX_DETAIL_SIZE, Record, ThreatType};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Hash, SourceError, Sources};
 
@@ -31,45 +32,146 @@ pub enum Override {
     Temporary,
 }
 
-/// The metadata value of one hash. A record without one is **unattributed**, and stays until a feed lists and drops it.
+/// A record without its hash.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RecordValue {
+    threat_type: ThreatType,
+    #[serde(deserialize_with = "deserialize_detail")]
+    detail: String,
+}
+
+fn deserialize_detail<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    let detail = String::deserialize(deserializer)?;
+    (detail.len() <= MAX_DETAIL_SIZE)
+        .then_some(detail)
+        .ok_or_else(|| D::Error::custom("detail exceeds MAX_DETAIL_SIZE"))
+}
+
+impl From<&Record> for RecordValue {
+    fn from(record: &Record) -> Self {
+        Self { threat_type: record.threat_type(), detail: record.detail().to_owned() }
+    }
+}
+
+/// The source of a [`BaseStatement`].
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    /// The first list. The statement ends when a feed lists the entry.
+    Unattributed,
+    /// A replacement of the whole list, at a time when no feed had the entry.
+    Replacement,
+    /// A decision on this entry.
+    Update,
+}
+
+/// A record, or a delete, that comes from no feed.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct BaseStatement {
+    pub origin: Origin,
+    pub value: Option<RecordValue>,
+}
+
+/// What the sources other than feeds and the allowlist state about an entry.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Statements {
+    pub base: Option<BaseStatement>,
+    /// The record, or its absence, under an [`Override::Temporary`].
+    pub temporary: Option<Option<RecordValue>>,
+    /// Whether the entry, while it is not listed, is exempt from the hold of popular sites.
+    pub is_approved: bool,
+}
+
+impl Statements {
+    /// Returns the statements that follow from the table's `record`, and that therefore are not stored.
+    fn infer(kind: Option<Override>, default_origin: Option<Origin>, record: Option<&Record>) -> Self {
+        let value = record.map(RecordValue::from);
+        let origin = match kind {
+            Some(Override::Temporary) => return Self { temporary: Some(value), ..Self::default() },
+            Some(Override::Manual) => Some(Origin::Update),
+            None => default_origin.filter(|_| value.is_some()),
+        };
+        Self { base: origin.map(|origin| BaseStatement { origin, value }), ..Self::default() }
+    }
+
+    pub fn get_override(&self) -> Option<Override> {
+        let is_manual = self.base.as_ref().is_some_and(|base| base.origin != Origin::Unattributed);
+        if self.temporary.is_some() { Some(Override::Temporary) } else { is_manual.then_some(Override::Manual) }
+    }
+
+    pub fn has_manual_record(&self) -> bool {
+        self.base.as_ref().is_some_and(|base| base.origin != Origin::Unattributed && base.value.is_some())
+    }
+
+    /// Ends a manual or temporary delete, and returns whether there was one.
+    pub fn remove_deletes(&mut self) -> bool {
+        self.base.take_if(|base| base.value.is_none()).is_some()
+            | self.temporary.take_if(|value| value.is_none()).is_some()
+    }
+
+    /// Ends the statements that are not manual.
+    pub fn retain_manual(&mut self) {
+        self.base.take_if(|base| base.origin == Origin::Unattributed);
+        self.temporary = None;
+    }
+}
+
+/// The state of one hash.
 ///
-/// The IDs of the feeds whose detail is that of the record follow its encoding, if there are any.
-#[derive(Default, Serialize, Deserialize)]
+/// Its metadata value has the listings and the [`Override`], then the IDs of the feeds whose detail is that of the
+/// record, and then the [`Statements`]. Trailing parts are omitted if they follow from the table, so the usual
+/// entry without a feed has no value at all.
+#[derive(Default)]
 pub(crate) struct Entry<'a> {
-    #[serde(borrow)]
     pub listings: Vec<Listing<'a>>,
-    pub manual_override: Option<Override>,
+    pub statements: Statements,
 }
 
 impl<'a> Entry<'a> {
-    /// An empty `value` is the default entry. Without a result of `get_record`, long details may be empty.
-    pub fn decode(value: &'a [u8], get_record: impl FnOnce() -> Option<Record>) -> Result<Self, SourceError> {
-        if value.is_empty() {
-            return Ok(Self::default());
-        }
-        let (mut entry, suffix): (Self, _) = postcard::take_from_bytes(value)?;
-        if let Some(record) = (!suffix.is_empty()).then(get_record).flatten() {
-            let feed_ids: Vec<u32> = postcard::from_bytes(suffix)?;
-            for listing in entry.listings.iter_mut().filter(|listing| feed_ids.contains(&listing.feed_id)) {
+    /// Returns the listings in `value`, in which long details may be empty.
+    pub fn decode_listings(value: &'a [u8]) -> Result<Vec<Listing<'a>>, SourceError> {
+        Ok(take_part(&mut { value })?.unwrap_or_default())
+    }
+
+    /// `default_origin` is that of a record with neither a feed nor an override.
+    pub fn decode(
+        mut value: &'a [u8],
+        default_origin: Origin,
+        get_record: impl FnOnce() -> Option<Record>,
+    ) -> Result<Self, SourceError> {
+        let (mut listings, kind): (Vec<Listing<'_>>, Option<Override>) = take_part(&mut value)?.unwrap_or_default();
+        let feed_ids: Vec<u32> = take_part(&mut value)?.unwrap_or_default();
+        let record = (listings.is_empty() || kind.is_some() || !feed_ids.is_empty()).then(get_record).flatten();
+        if let Some(record) = &record {
+            for listing in listings.iter_mut().filter(|listing| feed_ids.contains(&listing.feed_id)) {
                 listing.detail = record.detail().to_owned().into();
             }
         }
-        Ok(entry)
+        let statements = take_part(&mut value)?
+            .unwrap_or_else(|| Statements::infer(kind, listings.is_empty().then_some(default_origin), record.as_ref()));
+        Ok(Self { listings, statements })
     }
 
     /// Returns the value for a table in which the entry has `record`.
-    pub fn encode(mut self, record: Option<&Record>) -> Vec<u8> {
-        if self.listings.is_empty() && self.manual_override.is_none() {
+    pub fn encode(self, default_origin: Origin, record: Option<&Record>) -> Vec<u8> {
+        let Self { mut listings, statements } = self;
+        let default_origin = listings.is_empty().then_some(default_origin);
+        if listings.is_empty() && statements == Statements::infer(None, default_origin, record) {
             return Vec::new();
         }
         let detail = record.map(Record::detail).filter(|detail| detail.len() > MAX_REPEATED_DETAIL_SIZE);
         let mut feed_ids = Vec::new();
-        for listing in self.listings.iter_mut().filter(|listing| Some(&*listing.detail) == detail) {
+        for listing in listings.iter_mut().filter(|listing| Some(&*listing.detail) == detail) {
             listing.detail = Cow::default();
             feed_ids.push(listing.feed_id);
         }
-        let value =
-            if feed_ids.is_empty() { postcard::to_stdvec(&self) } else { postcard::to_stdvec(&(self, feed_ids)) };
+        let kind = statements.get_override();
+        let value = if statements != Statements::infer(kind, default_origin, record) {
+            postcard::to_stdvec(&(listings, kind, feed_ids, statements))
+        } else if feed_ids.is_empty() {
+            postcard::to_stdvec(&(listings, kind))
+        } else {
+            postcard::to_stdvec(&(listings, kind, feed_ids))
+        };
         value.expect("a Vec has no size limit")
     }
 
@@ -85,16 +187,44 @@ impl<'a> Entry<'a> {
         true
     }
 
-    /// Returns the most specific record among the feeds.
-    pub fn select_feed_record(&self, hash: &Hash) -> Option<Record> {
-        let best = self.listings.iter().max_by_key(|listing| get_specificity(listing.threat_type, &listing.detail))?;
-        Some(Record::new(*hash, best.threat_type, &best.detail).expect("the detail comes from a record"))
+    /// Returns the record that the entry's sources give it. Ends a temporary override with which the others agree.
+    pub fn derive_record(&mut self, hash: &Hash) -> Option<Record> {
+        let create_record = |threat_type, detail: &str| {
+            Record::new(*hash, threat_type, detail).expect("the detail comes from a record")
+        };
+        let convert_value = |value: &RecordValue| create_record(value.threat_type, &value.detail);
+        let best = self.listings.iter().max_by_key(|listing| get_specificity(listing.threat_type, &listing.detail));
+        let from_feeds = best.map(|listing| create_record(listing.threat_type, &listing.detail));
+        let record = match self.statements.base.as_ref().map(|base| &base.value) {
+            // A bare URL states only that the entry is listed.
+            Some(Some(value)) if value.threat_type == ThreatType::Other && value.detail.is_empty() => {
+                from_feeds.filter(|record| record.threat_type() != ThreatType::Other).or(Some(convert_value(value)))
+            }
+            Some(value) => value.as_ref().map(convert_value),
+            None => from_feeds,
+        };
+        self.statements.temporary.take_if(|value| value.as_ref().map(convert_value) == record);
+        self.statements.temporary.as_ref().map_or(record, |value| value.as_ref().map(convert_value))
     }
 }
 
+/// Decodes the start of `bytes` and advances it, unless it is empty.
+fn take_part<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<Option<T>, SourceError> {
+    if bytes.is_empty() {
+        return Ok(None);
+    }
+    let part;
+    (part, *bytes) = postcard::take_from_bytes(bytes)?;
+    Ok(Some(part))
+}
+
 impl Sources<'_> {
+    pub(crate) fn decode_entry<'a>(&self, hash: &Hash, value: &'a [u8]) -> Result<Entry<'a>, SourceError> {
+        Entry::decode(value, self.catalog.get_default_origin(), || self.get_record(hash))
+    }
+
     /// Returns the state of `hash`. It reads a whole shard of the metadata.
     pub(crate) fn find_entry(&self, hash: &Hash) -> Result<Entry<'_>, SourceError> {
-        Entry::decode(self.metadata.get_value(hash).unwrap_or_default(), || self.get_record(hash))
+        self.decode_entry(hash, self.metadata.get_value(hash).unwrap_or_default())
     }
 }

@@ -10,7 +10,7 @@ use crate::entry::{Entry, Listing};
 use crate::guard::{FeedDifference, Verdict};
 use crate::rewrite::{Effect, Item, Scope};
 use crate::state::get_upsert;
-use crate::{Hash, Override, ParsedFile, SourceError, Sources, Update};
+use crate::{Hash, ParsedFile, SourceError, Sources, Update};
 
 /// What happens to one feed.
 #[derive(Clone, Debug)]
@@ -126,7 +126,7 @@ impl Sources<'_> {
             shard.iter().filter(|record| record.feed_index == feed_index && Some(record.hash) != line_hash).any(
                 |record| {
                     let value = stored.find(|(key, _)| **key == record.hash).map_or(&[][..], |(_, value)| value);
-                    let listings = Entry::decode(value, || None).unwrap_or_default().listings;
+                    let listings = Entry::decode_listings(value).unwrap_or_default();
                     listings.iter().all(|listing| listing.feed_id != feed.id)
                 },
             )
@@ -177,12 +177,14 @@ impl Sources<'_> {
                     && entry.set_listing(edit.feed_id, record.map(|record| record.to_listing(edit.feed_id)));
                 let is_new_report = entry.listings.len() > listing_count;
                 if is_new_report && edit.is_adoption && !self.is_listed(hash) {
-                    entry.manual_override.get_or_insert(Override::Temporary);
+                    entry.statements.temporary = Some(None);
                 } else if is_new_report {
                     // A rollback or replacement rejects only the reports that existed at its time.
-                    entry.manual_override.take_if(|kind| *kind == Override::Temporary && !self.is_listed(hash));
+                    entry.statements.retain_manual();
                 }
             }
+            // A restored record yields to every later statement of a feed, also to a withdrawal.
+            entry.statements.temporary.take_if(|value| is_changed && value.is_some());
             if is_changed { Effect::Changed } else { Effect::Unchanged }
         })
     }
@@ -193,7 +195,7 @@ impl Sources<'_> {
             return Err(SourceError::NoFeeds);
         }
         let update = self.rewrite_entries(&self.catalog, &self.list_hashes(), Scope::AllEntries, |_, _, entry| {
-            entry.manual_override.take_if(|kind| *kind == Override::Temporary);
+            entry.statements.retain_manual();
             Effect::Changed
         })?;
         if !accept_size {

@@ -1,6 +1,9 @@
 //! The guard against truncated and mistaken input. Every publication and every file of a watched feed passes it.
 
+use std::collections::HashSet;
+
 use blindlist_table::Change;
+use rayon::prelude::*;
 
 use crate::catalog::{FeedEnding, FeedState, PastCount, Truncation};
 use crate::state::find_change;
@@ -226,7 +229,7 @@ pub fn check_first_list(files: &[FileEnding], entry_count: u64) -> Result<(), So
 impl Sources<'_> {
     /// Refuses a replacement of the list, made of the effective `changes`, whose size falls or rises too far.
     pub(crate) fn guard_size(&self, changes: &[Change]) -> Result<(), SourceError> {
-        let counts = self.count_changes(changes);
+        let counts = self.count_changes(changes.par_iter());
         let entry_count = self.record_count + counts.added - counts.removed;
         Comparison {
             previous_count: self.record_count,
@@ -238,11 +241,16 @@ impl Sources<'_> {
     }
 
     /// Refuses a publication that may be truncated or mistaken. The `changes` are sorted and distinct, and those of a
-    /// replacement are its difference from the list.
-    pub(crate) fn guard_publication(&self, changes: &[Change], options: &ManualOptions) -> Result<(), SourceError> {
+    /// replacement delete the records that it lacks. The upserts of `blocked_hashes` have no effect.
+    pub(crate) fn guard_publication(
+        &self,
+        changes: &[Change],
+        blocked_hashes: &HashSet<Hash>,
+        options: &ManualOptions,
+    ) -> Result<(), SourceError> {
+        let is_effective = |change: &&Change| !blocked_hashes.contains(&change.hash()) && self.has_effect(change);
         let is_last_line_new = |file: &&FileEnding| {
-            let change = file.get_exclusive_hash().and_then(|hash| find_change(changes, &hash));
-            change.is_some_and(|change| self.has_effect(change))
+            file.get_exclusive_hash().and_then(|hash| find_change(changes, &hash)).filter(is_effective).is_some()
         };
         let new_lines: Vec<_> = options.files.iter().filter(is_last_line_new).collect();
         match options.mode {
@@ -250,7 +258,7 @@ impl Sources<'_> {
             ManualMode::Rollback => return Ok(()),
             ManualMode::Replace => {}
         }
-        let (previous_count, counts) = (self.record_count, self.count_changes(changes));
+        let (previous_count, counts) = (self.record_count, self.count_changes(changes.par_iter().filter(is_effective)));
         let entry_count = previous_count + counts.added - counts.removed;
         let are_files_complete = !options.files.is_empty() && options.files.iter().all(|file| file.is_complete);
         let comparison = Comparison {

@@ -1,12 +1,14 @@
 //! What the guard is told about a publication or a feed file, apart from its entries.
 
+use std::sync::Arc;
+
 use blindlist_feed::{Completeness, FileSummary};
 use blindlist_table::Change;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::FileVersion;
 use crate::state::get_upsert;
-use crate::{Hash, SourceError};
+use crate::{Hash, RollbackState, SourceError};
 
 /// A last line without a line terminator.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -107,7 +109,9 @@ pub struct ManualOptions {
     pub mode: ManualMode,
     /// Leaves out additions that cover a popular site.
     pub hold_popular_sites: bool,
-    /// Records overrides even though no feed has been imported yet.
+    /// What a rollback restores beside the records. Without it, each changed record gets a temporary override.
+    pub rollback_state: Option<Arc<RollbackState>>,
+    /// Whether feeds are expected, even if none has been imported yet.
     pub has_feed_directory: bool,
     /// Accepts a list whose size falls or rises by any amount.
     pub accept_size: bool,

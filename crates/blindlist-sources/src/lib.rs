@@ -19,6 +19,7 @@ mod manual;
 mod popular_sites;
 mod provenance;
 mod rewrite;
+mod rollback;
 mod state;
 
 use blindlist_feed::{Location, SkipReason, parse_location};
@@ -35,6 +36,7 @@ pub use input::{FileEnding, LastLine, ManualMode, ManualOptions, ParsedFile};
 pub use manual::BlockedEntries;
 pub use popular_sites::PopularHosts;
 pub use provenance::{EntryCounts, EntrySources, FeedIndex, FeedListing, UrlSources};
+pub use rollback::RollbackState;
 pub use state::{Sources, Update};
 
 /// The SHA-256 of an expression.

@@ -1,12 +1,15 @@
 //! Publications by a person or a program, as opposed to those of the feed directory.
 
+use std::collections::HashSet;
+
 use blindlist_table::Change;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use crate::entry::{BaseStatement, Entry, Origin, RecordValue};
 use crate::rewrite::{Effect, Item, Resolver, Scope};
 use crate::state::{find_change, get_upsert};
-use crate::{Hash, HeldEntry, HoldCause, ManualMode, ManualOptions, Override, SourceError, Sources, Update};
+use crate::{Hash, HeldEntry, ManualMode, ManualOptions, SourceError, Sources, Update};
 
 /// The additions that a manual publication leaves out.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,6 +27,21 @@ impl Item for Change {
     }
 }
 
+impl Entry<'_> {
+    /// Applies a replacement of the whole list, which has `value` for this entry.
+    fn apply_replacement(&mut self, value: Option<RecordValue>, is_listed: bool) {
+        let statements = &mut self.statements;
+        let previous = statements.base.take_if(|base| base.value.is_some());
+        if value.is_some() {
+            let origin = previous.map(|base| base.origin).filter(|origin| *origin == Origin::Update);
+            let origin = origin.or(self.listings.is_empty().then_some(Origin::Replacement));
+            (statements.base, statements.temporary) = (origin.map(|origin| BaseStatement { origin, value }), None);
+        } else if is_listed || statements.temporary.is_some() {
+            statements.temporary = Some(None);
+        }
+    }
+}
+
 impl Sources<'_> {
     /// Applies `changes`, of which the last for each hash takes effect, so that no feed undoes them.
     pub fn publish_manually(
@@ -31,34 +49,69 @@ impl Sources<'_> {
         mut changes: Vec<Change>,
         options: &ManualOptions,
     ) -> Result<(Update, BlockedEntries), SourceError> {
-        let blocked = self.remove_blocked_additions(&mut changes, options.hold_popular_sites);
         if !changes.is_sorted_by(|left, right| left.hash() < right.hash()) {
             changes.reverse();
             changes.par_sort_by_cached_key(Change::hash);
             changes.dedup_by_key(|change| change.hash());
         }
-        if options.mode != ManualMode::Update {
-            // An entry that the new list shares with the saved one keeps its source.
-            self.subtract_list(&mut changes);
+        let (resolver, mut catalog) = (Resolver::new(self, &self.catalog), self.catalog.clone());
+        let (blocked, blocked_hashes) = self.find_blocked_additions(&resolver, &changes, options.hold_popular_sites);
+        let target = options.rollback_state.as_deref().filter(|_| options.mode == ManualMode::Rollback);
+        let scope = if options.mode == ManualMode::Update { Scope::Items } else { Scope::AllEntries };
+        if scope == Scope::AllEntries {
+            add_deletes(&mut changes, self.list_hashes());
         }
-        self.guard_publication(&changes, options)?;
-        if self.catalog.feeds.is_empty() && !options.has_feed_directory {
-            self.retain_effective_changes(&mut changes);
-            return Ok((Update { changes, ..Update::default() }, blocked));
+        if let Some(target) = target {
+            add_deletes(&mut changes, target.statements.keys().copied().collect());
+            catalog.last_replacement.clone_from(&target.last_replacement);
+        } else if options.mode == ManualMode::Replace {
+            catalog.last_replacement = Some(Vec::new());
         }
-        let update = self.rewrite_entries(&self.catalog, &changes, Scope::Items, |hash, changes, entry| {
-            let record = match changes.last() {
-                Some(Change::Upsert(record)) => Some(record.clone()),
-                _ if entry.listings.is_empty() && !self.is_listed(hash) => return Effect::Unchanged,
-                _ => None,
-            };
-            let is_permanent = match options.mode {
-                ManualMode::Update => true,
-                ManualMode::Replace => record.is_some() && record != entry.select_feed_record(hash),
-                ManualMode::Rollback => false,
-            };
-            entry.manual_override = Some(if is_permanent { Override::Manual } else { Override::Temporary });
-            Effect::Overwritten(record)
+        self.guard_publication(&changes, &blocked_hashes, options)?;
+        let has_feeds = options.has_feed_directory || !catalog.feeds.is_empty();
+        let update = self.rewrite_entries(&catalog, &changes, scope, |hash, changes, entry| {
+            // A held addition is left out, whereas an allowlisted one takes effect after `allow --remove`.
+            let has_record = entry.statements.base.as_ref().is_some_and(|base| base.value.is_some());
+            if blocked_hashes.contains(hash) && !catalog.allowlist.contains_key(hash) && !has_record {
+                return Effect::Unchanged;
+            }
+            let record = changes.last().and_then(get_upsert);
+            let value = record.map(RecordValue::from);
+            match options.mode {
+                ManualMode::Update => {
+                    // Without feeds, a list that a program maintains by updates would keep state for every past entry.
+                    let is_cancelled = |base: &BaseStatement| {
+                        !has_feeds && record.is_none() && base.origin == Origin::Update && base.value.is_some()
+                    };
+                    let is_recorded = !entry.statements.base.as_ref().is_some_and(is_cancelled);
+                    entry.statements.base = is_recorded.then_some(BaseStatement { origin: Origin::Update, value });
+                    entry.statements.temporary = None;
+                }
+                ManualMode::Replace => entry.apply_replacement(value, self.is_listed(hash)),
+                ManualMode::Rollback => {
+                    if let Some(target) = target {
+                        entry.statements = target.statements.get(hash).cloned().unwrap_or_default();
+                        if target.stateless_hashes.binary_search(hash).is_ok() {
+                            let origin = catalog.get_default_origin();
+                            entry.statements.base = Some(BaseStatement { origin, value: value.clone() });
+                        }
+                        entry
+                            .statements
+                            .base
+                            .take_if(|base| base.origin == Origin::Unattributed && !entry.listings.is_empty());
+                    } else if self.get_record(hash).as_ref() != record {
+                        entry.statements.base = None;
+                    }
+                    // An override of an entry that is blocked anyway would outlast its cause.
+                    let is_blocked =
+                        || !self.is_listed(hash) && resolver.find_hold(hash, entry.statements.is_approved).is_some();
+                    if value.is_some() || !is_blocked() {
+                        entry.statements.temporary = Some(value);
+                    }
+                }
+            }
+            entry.statements.is_approved |= record.is_some() && !options.hold_popular_sites;
+            Effect::Changed
         })?;
         Ok((update, blocked))
     }
@@ -67,40 +120,32 @@ impl Sources<'_> {
         self.get_record(&change.hash()).as_ref() != get_upsert(change)
     }
 
-    fn retain_effective_changes(&self, changes: &mut Vec<Change>) {
-        let mut effects = changes.par_iter().map(|change| self.has_effect(change)).collect::<Vec<_>>().into_iter();
-        changes.retain(|_| effects.next() == Some(true));
-    }
-
-    /// Turns the sorted and distinct `changes` of a whole list into its difference from the present one.
-    fn subtract_list(&self, changes: &mut Vec<Change>) {
-        let hashes = self.list_hashes().into_par_iter();
-        let absent_hashes: Vec<_> = hashes.filter(|hash| find_change(changes, hash).is_none()).collect();
-        self.retain_effective_changes(changes);
-        changes.extend(absent_hashes.into_iter().map(Change::Delete));
-        changes.par_sort_unstable_by_key(Change::hash);
-    }
-
-    fn remove_blocked_additions(&self, changes: &mut Vec<Change>, hold_popular_sites: bool) -> BlockedEntries {
-        let mut blocked = BlockedEntries::default();
-        if self.catalog.allowlist.is_empty() && !hold_popular_sites {
-            return blocked;
-        }
-        let resolver = Resolver::new(self, &self.catalog);
-        let applies = |held: &HeldEntry| hold_popular_sites || held.cause != HoldCause::PopularSite;
-        changes.retain(|change| {
-            let Change::Upsert(record) = change else { return true };
-            let hash = record.hash();
+    /// Returns the upserts among `changes` that will not be listed, and their hashes.
+    fn find_blocked_additions(
+        &self,
+        resolver: &Resolver<'_>,
+        changes: &[Change],
+        hold_popular_sites: bool,
+    ) -> (BlockedEntries, HashSet<Hash>) {
+        let (mut blocked, mut hashes) = (BlockedEntries::default(), HashSet::new());
+        for hash in changes.iter().filter_map(get_upsert).map(|record| record.hash()) {
             if let Some(expression) = self.catalog.allowlist.get(&hash) {
                 blocked.allowlisted.push(expression.clone());
-            } else if let Some(held) = resolver.find_hold(&hash).filter(|held| applies(held) && !self.is_listed(&hash))
+            } else if let Some(held) = resolver.find_hold(&hash, !hold_popular_sites).filter(|_| !self.is_listed(&hash))
             {
                 blocked.held.push(held);
             } else {
-                return true;
+                continue;
             }
-            false
-        });
-        blocked
+            hashes.insert(hash);
+        }
+        (blocked, hashes)
     }
+}
+
+/// Adds a delete for each of the distinct `hashes` that the sorted `changes` lack, and keeps them sorted.
+fn add_deletes(changes: &mut Vec<Change>, hashes: Vec<Hash>) {
+    let absent_hashes: Vec<_> = hashes.into_par_iter().filter(|hash| find_change(changes, hash).is_none()).collect();
+    changes.extend(absent_hashes.into_iter().map(Change::Delete));
+    changes.par_sort_unstable_by_key(Change::hash);
 }

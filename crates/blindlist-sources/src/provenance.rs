@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Catalog, is_reserved_key};
-use crate::entry::Entry;
+use crate::entry::{Entry, Origin};
 use crate::{Hash, HoldCause, Override, SourceError, Sources, parse_argument};
 
 /// One feed's record for an entry.
@@ -30,6 +30,9 @@ pub struct EntrySources {
     /// A person's publication or deletion that takes precedence over the feeds.
     #[serde(rename = "override")]
     pub manual_override: Option<Override>,
+    /// Whether a person has published a record for it, which the allowlist may override.
+    #[serde(default)]
+    pub has_manual_record: bool,
     /// Whether it is on the allowlist.
     pub is_allowlisted: bool,
     /// Why it is held.
@@ -74,7 +77,7 @@ impl FeedIndex {
 
     /// Returns the names of the feeds that have the entry `hash`.
     pub fn list_feeds(&self, hash: &Hash) -> Result<Vec<&str>, SourceError> {
-        let listings = Entry::decode(self.metadata.get_value(hash).unwrap_or_default(), || None)?.listings;
+        let listings = Entry::decode_listings(self.metadata.get_value(hash).unwrap_or_default())?;
         let feeds =
             self.catalog.feeds.iter().filter(|(_, feed)| listings.iter().any(|listing| listing.feed_id == feed.id));
         Ok(feeds.map(|(name, _)| name.as_str()).collect())
@@ -101,10 +104,24 @@ impl Sources<'_> {
         for expression in parse_argument(url)?.url.get_expressions() {
             let hash = hash_expression(&expression);
             let (is_listed, is_allowlisted) = (self.is_listed(&hash), self.catalog.allowlist.contains_key(&hash));
-            let (feeds, manual_override) = (self.list_feed_listings(&hash)?, self.find_entry(&hash)?.manual_override);
-            if is_listed || is_allowlisted || !feeds.is_empty() || manual_override.is_some() {
+            let (feeds, statements) = (self.list_feed_listings(&hash)?, self.find_entry(&hash)?.statements);
+            let (manual_override, has_manual_record) = (statements.get_override(), statements.has_manual_record());
+            if is_listed
+                || is_allowlisted
+                || !feeds.is_empty()
+                || manual_override.is_some()
+                || statements.base.is_some()
+            {
                 let held = self.catalog.held.get(&hash).map(|held| held.cause.clone());
-                entries.push(EntrySources { expression, is_listed, feeds, manual_override, is_allowlisted, held });
+                entries.push(EntrySources {
+                    expression,
+                    is_listed,
+                    feeds,
+                    manual_override,
+                    has_manual_record,
+                    is_allowlisted,
+                    held,
+                });
             }
         }
         Ok(UrlSources { url: url.to_owned(), entries })
@@ -115,7 +132,8 @@ impl Sources<'_> {
         let count_shard = |index| {
             let (mut counts, mut attributed_count) = (EntryCounts::default(), 0);
             for (hash, value) in self.metadata.iter_shard(index).filter(|(key, _)| !is_reserved_key(key)) {
-                let manual_override = Entry::decode(value, || None)?.manual_override;
+                let statements = self.decode_entry(hash, value)?.statements;
+                let manual_override = statements.get_override();
                 // Every other entry follows its feeds, which saves a random read of the table for each.
                 let is_exception = manual_override.is_some()
                     || self.catalog.allowlist.contains_key(hash)
@@ -123,7 +141,7 @@ impl Sources<'_> {
                 let is_listed = !is_exception || self.is_listed(hash);
                 attributed_count += u64::from(is_listed);
                 match manual_override {
-                    Some(Override::Manual) if is_listed => counts.manual += 1,
+                    Some(Override::Manual) if statements.has_manual_record() => counts.manual += 1,
                     Some(Override::Manual) => counts.deleted += 1,
                     Some(Override::Temporary) => counts.temporary += 1,
                     None => {}
@@ -133,11 +151,13 @@ impl Sources<'_> {
         };
         let shards =
             (0..METADATA_SHARD_COUNT).into_par_iter().map(count_shard).collect::<Result<Vec<_>, SourceError>>()?;
+        let stateless_count = self.record_count.saturating_sub(shards.iter().map(|(_, count)| count).sum());
+        let unattributed = if self.catalog.get_default_origin() == Origin::Unattributed { stateless_count } else { 0 };
         Ok(EntryCounts {
-            manual: shards.iter().map(|(counts, _)| counts.manual).sum(),
+            manual: shards.iter().map(|(counts, _)| counts.manual).sum::<u64>() + stateless_count - unattributed,
             deleted: shards.iter().map(|(counts, _)| counts.deleted).sum(),
             temporary: shards.iter().map(|(counts, _)| counts.temporary).sum(),
-            unattributed: self.record_count.saturating_sub(shards.iter().map(|(_, count)| count).sum()),
+            unattributed,
             allowlisted: self.catalog.allowlist.len() as u64,
         })
     }

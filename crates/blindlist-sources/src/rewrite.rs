@@ -2,15 +2,13 @@
 
 use std::collections::HashMap;
 
-use blindlist_table::{
-    Change, METADATA_SHARD_COUNT, Record, ThreatType, get_metadata_shard_index, write_metadata_entry,
-};
+use blindlist_table::{Change, METADATA_SHARD_COUNT, Record, get_metadata_shard_index, write_metadata_entry};
 use blindlist_url::{CanonicalUrl, hash_expression};
 use rayon::prelude::*;
 
 use crate::catalog::{Catalog, is_reserved_key};
 use crate::entry::Entry;
-use crate::{Hash, HeldEntry, HoldCause, Override, SourceError, Sources, Update};
+use crate::{Hash, HeldEntry, HoldCause, SourceError, Sources, Update};
 
 /// Returns the expressions that a visit to the allowlisted `expression` looks up.
 pub(crate) fn list_expressions(expression: &str) -> Vec<String> {
@@ -38,13 +36,10 @@ pub(crate) enum Scope {
 }
 
 /// What an operation has done to one entry.
-#[expect(clippy::large_enum_variant, reason = "a value is never stored")]
 pub(crate) enum Effect {
     Unchanged,
     /// The entry's state has changed, and its record follows from it.
     Changed,
-    /// As `Changed`, after a person has set or removed the record.
-    Overwritten(Option<Record>),
 }
 
 #[derive(Default)]
@@ -65,8 +60,9 @@ pub(crate) struct Resolver<'a> {
 impl<'a> Resolver<'a> {
     pub fn new(sources: &'a Sources<'a>, catalog: &'a Catalog) -> Self {
         let mut allowlist_parents = HashMap::new();
-        for allowed in catalog.allowlist.values() {
-            for expression in list_expressions(allowed) {
+        for (hash, allowed) in &catalog.allowlist {
+            let requested = catalog.requested_expressions.get(hash).into_iter().flatten().cloned();
+            for expression in list_expressions(allowed).into_iter().chain(requested) {
                 let cause = HoldCause::CoversAllowlisted(allowed.clone());
                 allowlist_parents.insert(hash_expression(&expression), HeldEntry { expression, cause });
             }
@@ -74,38 +70,33 @@ impl<'a> Resolver<'a> {
         Self { sources, catalog, allowlist_parents }
     }
 
-    /// Returns why `hash` must not become listed. A hold outlasts a change of the popular hosts.
-    pub fn find_hold(&self, hash: &Hash) -> Option<HeldEntry> {
+    /// Returns why `hash` must not become listed. `is_approved` lifts the hold of a popular site, which otherwise
+    /// outlasts a change of the popular hosts.
+    pub fn find_hold(&self, hash: &Hash, is_approved: bool) -> Option<HeldEntry> {
+        let parent = self.allowlist_parents.get(hash);
+        if is_approved {
+            return parent.cloned();
+        }
         let previous = self.catalog.held.get(hash).filter(|held| held.cause == HoldCause::PopularSite);
-        self.allowlist_parents.get(hash).or(previous).cloned().or_else(|| {
+        parent.or(previous).cloned().or_else(|| {
             let expression = self.sources.popular_hosts.find_expression(hash)?.to_owned();
             Some(HeldEntry { expression, cause: HoldCause::PopularSite })
         })
     }
 
-    /// Returns the new record of an entry whose record is `listed`, or why it is held. Ends obsolete overrides.
-    fn resolve_entry(
-        &self,
-        hash: &Hash,
-        entry: &mut Entry<'_>,
-        listed: Option<Record>,
-    ) -> Result<Option<Record>, HeldEntry> {
-        if self.catalog.allowlist.contains_key(hash) {
-            entry.manual_override = None;
-            return Ok(None);
-        }
-        let from_feeds = entry.select_feed_record(hash);
-        let is_typed = |record: &Record| record.threat_type() != ThreatType::Other;
-        match entry.manual_override {
-            Some(Override::Manual) => {
-                return Ok(listed
-                    .map(|manual| from_feeds.filter(|feed| is_typed(feed) && !is_typed(&manual)).unwrap_or(manual)));
-            }
-            Some(Override::Temporary) if from_feeds != listed => return Ok(listed),
-            Some(Override::Temporary) | None => entry.manual_override = None,
-        }
-        let is_addition = listed.is_none() && from_feeds.is_some();
-        is_addition.then(|| self.find_hold(hash)).flatten().map_or(Ok(from_feeds), Err)
+    /// Returns the new record of `entry`, or why it is held. The allowlist and holds change no source's statement.
+    fn resolve_entry(&self, hash: &Hash, entry: &mut Entry<'_>, is_listed: bool) -> Result<Option<Record>, HeldEntry> {
+        let is_approved = std::mem::take(&mut entry.statements.is_approved) || is_listed;
+        let Some(record) = entry.derive_record(hash) else { return Ok(None) };
+        let result = if self.catalog.allowlist.contains_key(hash) {
+            Ok(None)
+        } else if let Some(held) = (!is_listed).then(|| self.find_hold(hash, is_approved)).flatten() {
+            Err(held)
+        } else {
+            return Ok(Some(record));
+        };
+        entry.statements.is_approved = is_approved;
+        result
     }
 
     fn rewrite_shard<T: Item>(
@@ -126,16 +117,14 @@ impl<'a> Resolver<'a> {
             if scope == Scope::Items && entry_items.is_empty() {
                 continue;
             }
-            let mut entry = Entry::decode(old_value, || self.sources.get_record(&hash))?;
-            let overwritten = match edit(&hash, entry_items, &mut entry) {
-                Effect::Unchanged => continue,
-                Effect::Changed => None,
-                Effect::Overwritten(record) => Some(record),
-            };
+            let mut entry = self.sources.decode_entry(&hash, old_value)?;
+            if let Effect::Unchanged = edit(&hash, entry_items, &mut entry) {
+                continue;
+            }
             let old_record = self.sources.get_record(&hash);
-            let result = self.resolve_entry(&hash, &mut entry, overwritten.unwrap_or_else(|| old_record.clone()));
+            let result = self.resolve_entry(&hash, &mut entry, old_record.is_some());
             let (record, held) = result.map_or_else(|held| (None, Some(held)), |record| (record, None));
-            let value = entry.encode(record.as_ref());
+            let value = entry.encode(self.catalog.get_default_origin(), record.as_ref());
             if record != old_record {
                 update.changes.push(record.map_or(Change::Delete(hash), Change::Upsert));
             }

@@ -92,7 +92,8 @@ impl<'a> Sources<'a> {
     }
 
     /// Counts `changes`, each of which has an effect.
-    pub(crate) fn count_changes(&self, changes: &[Change]) -> ChangeCounts {
+    pub(crate) fn count_changes<'b>(&self, changes: impl ParallelIterator<Item = &'b Change>) -> ChangeCounts {
+        let changes: Vec<_> = changes.collect();
         let removed = changes.par_iter().filter(|change| get_upsert(change).is_none()).count() as u64;
         let added = changes.par_iter().filter(|change| !self.is_listed(&change.hash())).count() as u64;
         ChangeCounts { added, changed: changes.len() as u64 - added - removed, removed }
@@ -100,7 +101,7 @@ impl<'a> Sources<'a> {
 
     /// Returns the effect of `update` on the table and its resulting metadata, unless either exceeds its limit.
     pub(crate) fn check_limits(&self, update: &Update) -> Result<(ChangeCounts, Metadata), SourceError> {
-        let (counts, geometry) = (self.count_changes(&update.changes), self.table.geometry());
+        let (counts, geometry) = (self.count_changes(update.changes.par_iter()), self.table.geometry());
         let (record_count, max_records) = (self.record_count + counts.added - counts.removed, geometry.max_records());
         if record_count > max_records {
             return Err(TableError::TooManyRecords { record_count, max_records }.into());

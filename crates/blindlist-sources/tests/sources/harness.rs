@@ -61,6 +61,7 @@ pub fn parse_records(contents: &[u8]) -> BTreeSet<Record> {
 pub fn create_options(mode: ManualMode) -> ManualOptions {
     ManualOptions {
         mode,
+        rollback_state: None,
         hold_popular_sites: true,
         has_feed_directory: true,
         accept_size: false,
@@ -96,6 +97,14 @@ impl Publisher {
             directory,
             link_directory: tempfile::tempdir().unwrap(),
         }
+    }
+
+    /// Replaces the watcher by one that has only the saved version, as after a restart or a failover.
+    pub fn restart_watcher(&mut self) {
+        let options = ImportOptions::new(ImportMode::Replace, self.get_version().table.geometry().max_records());
+        let feeds =
+            FeedDirectory::new(Some(self.get_directory().into()), options, self.get_directory(), Duration::ZERO);
+        self.watcher = FeedWatcher::new(feeds, self.editor.clone());
     }
 
     pub fn get_directory(&self) -> &Path {

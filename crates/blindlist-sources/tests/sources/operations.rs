@@ -178,24 +178,24 @@ impl Model {
             }
             Operation::Allow(url) => {
                 list.apply_operation(|sources| Ok(sources.allow_urls(std::slice::from_ref(&url))?.0)).unwrap();
-                self.manual.remove(&url);
                 self.allowlist.insert(url);
             }
             Operation::Disallow(url) => {
                 let result = list.apply_operation(|sources| sources.disallow_urls(std::slice::from_ref(&url)));
-                assert_eq!(result.is_ok(), self.allowlist.remove(&url) || self.manual.get(&url) == Some(&false));
-                self.manual.retain(|expression, is_listed| *is_listed || *expression != url);
+                let is_allowlisted = self.allowlist.remove(&url);
+                assert_eq!(result.is_ok(), is_allowlisted || self.manual.get(&url) == Some(&false));
+                self.manual.retain(|expression, is_listed| is_allowlisted || *is_listed || *expression != url);
             }
             Operation::Upsert(url) => {
                 list.publish_manually(
                     ManualMode::Update,
                     create_upserts(&[(url.clone(), ThreatType::Unwanted)].into()),
                 );
-                self.manual.extend((!self.allowlist.contains(&url)).then_some((url, true)));
+                self.manual.insert(url, true);
             }
             Operation::Delete(url) => {
                 list.publish_manually(ManualMode::Update, vec![Change::Delete(hash_expression(&url))]);
-                self.manual.extend(self.compute_contents().contains_key(&url).then_some((url, false)));
+                self.manual.insert(url, false);
             }
         }
     }

@@ -275,6 +275,9 @@ fn long_detail_is_stored_once_and_survives_while_its_entry_is_unlisted() {
     publisher.allow_urls(&["a.example"]).unwrap();
     let disallow = |sources: &blindlist_sources::Sources<'_>| Ok((sources.disallow_urls(&["a.example".into()])?, ()));
     publisher.editor.edit_list(EditContext::default(), disallow).unwrap();
+    publisher.expect_list(format_line("y"));
+    publisher.publish_text("op,url\ndelete,a.example\n", create_options(ManualMode::Update)).unwrap();
+    publisher.editor.edit_list(EditContext::default(), disallow).unwrap();
     publisher.expect_list(format_line("x"));
 }
 

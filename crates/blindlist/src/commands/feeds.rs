@@ -108,7 +108,7 @@ fn print_sources(sources: &UrlSources) -> Result<()> {
 
 fn describe_entry(entry: &EntrySources) -> String {
     let decision = entry.manual_override.map(|kind| match kind {
-        Override::Manual if entry.is_listed => "published manually",
+        Override::Manual if entry.is_listed || entry.has_manual_record => "published manually",
         Override::Manual => "deleted manually",
         Override::Temporary => "changed by a rollback or replacement",
     });

@@ -7,7 +7,7 @@ use anyhow::Result;
 use blindlist_api::publisher_api::{GuardInput, PublicationResult, RequestHeader, send_publication};
 use blindlist_deploy::StoreDirectories;
 use blindlist_feed::{FileSummary, ImportMode, SkippedEntry};
-use blindlist_sources::{HoldCause, ManualMode};
+use blindlist_sources::{HoldCause, ManualMode, RollbackState};
 use blindlist_table::Change;
 use serde::Serialize;
 
@@ -76,16 +76,19 @@ impl CommonArguments {
         mode: ManualMode,
         guard: Option<GuardInput>,
         changes: &[Change],
+        rollback_state: Option<&[u8]>,
     ) -> Result<Summary<PublicationResult>> {
         let header = RequestHeader {
             replace: mode != ManualMode::Update,
             dry_run: self.write.dry_run,
             change_count: changes.len() as u64,
             rollback: mode == ManualMode::Rollback,
+            state_size: rollback_state.map(|state| state.len() as u64),
             hold_popular_sites: !self.allow_popular_sites,
             guard,
         };
-        let send = || send_publication(&client.socket, &header, changes, client.timeout);
+        let send =
+            || send_publication(&client.socket, &header, changes, rollback_state.unwrap_or_default(), client.timeout);
         let summary = client.write_version(header.dry_run, send, |result| result.report)?;
         let blocked = &summary.result.blocked;
         let held = blocked.held.iter().map(|held| match held.cause {
@@ -113,7 +116,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     };
     let mode = if arguments.update { ManualMode::Update } else { ManualMode::Replace };
     print_json(&ImportSummary {
-        summary: arguments.common.submit_changes(&client, mode, Some(guard), &import.changes)?,
+        summary: arguments.common.submit_changes(&client, mode, Some(guard), &import.changes, None)?,
         skipped: import.skipped_count,
         duplicates: import.duplicate_count,
         files: &import.files,
@@ -129,9 +132,10 @@ pub fn run_rollback(arguments: RollbackArguments) -> Result<ExitCode> {
         (None, Some(directory)) => LocalCluster::open(directory)?.get_store_directories(None)?,
         (directory, _) => StoreDirectories { paths: Vec::from_iter(directory), trust: client.trust.clone() },
     };
-    let table = stores.read_version(Some(arguments.to))?;
-    let changes: Vec<_> = table.iter_records().map(Change::Upsert).collect();
-    drop(table);
-    print_json(&arguments.common.submit_changes(&client, ManualMode::Rollback, None, &changes)?)?;
+    let contents = stores.read_contents(Some(arguments.to))?;
+    let state = RollbackState::new(&contents.table, &contents.metadata)?.encode();
+    let changes: Vec<_> = contents.table.iter_records().map(Change::Upsert).collect();
+    drop(contents);
+    print_json(&arguments.common.submit_changes(&client, ManualMode::Rollback, None, &changes, Some(&state))?)?;
     Ok(ExitCode::SUCCESS)
 }

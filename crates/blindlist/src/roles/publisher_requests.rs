@@ -12,7 +12,8 @@ use blindlist_api::publisher_api::{
 };
 use blindlist_runtime::lower_thread_priority;
 use blindlist_sources::{
-    EditContext, Failure, FeedWatcher, ListEditor, ManualMode, ManualOptions, SourceError, Sources, Update,
+    EditContext, Failure, FeedWatcher, ListEditor, ManualMode, ManualOptions, RollbackState, SourceError, Sources,
+    Update,
 };
 use blindlist_table::Change;
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -41,7 +42,7 @@ impl RequestHandler {
         let request = read_request(&mut BufReader::new(self.uploads.create_reader(connection)), self.max_change_count);
         let _guard = connection.begin_request();
         let result = match request {
-            Ok(Request::Publish(header, changes)) => self.publish_changes(header, changes, context),
+            Ok(Request::Publish(header, changes, state)) => self.publish_changes(header, changes, state, context),
             Ok(Request::Command(command)) => self.run_command(command, context),
             Err(error) => Err(Failure::Refused(format!("invalid request: {error}"))),
         };
@@ -57,6 +58,7 @@ impl RequestHandler {
         &self,
         header: RequestHeader,
         changes: Vec<Change>,
+        rollback_state: Option<RollbackState>,
         context: EditContext,
     ) -> Result<Value, Failure> {
         let mode = match header {
@@ -67,6 +69,7 @@ impl RequestHandler {
         let guard = header.guard.unwrap_or_default();
         let options = ManualOptions {
             mode,
+            rollback_state: rollback_state.map(Arc::new),
             hold_popular_sites: header.hold_popular_sites,
             has_feed_directory: self.has_feed_directory,
             accept_size: guard.accept_size,

@@ -1,0 +1,236 @@
+//! Random commands, feed changes and restarts against a model of the rules in `docs/feeds.md`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use blindlist_sources::{EditContext, ManualMode, ManualOptions, RollbackState, SourceError, Sources, Update};
+use blindlist_table::{Change, Record, ThreatType};
+use blindlist_url::hash_expression;
+use proptest::collection::{btree_map, vec};
+use proptest::prelude::*;
+
+use crate::harness::{Publisher, Version, create_options};
+
+const HOST_COUNT: usize = 4;
+/// In ascending specificity. The last detail is too long to be repeated in the feed state.
+const VALUES: [(ThreatType, &str); 4] = [
+    (ThreatType::Other, ""),
+    (ThreatType::Other, "ticket 17"),
+    (ThreatType::Phishing, ""),
+    (ThreatType::Malware, "a detail that is longer than thirty-two bytes"),
+];
+
+/// The index into [`VALUES`] for each host index.
+type Contents = BTreeMap<usize, usize>;
+
+fn format_url(host_index: usize) -> String {
+    format!("host-{host_index}.example/")
+}
+
+fn create_record(host_index: usize, value: usize) -> Record {
+    Record::new(hash_expression(&format_url(host_index)), VALUES[value].0, VALUES[value].1).unwrap()
+}
+
+fn create_upserts(contents: &Contents) -> Vec<Change> {
+    let mut changes: Vec<_> =
+        contents.iter().map(|(&index, &value)| Change::Upsert(create_record(index, value))).collect();
+    changes.sort_by_key(Change::hash);
+    changes
+}
+
+#[derive(Clone, Debug)]
+enum Operation {
+    WriteFeed(usize, Contents),
+    Update(usize, Option<usize>),
+    Replace(Contents),
+    Rollback(prop::sample::Index),
+    Allow(usize),
+    Disallow(usize),
+    Reset,
+    Restart,
+}
+
+fn generate_contents() -> impl Strategy<Value = Contents> {
+    btree_map(0..HOST_COUNT, 0..VALUES.len(), 1..HOST_COUNT)
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation> {
+    prop_oneof![
+        5 => (0..2usize, generate_contents()).prop_map(|(feed, contents)| Operation::WriteFeed(feed, contents)),
+        3 => (0..HOST_COUNT, prop::option::of(0..VALUES.len())).prop_map(|(index, value)| Operation::Update(index, value)),
+        2 => generate_contents().prop_map(Operation::Replace),
+        3 => any::<prop::sample::Index>().prop_map(Operation::Rollback),
+        2 => (0..HOST_COUNT).prop_map(Operation::Allow),
+        3 => (0..HOST_COUNT).prop_map(Operation::Disallow),
+        1 => Just(Operation::Reset),
+        1 => Just(Operation::Restart),
+    ]
+}
+
+#[derive(Clone, Copy, Default)]
+struct HostModel {
+    feeds: [Option<usize>; 2],
+    first_list: Option<usize>,
+    replacement: Option<usize>,
+    update: Option<Option<usize>>,
+    temporary: Option<Option<usize>>,
+    is_allowlisted: bool,
+}
+
+impl HostModel {
+    fn get_permanent_value(&self) -> Option<usize> {
+        let from_feeds = self.feeds[0].max(self.feeds[1]);
+        match self.update.or(self.replacement.map(Some)) {
+            Some(Some(0)) if from_feeds >= Some(2) => from_feeds,
+            Some(value) => value,
+            None => from_feeds.or(self.first_list),
+        }
+    }
+
+    fn get_listed_value(&self) -> Option<usize> {
+        self.temporary.unwrap_or(self.get_permanent_value()).filter(|_| !self.is_allowlisted)
+    }
+
+    fn apply_operation(&mut self, index: usize, operation: &Operation, history: &[Snapshot]) {
+        match operation {
+            Operation::WriteFeed(feed, contents) => {
+                let (old, new) = (self.feeds[*feed], contents.get(&index).copied());
+                if old != new && (old.is_none() || self.temporary != Some(None)) {
+                    (self.temporary, self.first_list) = (None, None);
+                }
+                self.feeds[*feed] = new;
+            }
+            Operation::Update(host, value) if *host == index => {
+                (self.update, self.temporary, self.replacement, self.first_list) = (Some(*value), None, None, None);
+            }
+            Operation::Replace(contents) => {
+                let value = contents.get(&index).copied();
+                let is_removal = value.is_none() && (self.get_listed_value().is_some() || self.temporary.is_some());
+                (self.temporary, self.first_list) = (is_removal.then_some(None), None);
+                self.update = self.update.filter(|old| old.is_some() == value.is_some()).map(|_| value);
+                self.replacement = value.filter(|_| self.update.is_none() && self.feeds == [None; 2]);
+            }
+            Operation::Rollback(target) => {
+                let old = target.get(history).0[index];
+                let stays_hidden = self.is_allowlisted && old.get_listed_value().is_none();
+                let temporary = if stays_hidden { old.temporary } else { Some(old.get_listed_value()) };
+                let first_list = old.first_list.filter(|_| self.feeds == [None; 2]);
+                *self = Self { feeds: self.feeds, is_allowlisted: self.is_allowlisted, temporary, first_list, ..old };
+            }
+            Operation::Allow(host) if *host == index => self.is_allowlisted = true,
+            Operation::Disallow(host) if *host == index && self.is_allowlisted => self.is_allowlisted = false,
+            Operation::Disallow(host) if *host == index => {
+                (self.update, self.temporary) =
+                    (self.update.filter(Option::is_some), self.temporary.filter(Option::is_some));
+            }
+            Operation::Reset if history.last().unwrap().0.iter().any(|host| host.feeds != [None; 2]) => {
+                (self.temporary, self.first_list) = (None, None);
+            }
+            _ => {}
+        }
+        self.temporary = self.temporary.filter(|value| *value != self.get_permanent_value());
+    }
+}
+
+type Snapshot = ([HostModel; HOST_COUNT], Version);
+
+/// A refusal changes nothing, which the comparison with the model checks.
+fn submit_edit(publisher: &Publisher, edit: impl FnOnce(&Sources<'_>) -> Result<Update, SourceError> + Send + 'static) {
+    let _ = publisher.editor.edit_list(EditContext::default(), |sources| Ok((edit(sources)?, ())));
+}
+
+fn run_operation(publisher: &mut Publisher, operation: Operation, history: &[Snapshot]) {
+    let publish_changes = |changes, options: ManualOptions| {
+        submit_edit(publisher, move |sources| Ok(sources.publish_manually(changes, &options)?.0));
+    };
+    match operation {
+        Operation::WriteFeed(feed, contents) => {
+            let format_line = |(index, value): (usize, usize)| {
+                let (url, (threat_type, detail)) = (format_url(index), VALUES[value]);
+                format!("{}\n", serde_json::json!({ "url": url, "threat_type": threat_type, "detail": detail }))
+            };
+            assert_eq!(
+                publisher.update_feed(&feed.to_string(), String::from_iter(contents.into_iter().map(format_line))),
+                "ok"
+            );
+        }
+        Operation::Update(index, value) => {
+            let delete = Change::Delete(hash_expression(&format_url(index)));
+            let change = value.map_or(delete, |value| Change::Upsert(create_record(index, value)));
+            publish_changes(vec![change], create_options(ManualMode::Update));
+        }
+        Operation::Replace(contents) => {
+            // The model has no guard, which refuses a list of only allowlisted entries.
+            publish_changes(
+                create_upserts(&contents),
+                ManualOptions { accept_size: true, ..create_options(ManualMode::Replace) },
+            );
+        }
+        Operation::Rollback(target) => {
+            let Version { table, metadata, .. } = &target.get(history).1;
+            let state = RollbackState::decode(&RollbackState::new(table, metadata).unwrap().encode()).unwrap();
+            let options =
+                ManualOptions { rollback_state: Some(Arc::new(state)), ..create_options(ManualMode::Rollback) };
+            publish_changes(table.iter_records().map(Change::Upsert).collect(), options);
+        }
+        Operation::Allow(index) => drop(publisher.allow_urls(&[&format_url(index)]).unwrap()),
+        Operation::Disallow(index) => {
+            submit_edit(publisher, move |sources| sources.disallow_urls(&[format_url(index)]))
+        }
+        Operation::Reset => submit_edit(publisher, |sources| sources.reset_to_feeds(Default::default())),
+        Operation::Restart => {
+            publisher.restart_watcher();
+            publisher.watcher.poll_directory();
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::with_cases(200) })]
+
+    #[test]
+    fn list_equals_the_model_after_every_command(first_list in generate_contents(), operations in vec(generate_operation(), 1..30)) {
+        let (mut publisher, changes) = (Publisher::with_capacity(100), create_upserts(&first_list));
+        submit_edit(&publisher, |_| Ok(Update { changes, ..Update::default() }));
+        let mut hosts = std::array::from_fn(|index| HostModel { first_list: first_list.get(&index).copied(), ..HostModel::default() });
+        let mut history = Vec::new();
+        for operation in operations {
+            history.push((hosts, publisher.get_version()));
+            hosts.iter_mut().enumerate().for_each(|(index, host)| host.apply_operation(index, &operation, &history));
+            run_operation(&mut publisher, operation, &history);
+            let expected = (0..HOST_COUNT).filter_map(|index| Some(create_record(index, hosts[index].get_listed_value()?)));
+            prop_assert_eq!(publisher.list_records(), expected.collect());
+        }
+    }
+}
+
+#[test]
+fn entry_that_covers_only_the_requested_path_of_an_allowlisted_url_is_held() {
+    let publisher = Publisher::new();
+    publisher.allow_urls(&["https://shop.example/go/..%2Fcart"]).unwrap();
+    publisher.update_feed("feed", "a.example\nshop.example/go/\n");
+    publisher.expect_list("a.example\n");
+}
+
+#[test]
+fn accepted_popular_site_returns_when_it_leaves_the_allowlist() {
+    let publisher = Publisher::new();
+    publisher.update_feed("feed", "bit.ly\n");
+    submit_edit(&publisher, |sources| sources.accept_entry("bit.ly"));
+    publisher.allow_urls(&["bit.ly"]).unwrap();
+    submit_edit(&publisher, |sources| sources.disallow_urls(&["bit.ly".into()]));
+    publisher.expect_list("bit.ly\n");
+}
+
+#[test]
+fn manual_changes_from_before_the_feed_directory_outlast_feeds_and_reset() {
+    let publisher = Publisher::new();
+    for (text, mode) in
+        [("a.example\n", ManualMode::Replace), ("op,url\nupsert,b.example\ndelete,c.example\n", ManualMode::Update)]
+    {
+        publisher.publish_text(text, ManualOptions { has_feed_directory: false, ..create_options(mode) }).unwrap();
+    }
+    publisher.update_feed("feed", "c.example\nd.example\n");
+    submit_edit(&publisher, |sources| sources.reset_to_feeds(Default::default()));
+    publisher.expect_list("a.example\nb.example\nd.example\n");
+}
