@@ -1,4 +1,3 @@
-# expected-failure: 514
 """AVA7: checks that the queue has accepted time out, because two later callers take two of every three slots.
 
 One caller checks five listed URLs. Two other callers then each check one listed URL at a time. There is no fault and no

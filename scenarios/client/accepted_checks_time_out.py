@@ -1,4 +1,3 @@
-# expected-failure: 514
 """AVA7: checks of 50 callers are all accepted, and most of them time out. --control uses one caller."""
 
 import collections

@@ -68,6 +68,11 @@ impl Caller {
         waiters.push(waiter);
     }
 
+    /// Returns the serial of the oldest check that waits for the first queued lookup.
+    pub fn get_first_serial(&self, version: u64) -> Option<u64> {
+        Some(self.waiters.get(&(version, *self.queue.front()?))?.first()?.check_serial)
+    }
+
     /// Forgets the waiters that `is_waiting` rejects, and the queued lookups that nobody else waits for.
     pub fn prune_queue(&mut self, version: u64, is_waiting: impl Fn(&Waiter) -> bool) {
         self.queue.retain(|&target| {

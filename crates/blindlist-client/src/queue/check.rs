@@ -35,6 +35,8 @@ pub(crate) struct Check {
     pub(super) attempt: u32,
     /// Whether an attempt has had lookups in the queue. Later attempts then need no room.
     pub(super) is_admitted: bool,
+    /// The queue's `overtake_count` from which one more lookup that overtakes this check could make it time out.
+    pub(super) overtake_limit: u64,
     /// The lookups of this attempt that have no answer yet.
     pub(super) remaining_count: usize,
     /// Whether this attempt leaves out lookups, so that it can only prove that the URL is listed.
@@ -70,6 +72,7 @@ impl Check {
             serial: None,
             attempt: 0,
             is_admitted: false,
+            overtake_limit: u64::MAX,
             remaining_count: 0,
             has_deferred_targets: false,
             matches: Vec::new(),

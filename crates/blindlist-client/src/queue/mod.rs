@@ -3,8 +3,9 @@
 
 mod caller;
 mod check;
+mod slot_rate;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::ops::Bound;
 
@@ -13,6 +14,7 @@ use blindlist_runtime::Time;
 pub(crate) use self::caller::{Answer, Hash, LookupTarget};
 use self::caller::{Caller, Waiter};
 pub(crate) use self::check::Check;
+pub(crate) use self::slot_rate::SlotRate;
 use crate::answered_version::AnsweredVersion;
 use crate::{CallerId, Refusal};
 
@@ -50,12 +52,17 @@ pub(crate) struct CheckQueue {
     callers: BTreeMap<CallerId, Caller>,
     /// The caller that got the most recent slot.
     last_served: CallerId,
+    /// The slots that went to another lookup than the oldest.
+    overtake_count: u64,
+    /// The `overtake_limit` and the serial of each check.
+    overtake_limits: BTreeSet<(u64, u64)>,
+    slot_rate: SlotRate,
     capacity: usize,
     cache_capacity: usize,
 }
 
 impl CheckQueue {
-    pub fn new(capacity: usize, cache_capacity: usize) -> Self {
+    pub fn new(slot_rate: SlotRate, capacity: usize, cache_capacity: usize) -> Self {
         Self {
             version: FreshVersion::default(),
             answered_version: AnsweredVersion::default(),
@@ -65,6 +72,9 @@ impl CheckQueue {
             unplanned: Vec::new(),
             callers: BTreeMap::new(),
             last_served: CallerId::default(),
+            overtake_count: 0,
+            overtake_limits: BTreeSet::new(),
+            slot_rate,
             capacity,
             cache_capacity,
         }
@@ -103,7 +113,7 @@ impl CheckQueue {
             check.defer_excess_targets(targets, self.capacity);
         }
         check.report_first_match(now, version);
-        if let Err(reason) = self.admit_check(&check, targets.as_deref().unwrap_or_default()) {
+        if let Err(reason) = self.admit_check(now, &mut check, targets.as_deref().unwrap_or_default()) {
             return check.send_refusal(now, reason);
         }
         self.next_serial += 1;
@@ -119,6 +129,7 @@ impl CheckQueue {
         }
         caller.last_used = now;
         caller.check_weight += check.get_weight();
+        self.overtake_limits.insert((check.overtake_limit, check_serial));
         self.checks.insert(check_serial, check);
     }
 
@@ -163,11 +174,17 @@ impl CheckQueue {
         }
     }
 
-    /// Returns the lookup for the next slot. Callers take turns.
+    /// Returns the lookup for the next slot. Callers take turns, unless an older check needs the slot to finish in time.
     pub fn take_lookup(&mut self, now: Time) -> Option<Lookup> {
         let version = self.get_fresh_version(now)?;
         let later_callers = self.callers.range((Bound::Excluded(self.last_served), Bound::Unbounded));
-        let (&caller, _) = later_callers.chain(&self.callers).find(|(_, caller)| !caller.queue.is_empty())?;
+        let (&next, _) = later_callers.chain(&self.callers).find(|(_, caller)| !caller.queue.is_empty())?;
+        let first_serials =
+            self.callers.iter().filter_map(|(&id, caller)| Some((caller.get_first_serial(version)?, id)));
+        let oldest = first_serials.min().map_or(next, |(_, id)| id);
+        let may_overtake = self.overtake_limits.first().is_none_or(|&(limit, _)| self.overtake_count < limit);
+        let caller = if may_overtake { next } else { oldest };
+        self.overtake_count += u64::from(caller != oldest);
         self.last_served = caller;
         Some(Lookup { caller, version, target: self.callers.get_mut(&caller)?.queue.pop_front()? })
     }
@@ -241,7 +258,7 @@ impl CheckQueue {
     /// Makes room for the caller of `check`, or returns why its `targets` cannot be queued.
     ///
     /// Refusing on arrival keeps the queue short enough for every accepted check to be served in time.
-    fn admit_check(&mut self, check: &Check, targets: &[LookupTarget]) -> Result<(), Refusal> {
+    fn admit_check(&mut self, now: Time, check: &mut Check, targets: &[LookupTarget]) -> Result<(), Refusal> {
         if let Some(reason) = self.global_refusal {
             return Err(reason);
         }
@@ -251,13 +268,20 @@ impl CheckQueue {
         if check.is_admitted {
             return Ok(());
         }
-        let Some(caller) = self.callers.get(&check.caller) else { return self.evict_idle_callers() };
+        let caller = self.callers.get(&check.caller);
+        let is_new = |target| caller.is_none_or(|caller| !caller.waiters.contains_key(&(self.version.number, target)));
+        let new_count = targets.iter().filter(|&&target| is_new(target)).count();
+        if new_count > 0 {
+            let slot_count = self.slot_rate.count_slots(check.deadline - now).max(self.capacity);
+            let spare_count =
+                slot_count.checked_sub(self.count_queued_lookups() + new_count).ok_or(Refusal::QueueFull)?;
+            check.overtake_limit = self.overtake_count + spare_count as u64;
+        }
+        let Some(caller) = caller else { return self.evict_idle_callers() };
         let other_count =
             self.callers.iter().filter(|(id, other)| **id != check.caller && !other.queue.is_empty()).count();
         // An idle caller may exceed its share with one check. A larger share for all would outlast the timeout.
         let share = if caller.queue.is_empty() { self.capacity } else { self.capacity / (other_count + 1) };
-        let new_count =
-            targets.iter().filter(|target| !caller.waiters.contains_key(&(self.version.number, **target))).count();
         let is_full = new_count > 0 && caller.queue.len() + new_count > share
             || caller.check_weight > 0 && caller.check_weight + check.get_weight() > 2 * self.capacity + SPARE_WEIGHT;
         if is_full { Err(Refusal::QueueFull) } else { Ok(()) }
@@ -290,6 +314,7 @@ impl CheckQueue {
 
     fn remove_check(&mut self, check_serial: u64) -> Option<Check> {
         let check = self.checks.remove(&check_serial)?;
+        self.overtake_limits.remove(&(check.overtake_limit, check_serial));
         self.callers.entry(check.caller).and_modify(|caller| caller.check_weight -= check.get_weight());
         Some(check)
     }

@@ -26,7 +26,9 @@ fn is_listed(version: u64, hash: &Hash) -> bool {
 impl Fixture {
     fn new(capacity: usize) -> Self {
         let (sender, receiver) = mpsc::channel();
-        let queue = CheckQueue::new(capacity, 16);
+        let slot_rate =
+            SlotRate { request_interval: TIMEOUT / 2, slots_per_request: capacity, deadline: Duration::ZERO };
+        let queue = CheckQueue::new(slot_rate, capacity, 16);
         let mut fixture = Self { queue, now: Time(1), sender, receiver };
         fixture.set_version(1);
         fixture
@@ -142,6 +144,15 @@ fn overflow_is_refused_on_arrival_and_spares_other_callers() {
     assert_eq!(fixture.take_outcomes(), [(2, Err(Refusal::QueueFull)), (4, Err(too_many))]);
     let callers: BTreeSet<_> = fixture.take_lookups(2).iter().map(|lookup| lookup.caller.0).collect();
     assert_eq!(callers, BTreeSet::from([0, 1]));
+}
+
+#[test]
+fn check_of_a_new_caller_is_refused_beyond_the_slots_of_its_timeout_or_the_caller_limit() {
+    for (capacity, accepted_count) in [(5, 10), (100, MAX_CALLERS as u64)] {
+        let mut fixture = Fixture::new(capacity);
+        (0..=accepted_count).for_each(|id| fixture.submit(id, id, "a.test"));
+        assert_eq!(fixture.take_outcomes(), [(accepted_count, Err(Refusal::QueueFull))]);
+    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ use blindlist_url::MAX_EXPRESSION_COUNT;
 
 use crate::prefilter::{ClientStore, Faults, VersionedFilter};
 use crate::protection::ProtectionMonitor;
-use crate::queue::{Check, CheckQueue, FreshVersion};
+use crate::queue::{Check, CheckQueue, FreshVersion, SlotRate};
 use crate::view::{CheckPlan, ListView};
 use crate::{
     ClientOptions, ClientStatus, ProtectionCause, Refusal, SharedFilters, SlotCounters, VerifiedConfig,
@@ -80,7 +80,7 @@ impl Shared {
         let timeout = options.check_timeout.unwrap_or_else(|| get_default_timeout(generation));
         let request_count = (timeout.as_millis() / 2 / u128::from(generation.request_interval_ms)).clamp(1, 1 << 16);
         let capacity = request_count as usize * usize::from(generation.slots_per_request);
-        let queue = CheckQueue::new(capacity, options.cache_capacity);
+        let queue = CheckQueue::new(SlotRate::new(generation), capacity, options.cache_capacity);
         let view = ListView::new(generation.get_slot_kind(), queue.answered_version.clone()).into();
         let state = QueueState {
             queue,
@@ -204,5 +204,11 @@ fn get_default_timeout(generation: &Generation) -> Duration {
     let largest_check = interval * (MAX_EXPRESSION_COUNT as u32).div_ceil(generation.slots_per_request.into());
     // Two waits for a tick, the time until a lost slot is given up, and the deadline of its repetition.
     let retry_time = 2 * interval + generation.deadline() * 5 / 2;
-    retry_time.max(2 * Duration::from_millis(1500).max(largest_check.min(Duration::from_secs(15))).max(5 * interval))
+    // Without a prefilter, the largest check must be answered in time behind the full queue of another caller.
+    let answer_time = generation.deadline() * generation.prefilter_bits.is_none().into();
+    retry_time.max(
+        2 * Duration::from_millis(1500)
+            .max((largest_check + answer_time).min(Duration::from_secs(15)))
+            .max(5 * interval),
+    )
 }

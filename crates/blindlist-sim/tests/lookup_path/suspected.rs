@@ -105,10 +105,27 @@ fn retired_prefilter_suspects_but_proves_nothing() {
 fn prefilter_answers_while_every_caller_slot_is_taken() {
     let mut cluster = start_fleet(1, 33);
     (0..64).for_each(|caller| cluster.submit_check_as(CallerId(caller), 0, LISTED_HOST));
-    assert_eq!(cluster.collect_results(Duration::ZERO).refusals, []);
+    assert_eq!(cluster.collect_results(Duration::ZERO).refusals, [Refusal::QueueFull; 55]);
     cluster.submit_check_as(CallerId(64), 0, UNLISTED_HOST);
     cluster.submit_check_as(CallerId(65), 0, LISTED_HOST);
     let results = cluster.collect_results(Duration::ZERO);
     assert_eq!((results.answer_count, results.suspected_count, results.suspected_refusal_count), (1, 1, 1));
     assert_eq!(results.refusals, [Refusal::QueueFull]);
+    let accepted = cluster.collect_results(300 * SECOND);
+    assert_eq!((accepted.answer_count, accepted.refusals), (9, Vec::new()));
+}
+
+#[test]
+fn later_callers_take_turns_but_make_no_accepted_check_time_out() {
+    let mut cluster = start_fleet(1, 34);
+    cluster.world.run_for(35 * SECOND);
+    (0..5).for_each(|host_number| cluster.submit_check(0, host_number));
+    let mut answer_count = 0;
+    for tick_index in 0..20 {
+        [1, 2].into_iter().for_each(|caller| cluster.submit_check_as(CallerId(caller), 0, tick_index));
+        let results = cluster.collect_results(30 * SECOND);
+        assert!(results.refusals.iter().all(|&reason| reason == Refusal::QueueFull), "{results:?}");
+        answer_count += results.answer_count;
+    }
+    assert!(answer_count >= 19, "answer_count={answer_count}");
 }

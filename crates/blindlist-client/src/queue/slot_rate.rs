@@ -1,0 +1,26 @@
+//! How many lookups the slots carry in a given time.
+
+use std::time::Duration;
+
+use blindlist_protocol::Generation;
+
+#[derive(Clone, Copy)]
+pub(crate) struct SlotRate {
+    pub request_interval: Duration,
+    pub slots_per_request: usize,
+    /// The longest time from a request to its answers.
+    pub deadline: Duration,
+}
+
+impl SlotRate {
+    pub fn new(generation: &Generation) -> Self {
+        let (request_interval, deadline) = (generation.request_interval(), generation.deadline());
+        Self { request_interval, slots_per_request: generation.slots_per_request.into(), deadline }
+    }
+
+    /// Returns the slots that are sent and answered within `duration`, whatever the phase of the requests is.
+    pub fn count_slots(self, duration: Duration) -> usize {
+        let request_count = duration.saturating_sub(self.deadline).as_nanos() / self.request_interval.as_nanos();
+        (request_count.min(1 << 17) as usize).saturating_mul(self.slots_per_request)
+    }
+}
