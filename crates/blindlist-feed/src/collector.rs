@@ -10,7 +10,8 @@ use crate::background_task::BackgroundTask;
 use crate::entry::{Counts, EntryBuffer, Exceptions, MAX_ERROR_TEXT_LINKS, Position};
 use crate::entry_set::EntrySet;
 use crate::{
-    Completeness, FeedFormat, FileSummary, Import, ImportError, ImportOptions, RefusalReason, SkipReason, SkippedEntry,
+    Completeness, FeedFormat, FileSummary, Import, ImportError, ImportMode, ImportOptions, MAX_LAST_ENTRIES,
+    RefusalReason, SkipReason, SkippedEntry,
 };
 
 /// Bytes of one parallel parse. At most two batches are in memory.
@@ -49,6 +50,10 @@ impl<'a> Collector<'a> {
             entry_count: 0,
             skipped_count: 0,
             last_entry: None,
+            last_entries: Vec::new(),
+            row_count: 0,
+            cancelled_count: 0,
+            has_trailer: false,
             completeness: Completeness::Unknown,
             unterminated_line: None,
         };
@@ -142,6 +147,7 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         let cancelled_count = self.apply_exceptions();
         self.summary.entry_count -= cancelled_count;
         self.summary.skipped_count = self.counts.skipped + cancelled_count;
+        (self.summary.row_count, self.summary.cancelled_count) = (self.counts.rows, cancelled_count);
         self.check_counts()?;
         self.collector.files.push(self.summary);
         self.collector.entries.append_set(self.entries);
@@ -151,6 +157,7 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
     /// Returns the number of cancelled entries, and reports each withdrawn row that contradicts another row.
     fn apply_exceptions(&mut self) -> u64 {
         let removed_counts = self.entries.cancel_entries(&self.exceptions.list_cancelled_hashes());
+        self.summary.last_entries.retain(|hash| !removed_counts.contains_key(hash));
         let rows = self.exceptions.rows.iter().filter(|(hash, _)| removed_counts.contains_key(hash));
         let positions: HashSet<_> = rows.map(|&(_, position)| position).collect();
         for skipped in self.collector.skipped.iter_mut().filter(|skipped| skipped.reason == SkipReason::NotAThreat) {
@@ -166,7 +173,17 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
     fn check_counts(&self) -> Result<(), RefusalReason> {
         let FileSummary { format, entry_count, skipped_count, .. } = self.summary;
         let total_count = entry_count + skipped_count;
-        let first_skipped = self.first_skipped.filter(|_| !self.collector.options.allow_empty);
+        // An entry that cannot be represented is no statement that the feed is empty.
+        let is_excluded = |reason| {
+            matches!(
+                reason,
+                SkipReason::NotAThreat | SkipReason::RowFilter | SkipReason::UrlPart | SkipReason::Exception
+            )
+        };
+        let first_skipped = self.first_skipped.filter(|&(_, reason)| {
+            !(self.collector.options.allow_empty
+                && (is_excluded(reason) || self.collector.options.mode == ImportMode::Update))
+        });
         if let Some((Position { line, .. }, reason)) = self.first_unreadable.or(first_skipped)
             && entry_count == 0
         {
@@ -221,8 +238,19 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         }
         self.summary.entry_count += buffer.entries.len() as u64;
         self.summary.last_entry = buffer.last_entry.or(self.summary.last_entry);
+        let mut last_entries = Vec::new();
+        let hashes = self.summary.last_entries.iter().chain(buffer.entries.iter().map(|entry| &entry.hash));
+        for hash in hashes.rev() {
+            if last_entries.len() == MAX_LAST_ENTRIES {
+                break;
+            } else if !last_entries.contains(hash) {
+                last_entries.insert(0, *hash);
+            }
+        }
+        self.summary.last_entries = last_entries;
         self.entries.append_entries(buffer.entries);
         self.exceptions.append(&mut buffer.exceptions);
+        self.counts.rows += buffer.counts.rows;
         self.counts.skipped += buffer.counts.skipped;
         self.counts.unreadable += buffer.counts.unreadable;
         self.first_skipped = self.first_skipped.or(buffer.skipped.first().copied());

@@ -34,15 +34,17 @@ impl<Reader> LastLineTracker<Reader> {
         if let ([_, ..], [number]) = (&keywords[..], &numbers[..]) { number.parse().ok() } else { None }
     }
 
-    /// Sets `completeness` and `unterminated_line` of `summary`, after the whole text is read.
-    pub fn describe_ending(&self, summary: &mut FileSummary, is_gzip: bool) {
+    /// Sets `completeness` and `unterminated_line` of `summary`, after the whole text is read. A valid gzip stream
+    /// proves nothing, since truncated text can be compressed.
+    pub fn describe_ending(&self, summary: &mut FileSummary) {
         let stated_count = self.parse_trailer();
         if stated_count.is_some() {
             summary.completeness = Completeness::Unknown;
         }
-        let has_trailer = stated_count == Some(summary.entry_count + summary.skipped_count);
-        let has_end_marker = is_gzip || summary.format == FeedFormat::Json;
-        if has_trailer || (has_end_marker && summary.completeness == Completeness::Unknown) {
+        let counts = [summary.row_count, summary.entry_count + summary.skipped_count];
+        summary.has_trailer = stated_count.is_some_and(|count| counts.contains(&count));
+        if summary.has_trailer || (summary.format == FeedFormat::Json && summary.completeness == Completeness::Unknown)
+        {
             summary.completeness = Completeness::Complete;
         } else if !self.is_line_blank {
             let line = self.newline_count + 1;

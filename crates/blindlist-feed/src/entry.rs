@@ -90,6 +90,7 @@ impl Position {
 /// Numbers of entries in a file or a part of it.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Counts {
+    pub rows: u64,
     pub skipped: u64,
     /// The skipped entries that were not understood.
     pub unreadable: u64,
@@ -126,6 +127,8 @@ pub(crate) struct EntryBuffer {
     pub options: Arc<ImportOptions>,
     /// Position of the entry being parsed.
     pub position: Position,
+    /// The last position that [`Counts::rows`] includes.
+    counted_position: Option<Position>,
     pub entries: Vec<Entry>,
     pub last_entry: Option<LastEntry>,
     /// The sites of the first [`MAX_ERROR_TEXT_LINKS`] entries of a plain list.
@@ -143,6 +146,7 @@ impl EntryBuffer {
         Self {
             options,
             position: Position::default(),
+            counted_position: None,
             entries: Vec::new(),
             last_entry: None,
             first_sites: Vec::new(),
@@ -157,6 +161,7 @@ impl EntryBuffer {
     /// Records the current entry as skipped if `result` is an error.
     pub fn record_result(&mut self, result: Result<(), SkipReason>) {
         let Err(reason) = result else { return };
+        self.count_row();
         self.counts.skipped += 1;
         if reason.is_unreadable() {
             self.counts.unreadable += 1;
@@ -165,6 +170,10 @@ impl EntryBuffer {
         if self.skipped.len() < self.options.max_skipped_samples.max(1) {
             self.skipped.push((self.position, reason));
         }
+    }
+
+    fn count_row(&mut self) {
+        self.counts.rows += u64::from(self.counted_position.replace(self.position) != Some(self.position));
     }
 
     pub fn refuse_import(&mut self, reason: RefusalReason) {
@@ -251,6 +260,7 @@ impl EntryBuffer {
             return Err(SkipReason::PublicSuffix);
         }
         let hash = hash_expression(url.as_entry_expression());
+        self.count_row();
         self.last_entry = Some(LastEntry { hash, line: self.position.line });
         self.entries.push(Entry { hash, threat_type, detail: detail.into(), has_operation, occurrence_count: 1 });
         let is_partial =

@@ -118,6 +118,9 @@ pub enum RefusalReason {
         /// Line of the incomplete value or record.
         line: u64,
     },
+    /// An Adblock list ends inside a disabled block, which would omit all rules from there on.
+    #[error("file ends inside an `!#if false` block; close it with `!#endif`")]
+    UnclosedDirective,
     /// The file ends inside a gzip stream.
     #[error("file is truncated: it ends inside a gzip stream")]
     TruncatedGzip,

@@ -47,6 +47,9 @@ pub const MAX_LINE_BYTES: usize = 16 << 20;
 /// Maximum ratio of decompressed to compressed size over several MiB of a gzip stream. Lists stay far below it.
 pub const MAX_COMPRESSION_RATIO: u64 = 150;
 
+/// Maximum length of [`FileSummary::last_entries`].
+pub const MAX_LAST_ENTRIES: usize = 6;
+
 /// Default of [`ImportOptions::max_file_bytes`]: 1 KiB for each of 16 million records.
 pub const DEFAULT_MAX_FILE_BYTES: u64 = 16 << 30;
 
@@ -70,7 +73,8 @@ pub struct ImportOptions {
     pub settings: FeedSettings,
     /// Imports entries that cover a whole public suffix, such as `co.uk/`, instead of skipping them. Default: `false`.
     pub allow_public_suffixes: bool,
-    /// Accepts a file that has neither entries nor unreadable lines. Default: `false`, because a failed download looks
+    /// Accepts a file that has neither entries nor unreadable lines, and as a whole list no unsupported ones either.
+    /// Default: `false`, because a failed download looks
     /// the same. With either value a trailer may state 0 entries, and an update may be an empty JSON array.
     pub allow_empty: bool,
     /// Maximum size of one file, before and after decompression. Default: [`DEFAULT_MAX_FILE_BYTES`].
@@ -139,11 +143,11 @@ fn import_sources(
     };
     for (path, reader) in sources {
         let import_source = || {
-            let (text, is_gzip) = input::open_text(reader?, options.max_file_bytes, &report_bytes)?;
+            let text = input::open_text(reader?, options.max_file_bytes, &report_bytes)?;
             let mut text = LastLineTracker::new(text);
             format::parse_feed(&mut text, &path, &mut collector)?;
             let summary = collector.files.last_mut().expect("parse_feed adds a summary");
-            text.describe_ending(summary, is_gzip);
+            text.describe_ending(summary);
             let may_be_empty = options.allow_empty
                 || text.parse_trailer() == Some(0)
                 || (options.mode == ImportMode::Update && summary.format == FeedFormat::Json);

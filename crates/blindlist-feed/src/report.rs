@@ -11,7 +11,7 @@ use crate::FeedFormat;
 /// What the content of a file shows about a truncation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Completeness {
-    /// The file is a JSON document or a gzip stream, or its last line is a comment that states its number of entries.
+    /// The file is a JSON document, or its last line is a comment that states its number of entries.
     Complete,
     /// A truncation at the end of a line would not show.
     Unknown,
@@ -76,6 +76,18 @@ pub struct FileSummary {
     /// The last valid entry, even if another line cancels it.
     #[serde(skip)]
     pub last_entry: Option<LastEntry>,
+    /// The hashes of the last distinct entries that no other line cancels, in input order.
+    #[serde(skip)]
+    pub last_entries: Vec<[u8; 32]>,
+    /// Number of lines, records or array elements that have an entry or are skipped.
+    #[serde(skip)]
+    pub row_count: u64,
+    /// Number of entries that an exception or a withdrawn row of the file cancels.
+    #[serde(skip)]
+    pub cancelled_count: u64,
+    /// Whether the last line is a comment that states the right number of entries.
+    #[serde(skip)]
+    pub has_trailer: bool,
     /// What the content shows about a truncation.
     #[serde(skip)]
     pub completeness: Completeness,

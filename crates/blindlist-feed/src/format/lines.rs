@@ -54,7 +54,11 @@ pub(super) fn parse_lines(
     loop {
         let mut bytes = read_up_to(&mut text, BLOCK_BYTES)?;
         if bytes.is_empty() {
-            return collector.finish_file();
+            return if preprocessor.is_disabled() {
+                Err(RefusalReason::UnclosedDirective)
+            } else {
+                collector.finish_file()
+            };
         }
         let last_line = first_line + count_newlines(&bytes);
         let last_line_start = bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);

@@ -9,6 +9,7 @@ fn end_marker_or_matching_trailer_proves_completeness() {
     for (content, expected) in [
         ("a.test\nb.test\n# END 2 entries", Complete),
         ("a.test\n10.0.0.0/8\n# Number of entries: 2\r\n\r\n", Complete),
+        ("a.test\nb.test\nhttps://c.test/maps/48.1,11.5\n# Number of entries: 3\n", Complete),
         ("[\"a.test\"]", Complete),
         ("a.test\nb.test\n", Unknown),
         ("a.test\nb.test\n# Number of entries: 25\n", Unknown),
@@ -18,7 +19,8 @@ fn end_marker_or_matching_trailer_proves_completeness() {
         let file = &import_list(content).files[0];
         assert_eq!((file.completeness, file.unterminated_line), (expected, None), "content={content:?}");
     }
-    assert_eq!(import_list(compress_gzip(b"a.test")).files[0].completeness, Complete);
+    let file = &import_list(compress_gzip(b"a.test")).files[0];
+    assert_eq!((file.completeness, file.unterminated_line.map(|line| line.line)), (Unknown, Some(1)));
     assert_eq!(import_list("# END 0 entries\n").changes, []);
     assert!(matches!(get_refusal("# Number of entries: 25\n"), RefusalReason::Empty));
 }
@@ -63,5 +65,19 @@ fn known_feed_truncated_at_any_offset_shows_it_and_lists_no_partial_line() {
             }
             assert!(hashes.is_subset(&terminated_hashes), "length={length} {feed}");
         }
+    }
+}
+
+#[test]
+fn list_that_ends_inside_a_disabled_block_is_refused() {
+    let refusal = get_refusal("||a.test^\n!#if false\n||b.test^\n#!endif\n||c.test^\n");
+    assert!(matches!(refusal, RefusalReason::UnclosedDirective), "{refusal}");
+}
+
+#[test]
+fn list_of_only_unsupported_entries_is_not_empty() {
+    let options = ImportOptions { allow_empty: true, ..create_options(ImportMode::Replace) };
+    for (content, is_empty) in [("||a.test^$script\n", false), ("10.0.0.0/8\n", false), ("@@||a.test^\n", true)] {
+        assert_eq!(import_readers([("feed", content.as_bytes())], &options, &|_| {}).is_ok(), is_empty, "{content}");
     }
 }
