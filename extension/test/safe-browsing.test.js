@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
-import { request } from "node:http";
+import { Agent, request } from "node:http";
 import { connect } from "node:net";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -150,6 +150,40 @@ for (const options of [[], ["--prefilter"]]) {
       }
     });
 
+    it("reads numeric enums, null and lone surrogates in v4", async () => {
+      const overrides = { threatTypes: [2], platformTypes: [1], threatEntryTypes: [1] };
+      const { matches = [] } = await findMatches(["http://phishing.test/\ud83d", "unlisted.test"], overrides);
+      assert.deepEqual(
+        matches.map(({ threat, threatType, platformType }) => [threat?.url, threatType, platformType]),
+        [["http://phishing.test/\ufffd", "SOCIAL_ENGINEERING", "WINDOWS"]],
+      );
+      const threatEntries = [{ url: null }, { url: "phishing.test" }];
+      const nullLists = { threatTypes: null, platformTypes: null, threatEntryTypes: null, threatEntries };
+      assert.equal((await findMatches([], nullLists)).matches?.length, 1);
+    });
+
+    it("looks up the bytes of a URL that is not UTF-8 in v5", async () => {
+      await cluster.publishUrls("bytes.test/caf%E9");
+      const response = await fetch(new URL("/v5/urls:search?urls=bytes.test/caf%E9", cluster.safeBrowsingUrl));
+      assert.equal((await response.json()).threats?.length, 1);
+    });
+
+    it("takes a v5 query above 64 KiB, also between other requests of a connection", async () => {
+      const agent = new Agent({ keepAlive: true, maxSockets: 1 });
+      for (const [host, size] of [
+        ["phishing", 1400],
+        ["unlisted", 1],
+        ["toolbar", 40_000],
+      ]) {
+        const query = `urls=${host}.test/${"a".repeat(Number(size))}&`.repeat(50);
+        const url = new URL(`/v5/urls:search?${query}`, cluster.safeBrowsingUrl);
+        const [response] = await once(request(url, { agent }).end(), "response");
+        assert.equal(response.statusCode, 200);
+        assert.equal(JSON.parse(await text(response)).threats?.length, host === "unlisted" ? undefined : 50);
+      }
+      agent.destroy();
+    });
+
     it("paces concurrent requests that exceed the queue", async () => {
       await Promise.all(
         [500, 100, 100, ...Array(40).fill(5)].map(async (count, requestIndex) => {
@@ -286,6 +320,21 @@ describe("Safe Browsing API with one slot in each tick", () => {
   it("answers more simultaneous requests than it has connections", async () => {
     const requests = Array.from({ length: 100 }, (_, index) => findClusterMatches(cluster, [`host${index}.test`]));
     assert.deepEqual(await Promise.all(requests), Array(100).fill({}));
+  });
+
+  it("names every suspected URL of a request with more of them than a version has slots", async () => {
+    const urls = Array.from({ length: 20 }, (_, index) => `many-${index}.test`);
+    await cluster.publishUrls(...urls);
+    const { message } = await findClusterMatches(
+      cluster,
+      ["unlisted.test", ...urls],
+      {},
+      { timeoutSeconds: 0.1 },
+    ).catch((error) => error);
+    assert.deepEqual(
+      message.match(/threatEntries\[\d+\]/g).sort(),
+      urls.map((_, index) => `threatEntries[${index + 1}]`).sort(),
+    );
   });
 
   it("leaves callers to the agent's socket, whatever the number of API keys", async () => {

@@ -82,6 +82,15 @@ export class Cluster {
     }
   }
 
+  /** Lists `urls`, and waits until the agent answers from that version. @param {string[]} urls */
+  async publishUrls(...urls) {
+    const updatePath = join(this.directory, "update.jsonl");
+    const entries = urls.map((url) => `${JSON.stringify({ op: "upsert", url, threat_type: "other" })}\n`);
+    await writeFile(updatePath, entries.join(""));
+    await this.runCommand(["publish", "--update", updatePath]);
+    await this.waitUntilListed(urls[0]);
+  }
+
   /** @param {string} url */
   waitUntilListed(url) {
     const checkListedUrl = () => this.runCommand(["check", url]).catch((error) => error);
@@ -105,7 +114,8 @@ export async function waitUntil(description, isMet, timeoutMs = 30_000) {
 
 /**
  * Serves a page for every URL. `?redirect=URL` redirects by status code, `?script=URL` by script; `?reload` loops.
- * `file.bin` is a download. `requests` receives the method, URL and body of each request other than for an icon.
+ * `?body=TEXT` is the page, or the script at a path in `.js`, and `?empty` has status 204. `file.bin` is a download.
+ * `requests` receives the method, URL and body of each request other than for an icon.
  */
 export async function startPageServer() {
   /** @type {string[]} */
@@ -120,7 +130,9 @@ export async function startPageServer() {
     if (request.url?.includes("/file.bin")) {
       return void response.writeHead(200, { "content-disposition": "attachment" }).end("Local file");
     }
-    response.writeHead(200, { "content-type": "text/html" });
+    if (parameters.has("empty")) return void response.writeHead(204).end();
+    response.writeHead(200, { "content-type": request.url?.includes(".js?") ? "text/javascript" : "text/html" });
+    if (parameters.has("body")) return void response.end(parameters.get("body"));
     if (parameters.has("reload")) return void response.end("<script>location.reload()</script>");
     response.end(script ? `<script>location.replace(${JSON.stringify(script)})</script>` : "<h1>Local page</h1>");
   });
@@ -129,7 +141,7 @@ export async function startPageServer() {
   return { server, port, requests };
 }
 
-/** Starts headless Chromium with the extension. Names under `.test` are loopback; no other name resolves. @param {string} userDataDirectory */
+/** Starts headless Chromium with the extension. Names under `.test` and `.localhost` are loopback; no other resolves. @param {string} userDataDirectory */
 export function launchBrowser(userDataDirectory) {
   const candidates = (process.env.PATH ?? "").split(delimiter).map((directory) => join(directory, "chromium"));
   const executablePath = process.env.CHROMIUM ?? candidates.find((path) => existsSync(path));
@@ -140,7 +152,7 @@ export function launchBrowser(userDataDirectory) {
     ignoreDefaultArgs: ["--disable-extensions", "--disable-back-forward-cache"],
     args: [
       `--load-extension=${EXTENSION_DIRECTORY}`,
-      "--host-resolver-rules=MAP *.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+      "--host-resolver-rules=MAP *.test 127.0.0.1, MAP *.localhost 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
       "--no-proxy-server",
       "--disable-gpu",
       "--disable-quic",

@@ -1,4 +1,3 @@
-# expected-failure: 206
 """CLI7, CLI15: v5 reports a listed URL with a byte that is not UTF-8 as safe, and answers 50 URLs of 1,400 bytes with an empty 414.
 
 --control: the byte is written as an escape within the URL, and the 50 URLs have 1,000 bytes.

@@ -1,16 +1,18 @@
-# expected-failure: 209
 """CLI17, B1, B6: while the agent is stopped, another process can bind its Safe Browsing port, and so sees URLs and answers.
 
-The other process is a mock server without capabilities. Control: it tries to bind while the agent runs.
+The other process is a mock server without capabilities. This script holds the packaged socket unit's port, as systemd does.
+Control: it tries to bind while the agent runs.
 """
 
 import json
+import os
 import re
+import socket
 import subprocess
 import sys
 import urllib.request
 
-from common import run_scenario
+from common import run_scenario, wait_until
 
 MOCK_SERVER = """
 import http.server, sys
@@ -39,18 +41,28 @@ def find_matches(address, url):
         return None
 
 
+def start_agent(cluster, listener):
+    """Passes listener by systemd's protocol of socket activation."""
+    script = 'LISTEN_PID=$$ LISTEN_FDS=1 exec "$@" 3<&0 </dev/null'
+    command = [cluster.binary, "agent", "--config", cluster.get_config_path("agent")]
+    return subprocess.Popen(["bash", "-c", script, "_", *command], stdin=listener)
+
+
 def run_case(cluster, is_control):
     url = "http://lure.example/"
     cluster.start_cluster("--list", cluster.write_file("first.txt", [url]), has_feed_directory=False)
-    setting = re.search(r'safe_browsing_address = "([\d.]+:\d+)"', open(cluster.get_config_path("agent")).read())
-    if not setting:
-        return False, "the agent has no Safe Browsing port"
-    address = setting[1]
-    assert cluster.check_url(url) == "listed"
-    if not find_matches(address, url):
-        return False, "the agent does not serve a request without authentication"
+    cluster.stop_process("agent")
+    with open(f"{os.environ['BLINDLIST_SRC']}/deploy/systemd/blindlist-agent@.socket") as file:
+        address = re.search(r"^ListenStream=(.*)", file.read(), re.MULTILINE)[1]
+    host, port = address.split(":")
+    listener = socket.create_server((host, int(port)))
+    agent = start_agent(cluster, listener)
+    wait_until(lambda: find_matches(address, url))
     if not is_control:
-        cluster.stop_process("agent")
+        agent.kill()
+        agent.wait()
+        # Even a stopped socket unit must leave the port to nobody else.
+        listener.close()
     server = subprocess.Popen(
         ["setpriv", "--bounding-set=-all", "--inh-caps=-all", sys.executable, "-c", MOCK_SERVER, *address.split(":")],
         stdout=subprocess.PIPE,
@@ -60,8 +72,10 @@ def run_case(cluster, is_control):
     if server.stdout.readline().strip() != "bound":
         error = server.stderr.read().strip().splitlines()[-1]
         assert "Errno" in error, error
+        if not is_control:
+            start_agent(cluster, socket.create_server((host, int(port))))
+        wait_until(lambda: find_matches(address, url))
         return False, f"the port cannot be bound: {error}"
-    cluster.log_command("cluster start", "agent", "--wait", "--timeout", 10, check=False)
     matches = find_matches(address, url)
     return (
         matches == [],

@@ -40,6 +40,7 @@ pub fn run_agent(arguments: Arguments) -> Result<()> {
     backlog::fix_mmap_threshold();
     let file = AgentFile::read(&arguments.config)?;
     let (config, initial_file) = (read_client_config(&file)?, file.clone());
+    let listener = safe_browsing::open_listener(file.safe_browsing_address)?;
     let service = Service::new(ProcessName::Agent, &[], file.partition_file)?;
     let reload_flag = Arc::new(AtomicBool::new(false));
     let (handler_flag, main_thread) = (Arc::clone(&reload_flag), std::thread::current());
@@ -59,9 +60,9 @@ pub fn run_agent(arguments: Arguments) -> Result<()> {
     let client = Client::start_in_daemon(&config, options, counters, partition)?;
     let checker = client.checker();
     api::serve_checks(&file.api_socket, checker.clone())?;
-    if let Some(address) = file.safe_browsing_address {
+    if let Some(listener) = listener {
         let timeout = file.safe_browsing_timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into()));
-        safe_browsing::serve_safe_browsing(address, timeout, checker.clone())?;
+        safe_browsing::serve_safe_browsing(listener, timeout, checker.clone())?;
     }
     let canary = file.canary.map(|section| Canary::start(section, checker.clone())).transpose()?;
     let status_checker = checker.clone();

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::Router;
@@ -12,29 +12,42 @@ use axum::extract::{ConnectInfo, Request};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::serve::{IncomingStream, Listener};
+use blindlist_runtime::lock;
 use rustix::net::{getpeername, getsockname};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 
 use super::connections::{Connection, ConnectionTable, RETRY_INTERVAL};
+use super::long_query::{LongQuery, LongQueryStream};
 
 /// Each has two descriptors: axum's, and a duplicate by which it is evicted.
 const MAX_CONNECTIONS: usize = 64;
 
 /// Serves `router` until the process exits. A new connection can evict one that has been idle for `min_idle_time`.
-pub async fn serve_http(listener: TcpListener, router: Router, min_idle_time: Duration) -> io::Result<()> {
-    let listener = BoundedListener { listener, table: ConnectionTable::new(MAX_CONNECTIONS, min_idle_time) };
+///
+/// A request line above 64 KiB is accepted up to `max_line_size` bytes, and its request has a [`LongQuery`].
+pub async fn serve_http(
+    listener: TcpListener,
+    router: Router,
+    min_idle_time: Duration,
+    max_line_size: usize,
+) -> io::Result<()> {
+    let listener =
+        BoundedListener { listener, table: ConnectionTable::new(MAX_CONNECTIONS, min_idle_time), max_line_size };
     let router = router.layer(middleware::from_fn(track_request));
     axum::serve(listener, router.into_make_service_with_connect_info::<HttpConnection>()).await
 }
 
-async fn track_request(ConnectInfo(handle): ConnectInfo<HttpConnection>, request: Request, next: Next) -> Response {
+async fn track_request(ConnectInfo(handle): ConnectInfo<HttpConnection>, mut request: Request, next: Next) -> Response {
+    if let Some(query) = lock(&handle.1).take() {
+        request.extensions_mut().insert(query);
+    }
     let _guard = handle.0.begin_request();
     next.run(request).await
 }
 
 /// Takes the role of the peer's address, which axum passes to each request and drops with the connection.
 #[derive(Clone)]
-pub struct HttpConnection(Arc<Connection<OwnedFd>>);
+pub struct HttpConnection(Arc<Connection<OwnedFd>>, Arc<Mutex<Option<LongQuery>>>);
 
 impl HttpConnection {
     /// Returns the local address and the peer's, unless the connection has been reset.
@@ -59,13 +72,14 @@ impl Connected<IncomingStream<'_, BoundedListener>> for HttpConnection {
 struct BoundedListener {
     listener: TcpListener,
     table: ConnectionTable<OwnedFd>,
+    max_line_size: usize,
 }
 
 impl Listener for BoundedListener {
-    type Io = TcpStream;
+    type Io = LongQueryStream;
     type Addr = HttpConnection;
 
-    async fn accept(&mut self) -> (TcpStream, HttpConnection) {
+    async fn accept(&mut self) -> (LongQueryStream, HttpConnection) {
         loop {
             // Lets the previous connection read its request, and an evicted one close.
             tokio::task::yield_now().await;
@@ -75,7 +89,11 @@ impl Listener for BoundedListener {
             while !self.table.try_insert(&connection) {
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
-            return (stream, HttpConnection(connection));
+            let query = Arc::default();
+            return (
+                LongQueryStream::new(stream, self.max_line_size, Arc::clone(&query)),
+                HttpConnection(connection, query),
+            );
         }
     }
 

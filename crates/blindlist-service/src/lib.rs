@@ -5,6 +5,7 @@
 mod connections;
 mod http;
 mod local_api;
+mod long_query;
 mod management;
 mod metrics;
 mod page_guard;
@@ -29,6 +30,7 @@ use tokio::signal::unix::SignalKind;
 pub use self::connections::RequestGuard;
 pub use self::http::{HttpConnection, serve_http};
 pub use self::local_api::{LocalConnection, serve_local_api};
+pub use self::long_query::LongQuery;
 pub use self::management::StatusSource;
 pub use self::metrics::{Metric, Metrics};
 pub use self::page_guard::check_request_source;

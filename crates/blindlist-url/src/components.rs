@@ -144,7 +144,9 @@ fn split_other_scheme<'a>(
     }
     if is_scheme_in(scheme, &["file"]) {
         let (slashes, remainder) = split_before(remainder, |byte| !is_slash(byte));
-        return if slashes.len() == 2 { Ok((Some(scheme), remainder)) } else { Err(NoAuthority::HostlessUrl) };
+        // On Windows, four or more slashes also start the name of a server.
+        let has_host = slashes.len() == 2 || slashes.len() > 3 && !remainder.is_empty();
+        return if has_host { Ok((Some(scheme), remainder)) } else { Err(NoAuthority::HostlessUrl) };
     }
     if let Some(remainder) = remainder.strip_prefix(b"//") {
         return Ok((Some(scheme), remainder));

@@ -135,6 +135,7 @@ fn wrapper_schemes_yield_the_inner_url() {
         ("blob:https://evil.test/1234", "https://evil.test/1234"),
         ("filesystem:http://evil.test/temporary/a", "http://evil.test/temporary/a"),
         (r"file:\\evil.test\share", "file://evil.test/share"),
+        ("file:////evil.test/share", "file://evil.test/share"),
     ]);
 }
 

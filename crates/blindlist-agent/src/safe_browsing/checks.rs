@@ -49,7 +49,7 @@ impl RequestChecker {
         &self,
         caller: CallerId,
         field_name: &str,
-        urls: Vec<String>,
+        urls: Vec<Vec<u8>>,
         timeout: Duration,
     ) -> Result<Answers, ApiError> {
         let generation = self.checker.get_generation();
@@ -67,10 +67,16 @@ impl RequestChecker {
         let error = errors.min_by_key(|&(_, reason, suspected)| (reason == Refusal::Timeout, !suspected));
         if let Some((index, reason, suspected)) = error {
             let has_prefilter = generation.prefilter_bits.is_some();
-            return Err(ApiError::from_refusal(&format!("{field_name}[{index}]"), reason, suspected, has_prefilter));
+            let format_field = |index| format!("{field_name}[{index}]");
+            let other_indices = (0..results.len()).filter(|&other| other != index && is_dangerous(&results[other]));
+            let error = ApiError::from_refusal(&format_field(index), reason, suspected, has_prefilter);
+            return Err(error.add_dangerous_fields(&Vec::from_iter(other_indices.map(format_field))));
         }
-        let reports: Vec<_> =
-            urls.into_iter().zip(&results).map(|(url, result)| CheckReport::new(url, result)).collect();
+        let reports: Vec<_> = urls
+            .iter()
+            .zip(&results)
+            .map(|(url, result)| CheckReport::new(String::from_utf8_lossy(url).into(), result))
+            .collect();
         let versions = reports.iter().filter_map(|report| report.version);
         let validity = versions.map(|version| self.checker.get_remaining_validity(read_clock(), version)).min();
         // Version numbers are comparable only within one generation.
@@ -79,8 +85,8 @@ impl RequestChecker {
         Ok(Answers { reports, cache_duration })
     }
 
-    /// Returns at `timeout`, at the first refusal of a valid URL, or with every result.
-    async fn collect_results(&self, caller: CallerId, urls: &[String], timeout: Duration) -> Vec<CheckResult> {
+    /// Returns at `timeout`, at the first refusal of a valid URL, or with every result. Every URL is submitted.
+    async fn collect_results(&self, caller: CallerId, urls: &[Vec<u8>], timeout: Duration) -> Vec<CheckResult> {
         let (sender, mut events) = mpsc::unbounded_channel();
         let sink = RequestSink { sender, caller_guard: self.activate_caller(caller) };
         let deadline = Instant::now() + if sink.caller_guard.is_some() { timeout } else { Duration::ZERO };
@@ -92,7 +98,7 @@ impl RequestChecker {
                 && let Some(result @ CheckResult::Refused { .. }) = batch.handle_event(event)
                 && !is_invalid_url(result)
             {
-                return batch.into_results();
+                break;
             }
         }
         // The prefilter or the cache may answer the remaining URLs. The others are queued for a repeated request.
@@ -119,4 +125,8 @@ impl RequestChecker {
 
 fn is_invalid_url(result: &CheckResult) -> bool {
     matches!(result, CheckResult::Refused { reason: Refusal::InvalidUrl(_), .. })
+}
+
+fn is_dangerous(result: &CheckResult) -> bool {
+    matches!(result, CheckResult::Listed { .. } | CheckResult::Refused { suspected: true, .. })
 }

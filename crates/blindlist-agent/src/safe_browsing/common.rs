@@ -5,6 +5,8 @@ use std::time::Duration;
 use blindlist_client::CheckReport;
 use serde::{Deserialize, Serialize, Serializer};
 
+use super::json::ProtobufEnum;
+
 /// The standard interval between list versions.
 const MAX_CACHE_DURATION: Duration = Duration::from_secs(300);
 
@@ -62,6 +64,16 @@ pub(super) enum ThreatType {
     SocialEngineering,
     UnwantedSoftware,
     PotentiallyHarmfulApplication,
+}
+
+impl ProtobufEnum for ThreatType {
+    const VALUES: &[Self] = &[
+        Self::Unspecified,
+        Self::Malware,
+        Self::SocialEngineering,
+        Self::UnwantedSoftware,
+        Self::PotentiallyHarmfulApplication,
+    ];
 }
 
 impl From<blindlist_client::ThreatType> for ThreatType {

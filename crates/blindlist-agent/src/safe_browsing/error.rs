@@ -39,6 +39,14 @@ impl ApiError {
         let state = if suspected { "is suspected, but was refused" } else { "was refused" };
         Self::new(code, format!("{field_name} {state}: {reason}{note}"))
     }
+
+    /// Appends the `field_names` of the request's other URLs that the caller must treat as dangerous.
+    pub fn add_dangerous_fields(mut self, field_names: &[String]) -> Self {
+        if !field_names.is_empty() {
+            self.message += &format!("; listed or suspected: {}", field_names.join(", "));
+        }
+        self
+    }
 }
 
 impl From<JsonRejection> for ApiError {

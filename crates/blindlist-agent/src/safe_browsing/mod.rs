@@ -4,27 +4,31 @@ mod caller;
 mod checks;
 mod common;
 mod error;
+mod json;
+mod listener;
 mod v4;
 mod v5;
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Query, Request, State};
+use anyhow::Result;
+use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use blindlist_client::Checker;
 use blindlist_runtime::lower_thread_priority;
-use blindlist_service::{HttpConnection, check_request_source, serve_http, spawn_thread};
+use blindlist_service::{HttpConnection, LongQuery, check_request_source, serve_http, spawn_thread};
+use percent_encoding::percent_decode;
 use tokio::time::timeout;
 
 use self::caller::identify_caller;
 use self::checks::RequestChecker;
 use self::error::ApiError;
+pub(super) use self::listener::open_listener;
 use self::v4::{FindRequest, FindResponse};
 use self::v5::SearchRequest;
 
@@ -32,6 +36,7 @@ use self::v5::SearchRequest;
 pub const FIND_PATH: &str = "/v4/threatMatches:find";
 const SEARCH_PATH: &str = "/v5/urls:search";
 
+/// Also that of a request line, which holds the URLs of v5.
 const MAX_BODY_SIZE: usize = 2 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that opens many connections at once needs this long to send the first request on each.
@@ -47,15 +52,12 @@ struct Endpoint {
     default_timeout: Duration,
 }
 
-/// Serves both methods at `address`. `default_timeout` applies to a request that names none.
+/// Serves both methods on `listener`. `default_timeout` applies to a request that names none.
 pub(super) fn serve_safe_browsing(
-    address: SocketAddr,
+    listener: TcpListener,
     default_timeout: Option<Duration>,
     checker: Checker,
 ) -> Result<()> {
-    ensure!(address.ip().is_loopback(), "safe_browsing_address is {address}; expected a loopback address");
-    let listener =
-        TcpListener::bind(address).with_context(|| format!("cannot bind safe_browsing_address {address}"))?;
     listener.set_nonblocking(true)?;
     tracing::info!("Safe Browsing API: http://{}{FIND_PATH}", listener.local_addr()?);
     let endpoint =
@@ -76,7 +78,7 @@ pub(super) fn serve_safe_browsing(
     spawn_thread("safe-browsing", move || {
         lower_thread_priority();
         // `serve_http` handles the errors of `accept` itself and never returns.
-        let _ = runtime.block_on(serve_http(listener, router, MIN_IDLE_TIME));
+        let _ = runtime.block_on(serve_http(listener, router, MIN_IDLE_TIME, MAX_BODY_SIZE));
     })
 }
 
@@ -89,10 +91,10 @@ async fn reject_web_pages(request: Request) -> Result<Request, ApiError> {
 async fn find_threat_matches(
     State(endpoint): State<Arc<Endpoint>>,
     ConnectInfo(connection): ConnectInfo<HttpConnection>,
-    Query(parameters): Query<Vec<(String, String)>>,
     headers: HeaderMap,
     request: Request,
 ) -> Result<Json<FindResponse>, ApiError> {
+    let parameters = parse_query(&request);
     let Ok(body) = timeout(BODY_TIMEOUT, Json::<FindRequest>::from_request(request, &())).await else {
         return Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, format!("the body took over {BODY_TIMEOUT:?}")));
     };
@@ -108,9 +110,10 @@ async fn find_threat_matches(
 async fn search_urls(
     State(endpoint): State<Arc<Endpoint>>,
     ConnectInfo(connection): ConnectInfo<HttpConnection>,
-    Query(parameters): Query<Vec<(String, String)>>,
     headers: HeaderMap,
+    request: Request,
 ) -> Result<Response, ApiError> {
+    let parameters = parse_query(&request);
     let caller = identify_caller(&connection, find_api_key(&parameters, &headers));
     let SearchRequest { urls, encoding } =
         SearchRequest::new(parameters, &headers).map_err(ApiError::from_invalid_argument)?;
@@ -118,8 +121,20 @@ async fn search_urls(
     Ok(v5::create_response(answers, encoding))
 }
 
-fn find_api_key<'a>(parameters: &'a [(String, String)], headers: &'a HeaderMap) -> Option<&'a [u8]> {
-    let parameter = parameters.iter().find(|(name, _)| name == "key").map(|(_, key)| key.as_bytes());
+/// Returns each parameter's name and bytes. `form_urlencoded` would replace those that are not UTF-8.
+fn parse_query(request: &Request) -> Vec<(String, Vec<u8>)> {
+    let long_query = request.extensions().get().map(|LongQuery(query)| &query[..]);
+    let query = long_query.unwrap_or(request.uri().query().unwrap_or_default().as_bytes());
+    let query: Vec<_> = query.iter().map(|&byte| if byte == b'+' { b' ' } else { byte }).collect();
+    let parse_parameter = |parameter: &[u8]| {
+        let mut parts = parameter.splitn(2, |&byte| byte == b'=').map(percent_decode);
+        Some((parts.next()?.decode_utf8_lossy().into_owned(), parts.flatten().collect()))
+    };
+    query.split(|&byte| byte == b'&').filter(|parameter| !parameter.is_empty()).filter_map(parse_parameter).collect()
+}
+
+fn find_api_key<'a>(parameters: &'a [(String, Vec<u8>)], headers: &'a HeaderMap) -> Option<&'a [u8]> {
+    let parameter = parameters.iter().find(|(name, _)| name == "key").map(|(_, key)| key.as_slice());
     parameter.or_else(|| headers.get("x-goog-api-key").map(|key| key.as_bytes()))
 }
 

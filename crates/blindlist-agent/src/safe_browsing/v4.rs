@@ -5,8 +5,10 @@ use std::collections::BTreeSet;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use blindlist_client::Match;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use super::common::{Answers, CacheDuration, InvalidUrl, ThreatType};
+use super::json::{ProtobufEnum, deserialize_enums, deserialize_nullable, deserialize_url};
 
 const MAX_ENTRY_COUNT: usize = 500;
 
@@ -24,8 +26,21 @@ enum PlatformType {
     Chrome,
 }
 
-#[derive(Serialize, Deserialize)]
+impl ProtobufEnum for PlatformType {
+    const VALUES: &[Self] = {
+        use PlatformType::*;
+        &[AnyPlatform, Windows, Linux, Android, Osx, Ios, AnyPlatform, AllPlatforms, Chrome]
+    };
+}
+
+#[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+struct RequestedEntry {
+    #[serde(default, deserialize_with = "deserialize_url")]
+    url: Vec<u8>,
+}
+
+#[derive(Serialize)]
 struct ThreatEntry {
     url: String,
 }
@@ -49,14 +64,14 @@ pub(super) struct FindRequest {
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields, rename_all = "camelCase")]
 pub(super) struct ThreatInfo {
-    #[serde(alias = "threat_types")]
+    #[serde(alias = "threat_types", deserialize_with = "deserialize_enums")]
     threat_types: BTreeSet<ThreatType>,
-    #[serde(alias = "platform_types")]
+    #[serde(alias = "platform_types", deserialize_with = "deserialize_enums")]
     platform_types: BTreeSet<PlatformType>,
-    #[serde(alias = "threat_entry_types")]
-    threat_entry_types: Vec<String>,
-    #[serde(alias = "threat_entries")]
-    threat_entries: Vec<ThreatEntry>,
+    #[serde(alias = "threat_entry_types", deserialize_with = "deserialize_nullable")]
+    threat_entry_types: Vec<Value>,
+    #[serde(alias = "threat_entries", deserialize_with = "deserialize_nullable")]
+    threat_entries: Vec<RequestedEntry>,
 }
 
 impl ThreatInfo {
@@ -65,14 +80,15 @@ impl ThreatInfo {
         if entry_count > MAX_ENTRY_COUNT {
             return Err(format!("threatEntries has {entry_count} entries; the maximum is {MAX_ENTRY_COUNT}"));
         }
-        let is_url_type = |name: &String| name == "URL" || name == "THREAT_ENTRY_TYPE_UNSPECIFIED";
+        let is_url_type =
+            |value: &Value| value == "URL" || value == 1 || value == "THREAT_ENTRY_TYPE_UNSPECIFIED" || value == 0;
         if !self.threat_entry_types.is_empty() && !self.threat_entry_types.iter().any(is_url_type) {
             return Err("threatEntryTypes must include URL".into());
         }
         Ok(())
     }
 
-    pub fn get_urls(&self) -> Vec<String> {
+    pub fn get_urls(&self) -> Vec<Vec<u8>> {
         self.threat_entries.iter().map(|entry| entry.url.clone()).collect()
     }
 

@@ -21,22 +21,22 @@ pub(super) enum Encoding {
 }
 
 pub(super) struct SearchRequest {
-    pub urls: Vec<String>,
+    pub urls: Vec<Vec<u8>>,
     pub encoding: Encoding,
 }
 
 impl SearchRequest {
     /// Ignores the other `parameters` of Google's APIs, such as `key`.
-    pub fn new(parameters: Vec<(String, String)>, headers: &HeaderMap) -> Result<Self, String> {
+    pub fn new(parameters: Vec<(String, Vec<u8>)>, headers: &HeaderMap) -> Result<Self, String> {
         let accepted_types = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok()).unwrap_or_default();
         let mut encoding = if accepted_types.contains("protobuf") { Encoding::Protobuf } else { Encoding::Json };
         let mut urls = Vec::new();
         for (name, value) in parameters {
-            match (name.trim_start_matches('$'), value.as_str()) {
+            match (name.trim_start_matches('$'), value.as_slice()) {
                 ("urls" | "urls[]", _) => urls.push(value),
-                ("alt", "json") => encoding = Encoding::Json,
-                ("alt", "proto") => encoding = Encoding::Protobuf,
-                ("alt", _) => return Err(format!("alt is {value:?}; expected json or proto")),
+                ("alt", b"json") => encoding = Encoding::Json,
+                ("alt", b"proto") => encoding = Encoding::Protobuf,
+                ("alt", _) => return Err(format!("alt is \"{}\"; expected json or proto", value.escape_ascii())),
                 _ => {}
             }
         }
