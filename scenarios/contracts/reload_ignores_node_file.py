@@ -1,4 +1,3 @@
-# expected-failure: 520
 """OPS6: a reload must adopt a change of the node's own file, or log that it needs a restart.
 
 The publisher gets a `feed_directory`, and a frontend's `certificate_file` is renewed. The control restarts both instead.

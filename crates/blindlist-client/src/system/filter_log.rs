@@ -24,9 +24,9 @@ pub(super) struct LoggedFilter {
 }
 
 /// Returns the bytes that follow the record of `previous`, which has the same snapshot, or else a whole log.
-pub(super) fn encode_record(filter: &VersionedFilter, previous: Option<&VersionedFilter>) -> Vec<u8> {
+pub(super) fn encode_record(snapshot_id: u64, filter: &VersionedFilter, previous: Option<&VersionedFilter>) -> Vec<u8> {
     let record = encode(&LogRecord {
-        snapshot_id: filter.contents.snapshot_id,
+        snapshot_id,
         manifest: Delegated::clone(&filter.signed_manifest),
         changes: filter.contents.filter.get_changes(previous.map(|previous| &previous.contents.filter)).encode(),
     });

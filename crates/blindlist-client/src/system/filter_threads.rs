@@ -1,6 +1,7 @@
 //! The threads that keep the prefilter's work, the disk and downloads away from the link thread.
 
 use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
@@ -15,6 +16,7 @@ use crate::prefilter::VersionedFilter;
 use crate::shared::{Notifier, Shared};
 use crate::{Checker, Fetcher, FilterLoader};
 
+const RESTART_DELAY: Duration = Duration::from_secs(3);
 /// The largest random delay of a download. It hides the latency of the threads, which depends on the checks.
 const MAX_DOWNLOAD_DELAY: Duration = Duration::from_millis(100);
 /// How often a client with links verifies a part of its snapshot, which is all of it up to 262,144 records.
@@ -34,10 +36,20 @@ impl Executor for WorkerExecutor {
     }
 }
 
+/// Stops the client when a thread that it cannot restart ends, so that it reports that protection is off.
+struct StopGuard<'a>(&'a Shared);
+
+impl Drop for StopGuard<'_> {
+    fn drop(&mut self) {
+        self.0.stop_threads();
+    }
+}
+
 /// Starts the thread that runs `jobs`, scrubs the snapshot and refuses checks at their deadlines.
 pub(super) fn spawn_worker(shared: &Arc<Shared>, jobs: mpsc::Receiver<Job>) -> io::Result<JoinHandle<()>> {
     let thread_shared = Arc::clone(shared);
     spawn_notified_thread("blindlist-filter", &shared.filter_worker, move || {
+        let _guard = StopGuard(&thread_shared);
         let mut scrubs = Schedule::new(read_clock().time + SCRUB_INTERVAL, SCRUB_INTERVAL);
         while !thread_shared.is_stopped() {
             jobs.try_iter().for_each(|job| job());
@@ -68,6 +80,7 @@ fn scrub_filter(shared: &Shared, round: u64) {
 }
 
 /// What the loader's thread needs.
+#[derive(Clone)]
 pub(super) struct LoaderTask {
     pub shared: Arc<Shared>,
     pub store: Option<Arc<GenerationStore>>,
@@ -79,10 +92,20 @@ pub(super) struct LoaderTask {
 }
 
 impl LoaderTask {
-    /// Starts the thread that loads the stored prefilter, and then downloads what the client needs.
+    /// Starts the thread that loads the stored prefilter, and then downloads what the client needs. A panic restarts it.
     pub fn spawn_thread(self) -> io::Result<JoinHandle<()>> {
         let shared = Arc::clone(&self.shared);
-        spawn_notified_thread("blindlist-loader", &shared.filter_loader, move || self.run())
+        spawn_notified_thread("blindlist-loader", &shared.filter_loader, move || {
+            while catch_unwind(AssertUnwindSafe(|| self.clone().run())).is_err() {
+                let restart_time = read_clock().time + RESTART_DELAY;
+                while read_clock().time < restart_time {
+                    if self.shared.is_stopped() {
+                        return;
+                    }
+                    park_until(Some(restart_time));
+                }
+            }
+        })
     }
 
     fn run(self) {

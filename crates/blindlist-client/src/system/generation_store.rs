@@ -15,11 +15,13 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use blindlist_protocol::{
     Digest, Directory, FileId, IssuedVersion, KeyStatement, Operator, Party, Signed, Trust, decode, encode,
 };
-use blindlist_runtime::{OsRandom, Random, lock};
+use blindlist_runtime::{OsRandom, Random, Time, lock, read_clock};
+use blindlist_table::SnapshotStorage;
 
 use super::filter_log::{LoggedFilter, decode_log, encode_record};
 use super::snapshot_file::{FileOutput, SnapshotPath, TemporaryStore, open_snapshot};
@@ -32,6 +34,9 @@ const PARTIAL_EXTENSION: &str = "partial";
 const MAX_LOG_SIZE: usize = 3 << 20;
 /// More than a log or a directory can have.
 const MAX_FILE_SIZE: u64 = 128 << 20;
+const COPY_BUFFER_SIZE: usize = 256 << 10;
+/// A copy of a snapshot fills a nearly full disk for a moment, so it is not repeated for each version.
+const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(240);
 
 /// The stored prefilter and directories of one generation.
 pub(super) struct GenerationStore {
@@ -45,6 +50,7 @@ pub(super) struct GenerationStore {
     /// The snapshots that any connection of the client reads or writes.
     open_snapshots: Mutex<Vec<Weak<SnapshotPath>>>,
     log: Mutex<Option<OpenLog>>,
+    copy_retry_time: Mutex<Time>,
 }
 
 struct OpenLog {
@@ -63,6 +69,7 @@ impl GenerationStore {
             logged_id: Arc::default(),
             open_snapshots: Mutex::default(),
             log: Mutex::default(),
+            copy_retry_time: Mutex::default(),
         }
     }
 
@@ -137,7 +144,7 @@ impl GenerationStore {
 
     fn open_output(&self, download: Option<FileId>) -> io::Result<FileOutput> {
         self.prepare_write()?;
-        let final_path = self.create_snapshot_path(OsRandom.next_u64().max(1));
+        let final_path = self.create_snapshot_path(draw_snapshot_id());
         let partial = download.and_then(|download| self.open_partial(self.get_partial_path(download)).ok());
         let (file, partial_path) = partial.unzip();
         let file = file.map_or_else(|| File::create_new(&final_path.path), Ok)?;
@@ -160,23 +167,52 @@ impl GenerationStore {
 
     /// Replaces the file `name` atomically, and returns it positioned at its end.
     fn replace_file(&self, name: &str, contents: &[u8]) -> io::Result<File> {
+        self.replace_file_with(name, |file| file.write_all(contents))
+    }
+
+    /// Stores a snapshot whose file has been deleted, or that a full disk has left in memory.
+    fn copy_snapshot(&self, storage: &dyn SnapshotStorage, id: u64) -> io::Result<File> {
+        let mut retry_time = lock(&self.copy_retry_time);
+        if read_clock().time < *retry_time {
+            return Err(io::Error::other("the last copy of the snapshot has failed"));
+        }
+        let (size, mut buffer) = (storage.get_size()?, vec![0; COPY_BUFFER_SIZE]);
+        let result = self.replace_file_with(&get_snapshot_name(id), |file| {
+            (0..size).step_by(COPY_BUFFER_SIZE).try_for_each(|offset| {
+                buffer.truncate((size - offset) as usize);
+                storage.read_bytes(offset, &mut buffer).and_then(|()| file.write_all(&buffer))
+            })
+        });
+        result.inspect_err(|_| *retry_time = read_clock().time + COPY_RETRY_INTERVAL)
+    }
+
+    fn replace_file_with(&self, name: &str, write: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<File> {
         self.prepare_write()?;
         let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
-        file.write_all(contents).and_then(|()| file.as_file().sync_all())?;
+        write(file.as_file_mut()).and_then(|()| file.as_file().sync_all())?;
         Ok(file.persist(self.path.join(name))?)
     }
 
     fn write_log(&self, log: Option<OpenLog>, filter: &VersionedFilter) -> io::Result<OpenLog> {
-        let (id, newest) = (filter.contents.snapshot_id, filter.clone());
-        // A snapshot that is in memory or in another store leaves the older stored prefilter in place.
-        let snapshot_file = File::options().write(true).open(self.path.join(get_snapshot_name(id)))?;
-        if let Some(mut log) = log.filter(|log| log.newest.contents.snapshot_id == id && log.size < MAX_LOG_SIZE) {
-            let record = encode_record(filter, Some(&log.newest));
+        let (storage, newest) = (filter.contents.filter.get_storage(), filter.clone());
+        let log = log.filter(|log| Arc::ptr_eq(log.newest.contents.filter.get_storage(), storage));
+        let id = match filter.contents.snapshot_id {
+            _ if log.is_some() => self.logged_id.load(Ordering::Relaxed),
+            0 => draw_snapshot_id(),
+            id => id,
+        };
+        let snapshot = self.create_snapshot_path(id);
+        let snapshot_file = match File::options().write(true).open(&snapshot.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => self.copy_snapshot(&**storage, id)?,
+            result => result?,
+        };
+        if let Some(mut log) = log.filter(|log| log.size < MAX_LOG_SIZE && is_regular_file(&self.path.join(LOG_NAME))) {
+            let record = encode_record(id, filter, Some(&log.newest));
             log.file.write_all(&record)?;
             return Ok(OpenLog { file: log.file, size: log.size + record.len(), newest });
         }
         snapshot_file.sync_all()?;
-        let contents = encode_record(filter, None);
+        let contents = encode_record(id, filter, None);
         let file = self.replace_file(LOG_NAME, &contents)?;
         // This removes the previous snapshot, unless a connection still reads it.
         drop(self.create_snapshot_path(self.logged_id.swap(id, Ordering::Relaxed)));
@@ -240,6 +276,10 @@ impl ClientStore for GenerationStore {
     fn load_key_statement(&self, party: Party) -> Option<Signed<KeyStatement>> {
         decode(&read_file(&self.path.join(get_key_statement_name(party)))?).ok()
     }
+}
+
+fn draw_snapshot_id() -> u64 {
+    OsRandom.next_u64().max(1)
 }
 
 fn get_key_statement_name(party: Party) -> String {

@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -348,6 +349,48 @@ fn two_connections_of_one_store_keep_their_snapshots_until_neither_the_log_nor_t
     drop((active, previous));
     assert_eq!(list_entries(&store.path).filter(|path| path.extension() == Some("snapshot".as_ref())).count(), 1);
     assert!(fixture.open_store().load_filter(&fixture.trust).is_some());
+}
+
+#[test]
+fn snapshot_that_was_deleted_or_kept_in_memory_is_stored_with_the_next_version() {
+    let fixture = Fixture::new(1);
+    let (store, sources) = (fixture.open_store(), vec![fixture.get_source("files")]);
+    let deleted = fixture.download_to_store(&store, sources.clone()).unwrap();
+    let (_node, checker) = ClientNode::new(
+        &fixture.config,
+        ClientOptions::default(),
+        Arc::new(InlineExecutor),
+        Box::new(SeededRandom::new(0)),
+        Now::default(),
+    )
+    .unwrap();
+    let mut loader = FilterLoader::new(sources, Arc::new(SystemFetcher::default()), Box::new(SeededRandom::new(0)));
+    let in_memory = loader.fetch_filter(&checker, Now::default()).unwrap().get_snapshot().unwrap();
+    for filter in [in_memory, deleted] {
+        fs::remove_dir_all(&store.path).unwrap();
+        assert_eq!(store.save_filter(&filter), Ok(()));
+        assert!(fixture.open_store().load_filter(&fixture.trust).is_some());
+    }
+}
+
+#[test]
+fn loader_starts_again_after_a_panic() {
+    struct PanickingFetcher(AtomicBool, DiskFetcher);
+    impl Fetcher for PanickingFetcher {
+        fn start_fetch(&self, request: FetchRequest, response: FetchResponse) {
+            assert!(self.0.swap(true, Ordering::Relaxed), "planted");
+            self.1.start_fetch(request, response);
+        }
+    }
+    let fixture = Fixture::new(1);
+    let disk = Arc::new(FileDisk::open_unlocked(fixture.get_path("files")).unwrap());
+    let options = ClientOptions {
+        filter_sources: vec!["https://mirror.test".into()],
+        fetcher: Some(Arc::new(PanickingFetcher(false.into(), DiskFetcher(disk)))),
+        ..ClientOptions::default()
+    };
+    let client = Client::start(&fixture.config, options).unwrap();
+    wait_until(|| is_suspected(&client, "7.test"));
 }
 
 #[test]

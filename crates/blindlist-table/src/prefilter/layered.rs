@@ -95,6 +95,11 @@ impl LayeredPrefilter {
         Ok(filter)
     }
 
+    /// Returns the snapshot that was passed to [`open`](Self::open), without the changes.
+    pub fn get_storage(&self) -> &Arc<dyn SnapshotStorage> {
+        &self.snapshot.storage
+    }
+
     /// Returns the same digest as [`Prefilter::digest`](super::Prefilter::digest) for the same contents.
     pub fn digest(&self) -> [u8; 32] {
         self.digest

@@ -16,10 +16,11 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use blindlist_api::config::{format_restart_warning, list_changed_keys, read_text};
 use blindlist_api::management::Health;
 use blindlist_deploy::config::{LoadedNode, NodeFile, get_reload_request_file};
 use blindlist_deploy::reports::{RoleReport, ServerReport};
-use blindlist_protocol::{Delegation, NodeConfig, NodeSecret, Role, Signed, Trust};
+use blindlist_protocol::{Delegation, Digest, NodeConfig, NodeSecret, Role, Signed, Trust};
 use blindlist_runtime::{FileDisk, Node, Now, OsRandom, Priority, ThreadExecutor, read_clock};
 use blindlist_server::{KeyStatus, Resources};
 use blindlist_service::{Service, StatusSource, spawn_thread};
@@ -32,6 +33,17 @@ use self::run_marker::RunMarker;
 /// The link thread takes status snapshots on a timer, so that management requests do not affect its timing.
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
 const RELOAD_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The keys of a node's file whose paths a reload may change, because it reads the files that they name.
+const KEYS_COMPARED_BY_CONTENTS: [&str; 7] = [
+    "secret_file",
+    "trust_file",
+    "replication_file",
+    "topology_file",
+    "directory_file",
+    "peer_directory_file",
+    "certificate_file",
+];
 
 #[derive(clap::Args)]
 pub struct NodeArguments {
@@ -85,6 +97,7 @@ impl NodeProcess {
         let trust = loaded.config.create_trust()?;
         loaded.config.validate(&trust, role, &loaded.secret, read_clock().unix_seconds)?;
         let addresses = loaded.get_bind_addresses()?;
+        let initial_file = loaded.file.clone();
         let LoadedNode { file, config, .. } = &mut loaded;
         let service = Service::new(config.node.into(), &addresses, file.partition_file.clone())?;
         if let Some(data_directory) = arguments.data_directory {
@@ -97,7 +110,7 @@ impl NodeProcess {
             random: Box::new(OsRandom),
         };
         // Before the node reads its data: without a handler, a `SIGHUP` would end the process.
-        let new_config = watch_config(&service, arguments.config.clone(), loaded.config.clone())?;
+        let new_config = watch_config(&service, arguments.config.clone(), loaded.config.clone(), initial_file)?;
         Ok((Self { loaded, trust, service, new_config, config_path: arguments.config }, resources))
     }
 
@@ -167,13 +180,18 @@ impl NodeProcess {
 }
 
 /// Reads the configuration at `path` and its secret after each `SIGHUP` or reload request. The node validates them.
-fn watch_config(service: &Service, path: PathBuf, initial: NodeConfig) -> Result<NewConfig> {
+fn watch_config(service: &Service, path: PathBuf, initial: NodeConfig, initial_file: NodeFile) -> Result<NewConfig> {
     let new_config = NewConfig::default();
     let output = Arc::clone(&new_config);
     let request_path = get_reload_request_file(&path);
+    let initial_certificate = hash_certificate(&initial_file);
     let load_config = move || -> Result<()> {
         let loaded = NodeFile::load(&path)?;
         initial.check_reload(&loaded.config)?;
+        let mut changed_keys = list_changed_keys(&initial_file, &loaded.file, &KEYS_COMPARED_BY_CONTENTS);
+        changed_keys.extend((hash_certificate(&loaded.file) != initial_certificate).then(|| "certificate_file".into()));
+        // The rest is still adopted, since it may renew or revoke a key.
+        format_restart_warning(&changed_keys).inspect(|warning| tracing::warn!("{warning}"));
         *output.lock().expect("the lock is held only to move a configuration") = Some(loaded);
         Ok(())
     };
@@ -192,6 +210,10 @@ fn watch_config(service: &Service, path: PathBuf, initial: NodeConfig) -> Result
         }
     })?;
     Ok(new_config)
+}
+
+fn hash_certificate(file: &NodeFile) -> Option<Digest> {
+    Some(Digest::compute(read_text(file.certificate_file.as_ref()?).unwrap_or_default().as_bytes()))
 }
 
 fn log_reload_result(result: Result<()>) {
