@@ -1,5 +1,4 @@
 # variant: --revoked
-# expected-failure: 111
 """FRE3, KEY6: restarted stores vouch again for a version that has expired, once the publisher saves its successor.
 
 The version expires because it exceeds max_version_age_seconds or, with --revoked, because its publisher key is revoked.

@@ -1,4 +1,3 @@
-# expected-failure: 106
 """OPS8, CLI5: after a restore from a backup the prefilter files have a new URL, and the agent gets it as filter_source.
 
 The agent never uses the connection with the new source, so it has no prefilter and refuses ordinary URLs.

@@ -1,4 +1,3 @@
-# expected-failure: 106
 """OPS8, CLI5: every machine is lost, the service is restored from a backup on new addresses, and the clients get the new client.toml.
 
 A running agent and a running embedded client never adopt it, because its version number is below that of the lost history.

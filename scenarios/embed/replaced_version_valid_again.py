@@ -1,4 +1,3 @@
-# expected-failure: 104
 """CLI11: the remaining validity of a cached result is 0 once its version is replaced.
 
 After a restore from a backup, and after a move to another generation, it is positive for a result that is now wrong.

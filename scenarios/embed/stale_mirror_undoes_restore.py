@@ -1,4 +1,3 @@
-# expected-failure: 105
 """OPS8, PRE3, CLI6: a client without links has followed a restore from a backup. Its first mirror then fails once, and its second
 mirror still has the files from before the restore.
 

@@ -1,4 +1,3 @@
-# expected-failure: 105
 """AVA2, OPS8: one frontend of each operator is cut off from the stores before a restore. The restored history then passes the
 lost version's number, and the other frontends serve it. A `fleet` agent must get records. --control cuts off only operator a's."""
 

@@ -1,4 +1,3 @@
-# expected-failure: 105
 """ANS4, OPS8, AVA2: one frontend of each operator is cut off during a restore, and then reaches clients and workers but no
 store. An agent that has followed the restore must not return to the lost history. --control leaves out operator b's frontend."""
 

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # variant: --publisher
-# expected-failure: 101
 # B2, DUR1, DUR2: a saved version survives one store with an old disk.
 # Trigger: after a restore, a-store-0 starts with its disk from before the restore. Its oldest snapshot is newer than the
 # backup, as with a backup that is older than retention_seconds (here 5 s instead of 7 days).

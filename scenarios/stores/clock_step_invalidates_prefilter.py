@@ -1,4 +1,3 @@
-# expected-failure: 504
 """AVA2, PRE1: once the publisher's clock is correct again, a new client obtains a prefilter and answers.
 
 The clock is beyond the publisher's delegation (90 days in a site, 10 years in a cluster) for one version, which is

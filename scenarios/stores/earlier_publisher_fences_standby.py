@@ -1,4 +1,3 @@
-# expected-failure: 518
 """ANS5: a publisher that starts fences any earlier one, which exits.
 
 publisher-0 restarts while it is cut off, the standby takes over, and the partition ends.

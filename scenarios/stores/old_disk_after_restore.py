@@ -1,5 +1,4 @@
 # variant: store
-# expected-failure: 101
 """DUR2, OPS8: after a restore, one node that returns with its disk from before the restore loses no saved version.
 
 The argument is the case: `standby` (default), a standby publisher that was the leader earlier, or `store`.

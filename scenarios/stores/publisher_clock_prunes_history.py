@@ -1,5 +1,4 @@
 # variant: steps
-# expected-failure: 108
 """DUR9: stores with correct clocks keep each version for 7 days, whatever the publisher's clock shows.
 
 Case `start` (default): the publisher's clock is 8 days behind from the start, and is then corrected.

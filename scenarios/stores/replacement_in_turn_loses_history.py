@@ -1,4 +1,3 @@
-# expected-failure: 107
 """DUR2, DUR9, OPS5: replacing the disks of one store after another, each approved by `status`, loses no saved version.
 
 Both operators do this independently. With --control they also wait for `is_history_complete`.

@@ -37,6 +37,10 @@ struct NodeView {
     /// The report lacks a field that this release requires.
     is_unreadable: bool,
     is_voter: bool,
+    /// The oldest version that a store can rebuild.
+    oldest_version: Option<u64>,
+    is_history_complete: bool,
+    is_backfilling: bool,
     /// The stores of both operators that a publisher hears and that vote.
     voting_peer_count: usize,
     /// The versions that a worker holds or a frontend serves.
@@ -67,7 +71,12 @@ impl NodeView {
             }
             RoleReport::Worker(report) => view.versions = report.held_versions.iter().copied().collect(),
             // A store that lacks a saved version, as on a full disk, cannot stage the next one.
-            RoleReport::Store(status) => view.is_voter = status.is_voter && status.replica.versions_behind == 0,
+            RoleReport::Store(status) => {
+                view.is_voter = status.is_voter && status.replica.versions_behind == 0;
+                view.oldest_version = status.replica.oldest_version;
+                view.is_history_complete = status.replica.is_history_complete;
+                view.is_backfilling = status.replica.is_backfilling;
+            }
             RoleReport::Publisher { status, .. } => {
                 view.voting_peer_count = status.replica.peers.iter().filter(|peer| peer.is_caught_up).count();
             }
@@ -156,9 +165,22 @@ impl RestartChecker {
     fn check_store(&self, node: NodeId, stopping: &BTreeSet<NodeId>) -> Option<String> {
         let stores = self.iter_remaining((node, Role::Store), (0, usize::MAX), stopping);
         // A store is ready only while it vouches for its version.
-        let count = stores.filter(|(_, view)| view.health.is_ready && view.is_voter).count();
-        (count < STORE_QUORUM)
-            .then(|| format!("{node} would leave {count} ready stores that vote and vouch; a quorum is {STORE_QUORUM}"))
+        let voters: Vec<_> =
+            stores.map(|(_, view)| view).filter(|view| view.health.is_ready && view.is_voter).collect();
+        if let count @ ..STORE_QUORUM = voters.len() {
+            return Some(format!(
+                "{node} would leave {count} ready stores that vote and vouch; a quorum is {STORE_QUORUM}"
+            ));
+        }
+        // After a restore no history is complete, since the versions before the backup are gone.
+        let has_versions = |view: &&NodeView| match self.nodes.get(&node).and_then(|own| own.oldest_version) {
+            Some(oldest) => view.is_history_complete || view.oldest_version.is_some_and(|other| other <= oldest),
+            None => !view.is_backfilling,
+        };
+        let count = voters.into_iter().filter(has_versions).count();
+        (count < STORE_QUORUM).then(|| {
+            format!("{node} would leave {count} stores with its retained versions; a quorum is {STORE_QUORUM}")
+        })
     }
 
     fn check_worker(&self, node: NodeId, stopping: &BTreeSet<NodeId>) -> Option<String> {
@@ -273,6 +295,9 @@ mod tests {
                 uptime: Duration::from_secs(5),
                 is_unreadable: false,
                 is_voter: true,
+                oldest_version: Some(1),
+                is_history_complete: true,
+                is_backfilling: false,
                 voting_peer_count: 0,
                 versions: [4, 5].into(),
                 frontend: (role == Role::Frontend).then(|| frontend.clone()),
@@ -351,6 +376,18 @@ mod tests {
         let mut checker = create_checker(Profile::Small);
         checker.get_view("a-store-1").is_voter = false;
         assert!(checker.is_safe("a-store-1") && !checker.is_safe("a-store-0"));
+    }
+
+    #[test]
+    fn store_may_stop_only_once_the_others_hold_its_retained_versions() {
+        let mut checker = create_checker(Profile::Small);
+        let view = checker.get_view("a-store-1");
+        (view.oldest_version, view.is_history_complete, view.is_backfilling) = (Some(4), false, true);
+        assert!(checker.is_safe("a-store-1") && !checker.is_safe("a-store-0"));
+        checker.get_view("a-store-0").oldest_version = Some(4);
+        assert!(checker.is_safe("a-store-0"));
+        *checker.get_view("a-store-0") = NodeView::default();
+        assert!(!checker.is_safe("a-store-0"));
     }
 
     #[test]

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use blindlist_api::ApiError;
 use blindlist_api::publisher_api::{PublishOptions, PublishReport, publish_changes};
+use blindlist_protocol::{MIN_RESTORE_DISTANCE, is_start_number};
 use blindlist_runtime::{Time, read_clock};
 use blindlist_table::Change;
 
@@ -131,7 +132,14 @@ impl Updater {
     /// Assigns `steps` to the unrecorded versions up to `last_version`.
     fn record_versions(&mut self, last_version: u64, steps: RangeInclusive<u64>) {
         let record = VersionRecord { steps, time: read_clock().time };
-        let first_version = self.get_newest_version().map_or(last_version, |version| version + 1);
+        let first_version = match self.get_newest_version() {
+            Some(version) if last_version < version + MIN_RESTORE_DISTANCE => version + 1,
+            // No version has the numbers that a restore has skipped.
+            Some(_) => (last_version - MIN_RESTORE_DISTANCE..=last_version)
+                .rfind(|&number| is_start_number(number))
+                .unwrap_or(u64::MAX),
+            None => last_version,
+        };
         self.versions.extend((first_version..=last_version).map(|version| (version, record.clone())));
     }
 

@@ -1,11 +1,12 @@
 //! The ground truth: each saved version, its contents, and when it was saved.
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 
-use blindlist_protocol::{Operator, Role, STORE_QUORUM, SavedVersion, VersionId};
+use blindlist_protocol::{MIN_RESTORE_DISTANCE, Operator, Role, STORE_QUORUM, SavedVersion, VersionId};
 use blindlist_runtime::Time;
 use blindlist_runtime::simulation::HostId;
-use blindlist_server::read_saved_version;
+use blindlist_server::{list_saved_versions, read_saved_version};
 use blindlist_table::{Record, Table};
 
 use crate::Cluster;
@@ -22,32 +23,38 @@ pub(crate) fn copy_list(table: &Table) -> List {
 
 #[derive(Default)]
 pub(crate) struct Ledger {
-    /// Version `n` is at index `n - 1`.
-    versions: Vec<(SavedVersion, List)>,
+    versions: BTreeMap<u64, (SavedVersion, List)>,
     /// When both operators had confirmed each version, which may be before any node knows it.
-    save_times: Vec<Time>,
+    save_times: BTreeMap<u64, Time>,
 }
 
 impl Ledger {
     /// Returns the number of the newest version that some node holds with its certificate.
     pub fn get_newest_number(&self) -> u64 {
-        self.versions.len() as u64
+        self.versions.keys().next_back().copied().unwrap_or(0)
+    }
+
+    /// Returns those of `numbers` that versions have.
+    pub fn iter_numbers(&self, numbers: impl RangeBounds<u64>) -> impl Iterator<Item = u64> {
+        self.versions.keys().copied().filter(move |number| numbers.contains(number))
     }
 
     pub fn get_version(&self, number: u64) -> Option<&SavedVersion> {
-        Some(&self.versions.get(number.checked_sub(1)? as usize)?.0)
+        Some(&self.versions.get(&number)?.0)
     }
 
     pub fn get_list(&self, number: u64) -> Option<&List> {
-        Some(&self.versions.get(number.checked_sub(1)? as usize)?.1)
+        Some(&self.versions.get(&number)?.1)
     }
 
     pub fn count_reseeds(&self) -> u64 {
-        self.versions.windows(2).filter(|pair| pair[0].0.manifest().seed != pair[1].0.manifest().seed).count() as u64
+        let seeds = || self.versions.values().map(|(version, _)| version.manifest().seed);
+        seeds().zip(seeds().skip(1)).filter(|(parent, child)| parent != child).count() as u64
     }
 
+    /// Returns when the first version with at least `number` was saved.
     pub fn get_save_time(&self, number: u64) -> Option<Time> {
-        self.save_times.get(number.checked_sub(1)? as usize).copied()
+        self.save_times.range(number..).next().map(|(_, &time)| time)
     }
 
     /// Records the versions that were saved since the last call, and checks that each is what was published.
@@ -69,11 +76,13 @@ impl Ledger {
         let mut confirmed_number = confirmed_numbers[0].min(confirmed_numbers[1]);
         for (host, saved_number) in saved_numbers {
             confirmed_number = confirmed_number.max(saved_number.unwrap_or(0));
-            while saved_number > Some(self.get_newest_number())
-                && self.read_next_version(cluster, host, check_successor)?
+            while let Some(saved_number) = saved_number.filter(|&number| number > self.get_newest_number())
+                && self.read_next_version(cluster, host, saved_number, check_successor)?
             {}
         }
-        self.save_times.resize(self.save_times.len().max(confirmed_number as usize), cluster.get_time());
+        if confirmed_number > 0 && self.get_save_time(confirmed_number).is_none() {
+            self.save_times.insert(confirmed_number, cluster.get_time());
+        }
         Ok(())
     }
 
@@ -82,21 +91,25 @@ impl Ledger {
         &mut self,
         cluster: &Cluster,
         host: HostId,
+        saved_number: u64,
         check_successor: &SuccessorCheck,
     ) -> Result<bool, String> {
-        let number = self.get_newest_number() + 1;
-        let disk = cluster.world.get_disk(host);
+        let (disk, mut number) = (cluster.world.get_disk(host), self.get_newest_number() + 1);
+        if saved_number - number >= MIN_RESTORE_DISTANCE {
+            let versions = list_saved_versions(&**disk, &cluster.environment.trust).unwrap_or_default();
+            number = versions.iter().map(|version| version.id().number).find(|&next| next >= number).unwrap_or(number);
+        }
         let Ok((version, table)) = read_saved_version(&**disk, &cluster.environment.trust, Some(number)) else {
             return Ok(false);
         };
-        let parent = self.get_version(number - 1).map_or(VersionId::default(), SavedVersion::id);
+        let parent = self.get_version(self.get_newest_number()).map_or(VersionId::default(), SavedVersion::id);
         if version.manifest().parent != parent {
             return Err(format!("version {number} at {} does not descend from the saved one", cluster.get_name(host)));
         }
         let list = copy_list(&table);
-        check_successor(self.get_list(number - 1).unwrap_or(&List::new()), &list)
+        check_successor(self.get_list(parent.number).unwrap_or(&List::new()), &list)
             .map_err(|error| format!("version {number} {error}"))?;
-        self.versions.push((version, list));
+        self.versions.insert(number, (version, list));
         Ok(true)
     }
 }

@@ -123,8 +123,8 @@ struct Connections {
     candidate: Option<Connection>,
     /// Finishes its checks until the given time.
     previous: Option<(Connection, Time)>,
-    /// The newest version that `active` has used during a change.
-    newest_version: Option<u64>,
+    /// The newest version that `active` has used during a change, and when it last did.
+    newest_version: Option<(u64, Time)>,
     has_change_thread: bool,
     options: ClientOptions,
     daemon: DaemonState,
@@ -143,7 +143,7 @@ impl Connections {
         let is_same = |connection: &Connection| connection.config == *config && has_sources(connection);
         let is_same_service = self.active.config.trust == config.trust && has_sources(&self.active);
         let status = self.active.get_status();
-        self.newest_version = self.newest_version.max(status.version);
+        self.record_active_version(read_clock().time);
         // A connected client needs no second lease for new directories.
         if is_same(&self.active) || is_same_service && status.is_connected {
             *lock(&self.active.shared.new_config) = Some(crate::VerifiedConfig::new(config)?.into());
@@ -164,15 +164,21 @@ impl Connections {
         Ok(())
     }
 
+    /// Forgets a version once no ancestor of it can be valid, so that a restore with lower numbers takes over too.
+    fn record_active_version(&mut self, now: Time) {
+        self.newest_version.take_if(|(_, time)| now - *time > self.active.shared.trust.generation().freshness());
+        self.newest_version = self.newest_version.max(self.active.get_status().version.zip(Some(now)));
+    }
+
     /// Takes the next step of a change, and returns whether the change is unfinished.
     fn advance_change(&mut self, now: Time) -> bool {
-        self.newest_version = self.newest_version.max(self.active.get_status().version);
+        self.record_active_version(now);
         self.previous.take_if(|(_, stop_time)| now >= *stop_time);
         let can_take_over = |candidate: &mut Connection| {
             let status = candidate.get_status();
             // Version numbers are comparable only within one generation.
             let is_older = candidate.shared.trust.generation() == self.active.shared.trust.generation()
-                && status.version < self.newest_version;
+                && status.version < self.newest_version.map(|(number, _)| number);
             self.previous.is_none() && candidate.can_answer(&status) && !is_older
         };
         if let Some(candidate) = self.candidate.take_if(can_take_over) {

@@ -2,9 +2,9 @@
 //!
 //! Every decision here is a function of time, of received messages and of the public list history.
 //!
-//! The client names the newest version that both operators list and whose signed manifest it has verified, and goes
-//! back only after a restore from a backup: to a version with a later epoch, or once no ancestor of its own can be
-//! valid. It waits up to 1 s for all responding frontends to list a version. With a prefilter it names the prefilter's
+//! The client names the newest version that both operators list and whose signed manifest it has verified, and takes
+//! an older one only once no ancestor of its own can be valid.
+//! It waits up to 1 s for all responding frontends to list a version. With a prefilter it names the prefilter's
 //! version for as long as both operators list that, and moves on when the next delta is complete.
 
 mod hold;
@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use blindlist_protocol::messages::client::{ListedVersion, ResponseStatus};
 use blindlist_protocol::{
-    IssuedVersion, MAX_LISTED_VERSIONS, Operator, Party, SavedVersion, SlotKind, Trust, VersionId,
+    IssuedVersion, MAX_LISTED_VERSIONS, MIN_RESTORE_DISTANCE, Operator, Party, SavedVersion, SlotKind, Trust, VersionId,
 };
 use blindlist_runtime::Time;
 
@@ -54,7 +54,7 @@ pub(crate) struct VersionTracker {
     is_held: bool,
     /// The current version and the ones before it, which slots in flight may name.
     chosen: BTreeMap<u64, VersionId>,
-    /// Whether the current version has moved to a number that is not higher, after a restore from a backup.
+    /// Whether the current version has moved across a restore from a backup.
     has_history_change: bool,
     /// The version of the prefilter once `filter_updates` are applied.
     filter_version: Option<Arc<SavedVersion>>,
@@ -86,6 +86,12 @@ fn is_served(listings: &[Listings; 2], version: VersionId, now: Time) -> bool {
 fn is_conflicting_version(version: &SavedVersion, served: &SavedVersion) -> bool {
     served.manifest().replaces(version.manifest())
         || version.id().number == served.id().number && version.id() != served.id()
+}
+
+/// Returns whether a restore lies between `version` and the later `served`, so that `version` may have been lost.
+fn precedes_restore(version: &SavedVersion, served: &SavedVersion) -> bool {
+    served.manifest().replaces(version.manifest())
+        || served.id().number.saturating_sub(version.id().number) >= MIN_RESTORE_DISTANCE
 }
 
 impl VersionTracker {
@@ -246,6 +252,7 @@ impl VersionTracker {
         }
         let generation = self.trust.generation();
         self.is_held = self.hold.is_active(generation, self.get_fresh_version().valid_until, now)
+            && !self.current.as_ref().is_some_and(|current| self.is_restore_served(current, now))
             && self.is_current_served()
             && (generation.prefilter_bits.is_none() || self.is_filter_current())
             && !links.iter().any(is_silent);
@@ -260,7 +267,9 @@ impl VersionTracker {
         });
         let is_current_served = self.is_current_served();
         let served = self.common.iter().filter_map(|(number, &time)| Some((self.manifests.get(number)?, time)));
-        let mut usable = served.filter(|(version, _)| self.may_move_to(version, now));
+        // Frontends that are cut off from the stores still list a lost history.
+        let mut usable =
+            served.filter(|(version, _)| self.may_move_to(version, now) && !self.is_restore_served(version, now));
         let on_filter = usable.clone().find(|(version, _)| Some(version.id()) == self.get_filter_id());
         let choice = on_filter.or_else(|| usable.rfind(|&(_, ready_time)| now >= ready_time || !is_current_served));
         if let Some(version) = choice.filter(|_| !self.is_held).map(|(version, _)| Arc::clone(version)) {
@@ -268,13 +277,19 @@ impl VersionTracker {
         }
     }
 
-    /// Version numbers do not decrease, unless a restore from a backup has lost the current version.
+    /// Returns whether both operators serve a version of a restore that has followed `version`.
+    fn is_restore_served(&self, version: &SavedVersion, now: Time) -> bool {
+        self.manifests
+            .values()
+            .any(|other| precedes_restore(version, other) && is_served(&self.listings, other.id(), now))
+    }
+
+    /// The client returns to no older version while an ancestor of its own can be valid.
     fn may_move_to(&self, version: &SavedVersion, now: Time) -> bool {
         self.current.as_ref().is_none_or(|current| {
             version.id() == current.id()
-                || version.id().number > current.id().number
-                || version.manifest().replaces(current.manifest())
-                // No ancestor of the current version is valid any more. The restored publisher's clock was behind.
+                || version.manifest().is_newer_than(current.manifest())
+                // A restore has found no evidence of the current version, not even in the clocks.
                 || now - self.switch_time > self.trust.generation().freshness()
                     && now >= self.get_version_expiry(current.id())
         })
@@ -284,12 +299,16 @@ impl VersionTracker {
         let id = version.id();
         let has_history_change =
             self.current.as_ref().is_some_and(|current| current.id() != id && current.id().number >= id.number);
-        if has_history_change {
+        if has_history_change || self.current.as_ref().is_some_and(|current| precedes_restore(current, &version)) {
             self.has_history_change = true;
             self.chosen.clear();
         }
         self.filter_version
             .take_if(|filter| is_conflicting_version(filter, &version) || has_history_change && filter.id() != id);
+        if self.filter_version.as_ref().is_some_and(|filter| precedes_restore(filter, &version)) {
+            // The prefilter proves no absence any more. If it is an ancestor, deltas still apply to it.
+            (self.filter_expiry, self.min_filter_number) = (Time(0), id.number);
+        }
         self.chosen.insert(id.number, id);
         if self.chosen.len() > MAX_LISTED_VERSIONS {
             self.chosen.pop_first();

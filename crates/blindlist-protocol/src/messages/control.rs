@@ -1,10 +1,10 @@
 //! Frames between a store and the workers and frontends of its operator.
 
-use blindlist_link::Shape;
+use blindlist_link::{FrameWriter, Shape};
 use serde::{Deserialize, Serialize};
 
 use super::{Message, ObjectName};
-use crate::{ConfigError, OperatorSettings, VersionId, VersionKey};
+use crate::{ConfigError, OperatorSettings, VersionId, VersionKey, encode};
 
 /// The versions that a worker should hold. Only a store that has caught up sends it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +70,25 @@ pub struct VersionUse {
 impl Message for VersionUse {
     const KIND: u8 = 52;
     const MAX_SIZE: usize = 11;
+}
+
+/// A number that saved versions have reached, as a frontend or worker knows it. A restore continues above it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HighestVersion {
+    /// The version number, or 0.
+    pub number: u64,
+}
+
+impl HighestVersion {
+    /// Appends the frame in the room that the shape reserves for a handshake, unless the tick has one.
+    pub fn write_if_fitting(&self, writer: &mut FrameWriter<'_>) {
+        writer.push_bytes(Self::KIND, &encode(self));
+    }
+}
+
+impl Message for HighestVersion {
+    const KIND: u8 = 53;
+    const MAX_SIZE: usize = 10;
 }
 
 /// A store's statement that a saved version stays within the freshness bound.

@@ -96,10 +96,30 @@ impl Message for Rejection {
     const MAX_SIZE: usize = 42;
 }
 
+/// What a store or publisher adds to each [`ReplicaReport`]. It takes the room of a [`Rejection`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaSummary {
+    /// Whether the store's history has no loss of data after it, so that no lost version can follow its newest one.
+    pub is_continuous: bool,
+    /// The highest saved number that the store has heard of from a frontend, a worker or a node of another history.
+    pub highest_number: u64,
+    /// The sender's wall clock.
+    pub unix_seconds: u64,
+    /// The highest number that the stores of the sender's operator have held for the whole retention, or 0.
+    pub aged_number: u64,
+    /// For how long a publisher has run: the sender, or the responsive one whose epoch the store has promised.
+    pub publisher_uptime_ms: Option<u64>,
+}
+
+impl Message for ReplicaSummary {
+    const KIND: u8 = 67;
+    const MAX_SIZE: usize = Rejection::MAX_SIZE;
+}
+
 /// The name of an object that a store or publisher pulls through its lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum HistoryObject {
-    /// An encoded `Vec<CertifiedManifest>` of consecutive saved versions.
+    /// An encoded `Vec<CertifiedManifest>` of consecutive saved versions. A skipped number stands for the next version.
     Certificates {
         /// The lowest version number.
         first: u64,
@@ -166,6 +186,14 @@ mod tests {
         let ages = CreationAges { ages_ms: vec![(version, u32::MAX); crate::MAX_LIVE_VERSIONS] };
         assert_eq!(encode(&ages).len(), CreationAges::MAX_SIZE);
         assert_eq!(encode(&Rejection { version }).len(), Rejection::MAX_SIZE);
+        let summary = ReplicaSummary {
+            is_continuous: true,
+            highest_number: u64::MAX,
+            unix_seconds: u64::MAX,
+            aged_number: u64::MAX,
+            publisher_uptime_ms: Some(u64::MAX),
+        };
+        assert_eq!(encode(&summary).len(), ReplicaSummary::MAX_SIZE);
         let name = HistoryObject::Deltas { first: u64::MAX, last: version };
         assert_eq!(encode(&name).len(), HistoryObject::MAX_NAME_SIZE);
     }

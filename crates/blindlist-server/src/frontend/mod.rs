@@ -269,6 +269,7 @@ impl Node for Frontend {
                     request.write_frame(writer);
                     self.versions.describe_use(now.time).write_frame(writer);
                     self.versions.write_request(writer, store_index);
+                    self.versions.get_highest_version().write_if_fitting(writer);
                 });
             }
         }

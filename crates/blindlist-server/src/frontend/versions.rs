@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{FrameWriter, Object};
-use blindlist_protocol::messages::control::{FreshnessGrant, VersionUse, VersionValidity};
+use blindlist_protocol::messages::control::{FreshnessGrant, HighestVersion, VersionUse, VersionValidity};
 use blindlist_protocol::messages::{Fetcher, ObjectName};
 use blindlist_protocol::{
     CertifiedManifest, Digest, MAX_LISTED_VERSIONS, MAX_LIVE_VERSIONS, Manifest, OperatorSettings, STORE_COUNT,
@@ -188,7 +188,8 @@ impl VersionSet {
     fn remove_replaced_versions(&mut self, now: Time) {
         let leased = self.known.values().filter(|version| now < version.get_expiry());
         let manifests = leased.filter_map(|version| version.manifest.as_ref());
-        if let Some(newest) = manifests.max_by_key(|manifest| manifest.epoch).cloned() {
+        let newest = manifests.reduce(|newest, other| if other.is_newer_than(newest) { other } else { newest });
+        if let Some(newest) = newest.cloned() {
             self.known.retain(|_, version| version.manifest.as_ref().is_none_or(|manifest| !newest.replaces(manifest)));
         }
     }
@@ -227,6 +228,10 @@ impl VersionSet {
         let timeout = self.trust.generation().get_lease_timeout();
         let oldest = self.known.values().find(|version| now < version.get_expiry() && now - version.use_time < timeout);
         VersionUse { oldest_number: oldest.map(|version| version.id.number) }
+    }
+
+    pub fn get_highest_version(&self) -> HighestVersion {
+        HighestVersion { number: self.known.keys().next_back().map_or(0, |version| version.number) }
     }
 
     /// Returns the issue time of the newest version that responses list.

@@ -19,6 +19,7 @@ type Preparation = Result<(Outcome, Option<VersionId>), PublishError>;
 pub(super) struct ActivePublication {
     /// `None` for an unchanged version that the publisher issues by itself.
     pub id: Option<PublicationId>,
+    parent_number: u64,
     start_time: Time,
     preparation: Arc<Mutex<Option<Preparation>>>,
     prepared: Option<(Outcome, VersionId)>,
@@ -31,7 +32,10 @@ impl Publisher {
         let has_passed = |interval_ms: u32| has_room && age >= Duration::from_millis(interval_ms.into());
         let has_old_signer = (self.replica.history().get_entry(saved).filter(|_| self.has_replaced_secret))
             .is_some_and(|entry| *entry.certified.manifest.delegation() != self.secret.delegation);
-        let is_unvouched = has_old_signer || saved > 0 && self.replica.peers().lacks_vouching_quorum(saved, now);
+        let restore_number = self.select_restore_number(now);
+        let is_unvouched = has_old_signer
+            || restore_number.is_some()
+            || saved > 0 && self.replica.peers().lacks_vouching_quorum(saved, now);
         let is_dry_run_next = self.queue.front().is_some_and(|(_, request)| request.mode != RequestMode::Write);
         let is_renewal =
             has_room && !is_dry_run_next && self.renewal_timer.poll_renewal(is_unvouched.then_some(saved), now.time);
@@ -52,20 +56,30 @@ impl Publisher {
             secret: self.secret.clone(),
             random: self.random.fork(),
             epoch,
-            unix_seconds: now.unix_seconds,
+            number: restore_number.unwrap_or(if saved == 0 {
+                generation.get_first_version_number()
+            } else {
+                saved + 1
+            }),
+            // Clients verify a static file at its issue time, so a later one would invalidate it for ever.
+            unix_seconds: now.unix_seconds.min(self.secret.delegation.get_unverified().not_after),
             popular_sites: self.popular_sites.clone(),
             list_exempt_hashes: self.list_exempt_hashes,
         };
         let preparation = Arc::<Mutex<Option<Preparation>>>::default();
-        self.active =
-            Some(ActivePublication { id, start_time: now.time, preparation: Arc::clone(&preparation), prepared: None });
+        self.active = Some(ActivePublication {
+            id,
+            parent_number: saved,
+            start_time: now.time,
+            preparation: Arc::clone(&preparation),
+            prepared: None,
+        });
         self.replica.start_staging(move |list| {
             let mut staging = None;
             let result = builder.stage_publication(list, request).map(|(outcome, proposed)| {
                 let version = proposed.as_ref().map(|proposed| proposed.signed.get_unverified().compute_id());
-                staging = proposed.map(|proposed| {
-                    Staging::new(proposed.signed, FileKind::select_staged(outcome.version), proposed.bytes)
-                });
+                staging = proposed
+                    .map(|proposed| Staging::new(proposed.signed, FileKind::select_staged(saved), proposed.bytes));
                 (outcome, version)
             });
             let is_corrupt = matches!(result, Err(PublishError::CorruptMemory));
@@ -87,13 +101,13 @@ impl Publisher {
             None => {}
         }
         let Some((outcome, version)) = active.prepared else { return };
-        match self.replica.history().get_id(version.number) {
+        match self.replica.history().find_covering_entry(active.parent_number + 1).map(|entry| entry.id) {
             Some(saved) if saved != version => self.finish_active_publication(Err(PublishError::Interrupted)),
             Some(_) if view.has_both_quorums(|store| store.state.saved >= version.number) => {
                 self.finish_active_publication(Ok(outcome))
             }
             None if self.replica.get_staged_id() == Some(version) => {
-                let replaces_table = self.replica.summary().staged_row_count.is_none();
+                let replaces_table = active.parent_number > 0 && self.replica.summary().staged_row_count.is_none();
                 if !replaces_table || self.pacer.admit_replacement(version.number, now) {
                     self.proposer.iter_mut().for_each(|proposer| proposer.propose_new_version(version));
                 }

@@ -29,13 +29,15 @@ pub(super) struct VersionBuilder {
     pub secret: NodeSecret,
     pub random: Box<dyn Random>,
     pub epoch: u64,
+    /// The number of the version.
+    pub number: u64,
     pub unix_seconds: u64,
     /// `None` keeps the set of the parent version.
     pub popular_sites: Option<PopularSites>,
     pub list_exempt_hashes: fn(&Metadata) -> Vec<[u8; 32]>,
 }
 
-/// Returns a seed file with a signed version 1 that has `contents`, such as a `Vec` of changes.
+/// Returns a seed file with a signed first version that has `contents`, such as a `Vec` of changes.
 ///
 /// Stores and publishers import it from [`SEED_FILE_NAME`](crate::SEED_FILE_NAME) in their data directories. The
 /// version is saved once a running publisher has proposed it and the stores have signed their receipts.
@@ -48,6 +50,7 @@ pub fn create_seed_file(
 ) -> Result<Vec<u8>, PublishError> {
     let (trust, secret, random) = (Arc::new(trust.clone()), secret.clone(), random.fork());
     let mut builder = VersionBuilder {
+        number: trust.generation().get_first_version_number(),
         trust,
         secret,
         random,
@@ -66,7 +69,7 @@ pub fn create_seed_file(
 }
 
 impl VersionBuilder {
-    /// Stages the successor of `list`, or version 1 if there is no list. A dry run or an error changes nothing.
+    /// Stages the successor of `list`, or the first version if there is no list. A dry run or an error changes nothing.
     pub fn stage_publication(
         &mut self,
         list: &mut Option<List>,
@@ -90,7 +93,7 @@ impl VersionBuilder {
         }
         let is_write = request.mode == RequestMode::Write;
         let outcome = Outcome {
-            version: list.as_ref().map_or(0, |list| list.get_base_id().number) + u64::from(is_write),
+            version: if is_write { self.number } else { list.as_ref().map_or(0, |list| list.get_base_id().number) },
             added: counts.added,
             changed: counts.changed,
             removed: counts.removed,
@@ -205,7 +208,7 @@ impl VersionBuilder {
     ) -> Delegated<Manifest> {
         let manifest = Manifest {
             generation: self.trust.generation_digest(),
-            number: parent.number + 1,
+            number: self.number,
             epoch: self.epoch,
             parent,
             issue_time: self.unix_seconds,

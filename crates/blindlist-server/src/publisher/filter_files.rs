@@ -23,8 +23,8 @@ enum PipelineState {
     /// Starts no earlier than the given time.
     Idle(Time),
     Copying(u64, Task<Option<Update>>),
-    /// The task yields the version number of the directory.
-    Writing(u64, Task<io::Result<u64>>),
+    /// The task yields the version number of the directory before and after it.
+    Writing(u64, Task<io::Result<(u64, u64)>>),
 }
 
 pub(super) struct FilterFiles {
@@ -34,13 +34,22 @@ pub(super) struct FilterFiles {
     pub written_version: u64,
     /// The version of the directory after the last job. It is above `written_version` if that job wrote nothing.
     directory_version: u64,
+    /// The highest version that the directory has named, which may be one that a restore has lost.
+    pub highest_directory_version: u64,
     activity: PipelineState,
 }
 
 impl FilterFiles {
     pub fn new(disk: Arc<dyn Disk>, trust: Arc<Trust>, secret: NodeSecret) -> Self {
         let writer = Arc::new(Mutex::new(FilterWriter::new(Arc::clone(&disk), trust, secret)));
-        Self { disk, writer, written_version: 0, directory_version: 0, activity: PipelineState::Idle(Time(0)) }
+        Self {
+            disk,
+            writer,
+            written_version: 0,
+            directory_version: 0,
+            highest_directory_version: 0,
+            activity: PipelineState::Idle(Time(0)),
+        }
     }
 
     /// Writes the files of the newest saved version. It must run before the next version starts to be staged.
@@ -58,17 +67,18 @@ impl FilterFiles {
                     writer.secret = secret;
                     let directory_version = writer.read_version_number()?;
                     if directory_version > number && !is_leader {
-                        return Ok(directory_version);
+                        return Ok((directory_version, directory_version));
                     }
                     writer.write_versions(&versions, &filter)?;
-                    write_legacy_files(&*disk, &versions, &filter).map(|()| number)
+                    write_legacy_files(&*disk, &versions, &filter).map(|()| (directory_version, number))
                 });
                 PipelineState::Writing(number, task)
             });
         }
         if let PipelineState::Writing(number, task) = &mut self.activity {
             match task.take_result() {
-                Some(Ok(directory_version)) => {
+                Some(Ok((previous_version, directory_version))) => {
+                    self.highest_directory_version = self.highest_directory_version.max(previous_version);
                     if directory_version == *number {
                         self.written_version = *number;
                     }
@@ -97,8 +107,8 @@ impl FilterFiles {
         if saved <= self.written_version || replica.get_staged_id().is_some() || !replica.is_idle() {
             return;
         }
-        let first = (self.written_version + 1).max(saved.saturating_sub(RECENT_VERSION_COUNT));
-        let entries = replica.history().iter_entries(first..=saved);
+        let recent = replica.iter_newest_entries(RECENT_VERSION_COUNT as usize + 1);
+        let entries = recent.filter(|entry| entry.id.number > self.written_version);
         let versions: Vec<_> = entries.map(|entry| Arc::clone(&entry.certified)).collect();
         let task = replica.spawn_list_job(move |list| copy_update(list.as_ref()?, versions));
         self.activity = PipelineState::Copying(saved, task);

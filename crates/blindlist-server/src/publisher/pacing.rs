@@ -74,19 +74,23 @@ impl VersionPacer {
     /// Each younger version needs a part of that, so that a burst is followed by short waits instead of a long one.
     pub fn allows_successor(&self, saved: u64, now: Time) -> bool {
         (1..=PACED_VERSION_COUNT).all(|part_count| {
-            let distance = MAX_LIVE_VERSIONS as u64 - 2 - u64::from(PACED_VERSION_COUNT - part_count);
-            self.get_age(saved.saturating_sub(distance), now) >= self.follow_time * part_count / PACED_VERSION_COUNT
+            let distance = MAX_LIVE_VERSIONS - 2 - (PACED_VERSION_COUNT - part_count) as usize;
+            let min_age = self.follow_time * part_count / PACED_VERSION_COUNT;
+            self.save_times
+                .range(..=saved)
+                .nth_back(distance)
+                .is_none_or(|(&number, _)| self.get_age(number, now) >= min_age)
         })
     }
 
-    /// Returns whether the version `number`, which replaces the table, may be proposed, and records it if so.
+    /// Returns whether the version `number`, which replaces its parent's table, may be proposed, and records it if so.
     ///
     /// A pool's worker holds two tables, so it drops the one before the previous replacement. This is the
     /// least wait, which holds even if the stores have restarted. They extend it by the time of the rollout.
     pub fn admit_replacement(&mut self, number: u64, now: Time) -> bool {
         let previous = self.replacement_number.filter(|&previous| previous < number);
         let is_admitted = previous.is_none_or(|previous| self.get_age(previous, now) >= self.follow_time);
-        if is_admitted && number > 1 {
+        if is_admitted {
             self.replacement_number = Some(number);
         }
         is_admitted

@@ -1,7 +1,7 @@
 //! A publisher's part in the agreement: it chooses an epoch, fences the lower ones and signs proposals.
 
 use blindlist_protocol::messages::replication::{Ballot, Recovery, ReplicaReport};
-use blindlist_protocol::{Delegated, Digest, NodeSecret, STORE_QUORUM, VersionId};
+use blindlist_protocol::{Delegated, Digest, NodeSecret, STORE_QUORUM, VersionId, is_successor_number};
 use blindlist_runtime::{Now, Random};
 
 use crate::replica::agreement::{Proposal, State, StoredVersions, View};
@@ -64,15 +64,24 @@ impl Proposer {
     /// Chooses an epoch once a quorum of each operator has answered, and reacts to higher ones afterwards.
     ///
     /// `expired_epoch` is the highest epoch of an expired key. It shows no running publisher, but stores may have promised it.
-    pub fn update_epoch(&mut self, view: &View, expired_epoch: u64, now: Now, random: &mut dyn Random) -> EpochChange {
+    /// `saved_epoch` is that of the saved version, which no store has promised after a restore.
+    pub fn update_epoch(
+        &mut self,
+        view: &View,
+        expired_epoch: u64,
+        saved_epoch: u64,
+        now: Now,
+        random: &mut dyn Random,
+    ) -> EpochChange {
         let promises = view.stores.iter().flatten().flatten().map(|report| report.state.promise);
-        let highest = promises.fold(expired_epoch, u64::max);
+        let promised = promises.fold(expired_epoch, u64::max);
+        let highest = if self.is_leader { promised } else { promised.max(saved_epoch) };
         let own_index = self.secret.get_node().index;
         let has_answers = view.stores.iter().all(|stores| stores.iter().flatten().count() >= STORE_QUORUM);
         match self.get_epoch() {
             None if !has_answers => return EpochChange::None,
             Some(epoch) if highest <= epoch => return EpochChange::None,
-            Some(_) if highest > expired_epoch && get_publisher_index(highest) != own_index => {
+            Some(_) if highest == promised && highest > expired_epoch && get_publisher_index(highest) != own_index => {
                 return EpochChange::Fenced(get_publisher_index(highest));
             }
             // A higher epoch with this index is from an earlier process at this address.
@@ -102,9 +111,9 @@ impl Proposer {
         self.state.select_proposal(view).map(|proposal| proposal.version)
     }
 
-    /// Proposes a version that this process has built as the leader, unless it has proposed another with that number.
+    /// Proposes a version that this process has built as the leader, unless it has proposed another with that parent.
     pub fn propose_new_version(&mut self, version: VersionId) {
-        if self.is_leader && self.proposal.is_none() && version.number == self.state.saved + 1 {
+        if self.is_leader && self.proposal.is_none() && is_successor_number(self.state.saved, version.number) {
             self.propose_version(version);
         }
     }

@@ -1,6 +1,6 @@
 //! The rules by which stores and publishers agree on each version, as pure functions.
 //!
-//! Each operator's three stores are the acceptors of a Paxos instance per version number, and the publishers are the
+//! Each operator's three stores are the acceptors of a Paxos instance per parent version, and the publishers are the
 //! proposers. A store signs a receipt only for a version that both instances have chosen, so one correct operator
 //! suffices for agreement. Every node sends its whole [`State`] in every tick; there are no other messages.
 //!
@@ -21,7 +21,7 @@ mod recovery;
 mod vouching;
 
 use blindlist_protocol::messages::replication::Recovery;
-use blindlist_protocol::{Operator, STORE_COUNT, STORE_QUORUM, VersionId};
+use blindlist_protocol::{Operator, STORE_COUNT, STORE_QUORUM, VersionId, is_successor_number};
 
 pub(crate) use self::vouching::VouchingRule;
 
@@ -77,15 +77,19 @@ pub(crate) struct View {
 }
 
 impl State {
-    /// Returns the proposal to hold: the one with the highest epoch for the next version number.
+    /// Returns the proposal to hold: the one with the highest epoch among the successors of `saved`.
     pub fn select_proposal(&self, view: &View) -> Option<Proposal> {
-        let proposals = view.iter_reports().filter_map(|report| report.state.staged).chain(self.staged);
-        proposals
-            .filter(|proposal| proposal.version.number == self.saved + 1)
-            // The quorum rules already imply this. It also holds when more disks are lost than they allow for.
-            .filter(|Proposal { version, .. }| {
-                self.receipt.is_none_or(|id| id.number != version.number || id == *version)
+        let is_successor = |version: VersionId| is_successor_number(self.saved, version.number);
+        // A number that jumps does not show its parent, which is the saved version of its holder.
+        let find_successor = |holder: &Self| {
+            holder.staged.filter(|Proposal { version, .. }| {
+                version.number == self.saved + 1 || holder.saved == self.saved && is_successor(*version)
             })
+        };
+        (view.iter_reports().map(|report| &report.state).chain([self]))
+            .filter_map(find_successor)
+            // The quorum rules already imply this. It also holds when more disks are lost than they allow for.
+            .filter(|Proposal { version, .. }| self.receipt.is_none_or(|id| !is_successor(id) || id == *version))
             .max_by_key(|proposal| proposal.epoch)
     }
 

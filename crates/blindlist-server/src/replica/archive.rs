@@ -10,6 +10,7 @@ use blindlist_runtime::{Disk, Now, Task, Time};
 use super::files::{FileKind, FileName, HistoryError, encode_certificate_file};
 use super::history::{Coverage, History};
 use super::jobs::{DurableWrite, Jobs};
+use super::save_times::SaveTimes;
 use super::seed::SEED_FILE_NAME;
 use super::transfer::ReadFailure;
 
@@ -17,6 +18,7 @@ use super::transfer::ReadFailure;
 const SCRUB_PAUSE: Duration = Duration::from_millis(20);
 const MIN_SCRUB_INTERVAL_SECONDS: u64 = 5;
 const MAX_SCRUB_INTERVAL_SECONDS: u64 = 24 * 3600;
+const RETENTION_INTERVAL: Duration = Duration::from_secs(1);
 const CERTIFICATES_PER_WRITE: usize = 32;
 
 /// Files of saved versions, with their contents.
@@ -49,11 +51,18 @@ pub(crate) struct Archive {
     pub history: History,
     /// What the files up to the newest saved version contain.
     pub coverage: Coverage,
-    /// Whether every version within its retention can be rebuilt.
+    /// Whether every version whose issue time is within the retention can be rebuilt.
     pub is_complete: bool,
+    /// Whether a version is missing that the node would keep.
+    pub needs_backfill: bool,
     pub retention_seconds: u64,
+    pub save_times: SaveTimes,
     /// The newest saved version and the history's change count from which `coverage` was computed.
     covered_state: (u64, u64),
+    /// When this process saved or loaded the newest saved version.
+    save_time: Time,
+    /// When the retention is applied again without a new version, since a full disk saves none.
+    next_retention_time: Time,
     repair: Option<HistoryWrite>,
     /// The newest saved version and the first kept version at the last removal.
     pruned_state: (u64, u64),
@@ -71,8 +80,12 @@ impl Archive {
             history: History::default(),
             coverage: Coverage::default(),
             is_complete: true,
+            needs_backfill: false,
             retention_seconds,
+            save_times: SaveTimes::default(),
             covered_state: (0, 0),
+            save_time: Time(0),
+            next_retention_time: Time(0),
             repair: None,
             pruned_state: (0, 0),
             removal: None,
@@ -105,20 +118,35 @@ impl Archive {
         }
     }
 
-    pub fn maintain_files(&mut self, jobs: &mut Jobs, now: Now, saved: u64) {
+    /// `peer_aged_number` is the highest number that another store of the operator has held for the whole retention.
+    pub fn maintain_files(&mut self, jobs: &mut Jobs, now: Now, saved: u64, peer_aged_number: u64) {
         self.repair.take_if(|write| write.poll_completion(jobs, &mut self.history, now.time));
         if let Some(Err(error)) = Task::take_finished(&mut self.removal) {
             jobs.report_disk_error(&error);
         }
         self.advance_scrub(jobs, now.time);
-        if saved == 0 || self.covered_state == (saved, self.history.change_count()) {
+        if saved == 0
+            || self.covered_state == (saved, self.history.change_count()) && now.time < self.next_retention_time
+        {
             return;
         }
+        if self.covered_state.0 != saved {
+            self.save_time = now.time;
+        }
+        self.next_retention_time = now.time + RETENTION_INTERVAL;
+        self.save_times.record_version(jobs, now, saved, self.retention_seconds);
         self.covered_state = (saved, self.history.change_count());
         self.coverage = self.history.compute_coverage(saved);
-        let floor = self.history.get_retention_floor(saved, self.retention_seconds, now.unix_seconds);
+        // The retention must have passed on a store's clock and on the publisher's, so one wrong clock deletes nothing.
+        let issue_time = self.history.get_entry(saved).map_or(0, |entry| entry.manifest().issue_time);
+        let publisher_seconds = issue_time.saturating_add((now.time - self.save_time).as_secs());
+        let cutoff = publisher_seconds.min(now.unix_seconds).saturating_sub(self.retention_seconds);
+        let aged_number = self.save_times.aged_number.max(peer_aged_number).min(saved);
+        let floor = self.history.get_retention_floor(saved, cutoff, aged_number);
         let first_kept = self.coverage.find_snapshot(floor);
-        self.is_complete = first_kept.is_some();
+        self.needs_backfill = first_kept.is_none();
+        self.is_complete =
+            self.coverage.find_snapshot(self.history.get_retention_floor(saved, cutoff, saved)).is_some();
         self.start_removal(jobs, saved, first_kept.unwrap_or(0));
         let unwritten =
             self.history.iter_entries(0..=saved).rev().filter(|entry| !entry.has_file(FileKind::Certificate));
@@ -166,5 +194,8 @@ fn remove_unused_files(disk: &dyn Disk, first_kept: u64, keys: &BTreeMap<u64, Ve
         Some(file) => file.number < first_kept || keys.get(&file.number).is_some_and(|&key| key != file.key),
         None => name == SEED_FILE_NAME || name.strip_suffix(".tmp").and_then(FileName::parse).is_some(),
     };
-    disk.list_files()?.iter().filter(|name| is_unused(name)).try_for_each(|name| disk.remove_file(name))
+    // One file that cannot be removed must not keep the others, which a publisher may hold in memory.
+    let results: Vec<_> =
+        disk.list_files()?.iter().filter(|name| is_unused(name)).map(|name| disk.remove_file(name)).collect();
+    results.into_iter().collect()
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::FrameWriter;
-use blindlist_protocol::Trust;
 use blindlist_protocol::messages::replication::HistoryObject;
+use blindlist_protocol::{CertifiedManifest, Trust};
 use blindlist_runtime::Time;
 
 use super::jobs::Jobs;
@@ -14,7 +14,9 @@ use super::transfer::{Transfer, VerifiedObject};
 
 /// A download whose verified contents have arrived.
 pub(crate) enum CompletedDownload {
-    /// Certificates, or files of newer versions.
+    /// A chain of certificates, and the index of the peer that has sent it.
+    Certificates(usize, Vec<CertifiedManifest>),
+    /// Files of newer versions.
     Forward(VerifiedObject),
     /// Files of older versions.
     Backfill(VerifiedObject),
@@ -75,8 +77,10 @@ impl Downloads {
             });
             result.ok().inspect(|_| *slot = None)
         };
-        let forward = self.certificates.iter_mut().chain([&mut self.forward]);
-        let mut downloads: Vec<_> = forward.filter_map(&mut poll_contents).map(CompletedDownload::Forward).collect();
+        let mut downloads: Vec<_> = (self.certificates.iter_mut().enumerate())
+            .filter_map(|(index, slot)| Some(CompletedDownload::Certificates(index, poll_contents(slot)?.certificates)))
+            .collect();
+        downloads.extend(poll_contents(&mut self.forward).map(CompletedDownload::Forward));
         downloads.extend(poll_contents(&mut self.backfill).map(CompletedDownload::Backfill));
         downloads
     }

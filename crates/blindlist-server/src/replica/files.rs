@@ -1,7 +1,7 @@
 //! The files in the data directory of a store or publisher.
 //!
 //! Every file is the line `blindlist FORMAT 1\n`, a body, and the BLAKE3 hash of both. Bodies use the postcard
-//! encoding. `NUMBER` has ten digits and `KEY` is the first 8 bytes of the manifest digest in hexadecimal. Files are
+//! encoding. `NUMBER` has at least ten digits and `KEY` is the first 8 bytes of the manifest digest in hexadecimal. Files are
 //! written under a temporary name, synced and renamed. `crates/blindlist-sim/tests/versions/fixtures/format-1` is a
 //! sample directory.
 //!
@@ -11,13 +11,14 @@
 //! | `NUMBER-KEY.snapshot` | `snapshot` | Signed manifest, size of the popular-site set, that set, the table snapshot |
 //! | `NUMBER-KEY.certificate` | `certificate` | Signed manifest and four receipts. Its presence marks the version as saved. |
 //! | `state` (stores only) | `state` | Promise, saved number, staged ballot, vote flag, latest receipt's version, and whether the disk is complete |
+//! | `save-times` (stores only) | `save-times` | Version numbers, each with a Unix time at which the store held it |
 //! | `seed` | `seed` | A ballot of epoch 0 or a certificate, then a whole snapshot file |
 //!
 //! A node without a version imports `seed` at its start, and later removes it. A seed without a certificate is saved
 //! once a publisher has proposed it.
 //!
-//! The manifest's `delta` is `BLAKE3(BLAKE3(popular-site set) || BLAKE3(delta))`. Version 1 has only a snapshot. The
-//! lanes carry these same delta and snapshot files.
+//! The manifest's `delta` is `BLAKE3(BLAKE3(popular-site set) || BLAKE3(delta))`. The first version has only a
+//! snapshot. The lanes carry these same delta and snapshot files.
 
 use std::{fmt, io};
 
@@ -119,9 +120,9 @@ pub(crate) enum FileKind {
 impl FileKind {
     pub const ALL: [Self; 3] = [Self::Certificate, Self::Delta, Self::Snapshot];
 
-    /// Returns the kind of file by which the version `number` is staged.
-    pub fn select_staged(number: u64) -> Self {
-        if number == 1 { Self::Snapshot } else { Self::Delta }
+    /// Returns the kind of file by which a successor of the version `parent_number` is staged.
+    pub fn select_staged(parent_number: u64) -> Self {
+        if parent_number == 0 { Self::Snapshot } else { Self::Delta }
     }
 
     /// Returns the file name extension, which is also the name of the format.

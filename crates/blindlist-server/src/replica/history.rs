@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use blindlist_protocol::{CertifiedManifest, Manifest, VersionId};
+use blindlist_protocol::{CertifiedManifest, MIN_RESTORE_DISTANCE, Manifest, VersionId};
 
 use super::files::{FileKind, FileName};
 use super::list::RECENT_VERSION_COUNT;
@@ -60,9 +60,11 @@ pub(crate) struct History {
 }
 
 impl History {
-    /// Adds a verified certificate, unless one for its version number is known.
+    /// Adds a verified certificate, in place of any other versions between it and its parent.
     pub fn insert_certificate(&mut self, certified: CertifiedManifest) {
-        let id = certified.manifest.get_unverified().compute_id();
+        let manifest = certified.manifest.get_unverified();
+        let id = manifest.compute_id();
+        self.entries.extract_if(manifest.parent.number + 1..=id.number, |_, entry| entry.id != id).for_each(drop);
         self.entries.entry(id.number).or_insert(Entry { id, certified: Arc::new(certified), file_sizes: [None; 3] });
         self.change_count += 1;
     }
@@ -77,6 +79,39 @@ impl History {
 
     pub fn remove_before(&mut self, number: u64) {
         self.entries = self.entries.split_off(&number);
+    }
+
+    pub fn remove_after(&mut self, number: u64) {
+        self.entries.split_off(&(number + 1));
+    }
+
+    /// Returns the version that has `number` or skips it. That of `number + 1` is the successor of the version `number`.
+    pub fn find_covering_entry(&self, number: u64) -> Option<&Entry> {
+        self.iter_entries(number..=u64::MAX).next().filter(|entry| entry.manifest().parent.number < number)
+    }
+
+    /// Returns the version `number` and then its ancestors, up to the first unknown one.
+    pub fn iter_ancestors(&self, number: u64) -> impl Iterator<Item = &Entry> {
+        std::iter::successors(self.get_entry(number), |entry| {
+            let parent = entry.manifest().parent;
+            self.get_entry(parent.number).filter(|entry| entry.id == parent)
+        })
+    }
+
+    /// Returns whether a certificate proves that `version` is not in this history.
+    pub fn excludes_version(&self, version: VersionId) -> bool {
+        self.iter_entries(version.number..=u64::MAX).next().is_some_and(|entry| {
+            let parent = entry.manifest().parent;
+            parent.number <= version.number && ![parent, entry.id].contains(&version)
+        })
+    }
+
+    /// Like [`excludes_version`](Self::excludes_version), also for the parent and for the versions that `manifest` skips.
+    pub fn excludes_manifest(&self, manifest: &Manifest) -> bool {
+        let previous = self.entries.range(..manifest.number).next_back();
+        previous.is_some_and(|(&number, _)| number > manifest.parent.number)
+            || self.excludes_version(manifest.compute_id())
+            || self.excludes_version(manifest.parent)
     }
 
     /// Returns a number that increases whenever a certificate or a file is added or lost.
@@ -94,6 +129,13 @@ impl History {
 
     pub fn get_newest_number(&self) -> u64 {
         self.entries.keys().next_back().copied().unwrap_or(0)
+    }
+
+    /// Returns how many versions are known to follow the version `number`. Skipped numbers do not count.
+    pub fn count_versions_after(&self, mut number: u64) -> u64 {
+        let later = self.iter_entries(number + 1..=u64::MAX).map(|entry| entry.id.number);
+        let distances = later.map(|next| next - std::mem::replace(&mut number, next));
+        distances.map(|distance| if distance < MIN_RESTORE_DISTANCE { distance } else { 1 }).sum()
     }
 
     /// Returns the known versions among `numbers`, which must not be an inverted range.
@@ -115,8 +157,7 @@ impl History {
     /// Returns what the files contain that lead, without a gap, to the version `number`.
     pub fn compute_coverage(&self, number: u64) -> Coverage {
         let mut coverage = Coverage { first_number: number, ..Coverage::default() };
-        let chain = (1..=number).rev().map_while(|number| self.get_entry(number));
-        for entry in chain.take_while(|entry| entry.has_file(FileKind::Certificate)) {
+        for entry in self.iter_ancestors(number).take_while(|entry| entry.has_file(FileKind::Certificate)) {
             coverage.first_number = entry.id.number;
             if entry.has_file(FileKind::Snapshot) {
                 coverage.snapshots.insert(0, entry.id.number);
@@ -140,15 +181,17 @@ impl History {
     }
 
     /// Returns the lowest version number that a node with the version `saved` must keep.
-    pub fn get_retention_floor(&self, saved: u64, retention_seconds: u64, unix_seconds: u64) -> u64 {
-        // Both this node's clock and the publisher's must agree that the time has passed, so one step deletes nothing.
+    ///
+    /// A version has expired if its issue time is below `cutoff` and its number is at most `aged_number`.
+    pub fn get_retention_floor(&self, saved: u64, cutoff: u64, aged_number: u64) -> u64 {
         let newest_time = self.get_entry(saved).map_or(0, |entry| entry.manifest().issue_time);
-        let cutoff = newest_time.min(unix_seconds).saturating_sub(retention_seconds);
         // An issue time from a clock that was behind expires no earlier version, and one that was ahead retains none.
-        let plausible = self.iter_entries(0..=saved).filter(|entry| entry.manifest().issue_time <= newest_time);
+        let plausible = self.iter_entries(0..=aged_number).filter(|entry| entry.manifest().issue_time <= newest_time);
         let expired = plausible.take_while(|entry| entry.manifest().issue_time < cutoff).last();
         // The parent of that version was saved before it was issued, so the parent's predecessors are past retention.
-        let floor = expired.map_or(0, |entry| entry.id.number - 1);
-        floor.min(saved.saturating_sub(RECENT_VERSION_COUNT)).max(1)
+        let floor = expired.map_or(0, |entry| entry.manifest().parent.number);
+        let recent = self.iter_ancestors(saved).nth(RECENT_VERSION_COUNT as usize - 1);
+        let first_number = self.find_covering_entry(1).map_or(1, |entry| entry.id.number);
+        floor.min(recent.map_or(0, |entry| entry.manifest().parent.number)).max(first_number)
     }
 }

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use blindlist_protocol::messages::control::SliceAssignment;
 use blindlist_protocol::{
     ByteArray, Delegated, Digest, FilterDigests, MAX_LIVE_VERSIONS, MIN_LIVE_VERSIONS, Manifest, Trust, VersionId,
+    is_successor_number,
 };
 use blindlist_table::{
     Applied, Delta, METADATA_SHARD_COUNT, Metadata, PopularSites, PrefilterApplied, PrefilterState, ROW_SIZE,
@@ -150,7 +151,8 @@ impl List {
         self.discard_staged();
         let manifest = file.manifest();
         let parent = self.get_base_id();
-        check_field(manifest.number, "parent", manifest.parent == parent && manifest.number == parent.number + 1)?;
+        let is_successor = manifest.parent == parent && is_successor_number(parent.number, manifest.number);
+        check_field(manifest.number, "parent", is_successor)?;
         let metadata = file.apply_metadata(self.get_base_metadata())?;
         self.stage_delta(&Delta::decode(file.payload)?, &manifest.seed.0, decode_popular_sites(file)?.as_ref())?;
         self.check_contents(manifest).inspect_err(|_| self.discard_staged())?;
@@ -341,7 +343,7 @@ impl List {
 
     fn get_diff(&self, number: u64) -> Option<&TableDiff> {
         match &self.staged {
-            Some(staged) if number == self.get_base_id().number + 1 => staged.table.diff(),
+            Some(staged) if number > self.get_base_id().number => staged.table.diff(),
             _ => self.get_step(number)?.diff.as_ref(),
         }
     }
@@ -352,7 +354,8 @@ impl List {
             return None;
         }
         let numbers = base.number.min(target.number) + 1..=base.number.max(target.number);
-        numbers.map(|number| self.get_diff(number)).collect()
+        let versions = self.steps.iter().map(|step| step.id).chain(self.get_staged_id());
+        versions.filter(|id| numbers.contains(&id.number)).map(|id| self.get_diff(id.number)).collect()
     }
 
     fn is_step(&self, version: VersionId) -> bool {

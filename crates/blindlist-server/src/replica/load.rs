@@ -54,7 +54,8 @@ impl<'a> Loader<'a> {
             let target = number.or_else(|| Some(self.history.list_rebuildable().last()?.number))?;
             let coverage = self.history.compute_coverage(target);
             let oldest = *coverage.snapshots.first()?;
-            let first = coverage.find_snapshot(target.saturating_sub(diff_count)).unwrap_or(oldest);
+            let base = self.history.iter_ancestors(target).nth(diff_count as usize);
+            let first = base.and_then(|base| coverage.find_snapshot(base.id.number)).unwrap_or(oldest);
             let versions: Vec<_> = self.history.iter_entries(first..=target).map(|entry| entry.id).collect();
             let mut list = None;
             let is_complete = versions.into_iter().all(|version| {

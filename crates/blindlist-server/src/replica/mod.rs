@@ -8,6 +8,7 @@ mod export;
 pub(crate) mod files;
 pub(crate) mod history;
 pub(crate) mod jobs;
+mod lineage;
 pub(crate) mod list;
 mod load;
 pub(crate) mod metadata;
@@ -16,6 +17,7 @@ pub(crate) mod peers;
 pub(crate) mod pipeline;
 mod plan;
 mod quota;
+mod save_times;
 mod scrub;
 pub(crate) mod seed;
 pub(crate) mod startup;
@@ -27,7 +29,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_protocol::messages::Message;
-use blindlist_protocol::messages::replication::{Ballot, CreationAges, HistoryObject, Rejection, ReplicaReport};
+use blindlist_protocol::messages::replication::{
+    Ballot, CreationAges, HistoryObject, Rejection, ReplicaReport, ReplicaSummary,
+};
 use blindlist_protocol::{
     CertifiedManifest, ConfigError, Delegated, Manifest, NodeConfig, NodeId, NodeSecret, Operator, Receipt,
     Replication, Role, Trust, VersionId, decode,
@@ -135,7 +139,7 @@ impl Replica {
         }
         let (staged, ballot) = loaded.staged.unzip();
         (self.pipeline.saved, self.pipeline.staged, self.pipeline.summary) = (loaded.saved, staged, loaded.summary);
-        self.archive.history = loaded.history;
+        (self.archive.history, self.archive.save_times) = (loaded.history, loaded.save_times);
         self.loaded_version = Some(loaded.saved);
         ballot
     }
@@ -179,7 +183,9 @@ impl Replica {
 
     /// Returns the newest `count` saved versions, in ascending order.
     pub fn iter_newest_entries(&self, count: usize) -> impl Iterator<Item = &history::Entry> {
-        self.history().iter_entries((self.pipeline.saved + 1).saturating_sub(count as u64)..=self.pipeline.saved)
+        let (history, saved) = (self.history(), self.pipeline.saved);
+        let oldest = history.iter_ancestors(saved).take(count).last();
+        history.iter_entries(oldest.map_or(saved, |entry| entry.id.number)..=saved)
     }
 
     /// Returns whether no version is being applied, written or loaded again.
@@ -254,22 +260,26 @@ impl Replica {
         now: Now,
         output: &mut dyn Transmit,
         ages: Option<&CreationAges>,
-        create_report: impl FnOnce(&Self) -> Option<ReplicaReport>,
+        create_report: impl FnOnce(&Self) -> Option<(ReplicaReport, ReplicaSummary)>,
     ) {
         let Some(sequence) = self.peers.poll_tick(now) else { return };
         self.keys.begin_tick(now.time);
-        let mut report = create_report(self);
+        let (mut report, summary) = create_report(self).unzip();
+        let (unix_seconds, aged_number) = (now.unix_seconds, self.archive.save_times.aged_number);
+        let summary = ReplicaSummary { unix_seconds, aged_number, ..summary.unwrap_or_default() };
+        // A rejection and the summary share their room.
+        let rejected = self.pipeline.rejected.filter(|_| ages.is_none() && sequence % 2 == 0);
         if let Some(report) = &mut report {
             (report.sequence, report.incarnations) = (sequence, self.peers.get_incarnations());
             report.snapshots = self.archive.coverage.get_snapshot_range();
             self.reported_staged = report.staged.as_ref().and_then(|ballot| ballot.get_unverified().version);
         }
         self.peers.send_tick(now, output, report.as_ref(), |peer_index, peer, lane, writer| {
-            match (ages, self.pipeline.rejected) {
-                (Some(ages), _) => ages.write_frame(writer),
-                (None, Some(version)) => Rejection { version }.write_frame(writer),
-                (None, None) => false,
+            match rejected {
+                Some(version) => Rejection { version }.write_frame(writer),
+                None => summary.write_frame(writer),
             };
+            ages.inspect(|ages| _ = ages.write_frame(writer));
             self.downloads.write_requests(writer, peer_index);
             self.keys.write_fragment(writer, sequence);
             let other_operator = peer.party.operator().filter(|_| peer.party != self.config.node.party);
@@ -292,8 +302,8 @@ impl Replica {
         self.pipeline.collect_results(&mut self.jobs, &mut self.archive, now.time);
         for download in self.downloads.collect_completed(&self.jobs, now.time) {
             match download {
-                CompletedDownload::Forward(VerifiedObject { certificates, files }) if files.is_empty() => {
-                    certificates.into_iter().for_each(|certified| self.archive.history.insert_certificate(certified));
+                CompletedDownload::Certificates(peer_index, certificates) => {
+                    self.peers.replace_pending_certificates(peer_index, certificates);
                 }
                 CompletedDownload::Forward(contents) => self.pipeline.set_pending_files(&self.jobs, contents.files),
                 CompletedDownload::Backfill(VerifiedObject { mut files, .. }) => {
@@ -303,19 +313,22 @@ impl Replica {
                 }
             }
         }
+        self.update_lineages(now);
         let staged = [self.pipeline.get_staged_id(), self.reported_staged];
         let build = |name| build_object(&self.jobs, &self.archive.history, staged, name);
         for failure in self.objects.advance_builds(&self.jobs, now.time, build) {
             self.pipeline.handle_lost_file(&self.jobs, failure.0);
             self.archive.handle_read_failure(&mut self.jobs, failure);
         }
-        self.archive.maintain_files(&mut self.jobs, now, self.pipeline.saved);
+        self.archive.maintain_files(&mut self.jobs, now, self.pipeline.saved, self.peers.find_aged_number());
     }
 
     /// Forms the certificate of the staged version if a quorum of each operator has a receipt for it in `view`.
     pub fn assemble_certificate(&mut self, view: &View, own_receipt: Option<&Delegated<Receipt>>, now: Now) {
         let Some(staged) = &self.pipeline.staged else { return };
-        if self.history().get_entry(staged.id.number).is_some() {
+        if self.history().get_entry(staged.id.number).is_some()
+            || self.history().excludes_manifest(staged.signed.get_unverified())
+        {
             return;
         }
         let collect_receipts = |operator: Operator| {
@@ -335,7 +348,10 @@ impl Replica {
     /// Works towards the saved versions that peers hold, and then towards staging `proposed`.
     pub fn fetch_next_version(&mut self, now: Now, proposed: Option<VersionId>) {
         let saved = self.pipeline.saved;
-        let next = self.history().get_id(saved + 1).or(proposed.filter(|version| version.number == saved + 1));
+        // Only a peer's claim makes a number that jumps the successor, so it must not delay certified versions.
+        let is_current = self.history().get_newest_number() <= saved;
+        let proposed = proposed.filter(|version| version.number == saved + 1 || is_current && version.number > saved);
+        let next = self.history().find_covering_entry(saved + 1).map(|entry| entry.id).or(proposed);
         let next = next.filter(|&version| self.pipeline.rejected != Some(version));
         self.pipeline.start_next_step(&self.jobs, &self.archive, now.time, next);
         let planner = DownloadPlanner {
@@ -344,11 +360,15 @@ impl Replica {
             saved,
             staged: self.pipeline.get_staged_id(),
             next,
-            needs_backfill: self.config.node.role == Role::Store && !self.archive.is_complete,
+            needs_backfill: self.needs_backfill(),
             sources: self.peers.iter_responsive(now).collect(),
         };
         let is_ready = [self.pipeline.is_idle(), self.archive.can_store_files()];
         self.downloads.update_plan(&self.jobs, &planner, now.time, is_ready);
+    }
+
+    fn needs_backfill(&self) -> bool {
+        self.config.node.role == Role::Store && self.archive.needs_backfill
     }
 
     pub fn flip_record_bit(&self, hash: &[u8; 32], bit_index: usize) {
@@ -356,15 +376,20 @@ impl Replica {
     }
 
     pub fn get_status(&self, now: Now) -> ReplicaStatus {
-        let manifest = self.get_saved_manifest();
+        let (manifest, oldest_version) = (self.get_saved_manifest(), self.archive.coverage.snapshots.first().copied());
+        let has_older_version = |(_, _, report): (_, _, &ReplicaReport)| {
+            report.snapshots.is_some_and(|(first, _)| oldest_version.is_none_or(|oldest| first < oldest))
+        };
+        let is_backfilling = self.needs_backfill() && self.peers.iter_reports().any(has_older_version);
         ReplicaStatus {
             staged_version: self.pipeline.get_staged_id().map(|version| version.number),
-            oldest_version: self.archive.coverage.snapshots.first().copied(),
-            is_history_complete: self.archive.is_complete,
+            oldest_version,
+            is_history_complete: self.archive.is_complete && !is_backfilling,
+            is_backfilling,
             record_count: manifest.map_or(0, |manifest| manifest.record_count),
             issue_time: manifest.map(|manifest| manifest.issue_time),
             list_age_seconds: manifest.map(|manifest| now.unix_seconds.saturating_sub(manifest.issue_time)),
-            versions_behind: self.history().get_newest_number().saturating_sub(self.pipeline.saved),
+            versions_behind: self.history().count_versions_after(self.pipeline.saved),
             download_count: self.downloads.iter_transfers().count(),
             lane_backlog_bytes: self.downloads.iter_transfers().map(Transfer::get_missing_size).sum(),
             served_object_bytes: self.objects.get_total_size(),

@@ -270,7 +270,9 @@ impl Pipeline {
         }
         let is_usable = |file: &VerifiedFile| {
             let is_saved_snapshot = file.list.is_some() && archive.history.get_id(file.id.number) == Some(file.id);
-            (Some(file.id) == next || is_saved_snapshot)
+            let has_parent =
+                file.signed.get_unverified().parent == archive.history.get_id(self.saved).unwrap_or_default();
+            (Some(file.id) == next && has_parent || is_saved_snapshot)
                 && file.id.number > self.saved
                 && Some(file.id) != self.get_staged_id()
         };

@@ -63,17 +63,24 @@ impl DownloadPlanner<'_> {
     /// Returns the certificates to request from the sender of `report`.
     pub fn plan_certificates(&self, report: &ReplicaReport) -> Option<HistoryObject> {
         let (first_snapshot, last_snapshot) = report.snapshots?;
-        let is_unknown = |number: &u64| self.history.get_entry(*number).is_none();
-        let held = self.staged.map_or(self.saved, |staged| staged.number);
+        let is_unknown = |number: &u64| self.history.find_covering_entry(*number).is_none();
+        let staged =
+            self.staged.filter(|&staged| !self.history.excludes_version(staged) && staged.number <= report.saved);
+        let held = staged.map_or(self.saved, |staged| staged.number);
         let newer = if first_snapshot <= held {
-            let first = (self.saved + 1..=report.saved.min(self.saved + 2 * BATCH_SPAN)).find(is_unknown);
-            first.map(|first| (first, report.saved.min(first + BATCH_SPAN)))
+            let start = first_snapshot.max(self.saved + 1);
+            let first = (start..=report.saved).take(2 * BATCH_SPAN as usize).find(is_unknown);
+            first.map(|first| (first, report.saved.min(first.saturating_add(BATCH_SPAN))))
         } else {
             Some(last_snapshot).filter(|number| *number > self.saved && is_unknown(number)).map(|only| (only, only))
         };
         let older = || {
-            let top = self.coverage.first_number.min(report.saved);
-            let last = (first_snapshot.max(top.saturating_sub(2 * BATCH_SPAN))..=top).rfind(is_unknown)?;
+            // Only a parent link shows that an older certificate belongs to this history.
+            let ancestors = self.history.iter_ancestors(self.coverage.first_number).take(2 * BATCH_SPAN as usize);
+            let parent = ancestors.last()?.manifest().parent;
+            let is_missing = self.history.get_id(parent.number) != Some(parent);
+            let last =
+                Some(parent.number).filter(|last| is_missing && (first_snapshot..=report.saved).contains(last))?;
             self.needs_backfill.then(|| (first_snapshot.max(last.saturating_sub(BATCH_SPAN)), last))
         };
         newer.or_else(older).map(|(first, last)| HistoryObject::Certificates { first, last })
@@ -83,7 +90,7 @@ impl DownloadPlanner<'_> {
     pub fn plan_forward(&self) -> Option<HistoryObject> {
         if let Some(next) = self.next.filter(|&next| Some(next) != self.staged) {
             let certified = (next.number..=next.number + BATCH_SPAN).map_while(|number| self.history.get_id(number));
-            let name = match FileKind::select_staged(next.number) {
+            let name = match FileKind::select_staged(self.saved) {
                 FileKind::Snapshot => Some(HistoryObject::Snapshot(next)).filter(|&name| self.find_sources(name) != 0),
                 _ => (std::iter::once(next).chain(certified))
                     .map(|last| HistoryObject::Deltas { first: next.number, last })
@@ -107,12 +114,16 @@ impl DownloadPlanner<'_> {
     pub fn is_obsolete(&self, name: HistoryObject) -> bool {
         let (first, last) = match name {
             HistoryObject::Certificates { first, last } => {
-                return (first..=last).all(|number| self.history.get_entry(number).is_some());
+                let parent =
+                    self.history.find_covering_entry(last.saturating_add(1)).map(|entry| entry.manifest().parent);
+                return (first..=last).all(|number| self.history.find_covering_entry(number).is_some())
+                    && parent.is_none_or(|parent| parent.number != last || self.history.get_id(last) == Some(parent));
             }
             HistoryObject::Deltas { first, last } => (first, last),
             HistoryObject::Snapshot(version) => (version.number, version),
         };
-        let has_conflict = last.number == self.saved + 1 && self.next.is_some_and(|next| next != last);
+        let is_proposal = self.history.get_id(last.number) != Some(last);
+        let has_conflict = is_proposal && self.next.is_some_and(|next| next != last);
         first <= self.saved || Some(last) == self.staged || has_conflict
     }
 

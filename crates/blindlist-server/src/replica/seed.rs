@@ -23,7 +23,7 @@ const FORMAT: &str = "seed";
 /// Why the snapshot in a seed file may be used.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum SeedProof {
-    /// It is a proposed version 1.
+    /// It is a proposed first version.
     Proposed(Box<Delegated<Ballot>>),
     /// It is a saved version.
     Saved(Box<Certificate>),
@@ -67,7 +67,7 @@ fn decode_seed_file<'a>(trust: &Trust, bytes: &'a [u8], unix_seconds: u64) -> Re
         SeedProof::Proposed(ballot) => {
             let expected = Ballot { generation: trust.generation_digest(), epoch: SEED_EPOCH, version: Some(version) };
             let actual = ballot.verify(trust, Role::Publisher, unix_seconds)?;
-            check_field(version.number, "ballot", *actual == expected && version.number == 1)?;
+            check_field(version.number, "ballot", *actual == expected && manifest.parent.number == 0)?;
             None
         }
         SeedProof::Saved(certificate) => {

@@ -1,7 +1,7 @@
 //! The jobs with which a store or publisher reads its data directory.
 
 use blindlist_protocol::messages::replication::Ballot;
-use blindlist_protocol::{Delegated, Trust, VersionId};
+use blindlist_protocol::{Delegated, Trust, VersionId, is_successor_number};
 use blindlist_runtime::{Disk, Now};
 
 use super::files::{FileKind, FileName, HistoryError, Staged};
@@ -9,6 +9,7 @@ use super::history::History;
 use super::list::{List, ListSummary, RECENT_VERSION_COUNT};
 use super::load::Loader;
 use super::peers::get_proposal;
+use super::save_times::SaveTimes;
 use super::seed::{SEED_FILE_NAME, SeedProof, unpack_seed_file};
 use super::transfer::ReadFailure;
 
@@ -19,6 +20,7 @@ pub(crate) struct Loaded {
     pub staged: Option<(Staged, Delegated<Ballot>)>,
     pub summary: ListSummary,
     pub damaged_files: Vec<ReadFailure>,
+    pub save_times: SaveTimes,
 }
 
 /// Rebuilds the newest saved version in `output`, and stages the version of `ballot` if its file is usable.
@@ -80,12 +82,21 @@ fn load_files(
     let mut list = loader.rebuild_list(None, RECENT_VERSION_COUNT);
     let saved = list.as_ref().map_or(0, |list| list.get_base_id().number);
     let staged = ballot.and_then(|ballot| {
-        let id = get_proposal(&ballot).map(|proposal| proposal.version).filter(|id| id.number == saved + 1)?;
-        let kind = FileKind::select_staged(id.number);
+        let id = get_proposal(&ballot)
+            .map(|proposal| proposal.version)
+            .filter(|id| is_successor_number(saved, id.number))?;
+        let kind = FileKind::select_staged(saved);
         let (signed, file_size) = loader.stage_version(&mut list, id, kind)?;
         Some((Staged { id, signed, file: FileName::new(id, kind), file_size }, ballot))
     });
     let summary = list.as_ref().map(List::summarize).unwrap_or_default();
     *output = list;
-    Ok(Loaded { history: loader.history, saved, staged, summary, damaged_files: loader.damaged_files })
+    Ok(Loaded {
+        history: loader.history,
+        saved,
+        staged,
+        summary,
+        damaged_files: loader.damaged_files,
+        save_times: SaveTimes::read(disk),
+    })
 }

@@ -17,6 +17,9 @@ pub struct PeerStatus {
     pub is_caught_up: bool,
     /// The newest saved version that it reports, if it is responsive.
     pub saved_version: Option<u64>,
+    /// Whether it is responsive, and ignored because a restore has abandoned its history or this node's.
+    #[serde(default)]
+    pub has_other_history: bool,
 }
 
 /// The state of a node's copy of the version history.
@@ -30,6 +33,9 @@ pub struct ReplicaStatus {
     pub oldest_version: Option<u64>,
     /// Whether the node holds every version that is within its retention.
     pub is_history_complete: bool,
+    /// Whether a peer has reported retained versions that the node lacks.
+    #[serde(default)]
+    pub is_backfilling: bool,
     /// The records of the newest saved version.
     pub record_count: u64,
     /// The Unix time at which the newest saved version was issued.

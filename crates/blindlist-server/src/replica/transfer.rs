@@ -31,8 +31,9 @@ pub(crate) fn build_object(
     let is_valid_range = |first: u64, last: u64| first <= last && last - first < HistoryObject::MAX_VERSION_COUNT;
     Some(match name {
         HistoryObject::Certificates { first, last } if is_valid_range(first, last) => {
-            let get_certified = |number| Some(Arc::clone(&history.get_entry(number)?.certified));
-            let certified: Vec<_> = (first..=last).map(get_certified).collect::<Option<_>>()?;
+            let get_certified = |number| Some(Arc::clone(&history.find_covering_entry(number)?.certified));
+            let mut certified: Vec<_> = (first..=last).map(get_certified).collect::<Option<_>>()?;
+            certified.dedup_by(|second, first| Arc::ptr_eq(first, second));
             jobs.spawn_disk(move |_| {
                 Ok(create_object(encode(&certified.iter().map(|value| &**value).collect::<Vec<_>>())))
             })
@@ -103,8 +104,12 @@ fn verify_object(
     match name {
         HistoryObject::Certificates { first, last } => {
             contents.certificates = decode(&bytes)?;
-            let numbers = contents.certificates.iter().map(|certified| certified.manifest.get_unverified().number);
-            check_field(first, "number", numbers.eq(first..=last))?;
+            let manifests: Vec<_> = contents.certificates.iter().map(|value| value.manifest.get_unverified()).collect();
+            let is_covered = |number, manifest: Option<&&Manifest>| {
+                manifest.is_some_and(|manifest| manifest.parent.number < number && number <= manifest.number)
+            };
+            check_field(first, "number", is_covered(first, manifests.first()) && is_covered(last, manifests.last()))?;
+            check_field(first, "parent", manifests.is_sorted_by(|parent, child| child.parent == parent.compute_id()))?;
             for certified in &contents.certificates {
                 certified.verify(&trust.to_historical(), BEFORE_ANY_EXPIRY)?;
             }

@@ -11,7 +11,8 @@ use blindlist_link::{
     compute_link_offset,
 };
 use blindlist_protocol::messages::control::{
-    ControlShapes, FreshnessGrant, FreshnessRequest, SliceAssignment, VersionUse, VersionValidity, WorkerStatus,
+    ControlShapes, FreshnessGrant, FreshnessRequest, HighestVersion, SliceAssignment, VersionUse, VersionValidity,
+    WorkerStatus,
 };
 use blindlist_protocol::messages::{Message, ObjectName};
 use blindlist_protocol::{
@@ -53,6 +54,8 @@ pub(super) struct Cells {
     nodes_by_link: BTreeMap<usize, NodeId>,
     /// The oldest valid version that the clients of a responsive frontend use, as of the last tick.
     oldest_used_number: Option<u64>,
+    /// The highest [`HighestVersion`] that a member has sent.
+    pub highest_number: u64,
 }
 
 impl Cells {
@@ -77,6 +80,7 @@ impl Cells {
             members: BTreeMap::new(),
             nodes_by_link: BTreeMap::new(),
             oldest_used_number: None,
+            highest_number: 0,
         };
         cells.set_topology(topology);
         Ok(cells)
@@ -139,6 +143,10 @@ impl Cells {
                 VersionUse::KIND => {
                     member.oldest_used_number =
                         VersionUse::decode_frame(body).ok().and_then(|frame| frame.oldest_number);
+                }
+                HighestVersion::KIND => {
+                    let number = HighestVersion::decode_frame(body).map_or(0, |frame| frame.number);
+                    self.highest_number = self.highest_number.max(number);
                 }
                 FreshnessRequest::KIND => {
                     let Ok(request) = FreshnessRequest::decode_frame(body) else { continue };

@@ -87,7 +87,8 @@ impl StagingTracker {
         self.track_replacement(now, replica, cells);
         // The transfer of a version that was held back gets its whole time.
         self.wait.take_if(|wait| wait.is_held_back && now.time >= self.old_table_deadline);
-        let get_ancestor = |age: u64| replica.history().get_id(replica.get_saved_number().checked_sub(age)?);
+        let get_ancestor =
+            |age: u64| Some(replica.history().iter_ancestors(replica.get_saved_number()).nth(age as usize)?.id);
         let (Some(staged), Some(parent)) = (staged, get_ancestor(0)) else { return true };
         let wait = self.wait.get_or_insert_with(|| {
             let transfer_time = slices.estimate_transfer_time(&cells.settings, replica.summary());
@@ -140,7 +141,7 @@ impl StagingTracker {
         let generation = replica.trust().generation();
         self.old_table_deadline =
             now.time + cells.settings.get_rollout_timeout(generation) + generation.get_follow_time();
-        let mut successors = (version.number..=saved_number).filter_map(|number| history.get_id(number));
+        let mut successors = history.iter_entries(version.number..=saved_number).map(|entry| entry.id);
         if now.time >= self.rollout_deadline
             || successors.any(|successor| cells.can_serve_successor(parent, successor, now))
         {

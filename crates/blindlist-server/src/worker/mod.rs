@@ -241,6 +241,7 @@ impl Node for Worker {
                 self.links.peers.send_tick(now, store_index, output, |writer| {
                     status.write_frame(writer);
                     self.slices.write_request(writer, store_index);
+                    self.slices.get_highest_version().write_if_fitting(writer);
                 });
             }
         }

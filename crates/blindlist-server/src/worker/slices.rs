@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{FrameWriter, UnverifiedObject};
-use blindlist_protocol::messages::control::SliceAssignment;
+use blindlist_protocol::messages::control::{HighestVersion, SliceAssignment};
 use blindlist_protocol::messages::{Fetcher, ObjectName};
 use blindlist_protocol::{OperatorSettings, Trust, VersionId, VersionKey};
 use blindlist_runtime::{Executor, Task, Time};
@@ -108,6 +108,11 @@ impl SliceSet {
 
     pub fn get_held_numbers(&self) -> Vec<u64> {
         self.held.as_slice().iter().map(|held| held.id.number).collect()
+    }
+
+    /// The newest held version may be unsaved, so its own number does not count.
+    pub fn get_highest_version(&self) -> HighestVersion {
+        HighestVersion { number: self.held.as_slice().last().map_or(0, |held| held.id.number.saturating_sub(1)) }
     }
 
     pub fn get_missing_size(&self) -> u64 {

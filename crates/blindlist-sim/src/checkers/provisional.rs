@@ -23,18 +23,21 @@ pub(crate) fn check_provisional_results(
             require(index + 1 == updates.len(), "had a provisional result after its first match")?;
         } else {
             // A status names no prefilter that the link thread has not accepted yet, or has given up.
-            let mut numbers = match check.filter_number.zip(provisional.filter_number) {
+            let numbers = match check.filter_number.zip(provisional.filter_number) {
                 Some((first, last)) => first.min(last)..=first.max(last),
                 None => 1..=ledger.get_newest_number(),
             };
             let has_match = |number| prefix_bits.is_some_and(|bits| has_prefix_match(ledger, url, number, bits));
-            require(index == 0 && numbers.any(has_match), "was suspected without a match of its prefilter")?;
+            require(
+                index == 0 && ledger.iter_numbers(numbers).any(has_match),
+                "was suspected without a match of its prefilter",
+            )?;
         }
     }
     let list_listed = |number| find_matches(ledger, url, number).into_iter().flatten().map(|found| found.expression);
     // The caller's cache may prove that the client's version does not list an expression.
     let may_be_removed = |expression: &String, number: u64| {
-        let mut numbers = check.version_number.unwrap_or(number).min(number)..=ledger.get_newest_number();
+        let mut numbers = ledger.iter_numbers(check.version_number.unwrap_or(number).min(number)..);
         check.may_be_cached && numbers.any(|number| list_listed(number).all(|listed| listed != *expression))
     };
     if check

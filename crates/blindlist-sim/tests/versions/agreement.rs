@@ -146,3 +146,21 @@ fn receipt_from_before_a_wipe_completes_no_certificate() {
     cluster.world.heal_partitions();
     assert_eq!(cluster.wait_for_outcome(PUBLISHER).unwrap().version, 2);
 }
+
+#[test]
+fn publisher_that_started_during_a_partition_yields_to_the_later_standby() {
+    let mut spec = create_spec();
+    spec.publisher_count = 2;
+    let (mut cluster, standby) = (Cluster::start(&spec, 20), PUBLISHER + 1);
+    cluster.world.partition_both_ways(&[PUBLISHER], &STORES);
+    cluster.restart_hosts(&[PUBLISHER]);
+    cluster.run_for(2 * SECOND);
+    cluster.world.set_wall_clock_offset(standby, -3600);
+    cluster.start_hosts(&[standby]);
+    cluster.publish_from(standby, Vec::new());
+    cluster.world.heal_partitions();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.world.get_exit_reason(standby), None);
+    assert!(cluster.world.get_exit_reason(PUBLISHER).unwrap().contains("publisher-1 has started"));
+    cluster.publish_from(standby, Vec::new());
+}

@@ -57,6 +57,8 @@ pub struct Cluster {
     certificate_names: BTreeMap<u64, String>,
     /// When the first certificate file of each version number was seen.
     pub save_times: BTreeMap<u64, blindlist_runtime::Time>,
+    /// Whether the test has made a second history with the same numbers.
+    pub allows_repeated_numbers: bool,
     replica_count: usize,
 }
 
@@ -80,6 +82,7 @@ impl Cluster {
             confirmed: BTreeMap::new(),
             certificate_names: BTreeMap::new(),
             save_times: BTreeMap::new(),
+            allows_repeated_numbers: false,
             replica_count: nodes.len(),
         };
         nodes.into_iter().for_each(|node| cluster.add_replica(node));
@@ -141,10 +144,13 @@ impl Cluster {
     fn check_agreement(&mut self) {
         let names = (0..self.replica_count).flat_map(|host| self.world.get_disk(host).list_files().unwrap_or_default());
         for name in names.filter(|name| name.ends_with(".certificate")) {
-            let number = name[..10].parse().unwrap();
+            let number = name.split_once('-').unwrap().0.parse().unwrap();
             self.save_times.entry(number).or_insert(self.world.get_time());
             let expected = self.certificate_names.entry(number).or_insert_with(|| name.clone());
-            assert_eq!(name, *expected, "two saved versions have one number");
+            assert!(
+                name == *expected || self.allows_repeated_numbers,
+                "two saved versions have one number: {name}, {expected}"
+            );
         }
     }
 

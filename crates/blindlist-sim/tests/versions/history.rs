@@ -8,7 +8,7 @@ use blindlist_server::HistoryError;
 use crate::cluster::*;
 
 /// Publishes versions whose deltas cause a snapshot after about every fifth.
-fn publish_large_versions(cluster: &mut Cluster, count: u64) {
+pub fn publish_large_versions(cluster: &mut Cluster, count: u64) {
     for _ in 0..count {
         let detail = format!("{:0>200}", cluster.get_newest_number());
         cluster.publish(create_upserts(0..110, &detail));
@@ -65,6 +65,38 @@ fn step_of_one_clock_removes_no_history() {
     }
     cluster.run_for(SECOND);
     assert!(cluster.list_numbers(A[0]).into_iter().eq(1..=33));
+}
+
+#[test]
+fn publisher_clock_that_was_behind_removes_no_history() {
+    for offsets_seconds in [[-700_000, -700_000], [-2_000_000, -1_000_000]] {
+        let mut spec = create_spec();
+        (spec.retention_seconds, spec.replication_lane_bytes) = (600_000, 30_000);
+        let mut cluster = Cluster::new(&spec, 6);
+        cluster.world.set_wall_clock_offset(PUBLISHER, offsets_seconds[0]);
+        let mut cluster = cluster.publish_first_version();
+        for offset_seconds in offsets_seconds.into_iter().chain([0]) {
+            cluster.world.set_wall_clock_offset(PUBLISHER, offset_seconds);
+            publish_large_versions(&mut cluster, 10);
+        }
+        cluster.wipe_hosts(&[A[0]]);
+        cluster.check_history(&STORES);
+    }
+}
+
+#[test]
+fn restarted_store_with_a_full_disk_removes_expired_versions_without_a_new_one() {
+    let mut cluster = start_with_retention(60, 7);
+    publish_large_versions(&mut cluster, 12);
+    cluster.run_for(30 * SECOND);
+    publish_large_versions(&mut cluster, 16);
+    cluster.wait_for_stores(&STORES, 29);
+    cluster.crash_hosts(&[PUBLISHER]);
+    cluster.restart_hosts(&A);
+    cluster.world.get_disk(A[0]).set_free_size(Some(0));
+    assert_eq!(cluster.list_numbers(A[0])[0], 1);
+    cluster.run_for(40 * SECOND);
+    assert!(!cluster.list_file_names(A[0], ".snapshot")[0].starts_with("0000000001"));
 }
 
 #[test]

@@ -16,4 +16,5 @@ mod random_faults;
 mod recovery;
 mod renewal;
 mod restart_orders;
+mod restores;
 mod workers;

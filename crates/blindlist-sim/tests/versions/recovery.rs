@@ -138,9 +138,11 @@ fn each_corrupt_file_is_detected_and_replaced() {
     let number = cluster.publish_versions(2);
     cluster.wait_for_stores(&STORES, number);
     let names = cluster.list_file_names(A[0], "");
-    assert_eq!(names.len(), 7);
+    assert_eq!(names.len(), 8);
     for (name, is_restarted) in names.iter().flat_map(|name| [(name, true), (name, false)]) {
-        if name == "state" && !is_restarted {
+        // The process writes these from its memory, and reads them only at its start.
+        let is_state = name == "state" || name == "save-times";
+        if is_state && !is_restarted {
             continue;
         }
         let mut bytes = cluster.world.get_disk(A[0]).read_file(name).unwrap();
@@ -155,7 +157,7 @@ fn each_corrupt_file_is_detected_and_replaced() {
         });
         cluster.run_for(SECOND);
         cluster.check_history(&[A[0]]);
-        assert!(name == "state" || cluster.get_status(A[0]).unwrap().replica.damaged_file_count > 0);
+        assert!(is_state || cluster.get_status(A[0]).unwrap().replica.damaged_file_count > 0);
     }
 }
 

@@ -99,7 +99,7 @@ fn create_overview(arguments: &Arguments) -> Result<Overview> {
 
 fn print_overview(overview: &Overview) -> Result<()> {
     let print_row = |[name, host, state, version, restart, notes]: [&str; 6]| {
-        print_line(format!("{name:<14} {host:<12} {state:<11} {version:>7}  {restart:<7} {notes}").trim_end())
+        print_line(format!("{name:<14} {host:<12} {state:<11} {version:>15}  {restart:<7} {notes}").trim_end())
     };
     print_row(["NODE", "HOST", "STATE", "VERSION", "RESTART", "NOTES"])?;
     for status in &overview.nodes {
@@ -154,6 +154,9 @@ fn describe_role(role: &RoleReport, cause: Option<NotReadyCause>) -> Vec<String>
             notes.extend((!status.is_voter).then(|| "does not vote yet".to_owned()));
             let awaited_store = status.awaited_stores.iter().find(|(_, is_awaited)| **is_awaited);
             notes.extend(awaited_store.map(|(store, _)| format!("start {store}, with its own or an empty disk")));
+            notes.extend(status.replica.is_backfilling.then(|| "fetching retained versions".to_owned()));
+            let ignored_peers = status.replica.peers.iter().filter(|peer| peer.has_other_history);
+            notes.extend(ignored_peers.map(|peer| format!("{} has another history", peer.node)));
             let is_unreported = !status.is_vouching && cause != Some(NotReadyCause::NotVouching);
             notes.extend(is_unreported.then(|| NotReadyCause::NotVouching.to_string()));
         }

@@ -1,0 +1,107 @@
+//! Which peers share this node's history.
+//!
+//! A restore abandons the versions after its backup, and a disk that holds them may return. Its certificates are valid,
+//! so only the parent links tell the two histories apart. Nodes of different histories ignore each other's reports, and
+//! the one that a quorum of both operators contradicts exits. Neither a clock nor a number decides that.
+
+use blindlist_protocol::messages::replication::ReplicaReport;
+use blindlist_protocol::{CertifiedManifest, STORE_COUNT};
+use blindlist_runtime::Now;
+
+use super::Replica;
+use super::history::History;
+
+/// Without the certificates in between, versions this far apart belong to different histories. One history needs ten
+/// years for it at a version in five minutes.
+const MAX_UNLINKED_DISTANCE: u64 = 1 << 20;
+
+/// How a peer's history relates to this node's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Lineage {
+    /// Nothing contradicts a common history.
+    #[default]
+    Shared,
+    /// The peer's versions are older, and no certificate shows whether they are ancestors.
+    Unrelated,
+    /// The peer holds versions that this node cannot follow without giving up its own.
+    Conflicting,
+}
+
+fn classify_report(history: &History, report: &ReplicaReport) -> Lineage {
+    let receipt = report.receipt.as_ref().map(|receipt| receipt.get_unverified().version);
+    let mut versions = receipt.into_iter().chain(report.current.map(|current| current.version));
+    let successor = history.iter_entries(report.saved..=u64::MAX).next().filter(|_| report.saved > 0);
+    if history.find_covering_entry(report.saved).is_some_and(|entry| entry.id.number != report.saved)
+        || versions.any(|version| version.number <= report.saved && history.excludes_version(version))
+    {
+        Lineage::Conflicting
+    } else if successor.is_some_and(|entry| entry.manifest().parent.number > report.saved + MAX_UNLINKED_DISTANCE) {
+        Lineage::Unrelated
+    } else {
+        Lineage::Shared
+    }
+}
+
+impl Replica {
+    /// Adds the downloaded certificates that fit the history, and ignores the peers of other histories from now on.
+    pub(super) fn update_lineages(&mut self, now: Now) {
+        for peer_index in 0..self.peers.get_count() {
+            let certificates = self.peers.replace_pending_certificates(peer_index, Vec::new());
+            match self.classify_certificates(&certificates, now) {
+                Lineage::Shared => {
+                    certificates.into_iter().for_each(|certified| self.archive.history.insert_certificate(certified))
+                }
+                Lineage::Unrelated => {}
+                Lineage::Conflicting => _ = self.peers.replace_pending_certificates(peer_index, certificates),
+            }
+        }
+        self.peers.classify_peers(|report| classify_report(&self.archive.history, report));
+        let saved = self.pipeline.saved;
+        let is_contradicted = self.peers.has_conflicting_quorums(now);
+        if self.history().get_newest_number() > saved {
+            // Certificates whose versions the node has not saved bind it to nothing.
+            if (is_contradicted || self.peers.count_conflicting_own_stores() == STORE_COUNT - 1) && self.is_idle() {
+                self.archive.history.remove_after(saved);
+            }
+        } else if is_contradicted || self.peers.has_vouching_quorums_below(self.loaded_version.unwrap_or(0), now) {
+            self.pipeline.exit_reason = Some(format!(
+                "the data directory holds version {saved} of a history that a restore has abandoned: the stores of both \
+                 operators hold another; export what you need, then erase the directory"
+            ));
+        }
+    }
+
+    /// Returns how the verified chain `certificates` relates to this node's history.
+    fn classify_certificates(&self, certificates: &[CertifiedManifest], now: Now) -> Lineage {
+        let history = self.history();
+        let mut manifests = certificates.iter().map(|certified| certified.manifest.get_unverified());
+        let (Some(first), Some(last)) = (manifests.clone().next(), manifests.clone().next_back()) else {
+            return Lineage::Shared;
+        };
+        let last_id = last.compute_id();
+        if history.iter_ancestors(self.pipeline.saved).any(|entry| entry.manifest().parent == last_id) {
+            return Lineage::Shared;
+        }
+        if manifests.any(|manifest| history.excludes_manifest(manifest)) {
+            return Lineage::Conflicting;
+        }
+        if history.get_id(first.parent.number) == Some(first.parent) || self.get_staged_id() == Some(first.compute_id())
+        {
+            return Lineage::Shared;
+        }
+        if first.number <= self.pipeline.saved {
+            return Lineage::Unrelated;
+        }
+        // The versions in between are past the peer's retention, so only circumstantial evidence remains.
+        let is_seed_only = self.pipeline.saved > 0 && history.iter_entries(0..=u64::MAX).nth(1).is_none();
+        let is_plausible = history.iter_entries(0..=u64::MAX).next_back().is_none_or(|newest| {
+            let is_newer = first.is_newer_than(newest.manifest());
+            is_newer == (first.number > newest.id.number)
+                && (first.number.abs_diff(newest.id.number) <= MAX_UNLINKED_DISTANCE || is_newer && is_seed_only)
+        });
+        match is_plausible && !self.peers.has_vouching_quorums_below(first.number, now) {
+            true => Lineage::Shared,
+            false => Lineage::Conflicting,
+        }
+    }
+}

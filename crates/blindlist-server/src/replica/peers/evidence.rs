@@ -1,0 +1,128 @@
+//! What the peers' reports, summaries and certificates show about restores and other histories.
+
+use blindlist_protocol::messages::replication::{ReplicaReport, ReplicaSummary};
+use blindlist_protocol::{CertifiedManifest, Operator, Role, STORE_QUORUM};
+use blindlist_runtime::Now;
+
+use super::{Peer, Peers};
+use crate::replica::epoch::get_publisher_index;
+use crate::replica::lineage::Lineage;
+
+impl Peer {
+    /// A store that sends no summary knows nothing of restores.
+    fn is_continuous(&self) -> bool {
+        self.process.summary.is_none_or(|(_, summary)| summary.is_continuous)
+    }
+
+    /// Returns the epoch that the peer has promised, and for how long the publisher of that epoch has run at `now`.
+    fn get_publisher_uptime_ms(&self, now: Now) -> Option<(u64, u64)> {
+        let (epoch, (time, summary)) =
+            (self.report.as_ref()?.promise.as_ref()?.get_unverified().epoch, self.process.summary?);
+        Some((epoch, summary.publisher_uptime_ms?.saturating_add((now.time - time).as_millis() as u64)))
+    }
+}
+
+impl Peers {
+    pub fn get_count(&self) -> usize {
+        self.peers.len()
+    }
+
+    pub fn replace_pending_certificates(
+        &mut self,
+        index: usize,
+        certificates: Vec<CertifiedManifest>,
+    ) -> Vec<CertifiedManifest> {
+        std::mem::replace(&mut self.peers[index].process.pending_certificates, certificates)
+    }
+
+    /// Sets the lineage of each peer. One with pending certificates is conflicting.
+    pub fn classify_peers(&mut self, classify_report: impl Fn(&ReplicaReport) -> Lineage) {
+        for Peer { node, report, process, .. } in &mut self.peers {
+            let Some(report) = report else { continue };
+            let pending =
+                process.pending_certificates.last().map(|certified| certified.manifest.get_unverified().number);
+            self.highest_conflicting_number = self.highest_conflicting_number.max(pending.unwrap_or(0));
+            let lineage = if pending.is_some() { Lineage::Conflicting } else { classify_report(report) };
+            if std::mem::replace(&mut process.lineage, lineage) != lineage && lineage == Lineage::Conflicting {
+                tracing::warn!("{node} is ignored: its version {} belongs to another history", report.saved);
+            }
+        }
+    }
+
+    fn iter_responsive_peers(&self, now: Now) -> impl Iterator<Item = &Peer> + Clone {
+        self.peers.iter().enumerate().filter(move |&(index, _)| self.is_responsive(index, now)).map(|(_, peer)| peer)
+    }
+
+    fn has_responsive_quorums(&self, now: Now, condition: impl Fn(&Peer) -> bool) -> bool {
+        count_quorums(self.iter_responsive_peers(now).filter(|peer| condition(peer))) == Operator::BOTH.len()
+    }
+
+    /// Returns whether a quorum of each operator has saved versions of another history.
+    pub fn has_conflicting_quorums(&self, now: Now) -> bool {
+        self.has_responsive_quorums(now, |peer| peer.process.lineage == Lineage::Conflicting && peer.is_continuous())
+    }
+
+    pub fn count_conflicting_own_stores(&self) -> usize {
+        let own_stores = self.peers.iter().filter(|peer| peer.node.party == self.node.party);
+        own_stores.filter(|peer| peer.process.lineage == Lineage::Conflicting).count()
+    }
+
+    /// Returns whether a quorum of each operator vouches that its history has not reached `number`.
+    pub fn has_vouching_quorums_below(&self, number: u64, now: Now) -> bool {
+        self.has_responsive_quorums(now, |peer| {
+            peer.report
+                .as_ref()
+                .and_then(|report| report.current)
+                .is_some_and(|current| current.version.number < number)
+        })
+    }
+
+    /// Returns whether a quorum of one operator holds this history without a loss of data after it.
+    pub fn has_continuous_quorum(&self) -> bool {
+        let holders = self.iter_reports().filter(|(_, _, report)| report.saved > 0 || report.staged.is_some());
+        count_quorums(holders.map(|(index, ..)| &self.peers[index]).filter(|peer| peer.is_continuous())) > 0
+    }
+
+    pub fn has_all_summaries(&self) -> bool {
+        self.iter_reports().all(|(index, ..)| self.peers[index].process.summary.is_some())
+    }
+
+    pub fn iter_summaries(&self) -> impl Iterator<Item = ReplicaSummary> {
+        self.peers.iter().filter_map(|peer| Some(peer.process.summary?.1))
+    }
+
+    /// Returns the wall clocks of the responsive peers.
+    pub fn iter_clocks(&self, now: Now) -> impl Iterator<Item = u64> {
+        self.iter_responsive_peers(now).filter_map(|peer| Some(peer.process.summary?.1.unix_seconds))
+    }
+
+    /// Returns the highest number that another store of this operator has held for the whole retention, or 0.
+    pub fn find_aged_number(&self) -> u64 {
+        let own_stores = self.iter_reports().filter(|(_, node, _)| node.party == self.node.party);
+        own_stores.filter_map(|(index, ..)| Some(self.peers[index].process.summary?.1.aged_number)).max().unwrap_or(0)
+    }
+
+    /// Returns for how long the publisher of `epoch` has run, if it is responsive.
+    pub fn find_publisher_uptime_ms(&self, epoch: u64, now: Now) -> Option<u64> {
+        let publishers = self.iter_responsive_peers(now).filter(|peer| peer.node.role == Role::Publisher);
+        let mut uptimes = publishers.filter_map(|peer| peer.get_publisher_uptime_ms(now));
+        uptimes.find(|&(other, _)| other == epoch).map(|(_, uptime_ms)| uptime_ms)
+    }
+
+    /// Returns the index of another publisher that both operators follow, and that has run for less than `uptime_ms`.
+    pub fn find_later_publisher(&self, uptime_ms: u64, now: Now) -> Option<u32> {
+        let find_index = |peer: &Peer| {
+            let (epoch, other_uptime_ms) = peer.get_publisher_uptime_ms(now)?;
+            Some(get_publisher_index(epoch)).filter(|&index| index != self.node.index && other_uptime_ms < uptime_ms)
+        };
+        let index = self.iter_responsive_peers(now).find_map(find_index)?;
+        self.has_responsive_quorums(now, |peer| find_index(peer) == Some(index)).then_some(index)
+    }
+}
+
+/// Returns how many operators have a quorum among `peers`.
+fn count_quorums<'a>(peers: impl Iterator<Item = &'a Peer>) -> usize {
+    let mut counts = [0; 2];
+    peers.filter_map(|peer| peer.node.party.operator()).for_each(|operator| counts[operator.index()] += 1);
+    counts.into_iter().filter(|&count| count >= STORE_QUORUM).count()
+}

@@ -1,0 +1,224 @@
+//! Restores from a seed file, and the disks that return afterwards.
+
+use blindlist_protocol::{DeploymentSpec, MIN_RESTORE_DISTANCE};
+use blindlist_runtime::Disk;
+use blindlist_runtime::simulation::{DiskImage, HostId};
+use blindlist_server::{SEED_FILE_NAME, export_seed_file};
+
+use crate::cluster::*;
+use crate::history::publish_large_versions;
+
+const REPLICAS: [HostId; 7] = [0, 1, 2, 3, 4, 5, PUBLISHER];
+const STANDBY: HostId = PUBLISHER + 1;
+const CLOCK_ERROR_SECONDS: i64 = 1_000_000;
+
+struct Backup {
+    number: u64,
+    seed_file: Vec<u8>,
+    records: Records,
+}
+
+impl Cluster {
+    fn export_backup(&mut self) -> Backup {
+        let number = self.publish(create_upserts(100..101, "backup")).version;
+        self.wait_for_stores(&STORES, number);
+        let seed_file = export_seed_file(&self.copy_durable_disk(A[0]), &self.trust, Some(number)).unwrap();
+        Backup { number, seed_file, records: self.records.clone() }
+    }
+
+    /// Erases every disk and the prefilter directory, and gives `seeded_hosts` the seed file.
+    fn erase_deployment(&mut self, backup: &Backup, seeded_hosts: &[HostId]) {
+        self.crash_hosts(&REPLICAS);
+        REPLICAS.iter().for_each(|&host| self.world.get_disk(host).wipe());
+        self.filter_disk.wipe();
+        for &host in seeded_hosts {
+            self.world.get_disk(host).save_file(SEED_FILE_NAME, &[&backup.seed_file]).unwrap();
+        }
+        (self.records, self.confirmed) = (backup.records.clone(), [(backup.number, backup.records.clone())].into());
+        self.run_for(2 * SECOND);
+    }
+
+    /// Returns the number of the first publication after the restore.
+    fn restore_backup(&mut self, backup: &Backup, seeded_hosts: &[HostId]) -> u64 {
+        self.erase_deployment(backup, seeded_hosts);
+        self.start_hosts(&REPLICAS);
+        self.publish(create_upserts(200..201, "restored")).version
+    }
+
+    fn copy_current_disk(&mut self, host: HostId) -> DiskImage {
+        self.run_for(SECOND);
+        self.world.get_disk(host).get_image()
+    }
+
+    fn start_with_disk(&mut self, host: HostId, image: &DiskImage) {
+        self.crash_hosts(&[host]);
+        self.world.get_disk(host).restore_image(image);
+        self.start_hosts(&[host]);
+    }
+
+    fn set_clock_offsets(&mut self, hosts: &[HostId], offset_seconds: i64) {
+        hosts.iter().for_each(|&host| self.world.set_wall_clock_offset(host, offset_seconds));
+    }
+}
+
+fn start_cluster(retention_seconds: u64, seed: u64) -> Cluster {
+    let spec =
+        DeploymentSpec { publisher_count: 2, retention_seconds, replication_lane_bytes: 30_000, ..create_spec() };
+    Cluster::start(&spec, seed)
+}
+
+#[test]
+fn repeated_restores_continue_above_the_lost_numbers_whatever_the_publishers_clock() {
+    for (seed, seeded_hosts) in (1..).zip([&REPLICAS[..], &[PUBLISHER], &[B[1]]]) {
+        let mut cluster = start_cluster(3600, seed);
+        let first_backup = cluster.export_backup();
+        for offset_seconds in [CLOCK_ERROR_SECONDS, -CLOCK_ERROR_SECONDS, 0] {
+            for backup in [&cluster.export_backup(), &first_backup] {
+                let lost_number = cluster.publish_versions(3);
+                cluster.set_clock_offsets(&[PUBLISHER], offset_seconds);
+                assert!(cluster.restore_backup(backup, seeded_hosts) >= lost_number + MIN_RESTORE_DISTANCE);
+                let number = cluster.publish_versions(1);
+                assert_eq!(cluster.publish_versions(1), number + 1);
+                cluster.wait_for_stores(&STORES, number + 1);
+                assert!(
+                    STORES.iter().all(|&host| cluster.export_records(host, number + 1).unwrap() == cluster.records)
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn restore_skips_the_lost_numbers_once_although_every_node_restarts_before_and_after() {
+    let mut cluster = start_cluster(3600, 4);
+    let backup = cluster.export_backup();
+    let lost_number = cluster.publish_versions(3);
+    // The stores first run with empty disks, which leaves their state files.
+    cluster.erase_deployment(&backup, &[]);
+    cluster.start_hosts(&STORES);
+    cluster.run_for(2 * SECOND);
+    STORES
+        .iter()
+        .for_each(|&host| cluster.world.get_disk(host).save_file(SEED_FILE_NAME, &[&backup.seed_file]).unwrap());
+    cluster.restart_hosts(&STORES);
+    cluster.run_for(2 * SECOND);
+    cluster.restart_hosts(&REPLICAS);
+    let number = cluster.publish_versions(1);
+    assert!(number >= lost_number + MIN_RESTORE_DISTANCE);
+    cluster.run_for(SECOND);
+    cluster.restart_hosts(&REPLICAS);
+    assert_eq!(cluster.publish_versions(1), number + 1);
+}
+
+#[test]
+fn seed_file_or_empty_disk_refills_one_store_across_a_restore_without_another_jump() {
+    let mut cluster = start_cluster(3600, 5);
+    let backup = cluster.export_backup();
+    cluster.restore_backup(&backup, &REPLICAS);
+    publish_large_versions(&mut cluster, 12);
+    let number = cluster.get_newest_number();
+    cluster.wipe_hosts(&[A[0], B[0], PUBLISHER]);
+    cluster.world.get_disk(A[0]).save_file(SEED_FILE_NAME, &[&backup.seed_file]).unwrap();
+    assert_eq!(cluster.publish_versions(1), number + 1);
+    cluster.run_for(10 * SECOND);
+    let expected = cluster.list_numbers(A[1]);
+    assert_eq!(expected[0], backup.number);
+    assert_eq!([A[0], B[0]].map(|host| cluster.list_numbers(host)), [expected.clone(), expected]);
+}
+
+/// With `has_wrong_clocks` the abandoned history has the higher numbers and epochs. A retention of 1 s removes the
+/// certificates that link it to the backup.
+#[test]
+fn node_with_an_abandoned_history_exits_with_its_files_and_moves_no_other_node() {
+    let cases = [(A[2], 3600), (A[2], 1), (STANDBY, 3600)].map(|case| [(case, false), (case, true)]);
+    for (seed, &((host, retention_seconds), has_wrong_clocks)) in (10..).zip(cases.as_flattened()) {
+        let mut cluster = start_cluster(retention_seconds, seed);
+        let backup = cluster.export_backup();
+        if has_wrong_clocks {
+            cluster.set_clock_offsets(&REPLICAS, CLOCK_ERROR_SECONDS);
+            cluster.restore_backup(&backup, &REPLICAS);
+        }
+        publish_large_versions(&mut cluster, 30);
+        let image = cluster.copy_current_disk(host.min(PUBLISHER));
+        let (lost_number, lost_records) = (cluster.get_newest_number(), cluster.records.clone());
+        cluster.set_clock_offsets(&REPLICAS, 0);
+        let restored_number = cluster.restore_backup(&backup, &REPLICAS);
+        assert_eq!(restored_number < lost_number, has_wrong_clocks, "seed={seed}");
+
+        cluster.start_with_disk(host, &image);
+        cluster.run_for(10 * SECOND);
+        assert!(cluster.world.get_exit_reason(host).is_some_and(|reason| reason.contains("abandoned")), "seed={seed}");
+        assert!(cluster.export_records(host, lost_number).unwrap() == lost_records, "seed={seed}");
+        let number = cluster.publish(create_upserts(300..301, "later")).version;
+        cluster.wait_for_stores(&[A[0], B[0]], number);
+        for (store, number) in [(A[0], restored_number), (B[0], number)] {
+            assert!(cluster.export_records(store, number).unwrap() == cluster.confirmed[&number], "seed={seed}");
+        }
+    }
+}
+
+/// Old copies of every disk leave no sign of the restore, so the numbers repeat, as after a restore by release 0.2.0.
+#[test]
+fn abandoned_history_that_shares_its_numbers_moves_no_other_node() {
+    for (seed, (retention_seconds, restored_count)) in (20..).zip([(3600, 1), (1, 1), (3600, 40)]) {
+        let mut cluster = start_cluster(retention_seconds, seed);
+        let (images, records) = (REPLICAS.map(|host| cluster.copy_current_disk(host)), cluster.records.clone());
+        publish_large_versions(&mut cluster, 30);
+        let lost_image = cluster.copy_current_disk(A[2]);
+        REPLICAS.into_iter().zip(&images).for_each(|(host, image)| cluster.start_with_disk(host, image));
+        (cluster.records, cluster.allows_repeated_numbers) = (records, true);
+        (0..restored_count).for_each(|_| _ = cluster.publish(create_upserts(200..201, "restored")));
+
+        cluster.start_with_disk(A[2], &lost_image);
+        cluster.run_for(10 * SECOND);
+        assert!(cluster.world.get_exit_reason(A[2]).is_some_and(|reason| reason.contains("abandoned")), "seed={seed}");
+        let number = cluster.publish(Vec::new()).version;
+        cluster.wait_for_stores(&B, number);
+        assert!(cluster.export_records(B[0], number).unwrap() == cluster.records, "seed={seed}");
+    }
+}
+
+#[test]
+fn store_that_survives_a_restore_keeps_its_versions_in_the_history() {
+    let mut cluster = start_cluster(3600, 6);
+    let backup = cluster.export_backup();
+    let kept_number = cluster.publish_versions(2);
+    let (image, records) = (cluster.copy_current_disk(B[2]), cluster.records.clone());
+    let lost_number = cluster.publish_versions(2);
+    cluster.erase_deployment(&backup, &REPLICAS);
+    cluster.start_with_disk(B[2], &image);
+    cluster.start_hosts(&REPLICAS);
+    let number = cluster.publish(Vec::new()).version;
+    cluster.wait_for_stores(&STORES, number);
+    assert!(number > lost_number && cluster.list_numbers(A[0]).contains(&kept_number));
+    assert!(cluster.export_records(A[0], number).unwrap() == records);
+}
+
+#[test]
+fn prefilter_directory_shows_the_lost_numbers_when_every_clock_is_behind() {
+    let mut spec = create_spec();
+    spec.generation.prefilter_bits = Some(40);
+    let mut cluster = Cluster::start(&spec, 7);
+    let backup = cluster.export_backup();
+    let lost_number = cluster.restore_backup(&backup, &REPLICAS);
+    cluster.run_for(SECOND);
+    let filter_image = cluster.filter_disk.get_image();
+    cluster.erase_deployment(&backup, &REPLICAS);
+    cluster.filter_disk.restore_image(&filter_image);
+    cluster.set_clock_offsets(&REPLICAS, -CLOCK_ERROR_SECONDS);
+    cluster.start_hosts(&REPLICAS);
+    assert!(cluster.publish(Vec::new()).version > lost_number);
+}
+
+#[test]
+fn second_generation_starts_above_every_number_of_the_first() {
+    let mut spec = create_spec();
+    let max_number = spec.generation.get_clock_number(u64::MAX);
+    spec.generation.number = 2;
+    let mut cluster = Cluster::start(&spec, 8);
+    let first_number = cluster.get_newest_number();
+    assert!(first_number > max_number);
+    cluster.wipe_hosts(&[A[0], PUBLISHER]);
+    assert_eq!(cluster.publish_versions(2), first_number + 2);
+    cluster.check_history(&STORES);
+}

@@ -1,0 +1,25 @@
+# Bug 101: a disk that returned after a restore replaced or stopped the restored history
+
+**Found by.** Independent testers of the stores and of the operator's tools.
+
+**How it showed.** One store or publisher started with its disk from before a restore. If its oldest snapshot was above the restored number, all
+stores installed it and deleted confirmed versions. Otherwise they took its certificates, could apply none, and saved no version again.
+
+**Cause.** Any valid certificate with a higher number entered the history. Nothing compared parents.
+
+**Fix.** A downloaded chain of certificates enters the history only if it contradicts no parent link. A peer with another history is left out of every
+view, so its epochs, votes and numbers move nobody. A node exits, with its files untouched, once a quorum of both operators contradicts it; neither a
+number nor a clock decides who yields. A publisher fences nobody until it has linked its history to the stores'. If retention has removed the linking
+certificates, a snapshot is taken only if it is newer by `Manifest::is_newer_than`, at most 2^20 numbers ahead, and not above what both operators
+vouch for.
+
+**Test.** `node_with_an_abandoned_history_exits_with_its_files_and_moves_no_other_node`,
+`abandoned_history_that_shares_its_numbers_moves_no_other_node`; the scenarios `old_disk_after_restore`, `returning_store_discards_saved_versions` and
+`store_returns_after_restore`.
+
+**Cost.** A disk that is older than the backup, or that missed a restore for longer than the retention, must be erased too. One case stays
+undecidable: an earlier release made the restore, its publisher's clock was behind the lost one's, the linking certificates are pruned, and the disk
+returns while no store vouches.
+
+**Failed attempts.** The first version counted a late download of older, unlinked certificates as a conflict, so that an empty node could exit while
+it refilled. `seed_file_or_empty_disk_refills_one_store_across_a_restore_without_another_jump` found that before it was merged.
