@@ -165,6 +165,11 @@ impl Slice {
         self.buffer.len()
     }
 
+    /// Returns the memory of `leaf`, which is an index into the sub-table, in the layout of the backend.
+    pub fn get_leaf_bytes(&self, leaf: usize) -> &[u8] {
+        self.get_leaf(leaf).as_flattened()
+    }
+
     pub(crate) fn layout(&self) -> &Layout {
         &self.layout
     }

@@ -64,8 +64,12 @@ impl SliceServer {
         for cache in [&mut self.patches, &mut self.slices] {
             cache.advance_builds(replica.jobs(), now, |(name, worker_index)| {
                 let specs = list_slice_specs(self.coding, self.assignment, worker_index);
+                let is_pool = self.assignment.is_pool();
                 Some(replica.spawn_list_job(move |list| {
-                    list.as_ref().and_then(|list| encode_object(list, &specs, name)).map(create_object).ok_or(())
+                    list.as_ref()
+                        .and_then(|list| encode_object(list, &specs, name, is_pool))
+                        .map(create_object)
+                        .ok_or(())
                 }))
             });
         }
@@ -96,11 +100,16 @@ impl SliceServer {
     }
 }
 
-fn encode_object(list: &List, specs: &[SliceSpec], name: ObjectName) -> Option<Vec<u8>> {
+fn encode_object(list: &List, specs: &[SliceSpec], name: ObjectName, is_pool: bool) -> Option<Vec<u8>> {
     match name {
         ObjectName::Slice { version, index } => {
             let (spec, (table, diffs)) = (specs.get(index)?, list.reconstruct_table(version)?);
             let mut slice = encode_slice(table, spec);
+            // Only a pool's worker can verify its slices. The periodic check of the list repairs a fault.
+            let first_part = spec.subtable() * spec.coding().geometry().leaf_count() as usize;
+            if !is_pool && !spec.leaves().all(|leaf| table.verify_part(first_part + leaf)) {
+                return None;
+            }
             for diff in diffs {
                 patch_encoded_slice(spec, &mut slice, &encode_slice_patch(diff, spec)).ok()?;
             }

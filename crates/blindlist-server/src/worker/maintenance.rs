@@ -155,6 +155,7 @@ impl Maintenance {
         let (files, is_last) = (self.files.clone(), slice_index + 1 == table.format.specs.len());
         self.save = (!is_last).then(|| Save { table: Arc::clone(&table), slice_index: slice_index + 1 });
         Task::spawn(&*self.executor, move || {
+            table.verify_coded_slice(slice_index).map_err(|error| Corruption { table: Arc::clone(&table), error })?;
             Ok(match files.save_slice(&table, slice_index) {
                 Ok(()) if is_last => FileChange::Complete(StoredTable::new(table.get_base().id)),
                 Ok(()) => FileChange::Incomplete,
@@ -179,7 +180,7 @@ impl Maintenance {
 
     fn spawn_scrub(&mut self, now: Time, held: &[Arc<VersionSlices>]) -> Option<Task<Result<FileChange, Corruption>>> {
         let format = &self.files.format;
-        if !format.has_whole_rows || now < self.scrub_time {
+        if now < self.scrub_time {
             return None;
         }
         let leaves =

@@ -12,7 +12,7 @@ use blindlist_scan::{Backend, Overlay, Scanner, Slice, SliceError, SliceSpec, en
 use blindlist_table::{Node, TableDiff};
 use lz4_flex::frame::FrameDecoder;
 
-use super::verification::{verify_leaves, verify_patches};
+use super::verification::{compute_checksums, verify_leaves, verify_patches};
 use crate::slice_object::{SliceObject, decompress_part};
 
 const LOCK_MESSAGE: &str = "a panic in a job aborts the process";
@@ -28,6 +28,8 @@ pub(super) enum TableError {
     Slice(#[from] SliceError),
     #[error("slice_index={slice_index} does not match the Merkle root of version {number}")]
     Mismatch { slice_index: usize, number: u64 },
+    #[error("slice_index={slice_index} does not match its checksums")]
+    Checksum { slice_index: usize },
 }
 
 /// What all tables of one worker have in common.
@@ -127,6 +129,8 @@ impl VersionLabel {
 pub(super) struct Table {
     pub format: TableFormat,
     slices: Vec<RwLock<Slice>>,
+    /// For each slice, a checksum of each leaf. It is empty if the Merkle roots can verify the slices.
+    checksums: Vec<Mutex<Vec<u64>>>,
     /// The version whose contents `slices` have between rebases.
     base: Mutex<VersionLabel>,
     /// Includes retired versions for as long as their keys are in flight.
@@ -159,10 +163,28 @@ impl Table {
         self.slices[slice_index].read().expect(LOCK_MESSAGE)
     }
 
-    /// Checks some `leaves` of a slice against the base's Merkle root.
+    /// Checks some `leaves` of a slice against the base's Merkle root, or else their checksums.
     pub fn verify_leaves(&self, slice_index: usize, leaves: std::ops::Range<usize>) -> Result<(), TableError> {
         let (base, slice) = (self.get_base(), self.read_slice(slice_index));
+        self.verify_checksums(slice_index, &slice, leaves.clone())?;
         self.format.verify_slice(slice_index, base.manifest.as_ref(), |root| verify_leaves(&slice, leaves, root))
+    }
+
+    /// Checks a coded slice before it is saved or patched, after which nothing could reveal a memory fault.
+    pub fn verify_coded_slice(&self, slice_index: usize) -> Result<(), TableError> {
+        self.verify_checksums(slice_index, &self.read_slice(slice_index), self.format.specs[slice_index].leaves())
+    }
+
+    fn verify_checksums(
+        &self,
+        slice_index: usize,
+        slice: &Slice,
+        leaves: std::ops::Range<usize>,
+    ) -> Result<(), TableError> {
+        let Some(checksums) = self.checksums.get(slice_index) else { return Ok(()) };
+        let offset = leaves.start - slice.spec().leaves().start;
+        let is_valid = lock(checksums)[offset..].starts_with(&compute_checksums(slice, leaves));
+        if is_valid { Ok(()) } else { Err(TableError::Checksum { slice_index }) }
     }
 
     pub fn verify_all_leaves(&self) -> Result<(), TableError> {
@@ -207,8 +229,10 @@ impl Table {
 impl VersionSlices {
     /// Returns the base version of a new table.
     pub fn create_table(format: TableFormat, label: VersionLabel, slices: Vec<Slice>) -> Arc<Self> {
+        let coded_slices = slices.iter().filter(|_| !format.has_whole_rows);
+        let checksums = coded_slices.map(|slice| Mutex::new(compute_checksums(slice, slice.spec().leaves()))).collect();
         let (overlays, slices) = slices.into_iter().map(|slice| (None, RwLock::new(slice))).unzip();
-        let table = Table { format, slices, base: Mutex::new(label.clone()), versions: Mutex::default() };
+        let table = Table { format, slices, checksums, base: Mutex::new(label.clone()), versions: Mutex::default() };
         Arc::new(table).add_version(label, Difference::default(), overlays)
     }
 
@@ -244,6 +268,7 @@ impl VersionSlices {
                 difference.with_patches(format, slice_index, |patches| table.create_overlay(slice_index, patches))
             };
             let mut overlays = differences.iter().map(create_overlay).collect::<Result<Vec<_>, _>>()?;
+            table.verify_coded_slice(slice_index)?;
             change.with_patches(format, slice_index, |patches| {
                 let mut slice = slice.write().expect(LOCK_MESSAGE);
                 slice.apply_patches(patches)?;
@@ -252,6 +277,10 @@ impl VersionSlices {
                 }
                 Ok(())
             })?;
+            if let Some(checksums) = table.checksums.get(slice_index) {
+                *lock(checksums) =
+                    compute_checksums(&table.read_slice(slice_index), format.specs[slice_index].leaves());
+            }
         }
         for (version, difference) in versions.iter().zip(differences) {
             *lock(&version.difference) = difference;

@@ -1,4 +1,4 @@
-//! Checks of a slice of whole rows against the Merkle root of its sub-table.
+//! Checks of a slice of whole rows against the Merkle root of its sub-table, and checksums for other slices.
 //!
 //! A slice holds every ancestor of its rows, so each leaf can be checked without any other.
 
@@ -7,12 +7,18 @@ use std::ops::Range;
 use blindlist_scan::{PatchLevel, Slice, parse_patches};
 use blindlist_table::{LEAF_LEVELS, LEAF_ROWS, Node, ROW_SIZE, compute_root};
 use rayon::prelude::*;
+use twox_hash::XxHash3_64;
 
 /// The fewest leaves that one thread checks. Less than twice as many are checked on the calling thread.
 const MIN_TASK_LEAF_COUNT: usize = 8;
 
 /// For each level, the XOR differences of rows or nodes with their indices, in index order.
 type Changes<'a> = Vec<Vec<(usize, &'a [u8])>>;
+
+/// Returns a checksum of the memory of each of `leaves`.
+pub(super) fn compute_checksums(slice: &Slice, leaves: Range<usize>) -> Vec<u64> {
+    leaves.map(|leaf| XxHash3_64::oneshot(slice.get_leaf_bytes(leaf))).collect()
+}
 
 /// Returns whether all rows of `leaves`, and all their ancestors, match `root`.
 ///

@@ -203,7 +203,31 @@ fn patches_that_do_not_yield_the_roots_are_rejected() {
 
 #[test]
 fn worker_withdraws_a_table_with_a_flipped_bit_within_the_scrub_period_and_reloads_it() {
-    let fixture = Fixture::new(true);
+    check_withdrawal_and_reload(Fixture::new(true), |row| create_bit_flip(0, row));
+}
+
+/// Worker 0 of a coded cell holds the first columns of sub-table 0.
+fn create_coded_bit_flip(index: u32) -> TableDiff {
+    let row = RowDiff { subtable: 0, index, difference: std::array::from_fn(|i| u8::from(i == 0)) };
+    TableDiff { rows: vec![row], ..TableDiff::default() }
+}
+
+#[test]
+fn coded_worker_withdraws_a_slice_with_a_flipped_bit_within_the_scrub_period_and_reloads_it() {
+    check_withdrawal_and_reload(Fixture::new(false), create_coded_bit_flip);
+}
+
+#[test]
+fn rebase_does_not_hide_a_flipped_bit_of_a_coded_slice() {
+    let mut fixture = Fixture::new(false);
+    let parent = fixture.create_table();
+    let diff = fixture.publish_version(20);
+    let version = fixture.derive_version(&parent, &diff).unwrap();
+    parent.table.corrupt_slices(&create_coded_bit_flip(7));
+    assert!(version.rebase_table().is_err());
+}
+
+fn check_withdrawal_and_reload(fixture: Fixture, create_fault: fn(u32) -> TableDiff) {
     fixture.save_table(&fixture.create_table().table);
     let (trust, id) = (Trust::new(&fixture.deployment.trust).unwrap(), fixture.manifest.compute_id());
     let (settings, mut now) = (&fixture.deployment.topologies[0].settings, Time::default());
@@ -216,7 +240,7 @@ fn worker_withdraws_a_table_with_a_flipped_bit_within_the_scrub_period_and_reloa
     };
     assert!((0..2500).all(|_| run_tick(&mut slices)));
     for (mismatch_count, row) in (1..).zip([0, 5119, 2500]) {
-        slices.find_version(id.get_key()).unwrap().table.corrupt_slices(&create_bit_flip(0, row));
+        slices.find_version(id.get_key()).unwrap().table.corrupt_slices(&create_fault(row));
         assert!((0..2402).any(|_| !run_tick(&mut slices)), "row={row}");
         assert_eq!((slices.table_mismatch_count, slices.get_held_keys()), (mismatch_count, vec![]));
         assert!(run_tick(&mut slices));
