@@ -52,7 +52,8 @@ pub(crate) const STANDBY_COOKIE: [u8; COOKIE_SIZE] = [0xff; COOKIE_SIZE];
 pub(crate) const RESPONSE_PART_COUNT: usize = 5;
 pub(crate) const RESPONSE_PART_SIZE: usize = TrailerKind::Response.get_size().div_ceil(RESPONSE_PART_COUNT);
 
-const FLAG_SEALED: u8 = 1;
+/// The bit of a datagram's first byte that is set if it belongs to a session.
+pub const FLAG_SEALED: u8 = 1;
 const FLAG_KEY_PHASE: u8 = 2;
 const TRAILER_SHIFT: u8 = 2;
 /// The format version, in the top three bits of the flags.

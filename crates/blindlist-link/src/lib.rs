@@ -26,7 +26,7 @@ mod x25519;
 pub use channel::RekeyPolicy;
 pub use client::ClientLink;
 pub use counters::{LinkCounters, ReceiveCounts};
-pub use datagram::{MAX_CREDENTIAL_SIZE, get_route, is_unsealed};
+pub use datagram::{FLAG_SEALED, MAX_CREDENTIAL_SIZE, get_route, is_unsealed};
 pub use frame::{
     FRAME_HEADER_SIZE, FRAME_LANE_CHUNK, FRAME_LANE_REQUEST, FrameWriter, Frames, PlaintextTick,
     get_frame_overflow_count, record_frame_overflow,

@@ -196,3 +196,17 @@ fn socket_that_is_bound_to_all_addresses_replies_from_the_address_of_each_reques
         }
     }
 }
+
+#[test]
+fn datagram_with_priority_is_delivered_before_an_earlier_flood_without() {
+    let (mut driver, addresses) = bind_driver(1);
+    driver.add_low_priority_queue(0, 1).unwrap();
+    assert!(Driver::bind(&addresses).is_err() && driver.local_addresses() == addresses);
+    let (client, mut node) = (connect_socket(addresses[0]), TestNode::default());
+    for first_byte in [[2; 50], [3; 50]].concat() {
+        client.send(&[first_byte]).unwrap();
+    }
+    run_until(&mut driver, &mut node, |node| node.received.len() == 100);
+    let received = Vec::from_iter(node.received.iter().map(|(socket, _, datagram)| (*socket, datagram[0])));
+    assert_eq!(received, [[(0, 3); 50], [(0, 2); 50]].concat());
+}

@@ -22,7 +22,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use blindlist_api::ProcessName;
-use blindlist_runtime::{Driver, DriverCounters, Node, PartitionSwitch, abort_on_panic, raise_thread_priority};
+use blindlist_runtime::{
+    Driver, DriverCounters, Node, PartitionSwitch, SocketIndex, abort_on_panic, raise_thread_priority,
+};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Handle;
 use tokio::signal::unix::SignalKind;
@@ -74,6 +76,13 @@ impl Service {
         let service = Self { name, driver, runtime, stop_flag };
         service.watch_owner()?;
         Ok(service)
+    }
+
+    /// See [`Driver::add_low_priority_queue`]. Where the system refuses that, all datagrams share one queue.
+    pub fn add_low_priority_queue(&mut self, socket: SocketIndex, priority_mask: u8) {
+        if let Err(error) = self.driver.add_low_priority_queue(socket, priority_mask) {
+            tracing::warn!("cannot queue handshakes separately, so many joining clients may delay others: {error}");
+        }
     }
 
     /// Calls `handler`, off the link thread, after each `SIGHUP`.

@@ -38,6 +38,8 @@ const MAX_EVENT_COUNT: usize = 256;
 /// Owns a node's sockets and calls its handlers.
 pub struct Driver {
     sockets: Vec<Socket>,
+    /// The index by which the node knows each of `sockets`. A low-priority queue has that of the socket that it shares.
+    node_indices: Vec<SocketIndex>,
     epoll: OwnedFd,
     ready_sockets: Vec<SocketIndex>,
     /// An absolute `CLOCK_BOOTTIME` timer has no slack, and expires at once after a suspend.
@@ -66,6 +68,7 @@ impl Driver {
         }
         let can_coalesce = sockets.iter().all(|socket| socket.receive_buffer_size >= MIN_COALESCING_BUFFER_SIZE);
         Ok(Self {
+            node_indices: (0..sockets.len()).collect(),
             sockets,
             epoll,
             ready_sockets: Vec::new(),
@@ -83,9 +86,26 @@ impl Driver {
         })
     }
 
+    /// Queues the datagrams for `socket` whose first byte has no bit of `priority_mask` separately in the kernel.
+    ///
+    /// They are delivered only while no other queue has a backlog, so a flood of them delays and displaces nothing else.
+    pub fn add_low_priority_queue(&mut self, socket: SocketIndex, priority_mask: u8) -> io::Result<()> {
+        let queue = self.sockets[socket].bind_low_priority_socket(priority_mask)?;
+        epoll::add(
+            &self.epoll,
+            &queue.udp,
+            epoll::EventData::new_u64(self.sockets.len() as u64),
+            epoll::EventFlags::IN,
+        )?;
+        self.sockets.push(queue);
+        self.node_indices.push(socket);
+        Ok(())
+    }
+
     /// Returns the bound addresses, by socket index.
     pub fn local_addresses(&self) -> Vec<SocketAddr> {
-        self.sockets.iter().map(|socket| socket.address).collect()
+        let indices = (0..self.sockets.len()).filter(|&index| self.node_indices[index] == index);
+        indices.map(|index| self.sockets[index].address).collect()
     }
 
     /// Returns the smallest receive buffer in bytes. Without `CAP_NET_ADMIN`, `net.core.rmem_max` limits it.
@@ -176,6 +196,7 @@ impl Driver {
                 let tokens = events.iter().map(|event| event.data.u64()).filter(|&token| token != TIMER_TOKEN);
                 self.ready_sockets.clear();
                 self.ready_sockets.extend(tokens.map(|token| token as SocketIndex));
+                self.ready_sockets.sort_by_key(|&index| self.node_indices[index] != index);
                 Ok(())
             }
             // SIGCONT interrupts the wait, and the datagrams of the pause are queued by then.
@@ -190,16 +211,24 @@ impl Driver {
             let mut has_backlog = self.ready_sockets.len() >= MAX_EVENT_COUNT - 1;
             let mut has_received = false;
             for &index in &self.ready_sockets {
+                let node_index = self.node_indices[index];
+                if node_index != index && has_backlog {
+                    continue;
+                }
                 let message_count = self.receive_buffers.receive_batch(&mut self.sockets[index], &self.counters);
                 if !self.partition.is_partitioned() {
                     self.receive_buffers.deliver_batch(
                         node,
-                        index,
-                        &mut self.sockets[index].local_addresses,
+                        node_index,
+                        &mut self.sockets[node_index].local_addresses,
                         &self.counters,
                     );
                 }
                 has_backlog |= message_count == MESSAGES_PER_RECEIVE;
+                if node_index != index && has_backlog {
+                    // The link thread of another node on this CPU would otherwise wait for a whole real-time slice.
+                    std::thread::yield_now();
+                }
                 has_received |= message_count > 0;
             }
             let now = read_time();

@@ -80,7 +80,8 @@ impl ManagedNode for Worker {
 }
 
 pub fn run_frontend(arguments: NodeArguments) -> Result<()> {
-    let (process, resources) = NodeProcess::open(arguments, Role::Frontend)?;
+    let (mut process, resources) = NodeProcess::open(arguments, Role::Frontend)?;
+    process.service.add_low_priority_queue(Frontend::PUBLIC_SOCKET, blindlist_link::FLAG_SEALED);
     let frontend = Frontend::new(&process.loaded.config, process.loaded.secret.clone(), resources, read_clock())?;
     let (generation, settings) = (process.trust.generation(), &process.loaded.config.get_topology()?.settings);
     let requests_per_second = 1000_usize.div_ceil(generation.request_interval_ms as usize);
