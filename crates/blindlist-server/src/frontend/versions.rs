@@ -25,7 +25,8 @@ use crate::peer_errors::WrongObject;
 use crate::replica::files::BEFORE_ANY_EXPIRY;
 
 /// More than the live versions, so that a client whose prefilter lags can still fetch the deltas in between.
-const MAX_KNOWN_VERSIONS: usize = MAX_LIVE_VERSIONS + 4;
+/// A store that is cut off from its peers vouches for as many old versions again.
+const MAX_KNOWN_VERSIONS: usize = 2 * MAX_LIVE_VERSIONS + 4;
 
 /// A saved version that some store has vouched for.
 struct KnownVersion {
