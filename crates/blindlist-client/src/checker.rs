@@ -105,6 +105,11 @@ impl Checker {
         self.get_shared().trust.generation().clone()
     }
 
+    /// Returns the version of the prefilter that checks meet, also while the links do not follow it and no status names it.
+    pub fn get_filter_number(&self) -> Option<u64> {
+        lock(&self.get_shared().view).get_filter_number()
+    }
+
     /// Returns the client's state.
     pub fn get_status(&self, now: Now) -> ClientStatus {
         let shared = self.get_shared();

@@ -175,7 +175,7 @@ impl Parameters {
         (settings.batch_interval_ms, settings.reply_delay_ms, settings.reply_timeout_ms) = (250, 2250, 2250);
     }
 
-    /// Lets versions expire within a run with a long tick. Checks with several lookups may then time out.
+    /// Lets versions expire within a run with a long tick.
     pub(crate) fn shorten_freshness(&mut self) {
         let generation = &mut self.spec.generation;
         generation.freshness_ms = generation.freshness_ms.min(20_000 + 6 * generation.request_interval_ms);

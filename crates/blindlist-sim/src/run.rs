@@ -52,9 +52,7 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
     if schedule != Schedule::Malicious && random.next_below(if is_pool(&parameters) { 4 } else { 24 }) == 0 {
         schedule = Schedule::SingleWorker;
     }
-    if !schedule.is_tolerated() {
-        parameters.shorten_freshness();
-    }
+    parameters.shorten_freshness();
     tracing::info!("{schedule:?} schedule with {parameters:?}");
     let slot_kind = parameters.spec.generation.get_slot_kind();
     let cell_kind = if is_pool(&parameters) { "pool" } else { "coded cell" };
@@ -78,11 +76,16 @@ pub fn compare_with_idle_run(
     parameters: Parameters,
     run: impl Fn(Parameters) -> Result<Simulation, Violation>,
 ) -> Result<Simulation, Violation> {
-    let busy = run(parameters.clone())?;
-    let idle = run(Parameters { load: 0.0, ..parameters })?;
+    let mut busy = run(parameters.clone())?;
+    let mut idle = run(Parameters { load: 0.0, ..parameters })?;
     // The busy run lasts longer if it waits for the result of a final check.
-    let end_time = busy.cluster().get_time().min(idle.cluster().get_time());
-    let Some(time) = busy.trace().find_difference(idle.trace()).filter(|&time| time <= end_time) else {
+    let end_time = busy.cluster().get_time().max(idle.cluster().get_time());
+    for simulation in [&mut busy, &mut idle] {
+        while simulation.cluster().get_time() < end_time {
+            simulation.run_step()?;
+        }
+    }
+    let Some(time) = busy.trace().find_difference(idle.trace()) else {
         return Ok(busy);
     };
     let message = "the observable traffic of busy clients differs from that of idle clients".to_owned();

@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, Receiver, Sender};
 
-use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate, ClientStatus};
+use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate};
 use blindlist_runtime::simulation::{HostId, draw_bool};
 use blindlist_runtime::{Random, Time};
 use blindlist_url::{CanonicalUrl, hash_expression};
@@ -119,8 +119,8 @@ impl Workload {
         self.check_count += 1;
         let now = process.read_clock(cluster.world.read_clock(client));
         let caller = CallerId(self.check_count % CALLER_COUNT as u64);
-        let ClientStatus { filter_version: filter_number, version: version_number, .. } =
-            process.checker.get_status(now);
+        let (filter_number, version_number) =
+            (find_filter_number(cluster, client), process.checker.get_status(now).version);
         let mut may_be_cached = false;
         for expression in list_url_expressions(&url) {
             may_be_cached |= !self.checked_expressions.insert((client, caller, expression));
@@ -152,7 +152,7 @@ impl Workload {
                 check.provisional_updates.push(ProvisionalUpdate {
                     update: event.update,
                     is_immediate: event.time == check.local_submit_time,
-                    filter_number: cluster.get_client_status(check.client).and_then(|status| status.filter_version),
+                    filter_number: find_filter_number(cluster, check.client),
                 });
                 continue;
             };
@@ -181,6 +181,11 @@ impl Workload {
             _ => format_page_url(cluster, site),
         }
     }
+}
+
+/// Returns the prefilter that the status of `client` names, or else the one that it holds.
+fn find_filter_number(cluster: &Cluster, client: HostId) -> Option<u64> {
+    cluster.get_client_status(client)?.filter_version.or(cluster.get_client(client)?.checker.get_filter_number())
 }
 
 /// The queue of such a client holds five lookups, and an expression may take two.

@@ -49,8 +49,6 @@ pub(crate) struct Interception {
 struct Upstream {
     session: SessionId,
     link: ClientLink,
-    /// The frames of each datagram that arrived during the handshake of `link`. A real frontend would have had them.
-    waiting_datagrams: Vec<Vec<Frame>>,
 }
 
 pub(crate) struct ProxiedFrontend {
@@ -110,12 +108,8 @@ impl ProxiedFrontend {
             Upstream {
                 session,
                 link: ClientLink::new(address, self.node.into(), UPSTREAM_SHAPE, UPSTREAM_ROUTE, prologue, trust),
-                waiting_datagrams: Vec::new(),
             }
         });
-        if !upstream.link.is_connected() {
-            upstream.waiting_datagrams.push(frames.to_vec());
-        }
         let mut output = BufferedOutput::default();
         upstream.link.send_tick(now, &mut *self.random, 0, &mut output, |writer| {
             frames.iter().for_each(|(kind, body)| _ = writer.push_bytes(*kind, body));
@@ -139,9 +133,7 @@ impl ProxiedFrontend {
             frames.extend(upstream.link.handle_datagram(now, address, datagram).into_iter().flat_map(copy_frames));
         }
         if frames.is_empty() {
-            let session = upstream.session;
-            let waiting = upstream.link.is_connected().then(|| std::mem::take(&mut upstream.waiting_datagrams));
-            return waiting.iter().flatten().for_each(|frames| self.forward_request(now, session, frames));
+            return;
         }
         let mut shared = self.shared.borrow_mut();
         let attack = shared.attacks[self.operator.index()];

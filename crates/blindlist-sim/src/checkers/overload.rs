@@ -8,13 +8,10 @@ use crate::workload::{CALLER_COUNT, Workload};
 
 /// A client notices an expired check within a tick and this long.
 const EXPIRY_SLACK: Duration = Duration::from_millis(1100);
-/// The queues of this many clients are checked also while they have no pending check. More would slow the large seeds.
-const MAX_IDLE_CLIENT_COUNT: usize = 10;
 
 pub(crate) fn check_queues(cluster: &Cluster, workload: &Workload) -> Result<(), String> {
     let generation = cluster.generation();
-    let mut oldest_checks: BTreeMap<_, _> =
-        cluster.list_clients().into_iter().take(MAX_IDLE_CLIENT_COUNT).map(|host| (host, None)).collect();
+    let mut oldest_checks: BTreeMap<_, _> = cluster.list_clients().into_iter().map(|host| (host, None)).collect();
     for check in workload.iter_pending() {
         oldest_checks.entry(check.client).or_default().get_or_insert(check);
     }

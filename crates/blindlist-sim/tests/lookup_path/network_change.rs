@@ -138,6 +138,13 @@ fn client_without_a_network_backs_off_to_its_tick_and_joins_soon_after_a_short_o
         // A request goes to four frontends.
         let count_requests =
             |age: u32| send_times.borrow().iter().filter(|&&time| end - time <= age * SECOND).count() / 4;
+        // The client keeps the join pace for 5 s, and then slows down.
+        let [first_count, second_count] =
+            [0, 5].map(|start| count_requests(outage_seconds - start) - count_requests(outage_seconds - start - 5));
+        assert!(
+            (19..=21).contains(&first_count) && second_count <= 12,
+            "{first_count} and {second_count} requests in 5 s"
+        );
         assert!(count_requests(600) <= 100, "{} requests in {outage_seconds} s", count_requests(600));
         assert!(outage_seconds < 600 || count_requests(300) == 10, "{} requests in 10 ticks", count_requests(300));
         cluster.world.set_host_conditions(host, NetworkConditions::default());

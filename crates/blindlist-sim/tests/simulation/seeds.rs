@@ -77,6 +77,12 @@ fn second_table_replacement_waits_for_the_listing_of_the_first() {
     assert!(run_seed(50_720).unwrap().get_count("reseeds") >= 2);
 }
 
+/// A client without a session is paused, and its next retry follows after a tick and a part of the send window.
+#[test]
+fn retries_after_a_pause_keep_the_stagger_of_a_join() {
+    run_seed(401_548).unwrap();
+}
+
 /// A client's prefilter arrives at a version that its statuses have skipped, ahead of the version that its slots name.
 #[test]
 fn prefilter_ahead_of_the_slots_is_not_overruled_by_their_cache() {

@@ -56,10 +56,12 @@ impl RequestLink {
     /// Returns the range of the next gap if the client may be retrying. Its first gap after a pause has no predecessor.
     fn find_retry_range(&self, interval: Duration) -> Option<RangeInclusive<Duration>> {
         let shortest = *get_gap_range(JOIN_INTERVAL).end();
-        let (start, end) =
-            self.previous_gap.map(|gap| gap + gap / RETRY_GROWTH_DIVISOR).map_or((shortest, interval), |gap| {
+        let (start, end) = self.previous_gap.map(|gap| gap + gap / RETRY_GROWTH_DIVISOR).map_or(
+            (shortest, interval + MAX_SEND_WINDOW),
+            |gap| {
                 (shortest.max(gap.min(interval).saturating_sub(MAX_RETRY_ERROR)), gap.min(interval) + MAX_RETRY_ERROR)
-            });
+            },
+        );
         (!self.was_sealed && !self.has_retried && self.join_start.is_some()).then_some(start..=end)
     }
 
