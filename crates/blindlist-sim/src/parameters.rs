@@ -181,6 +181,12 @@ impl Parameters {
         generation.freshness_ms = generation.freshness_ms.min(20_000 + 6 * generation.request_interval_ms);
     }
 
+    /// Lowers a pool's `reply_timeout_ms` to the least that is valid: seven batch ticks, or `reply_delay_ms`.
+    pub(crate) fn shorten_reply_timeout(&mut self) {
+        let settings = &mut self.spec.settings;
+        settings.reply_timeout_ms = settings.reply_delay_ms.max(7 * settings.batch_interval_ms);
+    }
+
     /// Returns the factor by which a long client tick stretches a fault schedule.
     pub(crate) fn get_time_scale(&self) -> u32 {
         1 + self.spec.generation.request_interval_ms / 7500

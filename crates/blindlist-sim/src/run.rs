@@ -53,6 +53,9 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
         schedule = Schedule::SingleWorker;
     }
     parameters.shorten_freshness();
+    if is_pool(&parameters) && random.next_below(4) == 0 {
+        parameters.shorten_reply_timeout();
+    }
     tracing::info!("{schedule:?} schedule with {parameters:?}");
     let slot_kind = parameters.spec.generation.get_slot_kind();
     let cell_kind = if is_pool(&parameters) { "pool" } else { "coded cell" };
