@@ -14,6 +14,7 @@ certificates, a snapshot is taken only if it is newer by `Manifest::is_newer_tha
 vouch for.
 
 **Test.** `node_with_an_abandoned_history_exits_with_its_files_and_moves_no_other_node`,
+`returning_disks_frontends_and_mirrors_undo_no_restore` in the simulator,
 `abandoned_history_that_shares_its_numbers_moves_no_other_node`; the scenarios `old_disk_after_restore`, `returning_store_discards_saved_versions` and
 `store_returns_after_restore`.
 

@@ -1,4 +1,3 @@
-# expected-failure: 507
 """OPS2, DUR6: a store whose disk is full at its first start must continue, or exit with a code that its unit restarts.
 
 The data directory has room for the seed file but not for the snapshot in it. The control has room for both.

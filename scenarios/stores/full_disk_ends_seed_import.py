@@ -1,4 +1,3 @@
-# expected-failure: 507
 """DUR6, OPS2: a store whose disk is full while it imports a seed file recovers once there is room.
 
 The loop below restarts the store as its systemd unit does: after any exit code except 2.

@@ -38,7 +38,7 @@ mod time;
 pub use disk::{Bytes, Disk};
 pub use executor::{Executor, InlineExecutor, Job, Task};
 pub use mutex::{lock, try_lock};
-pub use node::{MAX_DATAGRAM_SIZE, Node, SocketIndex, Transmit, get_subscriber_prefix};
+pub use node::{ExitReason, MAX_DATAGRAM_SIZE, Node, SocketIndex, Transmit, get_subscriber_prefix};
 pub use random::{OsRandom, Random, SeededRandom};
 pub use time::{Now, Time};
 #[cfg(feature = "system")]

@@ -57,7 +57,25 @@ pub trait Node {
     }
 
     /// Returns why the process must exit, if it must.
-    fn get_exit_reason(&self) -> Option<String> {
+    fn get_exit_reason(&self) -> Option<ExitReason> {
         None
     }
 }
+
+/// Why a [`Node`] ends its process.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ExitReason {
+    /// Another start would end in the same way, or do harm.
+    Permanent(String),
+    /// Another start may succeed, so a supervisor should make one.
+    Temporary(String),
+}
+
+impl std::fmt::Display for ExitReason {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (Self::Permanent(message) | Self::Temporary(message)) = self;
+        formatter.write_str(message)
+    }
+}
+
+impl std::error::Error for ExitReason {}

@@ -52,8 +52,8 @@ impl Node for TestNode {
         self.reply_socket
     }
 
-    fn get_exit_reason(&self) -> Option<String> {
-        self.exit_reason.clone()
+    fn get_exit_reason(&self) -> Option<blindlist_runtime::ExitReason> {
+        self.exit_reason.clone().map(blindlist_runtime::ExitReason::Permanent)
     }
 }
 

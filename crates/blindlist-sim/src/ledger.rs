@@ -26,6 +26,10 @@ pub(crate) struct Ledger {
     versions: BTreeMap<u64, (SavedVersion, List)>,
     /// When both operators had confirmed each version, which may be before any node knows it.
     save_times: BTreeMap<u64, Time>,
+    /// The parent of the next version, which is not the newest one just after a restore.
+    parent_number: u64,
+    /// The version of the last restore, before which the stores hold none.
+    backup_number: u64,
 }
 
 impl Ledger {
@@ -37,6 +41,20 @@ impl Ledger {
     /// Returns those of `numbers` that versions have.
     pub fn iter_numbers(&self, numbers: impl RangeBounds<u64>) -> impl Iterator<Item = u64> {
         self.versions.keys().copied().filter(move |number| numbers.contains(number))
+    }
+
+    /// Records that every version but `number` is gone from the stores.
+    pub fn record_restore(&mut self, number: u64) {
+        (self.parent_number, self.backup_number) = (number, number);
+    }
+
+    /// Returns the version `number` and the ancestors that the stores must hold, in ascending order.
+    pub fn list_retained_numbers(&self, number: u64) -> Vec<u64> {
+        let get_parent = |version: &&SavedVersion| self.get_version(version.manifest().parent.number);
+        let ancestors = std::iter::successors(self.get_version(number), get_parent).map(|version| version.id().number);
+        let mut numbers = Vec::from_iter(ancestors.take_while(|&number| number >= self.backup_number));
+        numbers.reverse();
+        numbers
     }
 
     pub fn get_version(&self, number: u64) -> Option<&SavedVersion> {
@@ -102,7 +120,7 @@ impl Ledger {
         let Ok((version, table)) = read_saved_version(&**disk, &cluster.environment.trust, Some(number)) else {
             return Ok(false);
         };
-        let parent = self.get_version(self.get_newest_number()).map_or(VersionId::default(), SavedVersion::id);
+        let parent = self.get_version(self.parent_number).map_or(VersionId::default(), SavedVersion::id);
         if version.manifest().parent != parent {
             return Err(format!("version {number} at {} does not descend from the saved one", cluster.get_name(host)));
         }
@@ -110,6 +128,7 @@ impl Ledger {
         check_successor(self.get_list(parent.number).unwrap_or(&List::new()), &list)
             .map_err(|error| format!("version {number} {error}"))?;
         self.versions.insert(number, (version, list));
+        self.parent_number = number;
         Ok(true)
     }
 }

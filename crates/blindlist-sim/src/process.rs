@@ -11,7 +11,7 @@ use blindlist_client::{Checker, ClientNode, ClientOptions, DiskFetcher, FilterLo
 use blindlist_protocol::messages::client::{Admission, ResponseStatus};
 use blindlist_protocol::{ClientConfig, Deployment, NodeId, Role, Trust};
 use blindlist_runtime::simulation::{HostContext, SimulatedDisk};
-use blindlist_runtime::{InlineExecutor, Node, Now, SeededRandom, SocketIndex, Time, Transmit};
+use blindlist_runtime::{ExitReason, InlineExecutor, Node, Now, SeededRandom, SocketIndex, Time, Transmit};
 use blindlist_server::{Frontend, Publisher, StartError, Store, Worker};
 
 use crate::adversary::{FaultyWorker, Interception, ProxiedFrontend};
@@ -140,7 +140,7 @@ impl Node for Process {
         dispatch!(self, node => node.get_next_deadline())
     }
 
-    fn get_exit_reason(&self) -> Option<String> {
+    fn get_exit_reason(&self) -> Option<ExitReason> {
         dispatch!(self, node => node.get_exit_reason())
     }
 }

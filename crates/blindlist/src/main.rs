@@ -15,7 +15,9 @@ mod small_profile;
 use std::io;
 use std::process::ExitCode;
 
+use blindlist_runtime::ExitReason;
 use clap::Parser;
+use rustix::io::Errno;
 
 /// The exit code of a usage error or a failure. clap uses the same, and `check` reserves 1 and 3 for results.
 const ERROR_EXIT_CODE: u8 = 2;
@@ -47,7 +49,11 @@ fn main() -> ExitCode {
 
 /// Matches the failures that can end without a change of configuration, such as an address that comes late at boot.
 fn is_temporary(error: &anyhow::Error) -> bool {
-    use io::ErrorKind::{AddrNotAvailable, NetworkDown, OutOfMemory, QuotaExceeded, StorageFull};
-    let mut kinds = error.chain().filter_map(|cause| cause.downcast_ref().map(io::Error::kind));
-    kinds.any(|kind| matches!(kind, AddrNotAvailable | NetworkDown | OutOfMemory | QuotaExceeded | StorageFull))
+    use io::ErrorKind::{AddrInUse, AddrNotAvailable, NetworkDown, OutOfMemory, QuotaExceeded, StorageFull};
+    let is_temporary_cause = |cause: &io::Error| {
+        matches!(cause.kind(), AddrInUse | AddrNotAvailable | NetworkDown | OutOfMemory | QuotaExceeded | StorageFull)
+            || matches!(Errno::from_io_error(cause), Some(Errno::IO | Errno::MFILE | Errno::NFILE | Errno::NOBUFS))
+    };
+    matches!(error.downcast_ref(), Some(ExitReason::Temporary(_)))
+        || error.chain().filter_map(|cause| cause.downcast_ref()).any(is_temporary_cause)
 }

@@ -333,7 +333,7 @@ impl World {
         }
         let Some(process) = host.process.as_mut().filter(|_| host.state == HostState::Running) else { return };
         if let Some(reason) = process.node.get_exit_reason() {
-            host.exit_reason = Some(reason);
+            host.exit_reason = Some(reason.to_string());
             return self.crash_host(id, Crash::Kill);
         }
         let generation = host.generation;

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::listener::{Listener, OutgoingTick, Queues, STREAM_FLOW_INFO, StreamLimits};
-use crate::{Node, Now, PartitionSwitch, SocketIndex, Time, Transmit, read_clock};
+use crate::{ExitReason, Node, Now, PartitionSwitch, SocketIndex, Time, Transmit, read_clock};
 
 /// While there are streams, their datagrams are collected at this interval and before each of the node's deadlines.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -98,7 +98,7 @@ impl<N: Node> Node for StreamNode<N> {
         self.node.get_coalescing_interval()
     }
 
-    fn get_exit_reason(&self) -> Option<String> {
+    fn get_exit_reason(&self) -> Option<ExitReason> {
         self.node.get_exit_reason()
     }
 }

@@ -26,7 +26,7 @@ use blindlist_protocol::{
     CertifiedManifest, DecodeError, Delegated, Digest, Manifest, SavedVersion, Trust, TrustError, VersionId,
     VersionKey, decode, decode_prefix, encode,
 };
-use blindlist_runtime::Disk;
+use blindlist_runtime::{Disk, ExitReason};
 use blindlist_table::{Metadata, PrefilterError, TableError};
 
 use super::metadata::{MetadataDigests, VersionMetadata, has_metadata_section};
@@ -74,6 +74,12 @@ pub enum HistoryError {
 }
 
 impl HistoryError {
+    /// Returns the error after `context`. A failed disk operation is temporary, and wrong contents are permanent.
+    pub(crate) fn to_exit_reason(&self, context: &str) -> ExitReason {
+        let message = format!("{context}: {self}");
+        if matches!(self, Self::Disk(_)) { ExitReason::Temporary(message) } else { ExitReason::Permanent(message) }
+    }
+
     /// Returns whether the file is undamaged but was written by another deployment or release.
     pub(crate) fn is_foreign(&self) -> bool {
         matches!(self, Self::UnsupportedFormat { .. } | Self::Untrusted(_))

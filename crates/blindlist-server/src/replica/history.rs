@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use blindlist_protocol::messages::replication::ReplicaReport;
 use blindlist_protocol::{CertifiedManifest, MIN_RESTORE_DISTANCE, Manifest, VersionId};
 
 use super::files::{FileKind, FileName};
@@ -46,6 +47,12 @@ impl Coverage {
     /// Returns the newest snapshot from which the version `number` can be rebuilt.
     pub fn find_snapshot(&self, number: u64) -> Option<u64> {
         self.snapshots.iter().copied().rfind(|&snapshot| snapshot <= number)
+    }
+
+    /// Returns whether the sender of `report` has an older snapshot, and the versions that connect it to these.
+    pub fn is_extended_by(&self, report: &ReplicaReport) -> bool {
+        let is_older = |(first, _)| self.snapshots.first().is_none_or(|&own_first| first < own_first);
+        report.saved >= self.first_number && report.snapshots.is_some_and(is_older)
     }
 
     pub fn get_snapshot_range(&self) -> Option<(u64, u64)> {

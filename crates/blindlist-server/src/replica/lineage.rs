@@ -6,7 +6,7 @@
 
 use blindlist_protocol::messages::replication::ReplicaReport;
 use blindlist_protocol::{CertifiedManifest, STORE_COUNT};
-use blindlist_runtime::Now;
+use blindlist_runtime::{ExitReason, Now};
 
 use super::Replica;
 use super::history::History;
@@ -64,10 +64,10 @@ impl Replica {
                 self.archive.history.remove_after(saved);
             }
         } else if is_contradicted || self.peers.has_vouching_quorums_below(self.loaded_version.unwrap_or(0), now) {
-            self.pipeline.exit_reason = Some(format!(
+            self.pipeline.exit_reason = Some(ExitReason::Permanent(format!(
                 "the data directory holds version {saved} of a history that a restore has abandoned: the stores of both \
                  operators hold another; export what you need, then erase the directory"
-            ));
+            )));
         }
     }
 

@@ -36,7 +36,7 @@ use blindlist_protocol::{
     CertifiedManifest, ConfigError, Delegated, Manifest, NodeConfig, NodeId, NodeSecret, Operator, Receipt,
     Replication, Role, Trust, VersionId, decode,
 };
-use blindlist_runtime::{Now, Task, Time, Transmit};
+use blindlist_runtime::{ExitReason, Now, Task, Time, Transmit};
 
 use self::agreement::{StoredVersions, View};
 use self::archive::Archive;
@@ -193,8 +193,8 @@ impl Replica {
         self.pipeline.is_idle()
     }
 
-    /// Returns why a corrupt list cannot be repaired in this process.
-    pub fn get_exit_reason(&self) -> Option<String> {
+    /// Returns why the process cannot continue: its list is beyond repair, or its history is abandoned.
+    pub fn get_exit_reason(&self) -> Option<ExitReason> {
         self.pipeline.exit_reason.clone()
     }
 
@@ -377,10 +377,8 @@ impl Replica {
 
     pub fn get_status(&self, now: Now) -> ReplicaStatus {
         let (manifest, oldest_version) = (self.get_saved_manifest(), self.archive.coverage.snapshots.first().copied());
-        let has_older_version = |(_, _, report): (_, _, &ReplicaReport)| {
-            report.snapshots.is_some_and(|(first, _)| oldest_version.is_none_or(|oldest| first < oldest))
-        };
-        let is_backfilling = self.needs_backfill() && self.peers.iter_reports().any(has_older_version);
+        let is_backfilling = self.needs_backfill()
+            && self.peers.iter_reports().any(|(_, _, report)| self.archive.coverage.is_extended_by(report));
         ReplicaStatus {
             staged_version: self.pipeline.get_staged_id().map(|version| version.number),
             oldest_version,

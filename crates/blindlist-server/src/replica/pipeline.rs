@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use blindlist_protocol::{Delegated, Manifest, Trust, VersionId};
-use blindlist_runtime::{Task, Time};
+use blindlist_runtime::{ExitReason, Task, Time};
 use blindlist_table::RECORD_SIZE;
 
 use super::archive::{Archive, HistoryWrite};
@@ -45,7 +45,7 @@ pub(crate) enum StagingError {
 enum PipelineState {
     Idle,
     Applying(Task<(Result<Option<Staging>, StagingError>, ListSummary)>),
-    Reloading(Task<Result<(ListSummary, bool), String>>),
+    Reloading(Task<Result<(ListSummary, bool), ExitReason>>),
     Staging(HistoryWrite, Box<Staged>),
     Saving(HistoryWrite),
 }
@@ -72,7 +72,7 @@ pub(crate) struct Pipeline {
     pub table_mismatch_count: u64,
     /// Whether a reload has found the staged version invalid, until the publisher takes note.
     pub has_withdrawn_staged: bool,
-    pub exit_reason: Option<String>,
+    pub exit_reason: Option<ExitReason>,
     /// Downloaded files that wait for their turn.
     pending_files: BTreeMap<VersionId, VerifiedFile>,
     state: PipelineState,

@@ -129,8 +129,8 @@ impl DownloadPlanner<'_> {
 
     /// Returns the object that extends the node's history towards older versions.
     pub fn plan_backfill(&self) -> Option<HistoryObject> {
-        let own_first = self.coverage.snapshots.first().copied().unwrap_or(self.saved + 1);
-        let longer = self.select_reports(|report| get_first_snapshot(report) < own_first);
+        let longer = self
+            .select_reports(|report| self.coverage.is_extended_by(report) && get_first_snapshot(report) <= self.saved);
         let oldest = longer.into_iter().map(get_first_snapshot).min().filter(|_| self.needs_backfill)?;
         let top = self.coverage.first_number;
         if top <= oldest {

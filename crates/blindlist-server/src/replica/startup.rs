@@ -2,7 +2,7 @@
 
 use blindlist_protocol::messages::replication::Ballot;
 use blindlist_protocol::{Delegated, Trust, VersionId, is_successor_number};
-use blindlist_runtime::{Disk, Now};
+use blindlist_runtime::{Disk, ExitReason, Now};
 
 use super::files::{FileKind, FileName, HistoryError, Staged};
 use super::history::History;
@@ -32,13 +32,14 @@ pub(crate) fn load_directory(
     now: Now,
     output: &mut Option<List>,
     ballot: Option<Delegated<Ballot>>,
-) -> Result<Loaded, String> {
-    let describe_error = |error: HistoryError| format!("cannot use the data directory: {error}");
+) -> Result<Loaded, ExitReason> {
+    let describe_error = |error: HistoryError| error.to_exit_reason("cannot use the data directory");
     let loaded = load_files(disk, trust, output, ballot).map_err(describe_error)?;
     if loaded.saved > 0 || loaded.staged.is_some() {
         return Ok(loaded);
     }
-    let describe_seed_error = |error: HistoryError| format!("cannot import the file {SEED_FILE_NAME:?}: {error}");
+    let describe_seed_error =
+        |error: HistoryError| error.to_exit_reason(&format!("cannot import the file {SEED_FILE_NAME:?}"));
     let ballot = match unpack_seed_file(disk, trust, now).map_err(describe_seed_error)? {
         None => return Ok(loaded),
         Some(SeedProof::Proposed(ballot)) => Some(*ballot),
@@ -60,13 +61,14 @@ pub(super) fn reload_list(
     list: &mut Option<List>,
     saved: u64,
     staged: Option<(VersionId, FileKind)>,
-) -> Result<(ListSummary, bool), String> {
-    let mut loader = Loader::open(disk, trust).map_err(|error| format!("cannot load the list again: {error}"))?;
+) -> Result<(ListSummary, bool), ExitReason> {
+    let mut loader = Loader::open(disk, trust).map_err(|error| error.to_exit_reason("cannot load the list again"))?;
     // The memory need not hold two lists.
     *list = None;
     if saved > 0 {
         let rebuilt = loader.rebuild_list(Some(saved), RECENT_VERSION_COUNT);
-        *list = Some(rebuilt.ok_or(format!("cannot load version {saved} again from its files; a restart fetches it"))?);
+        let message = format!("cannot load version {saved} again from its files; a restart fetches it");
+        *list = Some(rebuilt.ok_or(ExitReason::Temporary(message))?);
     }
     let is_staged = staged.and_then(|(version, kind)| loader.stage_version(list, version, kind)).is_some();
     Ok((list.as_ref().map(List::summarize).unwrap_or_default(), is_staged))

@@ -48,7 +48,7 @@ pub(crate) fn check_durable_copies(
     Ok(())
 }
 
-/// Checks that after a power loss of every store, each operator could export the versions `1..=newest_number`.
+/// Checks that after a power loss of every store, each operator could export `newest_number` and its ancestors.
 ///
 /// It compares the ID of each with the ledger, and the contents of `sample_number`.
 pub(crate) fn check_stored_history(
@@ -59,7 +59,7 @@ pub(crate) fn check_stored_history(
 ) -> Result<(), String> {
     let trust = &cluster.environment.trust;
     for operator in Operator::BOTH {
-        let mut missing: BTreeSet<u64> = (1..=newest_number).collect();
+        let mut missing: BTreeSet<u64> = ledger.list_retained_numbers(newest_number).into_iter().collect();
         for host in cluster.list_nodes(operator, Role::Store) {
             let (name, disk) = (cluster.get_name(host), SimulatedDisk::default());
             disk.restore_image(&cluster.world.get_disk(host).get_durable_image());

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use blindlist_protocol::Role;
 use blindlist_runtime::simulation::{Crash, DiskImage, HostId, HostState, NetworkConditions};
-use blindlist_runtime::{Random, Time};
+use blindlist_runtime::{Disk, Random, Time};
+use blindlist_server::SEED_FILE_NAME;
 
 use super::flood::Flood;
 use super::{DiskFault, Fault, HostFault};
@@ -33,6 +34,11 @@ pub(crate) struct Injector {
     images: BTreeMap<HostId, Vec<DiskImage>>,
     next_image_time: Time,
     backups: BTreeMap<HostId, DiskImage>,
+    /// The disks and the prefilter files from before the last restore.
+    abandoned_disks: BTreeMap<HostId, DiskImage>,
+    abandoned_mirror: DiskImage,
+    /// The hosts that have an abandoned disk. An operator erases it once the process has refused it.
+    returned_hosts: BTreeSet<HostId>,
     /// For each host, the version files that were durable and intact until a fault destroyed them.
     destroyed_copies: BTreeMap<HostId, BTreeSet<String>>,
     /// The hosts that have lost data, each with the file that was damaged, until they have restored it.
@@ -56,6 +62,9 @@ impl Injector {
             images: cluster.list_hosts().into_iter().map(|host| (host, vec![DiskImage::new()])).collect(),
             next_image_time: Time(0) + IMAGE_INTERVAL,
             backups: BTreeMap::new(),
+            abandoned_disks: BTreeMap::new(),
+            abandoned_mirror: DiskImage::new(),
+            returned_hosts: BTreeSet::new(),
             destroyed_copies: BTreeMap::new(),
             damage: BTreeMap::new(),
             numbers_before_damage: BTreeMap::new(),
@@ -73,6 +82,7 @@ impl Injector {
     pub fn start_fault(&mut self, cluster: &mut Cluster, fault: Fault) -> FaultId {
         match &fault {
             Fault::Hosts(hosts, fault) => hosts.iter().for_each(|&host| self.start_host_fault(cluster, host, *fault)),
+            Fault::AbandonedMirror => cluster.environment.filter_disk.restore_image(&self.abandoned_mirror),
             Fault::SecondPublisher => {
                 let standby =
                     cluster.list_role(Role::Publisher).into_iter().find(|&host| host != self.primary_publisher);
@@ -121,6 +131,19 @@ impl Injector {
     pub fn back_up_disks(&mut self, cluster: &Cluster) {
         let copy_disk = |host| (host, cluster.world.get_disk(host).get_durable_image());
         self.backups = cluster.list_hosts().into_iter().map(copy_disk).collect();
+    }
+
+    /// Stops every store and publisher, and leaves only `seed_file` on their disks.
+    pub fn restore_replicas(&mut self, cluster: &mut Cluster, seed_file: &[u8]) {
+        self.abandoned_mirror = cluster.environment.filter_disk.get_image();
+        for host in cluster.find_servers(|node| matches!(node.role, Role::Store | Role::Publisher)) {
+            cluster.world.crash_host(host, Crash::Kill);
+            let disk = cluster.world.get_disk(host);
+            self.abandoned_disks.insert(host, disk.get_image());
+            disk.wipe();
+            disk.save_file(SEED_FILE_NAME, &[seed_file]).expect("the disk has no active fault");
+        }
+        cluster.environment.filter_disk.wipe();
     }
 
     /// Returns whether a fault destroyed the file `name` on `host` while it was durable and intact.
@@ -197,6 +220,10 @@ impl Injector {
         match fault {
             DiskFault::Current => return,
             DiskFault::Backup => disk.restore_image(&self.backups[&host]),
+            DiskFault::Abandoned => {
+                self.returned_hosts.insert(host);
+                disk.restore_image(&self.abandoned_disks[&host]);
+            }
             DiskFault::Empty => disk.wipe(),
             DiskFault::Old => disk.restore_image(&choose(&mut *self.random, &self.images[&host])),
             DiskFault::Corrupt => {
@@ -252,6 +279,9 @@ impl Injector {
     }
 
     fn supervise_host(&mut self, cluster: &mut Cluster, host: HostId) {
+        if cluster.get_exit_reason(host).is_some() && self.returned_hosts.remove(&host) {
+            cluster.world.get_disk(host).wipe();
+        }
         let has_fault = |condition: fn(HostFault) -> bool| self.iter_host_faults(host).any(condition);
         if cluster.world.get_state(host) != HostState::Down {
             if has_fault(|fault| fault == HostFault::Suspend) {

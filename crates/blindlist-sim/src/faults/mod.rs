@@ -23,6 +23,8 @@ pub enum DiskFault {
     Old,
     /// The copy of the last [`Simulation::back_up_disks`](crate::Simulation::back_up_disks).
     Backup,
+    /// What it held before the last [`Simulation::restore_version`](crate::Simulation::restore_version).
+    Abandoned,
     /// One file has a flipped bit or is truncated.
     Corrupt,
 }
@@ -77,6 +79,8 @@ pub enum Fault {
     Overload(u32),
     /// The standby publisher starts although the other may still run.
     SecondPublisher,
+    /// The prefilter files return to those from before the last restore, until the publisher writes new ones.
+    AbandonedMirror,
 }
 
 impl Fault {

@@ -1,6 +1,7 @@
 //! A cluster with its workload, its faults and its checkers, advanced in steps.
 
 mod keys;
+mod restore;
 mod step;
 
 use std::collections::BTreeMap;
@@ -262,7 +263,8 @@ impl Simulation {
         self.wait_until("result of every check", duration, |simulation| {
             simulation.workload.iter_pending().next().is_none_or(|oldest| oldest.submit_time > submit_time)
         })?;
-        let sample_number = 1 + self.random.next_below(number);
+        let numbers = self.ledger.list_retained_numbers(number);
+        let sample_number = numbers[self.random.next_below(numbers.len() as u64) as usize];
         self.require_promise(
             Promise::Durability,
             checkers::check_stored_history(&self.cluster, &self.ledger, number, sample_number),
@@ -274,7 +276,7 @@ impl Simulation {
             ("real slots with tested keys", real_count),
             ("dummy slots with tested keys", dummy_count),
             ("frames rewritten by an operator", rewritten_frame_count),
-            ("saved versions", number),
+            ("saved versions", numbers.len() as u64),
             ("reseeds", self.ledger.count_reseeds()),
             ("simulated seconds", (self.cluster.get_time() - Time(0)).as_secs()),
         ] {

@@ -96,7 +96,8 @@ impl Simulation {
             .ledger
             .record_saved_versions(&self.cluster, &|parent, list| self.publications.check_successor(parent, list));
         self.require_promise(Promise::Durability, result)?;
-        for version in (known_number + 1..).map_while(|number| self.ledger.get_version(number)) {
+        for version in self.ledger.iter_numbers(known_number + 1..).filter_map(|number| self.ledger.get_version(number))
+        {
             tracing::info!("version {} is saved", version.id().number);
             for operator in Operator::BOTH {
                 let was_destroyed = |host, name: &str| self.injector.has_destroyed_copy(host, name);

@@ -64,6 +64,23 @@ fn fenced_leader_does_not_renew_a_superseded_version() {
     assert_eq!(get_quorum_validity_ms(&cluster, frontend, 1), 0);
 }
 
+/// To the first publisher and `A[2]` this looks like one dead store and a plain restart, so `A[0]` must not vote.
+#[test]
+fn fenced_leader_saves_no_second_version_with_one_number() {
+    let (mut cluster, _) = start_spec_with_frontend(DeploymentSpec { publisher_count: 2, ..create_spec() }, 9);
+    let standby = PUBLISHER + 1;
+    roll_back_hosts(&mut cluster, &[A[0], B[0], B[1], B[2]], |cluster| {
+        cluster.world.partition_both_ways(&[A[2], PUBLISHER], &[A[0], A[1], B[0], B[1], B[2], standby]);
+        cluster.start_hosts(&[standby]);
+        cluster.publish_from(standby, create_upserts(500..501, "second"));
+        cluster.crash_hosts(&[A[1], standby]);
+    });
+    cluster.world.heal_partitions();
+    cluster.submit_changes(PUBLISHER, create_upserts(600..601, "conflicting"));
+    cluster.run_for(30 * SECOND);
+    assert!(cluster.poll_outcome(PUBLISHER).is_none());
+}
+
 /// The restored publisher cannot lead, because the one store with a current disk is dead.
 #[test]
 fn restored_publisher_does_not_renew_a_superseded_version() {

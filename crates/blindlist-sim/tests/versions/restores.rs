@@ -157,6 +157,20 @@ fn node_with_an_abandoned_history_exits_with_its_files_and_moves_no_other_node()
     }
 }
 
+#[test]
+fn three_abandoned_disks_of_one_operator_exit_and_refill_once_erased() {
+    let mut cluster = start_cluster(3600, 9);
+    let backup = cluster.export_backup();
+    cluster.publish_versions(3);
+    let images = A.map(|host| cluster.copy_current_disk(host));
+    let number = cluster.restore_backup(&backup, &REPLICAS);
+    A.into_iter().zip(&images).for_each(|(host, image)| cluster.start_with_disk(host, image));
+    cluster.run_for(5 * SECOND);
+    assert_eq!(Vec::from_iter(REPLICAS.into_iter().filter(|&host| cluster.world.get_exit_reason(host).is_some())), A);
+    cluster.wipe_hosts(&A);
+    assert_eq!(cluster.publish_versions(1), number + 1);
+}
+
 /// Old copies of every disk leave no sign of the restore, so the numbers repeat, as after a restore by release 0.2.0.
 #[test]
 fn abandoned_history_that_shares_its_numbers_moves_no_other_node() {

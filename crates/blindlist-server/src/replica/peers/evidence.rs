@@ -1,6 +1,6 @@
 //! What the peers' reports, summaries and certificates show about restores and other histories.
 
-use blindlist_protocol::messages::replication::{ReplicaReport, ReplicaSummary};
+use blindlist_protocol::messages::replication::{Recovery, ReplicaReport, ReplicaSummary};
 use blindlist_protocol::{CertifiedManifest, Operator, Role, STORE_QUORUM};
 use blindlist_runtime::Now;
 
@@ -58,8 +58,15 @@ impl Peers {
     }
 
     /// Returns whether a quorum of each operator has saved versions of another history.
+    ///
+    /// A leading publisher stands for one of them, since it has led both.
     pub fn has_conflicting_quorums(&self, now: Now) -> bool {
-        self.has_responsive_quorums(now, |peer| peer.process.lineage == Lineage::Conflicting && peer.is_continuous())
+        let conflicting = self.iter_responsive_peers(now).filter(|peer| peer.process.lineage == Lineage::Conflicting);
+        let has_leader = conflicting.clone().any(|peer| {
+            peer.node.role == Role::Publisher
+                && peer.report.as_ref().is_some_and(|report| report.recovery == Recovery::CaughtUp)
+        });
+        count_quorums(conflicting.filter(|peer| peer.is_continuous())) + usize::from(has_leader) >= Operator::BOTH.len()
     }
 
     pub fn count_conflicting_own_stores(&self) -> usize {
