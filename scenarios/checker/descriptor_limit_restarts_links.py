@@ -1,4 +1,3 @@
-# expected-failure: 407
 """B6, PRI3, PRI4: a client whose process briefly has no free file descriptor starts new links, which shows local activity.
 
 The agent has a limit of 256 descriptors, and local programs hold 250 connections to its socket for 10 s. The socket's

@@ -1,4 +1,3 @@
-# expected-failure: 405
 """B6, B13, PRI3, PRI4: checks that wait for the same lookups delay the agent's requests, so that the traffic shows demand.
 
 Once a second, each of 60 connections sends 1,000 checks of one URL, which is within the documented limits. The script

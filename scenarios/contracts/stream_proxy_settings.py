@@ -1,4 +1,3 @@
-# expected-failure: 515
 """AVA11: on a network with only an HTTP proxy, streams must use the `http://` proxy of HTTPS_PROXY.
 
 Case `password`: the password is `50%25off`, written `50%2525off` in the URL. The downloads authenticate; streams decode twice.

@@ -1,4 +1,3 @@
-# expected-failure: 407
 """PRE7: the library calls reset_connections after a change of network, so that a mirror cannot recognize the device.
 
 With disable_links, blindlist_notify_network_change does nothing: the retries continue on the same connections and TLS sessions.

@@ -1,4 +1,3 @@
-# expected-failure: 408
 """AVA11: with UDP blocked and a system proxy that is not http://, the agent connects directly to the frontends.
 
 The proxy is a local listener that accepts connections and forwards nothing. Control: its scheme is http.

@@ -39,7 +39,7 @@ pub struct ClientOptions {
     pub disable_links: bool,
     /// The UDP address of a [`Client`](crate::Client). The default is a free port, and a new one on each network.
     pub bind_address: Option<SocketAddr>,
-    /// `http://[USER:PASSWORD@]HOST:PORT`, for the streams that replace blocked UDP. The default is the system's proxy.
+    /// `http://[USER:PASSWORD@]HOST:PORT`, for streams and for the built-in fetcher. The default is the system's proxy.
     pub proxy: Option<String>,
 }
 

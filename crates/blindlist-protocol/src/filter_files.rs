@@ -6,6 +6,7 @@
 //! | `filter.pointer` | The newest version, the snapshots and the longest deltas; at most 24 KiB | Replaced with each version |
 //! | `N-DIGEST.delta` | The changes that lead to version N, over 1 version or an aligned range of 4, 16, 64 or 256 | Two weeks |
 //! | `N-DIGEST.index` | The shorter deltas within a merged one | Two weeks |
+//! | `N-DIGEST.index` with the digest of N's name | Once an operator has rotated its root, the key statements that verify the receipts | Two weeks |
 //! | `N-DIGEST.snapshot` | The whole prefilter, at each multiple of 256 and when later deltas exceed an eighth of it | A day after its successor; at most 12 |
 //! | `N-DIGEST.chunks` | The snapshot's manifest and the digests of its 64 chunks | With the snapshot |
 //! | `filter.snapshot`, `filter-N.delta` | For clients of 0.2.0 | The last 288 deltas |
@@ -187,6 +188,13 @@ impl FilterPointer {
     pub fn get_issue_time(&self) -> u64 {
         let snapshot_time = self.snapshots.last().map_or(0, |entry| entry.issue_time);
         self.ranges.last().map_or(snapshot_time, |range| range.issue_time)
+    }
+
+    /// Returns the name of the file with the encoded `Vec<Signed<KeyStatement>>` whose roots verify all receipts.
+    ///
+    /// The pointer cannot hold them, because installed clients reject further bytes, and mirrors serve no new extension.
+    pub fn get_statements_name(&self) -> String {
+        FileId::compute(&encode(&self.version)).format_name(self.version.number, "index")
     }
 
     /// Returns every delta that a route from or to one of the versions `numbers` can need.

@@ -85,6 +85,7 @@ impl CatchUp {
         let plan = self.plan_step(download, need, &pointer, target, now).and_then(|plan| {
             if let Some(StepPlan::Deltas(_, batch)) = &plan {
                 download.fetch_deltas(batch.iter().map(|delta| (delta.get_name(), delta.file)).collect())?;
+                batch.last().map_or(Ok(()), |entry| download.verify_delta_receipts(&pointer, entry))?;
             }
             Ok(plan)
         });
@@ -104,7 +105,7 @@ impl CatchUp {
             Some(StepPlan::Deltas(start, batch)) => apply_deltas(download, &start, &batch).inspect_err(|_| {
                 (self.newest, self.damaged_version) = (None, Some(start.version.id()));
             })?,
-            Some(StepPlan::Snapshot(entry)) => download.fetch_snapshot(&entry)?,
+            Some(StepPlan::Snapshot(entry)) => download.fetch_snapshot(&pointer, &entry)?,
         };
         self.damaged_version.take_if(|id| *id == filter.version.id());
         (self.newest, self.missing_since) = (Some(filter.clone()), None);
@@ -124,7 +125,8 @@ impl CatchUp {
         let is_lost = |filter: &VersionedFilter| {
             !need.has_links
                 && filter.get_number() > pointer.version.number
-                && filter.version.manifest().issue_time < pointer.get_issue_time()
+                && (filter.version.manifest().issue_time < pointer.get_issue_time()
+                    || download.shared.trust.is_revoked(filter.version.signer()))
         };
         if let Some(filter) = need.filter.as_ref().filter(|filter| filter.get_number() > target && !is_lost(filter)) {
             return Ok(Some(StepPlan::Keep(filter.clone())));

@@ -135,9 +135,16 @@ impl Download<'_> {
     }
 
     /// Downloads the chunks of `entry` that the client lacks, and returns its prefilter.
-    pub fn fetch_snapshot(&mut self, entry: &SnapshotEntry) -> Result<VersionedFilter, DownloadError> {
+    pub fn fetch_snapshot(
+        &mut self,
+        pointer: &FilterPointer,
+        entry: &SnapshotEntry,
+    ) -> Result<VersionedFilter, DownloadError> {
         let SnapshotChunks { version, chunks } = self.fetch_index(entry.get_chunks_name(), entry.chunks)?;
         // The manifest is verified first, so that a snapshot that cannot be accepted costs no budget.
+        self.verify_receipts(pointer, &version, entry.version).inspect_err(|error| {
+            self.progress.rejected_snapshots.extend((error.fault == DownloadFault::Invalid).then_some(entry.chunks));
+        })?;
         let mut download_result = None;
         let filter = VersionedFilter::verify(&self.shared.trust, version, |version| {
             let snapshot = self.fetch_missing_chunks(entry, &chunks);
@@ -209,7 +216,7 @@ impl Download<'_> {
         result
     }
 
-    fn start_request(&self, name: &str, max_size: u64, range: Option<Range<u64>>) -> ResponseReader {
+    pub fn start_request(&self, name: &str, max_size: u64, range: Option<Range<u64>>) -> ResponseReader {
         let url = format!("{}/{name}", self.location.trim_end_matches('/'));
         ResponseReader::start(self.fetcher, FetchRequest { url, range, max_size })
     }

@@ -15,6 +15,7 @@
 
 mod catch_up;
 mod download;
+mod receipts;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -42,6 +43,11 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
 /// Returns whether the filter source `location` is a URL rather than the path of a directory.
 pub fn is_url(location: &str) -> bool {
     location.starts_with("http://") || location.starts_with("https://")
+}
+
+/// Returns whether the running download belongs to a previous network.
+fn has_left_network(shared: &Shared, has_new_network: &AtomicBool) -> bool {
+    has_new_network.load(Ordering::Relaxed) || !shared.has_links && shared.has_network_change.load(Ordering::Relaxed)
 }
 
 struct Source {
@@ -113,6 +119,10 @@ impl FilterLoader {
         loop {
             if self.has_new_network.swap(false, Ordering::Relaxed) {
                 self.forget_network();
+                self.poll_time = Time(0);
+            }
+            if !self.has_links && shared.has_network_change.swap(false, Ordering::Relaxed) {
+                self.forget_network();
             }
             let now = read_clock();
             let listing_deadline = *self.listing_deadline.get_or_insert(now.time + LISTING_TIMEOUT);
@@ -151,7 +161,7 @@ impl FilterLoader {
                 Ok(StepOutcome::Advanced(_)) if need.filter.is_some() => {}
                 Ok(StepOutcome::Advanced(filter)) => self.install_filter(&shared, filter.into(), &read_clock),
                 Ok(StepOutcome::Complete(filter)) => {
-                    if need.filter.is_none_or(|current| current.version.id() != filter.version.id()) {
+                    if need.filter.is_none_or(|current| self.may_replace(&shared, &current, &filter)) {
                         self.install_filter(&shared, filter.into(), &read_clock);
                     }
                     shared.set_faults(|faults| faults.download = None);
@@ -161,7 +171,7 @@ impl FilterLoader {
                     self.poll_time = if self.has_links { now.time + self.add_jitter(poll_interval) } else { Time::MAX };
                     self.schedule_retry(now.time + INSTALL_TIME);
                 }
-                Err(_) if self.has_new_network.load(Ordering::Relaxed) => {}
+                Err(_) if has_left_network(&shared, &self.has_new_network) => {}
                 Err(error) => {
                     if checker.get_status(now).download_fault != Some(error.fault) {
                         tracing::warn!("the prefilter is not current: {error}");
@@ -183,6 +193,14 @@ impl FilterLoader {
                 return Ok(filter.into());
             }
         }
+    }
+
+    /// Without links only saved manifests can show that a lower number is newer: a stolen key may sign the pointer.
+    fn may_replace(&self, shared: &Shared, current: &VersionedFilter, fetched: &VersionedFilter) -> bool {
+        let [present, next] = [current, fetched].map(|filter| filter.version.manifest());
+        let is_older = next.number < present.number && next.issue_time <= present.issue_time && !next.replaces(present);
+        current.version != fetched.version
+            && (self.has_links || !is_older || shared.trust.is_revoked(current.version.signer()))
     }
 
     pub(crate) fn install_filter(&self, shared: &Shared, file: VerifiedFilterFile, read_clock: &dyn Fn() -> Now) {
@@ -236,7 +254,7 @@ impl FilterLoader {
         }
         let (has_new_network, mut first_error) = (Arc::clone(&self.has_new_network), None);
         let mut old_filters = Vec::new();
-        let is_cancelled = || shared.is_stopped() || has_new_network.load(Ordering::Relaxed);
+        let is_cancelled = || shared.is_stopped() || has_left_network(shared, &has_new_network);
         for index in 0..self.sources.len() {
             if read_clock().time < self.sources[index].available_time || is_cancelled() {
                 continue;
@@ -287,7 +305,7 @@ impl FilterLoader {
         self.fetcher.reset_connections();
         self.sources.iter_mut().for_each(|source| source.available_time = Time(0));
         self.catch_up.restart();
-        (self.progress, self.listing_deadline, self.poll_time) = (Progress::default(), None, Time(0));
+        (self.progress, self.listing_deadline) = (Progress::default(), None);
         (self.retry_time, self.retry_interval) = (Time(0), MIN_RETRY_INTERVAL);
     }
 

@@ -6,15 +6,22 @@ use std::time::Duration;
 use blindlist_runtime::{Now, Time, try_lock};
 
 use super::ClientNode;
+use crate::keys::KeyTracker;
 use crate::operator_link::OperatorLink;
-use crate::queue::{FreshVersion, Lookup};
+use crate::queue::{FreshVersion, Lookup, SlotOutcome};
 use crate::shared::QueueState;
+use crate::versions::VersionTracker;
 use crate::{ClientStatus, ProtectionCause, Refusal};
 
 /// How often a client with a long tick and no other thread looks for installed prefilter files and expired checks.
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long after a start, a wake or an expiry checks wait for a fresh version. Later ones are refused on arrival.
 pub(super) const VERSION_TIMEOUT: Duration = Duration::from_millis(2800);
+
+/// Returns until when checks are answered from the version that slots have named with `number`.
+fn get_answer_expiry(versions: &VersionTracker, keys: &KeyTracker, number: u64) -> Time {
+    keys.limit_expiry(versions.get_chosen_id(number), versions.get_expiry(number))
+}
 
 impl ClientNode {
     /// Makes the node take installed prefilter files at once rather than at its next exchange with the queue.
@@ -49,13 +56,16 @@ impl ClientNode {
             unsaved_statements,
             ..
         } = &mut *state;
-        let (version, has_new_files) = (self.versions.get_fresh_version(), !self.versions.filter_updates.is_empty());
+        let number = self.versions.get_fresh_version().number;
+        let version = FreshVersion { number, valid_until: get_answer_expiry(&self.versions, &self.keys, number) };
+        let has_new_files = !self.versions.filter_updates.is_empty();
         let mut view = try_lock(&self.shared.view)?;
         if let Some(time) = self.versions.get_filter_lag_time() {
             self.filter_deadline = self.filter_deadline.max(time + VERSION_TIMEOUT);
         }
         view.set_filter_deadline(self.filter_deadline);
-        view.set_filter_validity(self.versions.get_filter_validity());
+        let filter_validity = self.versions.get_filter_validity();
+        view.set_filter_validity(filter_validity.map(|(id, expiry)| (id, self.keys.limit_expiry(Some(id), expiry))));
         view.compare_filter_history(self.versions.get_current().map(|current| current.manifest()));
         view.set_version(version, self.versions.get_current().map(|current| current.id()), has_new_files);
         let is_filter_updating = view.is_filter_updating();
@@ -80,14 +90,29 @@ impl ClientNode {
             self.slots.outcomes.iter_mut().for_each(|(_, outcome)| *outcome = Err(no_fresh_version));
             queue.set_version(FreshVersion::default());
         }
-        for (lookup, outcome) in self.slots.outcomes.drain(..) {
-            let is_fresh = now < self.versions.get_expiry(lookup.version);
-            queue.complete_lookup(now, lookup, if is_fresh { outcome } else { Err(no_fresh_version) });
+        for (lookup, result) in self.slots.outcomes.drain(..) {
+            let expiry = get_answer_expiry(&self.versions, &self.keys, lookup.version);
+            queue.accept_outcome(now, SlotOutcome { lookup, result, expiry });
         }
         queue.set_version(version);
-        queue.set_global_refusal(now, global_refusal);
-        queue.expire_checks(now);
-        *status = ClientStatus {
+        queue.accept_refusal(now, global_refusal);
+        *status = self.create_status();
+        self.exchange_time = self.get_next_exchange_time(now, version.valid_until, status.needs_filter_file);
+        let lookups = std::iter::from_fn(|| queue.take_lookup(now)).take(lookup_count).collect();
+        self.has_filter_work |= has_new_files
+            || has_unsaved_state
+            || queue.has_deferred_work(now)
+            || !is_filter_updating && queue.needs_planning(now);
+        let needs_filter_file = status.needs_filter_file;
+        drop(state);
+        if needs_filter_file {
+            self.shared.filter_loader.notify_thread();
+        }
+        Some(lookups)
+    }
+
+    fn create_status(&self) -> ClientStatus {
+        ClientStatus {
             stream_count: self.stream_count,
             is_connected: self.links.iter().all(OperatorLink::is_connected),
             served_version: self.versions.get_newest_common_number(),
@@ -98,16 +123,7 @@ impl ClientNode {
             issue_time: self.versions.get_current().map(|current| current.manifest().issue_time),
             slots: self.slots.counters,
             ..ClientStatus::default()
-        };
-        self.exchange_time = self.get_next_exchange_time(now, version.valid_until, status.needs_filter_file);
-        let lookups = std::iter::from_fn(|| queue.take_lookup(now)).take(lookup_count).collect();
-        self.has_filter_work |= has_new_files || has_unsaved_state || !is_filter_updating && queue.needs_planning(now);
-        let needs_filter_file = status.needs_filter_file;
-        drop(state);
-        if needs_filter_file {
-            self.shared.filter_loader.notify_thread();
         }
-        Some(lookups)
     }
 
     /// Returns why every check that needs a slot is refused on arrival, for the check and for the user.

@@ -37,7 +37,7 @@ impl ClientNode {
         }
         self.fetcher.handle_chunk(source_index, body);
         for (directories, link) in self.directories.iter_mut().zip(&mut self.links) {
-            let confirmed = directories.handle_chunk(now, &self.shared.trust, link, source_index, body);
+            let confirmed = directories.handle_chunk(now, &self.keys.link_trust, link, source_index, body);
             self.unsaved_directories.extend(confirmed.map(|signed| (link.operator, signed)));
         }
     }
@@ -46,7 +46,7 @@ impl ClientNode {
     pub(super) fn apply_key_statements(&mut self, now: Now) {
         for (link, directories) in self.links.iter_mut().zip(&mut self.directories) {
             if link.apply_key_statement(now) {
-                directories.apply_key_statement(&self.shared.trust, link);
+                directories.apply_key_statement(&self.keys.link_trust, link);
             }
         }
     }
@@ -54,7 +54,7 @@ impl ClientNode {
     /// Takes the key statements and the directories of a new configuration, if they are newer.
     fn take_new_config(&mut self) {
         let Some(config) = self.shared.new_config.try_lock().ok().and_then(|mut config| config.take()) else { return };
-        config.trust.list_key_statements().into_iter().for_each(|statement| self.keys.add_confirmed(statement));
+        config.trust.list_key_statements().into_iter().for_each(|statement| self.keys.add_configured(statement));
         for (index, directory) in config.directories.into_iter().enumerate() {
             self.directories[index].add_confirmed(directory, &mut self.links[index]);
         }

@@ -131,10 +131,18 @@ impl ClientNode {
             let newer = stored.filter(|stored| stored.serial > configured.serial).cloned();
             DirectoryTracker::new(operator, newer.map_or_else(|| Arc::clone(configured), Arc::new))
         });
+        let keys = KeyTracker::new(Arc::clone(&trust), &config.trust, now.time);
         let links = Operator::BOTH.map(|operator| {
             let directory = directories[operator.index()].restart();
             let route = options.route.unwrap_or_else(|| random.next_u64() as u32);
-            OperatorLink::new(Arc::clone(&trust), operator, directory, layout.request_shape, route, &mut *random)
+            OperatorLink::new(
+                Arc::clone(&keys.link_trust),
+                operator,
+                directory,
+                layout.request_shape,
+                route,
+                &mut *random,
+            )
         });
         let shared = Arc::new(Shared::new(Arc::clone(&trust), store, &options));
         let checker = Checker::new(Arc::clone(&shared));
@@ -153,7 +161,7 @@ impl ClientNode {
             fetcher: Fetcher::default(),
             is_fetch_urgent: false,
             directories,
-            keys: KeyTracker::new(Arc::clone(&trust), now.time),
+            keys,
             mode: Mode::Querying,
             step: TickState::Idle,
             schedule: Schedule::new(now.time, trust.generation().request_interval()),
@@ -177,7 +185,7 @@ impl ClientNode {
         self.restart_links(now, JoinReason::NetworkChange);
     }
 
-    /// Returns the pinned roots, and the key statements of the current links.
+    /// Returns the pinned roots, the confirmed key statements and those of the current links.
     pub fn trust(&self) -> &Trust {
         &self.shared.trust
     }
@@ -212,12 +220,13 @@ impl ClientNode {
         self.links.iter().flat_map(|link| link.iter_addresses().map(|address| (link.operator, address)))
     }
 
-    fn handle_status(&mut self, now: Time, operator: Operator, member_index: usize, status: ResponseStatus) {
+    fn handle_status(&mut self, now: Now, operator: Operator, member_index: usize, status: ResponseStatus) {
         let age = self.sequence.wrapping_sub(status.acknowledged_sequence) as usize;
         if let Some(&request_time) = self.send_times.len().checked_sub(age).and_then(|index| self.send_times.get(index))
         {
-            self.slots.record_round_trip(operator, (now - request_time).min(MAX_ROUND_TRIP_TIME));
+            self.slots.record_round_trip(operator, (now.time - request_time).min(MAX_ROUND_TRIP_TIME));
             self.versions.handle_listing(operator, request_time, &status);
+            self.keys.handle_listing(now, (&self.links[operator.index()], member_index), request_time, &status);
         }
         self.links[operator.index()].handle_status(member_index, status, self.sequence);
     }
@@ -251,7 +260,7 @@ impl Node for ClientNode {
                 }
                 ResponseStatus::KIND => {
                     if let Ok(status) = ResponseStatus::decode_frame(body) {
-                        self.handle_status(now.time, operator, member_index, status);
+                        self.handle_status(now, operator, member_index, status);
                     }
                 }
                 _ => {}

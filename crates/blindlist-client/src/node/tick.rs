@@ -84,7 +84,8 @@ impl ClientNode {
 
     pub(super) fn collect_lookups(&mut self, now: Time, cutoff: Time, send_times: SendTimes) {
         let version = self.versions.get_nameable().filter(|_| self.mode == Mode::Querying).cloned();
-        let lookup_count = if version.is_some() { self.slots.get_slot_count() } else { 0 };
+        let lookup_count =
+            if version.is_some() && self.keys.has_current_links() { self.slots.get_slot_count() } else { 0 };
         let lookups = self.exchange_with_queue(now, lookup_count);
         self.step = if lookups.is_none() && now < cutoff {
             TickState::Collecting { retry_time: cutoff.min(now + LOCK_RETRY_INTERVAL), cutoff, send_times }

@@ -9,6 +9,7 @@ use blindlist_link::{Authorizer, PeerId};
 use blindlist_protocol::{Delegation, Signed, Trust, TrustError, decode};
 use blindlist_runtime::Now;
 
+use super::OperatorLink;
 use super::member::{Member, ProvisionalSession};
 
 /// The requests that suffice for a handshake and the largest statement in the smallest lane.
@@ -22,6 +23,13 @@ impl Authorizer for ProvisionalAuthorizer {
         let signed: Signed<Delegation> = decode(credential).ok()?;
         let result = self.0.verify_delegation(&signed, now.unix_seconds);
         matches!(result, Ok(_) | Err(TrustError::BadSignature { .. })).then(|| signed.get_unverified().node.into())
+    }
+}
+
+impl OperatorLink {
+    /// Returns whether `trust` accepts the frontend of the session with the member `member_index`.
+    pub fn is_authorized_by(&self, now: Now, member_index: usize, trust: &Trust) -> bool {
+        self.members[member_index].link.is_authorized_by(now, trust)
     }
 }
 

@@ -164,8 +164,8 @@ impl VersionedFilter {
         // An immutable file outlives the delegations in it. That of the pointer is current.
         let issue_time = certified.manifest.get_unverified().issue_time;
         let issued = IssuedVersion::verify(&certified.manifest, &trust.to_historical(), issue_time);
-        // A client without links cannot follow the operators' roots, so the receipts are not checked. Like a stored
-        // prefilter, this one proves nothing until both operators list its manifest.
+        // The loader has verified the receipts. Like a stored prefilter, this one proves no absence until both
+        // operators list its manifest.
         let version = issued.map_err(DownloadError::new_invalid)?.confirm(|_, _| true).expect("the condition is true");
         let contents = create_contents(&version).ok_or_else(|| {
             DownloadError::new_invalid(format_args!(

@@ -11,6 +11,8 @@ pub(crate) type Hash = [u8; 32];
 /// A verified answer: the record, or `None` if the expression is not listed.
 pub(crate) type Answer = Option<Box<Record>>;
 
+pub(super) type AnswerCache = [HashMap<LookupTarget, Answer>; 2];
+
 /// What one slot looks for. It is planned again for each version, since records move between sub-tables.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct LookupTarget {
@@ -37,7 +39,7 @@ pub(crate) struct Caller {
     pub check_weight: usize,
     pub last_used: Time,
     /// Answers of the current version. When the first map is full it replaces the second.
-    cache: [HashMap<LookupTarget, Answer>; 2],
+    cache: AnswerCache,
 }
 
 impl Caller {
@@ -55,8 +57,8 @@ impl Caller {
         }
     }
 
-    pub fn clear_cache(&mut self) {
-        self.cache = Default::default();
+    pub fn take_cache(&mut self) -> AnswerCache {
+        std::mem::take(&mut self.cache)
     }
 
     /// Adds `waiter` to the lookup of `target`, which is queued unless it is already queued or sent.

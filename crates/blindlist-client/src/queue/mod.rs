@@ -3,6 +3,7 @@
 
 mod caller;
 mod check;
+mod deferred;
 mod slot_rate;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,8 @@ use blindlist_runtime::Time;
 pub(crate) use self::caller::{Answer, Hash, LookupTarget};
 use self::caller::{Caller, Waiter};
 pub(crate) use self::check::Check;
+use self::deferred::DeferredWork;
+pub(crate) use self::deferred::SlotOutcome;
 pub(crate) use self::slot_rate::SlotRate;
 use crate::answered_version::AnsweredVersion;
 use crate::{CallerId, Refusal};
@@ -49,6 +52,7 @@ pub(crate) struct CheckQueue {
     next_serial: u64,
     /// The checks that wait for a fresh version, for its prefilter, or to be planned for them.
     unplanned: Vec<Waiter>,
+    deferred: DeferredWork,
     callers: BTreeMap<CallerId, Caller>,
     /// The caller that got the most recent slot.
     last_served: CallerId,
@@ -70,6 +74,7 @@ impl CheckQueue {
             checks: BTreeMap::new(),
             next_serial: 0,
             unplanned: Vec::new(),
+            deferred: DeferredWork::default(),
             callers: BTreeMap::new(),
             last_served: CallerId::default(),
             overtake_count: 0,
@@ -131,18 +136,6 @@ impl CheckQueue {
         caller.check_weight += check.get_weight();
         self.overtake_limits.insert((check.overtake_limit, check_serial));
         self.checks.insert(check_serial, check);
-    }
-
-    /// Adopts the version that the links name.
-    ///
-    /// Checks with unsent lookups restart, since a slot that named an older version would be known to be real. Checks
-    /// whose lookups are all in flight finish on their version, unless a newer one answers first.
-    pub fn set_version(&mut self, version: FreshVersion) {
-        if version.number != self.version.number {
-            self.unplan_queued_lookups();
-            self.callers.values_mut().for_each(Caller::clear_cache);
-        }
-        self.version = version;
     }
 
     /// Withdraws the unsent lookups, because the version or the prefilter that they were planned for has changed.

@@ -36,6 +36,7 @@ impl Fixture {
 
     fn set_version(&mut self, number: u64) {
         self.queue.set_version(FreshVersion { number, valid_until: self.now + 10 * TIMEOUT });
+        self.queue.run_deferred_work(self.now);
         self.queue.take_unplanned_checks().into_iter().for_each(|check| self.plan_check(check));
     }
 
@@ -318,5 +319,33 @@ fn prefilter_matches_beyond_the_capacity_are_looked_up_until_one_is_listed() {
             results => panic!("{results:?}"),
         };
         assert_eq!(actual, expressions[expected_range]);
+    }
+}
+
+#[test]
+fn link_thread_leaves_the_answers_and_refusals_of_many_checks_to_the_worker() {
+    const CHECK_COUNT: u64 = 1000;
+    let no_fresh_version = Refusal::NoFreshVersion { filter_age: None };
+    for expected in [Ok(1), Err(no_fresh_version), Err(Refusal::ServiceFull), Err(Refusal::Timeout)] {
+        let mut fixture = Fixture::new(10);
+        (0..CHECK_COUNT).for_each(|id| fixture.submit(id, 0, "a.test"));
+        let (lookup, now) = (fixture.take_lookups(1)[0], fixture.now);
+        let worker_time = now + if expected == Err(Refusal::Timeout) { TIMEOUT } else { TIMEOUT / 2 };
+        match expected {
+            Err(Refusal::ServiceFull) => fixture.queue.accept_refusal(now, Some(Refusal::ServiceFull)),
+            Err(Refusal::Timeout) => fixture.queue.accept_refusal(worker_time, None),
+            _ => {
+                let expiry = if expected.is_ok() { Time::MAX } else { worker_time };
+                fixture.queue.accept_outcome(now, SlotOutcome { lookup, result: Ok(None), expiry });
+            }
+        }
+        assert_eq!((fixture.take_outcomes().len(), fixture.queue.has_deferred_work(worker_time)), (0, true));
+        fixture.queue.run_deferred_work(worker_time);
+        if expected == Err(no_fresh_version) {
+            // The answer has expired meanwhile, so the checks wait for another slot.
+            assert_eq!((fixture.take_outcomes().len(), fixture.take_lookups(2).len()), (0, 1));
+            fixture.queue.expire_checks(now + TIMEOUT);
+        }
+        assert_eq!(fixture.take_outcomes(), Vec::from_iter((0..CHECK_COUNT).map(|id| (id, expected))));
     }
 }

@@ -13,6 +13,7 @@ impl Shared {
     pub fn run_filter_work(&self, read_clock: impl Fn() -> Now) {
         let (files, directories, statements) = {
             let mut state = lock(&self.state);
+            state.queue.run_deferred_work(read_clock().time);
             (
                 mem::take(&mut state.filter_updates),
                 mem::take(&mut state.unsaved_directories),

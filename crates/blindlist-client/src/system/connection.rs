@@ -11,14 +11,15 @@ use blindlist_runtime::{
     DriverCounters, OsRandom, PartitionSwitch, SocketDriver, Wakeup, raise_thread_priority, read_clock,
 };
 
-use super::StartError;
 use super::filter_threads::{LoaderTask, WorkerExecutor, spawn_worker};
 use super::generation_store::GenerationStore;
+use super::proxy::select_proxy;
 use super::snapshot_file::TemporaryStore;
-use super::transport::{TransportNode, select_proxy};
+use super::transport::TransportNode;
+use super::{StartError, SystemFetcher};
 use crate::prefilter::ClientStore;
 use crate::shared::{Notifier, Shared};
-use crate::{Checker, ClientNode, ClientOptions, ClientStatus, Fetcher};
+use crate::{Checker, ClientNode, ClientOptions, ClientStatus};
 
 /// In a filter source, stands for the number of the generation.
 const GENERATION_PLACEHOLDER: &str = "{generation}";
@@ -49,8 +50,8 @@ impl Connection {
         daemon: DaemonState,
     ) -> Result<Self, StartError> {
         let (bind_address, filter_sources) = (options.bind_address, options.filter_sources.clone());
-        let fetcher = options.fetcher.clone();
         let proxy = select_proxy(options.proxy.as_deref())?;
+        let fetcher = Arc::new(SystemFetcher::new(options.fetcher.clone(), proxy.clone()));
         let client_store: Arc<dyn ClientStore> = match store.clone() {
             Some(store) => store,
             None => Arc::new(TemporaryStore),
@@ -92,12 +93,15 @@ impl Connection {
         Ok(connection)
     }
 
-    fn start_without_links(mut self, fetcher: Option<Arc<dyn Fetcher>>) -> Result<Self, StartError> {
+    fn start_without_links(mut self, fetcher: Arc<SystemFetcher>) -> Result<Self, StartError> {
         let is_requested = Arc::new(AtomicBool::new(false));
         self.shared.set_needs_filter_file(true);
         if !self.start_loader(fetcher, Arc::clone(&is_requested))? {
             return Err(StartError::NoPrefilter);
         }
+        // The loader handles `has_network_change` in place of the link thread.
+        let loader = self.threads[0].thread().clone();
+        self.shared.link_thread.register_thread(move || loader.unpark());
         let loader = self.threads[0].thread().clone();
         self.shared.update_request.register_thread(move || {
             is_requested.store(true, Ordering::Relaxed);
@@ -123,7 +127,7 @@ impl Connection {
     /// Returns whether the generation has a prefilter to load.
     fn start_loader(
         &mut self,
-        fetcher: Option<Arc<dyn Fetcher>>,
+        fetcher: Arc<SystemFetcher>,
         has_new_network: Arc<AtomicBool>,
     ) -> Result<bool, StartError> {
         let generation = self.shared.trust.generation();

@@ -7,10 +7,11 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use blindlist_runtime::lock;
-use ureq::Agent;
 use ureq::http::{HeaderValue, StatusCode, header};
 use ureq::tls::{RootCerts, TlsConfig};
+use ureq::{Agent, Proxy};
 
+use super::proxy::find_proxy;
 use crate::prefilter::STALL_TIMEOUT;
 use crate::{DownloadFault, FetchRequest, FetchResponse, Fetcher, is_url};
 
@@ -21,13 +22,20 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
 pub struct SystemFetcher {
     /// The program's own fetcher, which then gets every URL.
     delegate: Option<Arc<dyn Fetcher>>,
+    /// Replaces the system's proxy.
+    proxy: Option<Proxy>,
     /// The connections and TLS sessions on the current network.
     agent: Mutex<Option<Agent>>,
 }
 
 impl SystemFetcher {
-    pub(super) fn new(delegate: Option<Arc<dyn Fetcher>>) -> Self {
-        Self { delegate, agent: Mutex::default() }
+    pub(super) fn new(delegate: Option<Arc<dyn Fetcher>>, proxy: Option<Proxy>) -> Self {
+        Self { delegate, proxy, agent: Mutex::default() }
+    }
+
+    fn get_agent(&self) -> io::Result<Agent> {
+        let proxy = find_proxy(self.proxy.as_ref())?;
+        Ok(lock(&self.agent).get_or_insert_with(|| create_agent(proxy)).clone())
     }
 
     fn close_agent(&self) {
@@ -42,7 +50,10 @@ impl Fetcher for SystemFetcher {
         let agent = match &self.delegate {
             _ if !is_url(&request.url) => None,
             Some(delegate) => return delegate.start_fetch(request, response),
-            None => Some(lock(&self.agent).get_or_insert_with(create_agent).clone()),
+            None => match self.get_agent() {
+                Ok(agent) => Some(agent),
+                Err(error) => return response.report_failure(DownloadFault::Unreachable, error),
+            },
         };
         // Without a thread the response is empty, which the loader retries.
         let _ = thread::Builder::new().name("blindlist-fetch".into()).spawn(move || match agent {
@@ -66,10 +77,11 @@ impl Drop for SystemFetcher {
     }
 }
 
-fn create_agent() -> Agent {
+fn create_agent(proxy: Option<Proxy>) -> Agent {
     // Android's verifier needs a Java class, which only the application can provide.
     let roots = if cfg!(target_os = "android") { RootCerts::WebPki } else { RootCerts::PlatformVerifier };
     let config = Agent::config_builder()
+        .proxy(proxy)
         .tls_config(TlsConfig::builder().root_certs(roots).build())
         .http_status_as_error(false)
         .accept_encoding("identity")

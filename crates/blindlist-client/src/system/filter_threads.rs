@@ -14,7 +14,7 @@ use super::SystemFetcher;
 use super::generation_store::GenerationStore;
 use crate::prefilter::VersionedFilter;
 use crate::shared::{Notifier, Shared};
-use crate::{Checker, Fetcher, FilterLoader};
+use crate::{Checker, FilterLoader};
 
 const RESTART_DELAY: Duration = Duration::from_secs(3);
 /// The largest random delay of a download. It hides the latency of the threads, which depends on the checks.
@@ -85,8 +85,7 @@ pub(super) struct LoaderTask {
     pub shared: Arc<Shared>,
     pub store: Option<Arc<GenerationStore>>,
     pub sources: Vec<String>,
-    /// See [`ClientOptions::fetcher`](crate::ClientOptions::fetcher).
-    pub fetcher: Option<Arc<dyn Fetcher>>,
+    pub fetcher: Arc<SystemFetcher>,
     /// Set by the link thread when it starts new links.
     pub has_new_network: Arc<AtomicBool>,
 }
@@ -110,7 +109,7 @@ impl LoaderTask {
 
     fn run(self) {
         let Self { shared, store, sources, fetcher, has_new_network } = self;
-        let mut loader = FilterLoader::new(sources, Arc::new(SystemFetcher::new(fetcher)), Box::new(OsRandom));
+        let mut loader = FilterLoader::new(sources, fetcher, Box::new(OsRandom));
         (loader.has_new_network, loader.has_links) = (has_new_network, shared.has_links);
         if let Some(store) = store {
             shared.set_faults(|faults| faults.storage = store.fault);

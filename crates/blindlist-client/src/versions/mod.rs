@@ -22,7 +22,7 @@ use blindlist_protocol::{
 use blindlist_runtime::Time;
 
 use self::hold::VersionHold;
-use self::listings::Listings;
+pub(crate) use self::listings::Listings;
 use crate::VerifiedFilterFile;
 use crate::operator_link::OperatorLink;
 use crate::queue::FreshVersion;
@@ -145,6 +145,11 @@ impl VersionTracker {
     pub fn get_fresh_version(&self) -> FreshVersion {
         let number = self.get_current_number();
         FreshVersion { number, valid_until: self.get_expiry(number) }
+    }
+
+    /// Returns the version that slots have named with `number`.
+    pub fn get_chosen_id(&self, number: u64) -> Option<VersionId> {
+        self.chosen.get(&number).copied()
     }
 
     /// Returns the expiry of the version that slots have named with `number`.

@@ -33,7 +33,7 @@ impl NetworkMonitor {
             #[cfg(target_os = "linux")]
             netlink: subscribe_to_changes(registry).ok(),
             peer,
-            local_address: find_device_address(peer),
+            local_address: find_device_address(peer, None),
             check_times: (read_time(), Instant::now()),
             is_notified: false,
         }
@@ -56,23 +56,31 @@ impl NetworkMonitor {
         }
         self.check_times = (time, Instant::now());
         let was_suspended = time - previous_time > self.check_times.1 - previous_instant + MIN_SUSPEND_TIME;
-        let previous_address = std::mem::replace(&mut self.local_address, find_device_address(self.peer));
+        let previous_address = self.local_address;
+        self.local_address = find_device_address(self.peer, previous_address);
         was_suspended || self.local_address.is_some() && self.local_address != previous_address
     }
 }
 
 /// A device without a route to `peer` may reach its frontends in the other address family.
-fn find_device_address(peer: SocketAddr) -> Option<IpAddr> {
+fn find_device_address(peer: SocketAddr, previous: Option<IpAddr>) -> Option<IpAddr> {
     let documentation_addresses = [IpAddr::from([192, 0, 2, 1]), IpAddr::from([0x2001, 0xdb8, 0, 0, 0, 0, 0, 1])];
-    find_local_address(peer)
-        .or_else(|| find_local_address((documentation_addresses[usize::from(peer.is_ipv4())], 9).into()))
+    [peer, (documentation_addresses[usize::from(peer.is_ipv4())], 9).into()].into_iter().find_map(|target| {
+        // A lack of descriptors follows the program's load, and says nothing about the network.
+        query_route(target).unwrap_or(previous.filter(|address| address.is_ipv4() == target.is_ipv4()))
+    })
 }
 
 /// Returns the source address of datagrams to `peer`, or `None` without a route. It sends nothing.
 pub fn find_local_address(peer: SocketAddr) -> Option<IpAddr> {
+    query_route(peer).ok()?
+}
+
+/// Like [`find_local_address`], but fails if no socket can be opened.
+fn query_route(peer: SocketAddr) -> std::io::Result<Option<IpAddr>> {
     let wildcard: IpAddr = if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    let socket = UdpSocket::bind((wildcard, 0)).ok()?;
-    socket.connect(peer).and_then(|()| socket.local_addr()).ok().map(|address| address.ip())
+    let socket = UdpSocket::bind((wildcard, 0))?;
+    Ok(socket.connect(peer).and_then(|()| socket.local_addr()).ok().map(|address| address.ip()))
 }
 
 #[cfg(target_os = "linux")]

@@ -70,6 +70,11 @@ impl FilterWriter {
             pointer.snapshots.push(self.write_snapshot(newest, filter)?);
         }
         remove_expired_entries(&mut pointer, newest.manifest.get_unverified().issue_time);
+        let (statements, statements_name) = (self.trust.list_key_statements(), pointer.get_statements_name());
+        let mut values = statements.iter().map(|signed| signed.get_unverified());
+        if values.any(|statement| statement.party != Party::Publisher && !statement.rotations.is_empty()) {
+            self.disk.save_file(&statements_name, &[&encode(&statements)])?;
+        }
         let (signed, statement) =
             (Delegated::sign(pointer.clone(), &self.secret), self.trust.get_key_statement(Party::Publisher));
         self.disk.save_file(FilterPointer::NAME, &[&signed.encode_file(statement.as_ref())])?;
@@ -77,7 +82,10 @@ impl FilterWriter {
         self.filters.retain(|id, _| *id == version || is_range_start(id.number));
         // Caches may still serve the previous pointer, so its files stay for one more version.
         let is_unused = |name: &&String| {
-            previous.as_ref().is_some_and(|previous| is_unreferenced(previous, name) && is_unreferenced(&pointer, name))
+            **name != statements_name
+                && previous
+                    .as_ref()
+                    .is_some_and(|previous| is_unreferenced(previous, name) && is_unreferenced(&pointer, name))
         };
         names.iter().filter(is_unused).try_for_each(|name| self.disk.remove_file(name))
     }

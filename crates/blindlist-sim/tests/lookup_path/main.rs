@@ -19,6 +19,7 @@ mod pool;
 mod pool_tables;
 mod power_loss;
 mod protection;
+mod receipts;
 mod request_flood;
 mod scripted_client;
 mod store;

@@ -368,3 +368,53 @@ fn frontend_of_an_unproven_root_gets_no_slot() -> TestResult {
     simulation.reload_servers(Party::A, |node| node.party == Party::A);
     simulation.finish()
 }
+
+/// Revokes the frontends of operator a that satisfy `condition`, which keep running, and waits until `clients` know it.
+fn revoke_frontends(simulation: &mut Simulation, clients: &[HostId], condition: fn(&NodeId) -> bool) -> TestResult {
+    let mut secrets = simulation.deployment().secrets.clone();
+    secrets.retain(|node, _| node.party == Party::A && node.role == Role::Frontend && condition(node));
+    let serial = secrets.values().map(|secret| revoke_key(simulation, secret)).max().unwrap();
+    simulation.reload_servers(Party::A, |node| node.party == Party::B && node.role == Role::Frontend);
+    wait_for_statement(simulation, clients, Party::A, serial)
+}
+
+#[test]
+fn new_links_treat_a_revoked_frontend_alike_with_and_without_a_kept_statement() -> TestResult {
+    let mut lease_counts = Vec::new();
+    for has_statement in [false, true] {
+        let mut simulation = Simulation::start(15, Parameters::default())?;
+        let clients = simulation.cluster().list_clients();
+        let suspension = Fault::Hosts(clients.clone(), HostFault::Suspend);
+        if has_statement {
+            revoke_frontends(&mut simulation, &clients, |node| node.index == 0)?;
+            simulation.start_fault(suspension);
+        } else {
+            simulation.start_fault(suspension);
+            revoke_frontends(&mut simulation, &[], |node| node.index == 0)?;
+        }
+        simulation.run_for(2 * BEYOND_FRESHNESS)?;
+        simulation.end_all_faults();
+        let (frontend, mut max_count) = (find_host(&simulation, NodeId::new(Operator::A, Role::Frontend, 0)), 0);
+        for _ in 0..50 {
+            simulation.run_for(SECOND / 10)?;
+            max_count = max_count.max(simulation.cluster().get_frontend_status(frontend).unwrap().lease_count);
+        }
+        lease_counts.push(max_count);
+    }
+    assert_eq!(lease_counts[0], lease_counts[1]);
+    Ok(())
+}
+
+#[test]
+fn kept_statement_lets_no_revoked_frontend_answer_on_new_links() -> TestResult {
+    for parameters in [Parameters::default(), create_pool_parameters()] {
+        let mut simulation = Simulation::start(16, Parameters { is_intercepted: true, ..parameters })?;
+        let clients = simulation.cluster().list_clients();
+        revoke_frontends(&mut simulation, &clients, |_| true)?;
+        simulation.start_fault(Fault::Attack(Operator::B, Attack::HideKeyStatements));
+        simulation.run_with_fault(Fault::Hosts(clients, HostFault::Suspend), BEYOND_FRESHNESS)?;
+        let (answer_count, refusal_count) = count_results(&mut simulation, 2 * BEYOND_FRESHNESS)?;
+        assert!(answer_count == 0 && refusal_count > 0, "answer_count={answer_count}");
+    }
+    Ok(())
+}

@@ -11,8 +11,9 @@ use blindlist_protocol::Endpoint;
 use blindlist_runtime::{
     ClientStream, DriverWaker, HttpProxy, find_local_address, lock, lower_thread_priority, try_lock,
 };
-use percent_encoding::percent_decode_str;
-use ureq::{Proxy, ProxyProtocol};
+use ureq::Proxy;
+
+use crate::system::proxy::find_stream_proxy;
 
 /// The time between the starts of two endpoints of one frontend, as in RFC 8305.
 const ENDPOINT_DELAY: Duration = Duration::from_millis(250);
@@ -72,26 +73,18 @@ pub(super) fn resolve_endpoint(endpoint: &Endpoint) -> io::Result<SocketAddr> {
     Ok(addresses.find(|&address| find_local_address(address).is_some()).ok_or(ErrorKind::NetworkUnreachable)?)
 }
 
-/// Returns the proxy at `url`, or else the system's if that is an HTTP proxy.
-pub(in crate::system) fn select_proxy(url: Option<&str>) -> io::Result<Option<Proxy>> {
-    let proxy = url.map_or_else(Proxy::try_from_env, |url| Proxy::new(url).ok());
-    match proxy.filter(|proxy| proxy.protocol() == ProxyProtocol::Http) {
-        None if url.is_some() => Err(io::Error::other("proxy must have the form http://[USER:PASSWORD@]HOST:PORT")),
-        proxy => Ok(proxy),
-    }
-}
-
 pub(super) fn connect_stream(endpoint: &Endpoint, proxy: Option<&Proxy>) -> io::Result<ClientStream> {
     let authority = endpoint.format_authority();
     let uri = format!("https://{authority}/").parse().map_err(io::Error::other)?;
-    let proxy = proxy.filter(|proxy| !proxy.is_no_proxy(&uri)).map(|proxy| HttpProxy {
+    let convert_proxy = |proxy: Proxy| HttpProxy {
         authority: format!("{}:{}", proxy.host(), proxy.port()),
         authorization: proxy.username().map(|user| {
             let credentials = format!("{user}:{}", proxy.password().unwrap_or_default());
-            format!("Basic {}", BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(&credentials))))
+            format!("Basic {}", BASE64_STANDARD.encode(credentials))
         }),
-    });
-    ClientStream::connect(&authority, proxy.as_ref()).inspect_err(|error| {
+    };
+    let connect = |proxy: Option<Proxy>| ClientStream::connect(&authority, proxy.map(convert_proxy).as_ref());
+    find_stream_proxy(proxy, &uri).and_then(connect).inspect_err(|error| {
         static LOG_ONCE: Once = Once::new();
         LOG_ONCE.call_once(|| tracing::warn!("UDP is not answered, and the stream to {endpoint} failed: {error}"));
     })

@@ -10,7 +10,6 @@ use std::net::SocketAddr;
 
 use blindlist_runtime::{Node, Now, PartitionSwitch, SocketDriver, SocketIndex, Time, Transmit, read_clock};
 
-pub(super) use self::attempt::select_proxy;
 use self::path::{Path, PathContext};
 use self::reachability::Reachability;
 use crate::ClientNode;
