@@ -19,6 +19,8 @@ use crate::{CallerId, CheckResult, CheckUpdate, Checker, ClientOptions, Refusal}
 
 /// A change of configuration advances this often, or eight times in a tick if that is less often.
 const MIN_CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a candidate without links is updated while its prefilter is older than the active one.
+const CANDIDATE_UPDATE_INTERVAL: Duration = Duration::from_secs(30);
 
 /// A running client. Dropping it stops its links and refuses its unfinished checks.
 pub struct Client {
@@ -63,6 +65,7 @@ impl Client {
             candidate: None,
             previous: None,
             newest_version: None,
+            candidate_update_time: Time(0),
             has_change_thread: false,
             options,
             daemon,
@@ -125,6 +128,8 @@ struct Connections {
     previous: Option<(Connection, Time)>,
     /// The newest version that `active` has used during a change, and when it last did.
     newest_version: Option<(u64, Time)>,
+    /// See [`CANDIDATE_UPDATE_INTERVAL`].
+    candidate_update_time: Time,
     has_change_thread: bool,
     options: ClientOptions,
     daemon: DaemonState,
@@ -167,19 +172,41 @@ impl Connections {
     /// Forgets a version once no ancestor of it can be valid, so that a restore with lower numbers takes over too.
     fn record_active_version(&mut self, now: Time) {
         self.newest_version.take_if(|(_, time)| now - *time > self.active.shared.trust.generation().freshness());
-        self.newest_version = self.newest_version.max(self.active.get_status().version.zip(Some(now)));
+        let number = self.active.get_status().version.map(|_| lock(&self.active.shared.view).get_newest_number());
+        self.newest_version = self.newest_version.max(number.zip(Some(now)));
+    }
+
+    /// Updates a candidate without links whose prefilter is older than the active one, and returns whether it is.
+    ///
+    /// The program's requests for updates reach only the active connection.
+    fn update_older_candidate(&mut self, now: Time) -> bool {
+        let Some(candidate) = self.candidate.as_ref().filter(|candidate| !candidate.shared.has_links) else {
+            return false;
+        };
+        let get_version =
+            |connection: &Connection| Some(Arc::clone(&lock(&connection.shared.view).get_filter()?.version));
+        let is_older = get_version(&self.active).zip(get_version(candidate)).is_some_and(|(active, candidate)| {
+            let (active, candidate) = (active.manifest(), candidate.manifest());
+            active.generation == candidate.generation && active.is_newer_than(candidate)
+        });
+        if is_older && now >= self.candidate_update_time {
+            self.candidate_update_time = now + CANDIDATE_UPDATE_INTERVAL;
+            Checker::new(Arc::clone(&candidate.shared)).update_prefilter();
+        }
+        is_older
     }
 
     /// Takes the next step of a change, and returns whether the change is unfinished.
     fn advance_change(&mut self, now: Time) -> bool {
         self.record_active_version(now);
         self.previous.take_if(|(_, stop_time)| now >= *stop_time);
+        let has_older_filter = self.update_older_candidate(now);
         let can_take_over = |candidate: &mut Connection| {
             let status = candidate.get_status();
             // Version numbers are comparable only within one generation.
             let is_older = candidate.shared.trust.generation() == self.active.shared.trust.generation()
                 && status.version < self.newest_version.map(|(number, _)| number);
-            self.previous.is_none() && candidate.can_answer(&status) && !is_older
+            self.previous.is_none() && candidate.can_answer(&status) && !is_older && !has_older_filter
         };
         if let Some(candidate) = self.candidate.take_if(can_take_over) {
             tracing::info!("answering from generation {}", candidate.shared.trust.generation().number);

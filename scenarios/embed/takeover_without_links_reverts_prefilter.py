@@ -1,0 +1,38 @@
+"""CLI5, CLI6, PRE4: a client without links returns to an older prefilter when a second change of configuration takes over.
+
+The agent's filter_mirrors change twice within two check timeouts (10 minutes in fleet). All mirrors are current.
+The second candidate downloads once and then waits, while updates reach only the active connection.
+--control leaves out the second change.
+"""
+
+import time
+
+from common import IS_CONTROL, Agent, Cluster, Mirror, print_log, run_test, wait_until
+
+
+def test_takeover(directory):
+    cluster = Cluster(f"{directory}/cluster")
+    sources = [Mirror(cluster.filter_directory, port).url for port in [8001, 8002, 8003]]
+    agent = Agent(
+        f"{directory}/agent",
+        cluster.client_file,
+        sources[:1],
+        "disable_links = true\nfilter_update_interval_ms = 45000",
+    )
+    assert wait_until(lambda: agent.check_url("listed-1.example").get("suspected"), 20)
+    agent.reload_config(cluster.client_file, sources[:2])
+    assert wait_until(lambda: "answering from" in agent.read_log(), 10)
+    if not IS_CONTROL:
+        agent.reload_config(cluster.client_file, sources)
+    time.sleep(3)
+    print_log("saved version", cluster.publish_update(["new.test"]))
+    is_suspected = lambda: agent.check_url("new.test").get("suspected", False)
+    assert wait_until(is_suspected, 55)
+    print_log("new.test is suspected", agent.get_status())
+    is_reverted = wait_until(lambda: not is_suspected(), 35)
+    print_log(f"is_reverted={is_reverted}", agent.check_url("new.test"), agent.get_status())
+    print_log("is suspected after the next update:", wait_until(is_suspected, 50))
+    return is_reverted
+
+
+run_test(test_takeover)
