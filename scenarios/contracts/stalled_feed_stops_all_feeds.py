@@ -1,4 +1,3 @@
-# expected-failure: 311
 """PUB11, PUB12, OPS10: while one feed's file is inaccessible, the others continue, or at least a fault is reported.
 
 One feed is a symbolic link into a network share. The share stops responding, as a hard NFS mount does when its server

@@ -1,4 +1,3 @@
-# expected-failure: 304
 """PUB9, PUB10: `publish --allow-growth` also overrides the guard against a fall.
 
 Control: the same file without the option.

@@ -1,4 +1,3 @@
-# expected-failure: 312
 """PUB9, PUB12: one URL with a comma counts twice, so a correct trailer is reported as missing and the feed removes nothing.
 
 Control: that URL has no comma.

@@ -1,4 +1,3 @@
-# expected-failure: 308
 """PUB5, PUB12: an Adblock feed that is known to be truncated lists the hosts whose exceptions were in the missing part.
 
 Control: the cut is behind the exceptions.

@@ -1,4 +1,3 @@
-# expected-failure: 305
 """DUR10, PUB12: a standby applies its older feeds.toml without a fault, and lists the rows that the newer one excludes.
 
 Control: the standby has the newer feeds.toml.

@@ -1,4 +1,3 @@
-# expected-failure: 305
 """PUB12, DUR10: a standby imports its old copy of a feed that `feeds accept` has removed.
 
 Control: the feed is emptied instead of removed, and the same old copy is `outdated`.

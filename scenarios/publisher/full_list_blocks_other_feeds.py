@@ -1,4 +1,3 @@
-# expected-failure: 311
 """PUB12 ("while the others continue"): a feed that does not fit in max_records also blocks a feed that only removes an entry.
 
 Control: the first feed's additions fit.

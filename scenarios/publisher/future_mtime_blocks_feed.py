@@ -1,4 +1,3 @@
-# expected-failure: 305
 """PUB11, PUB12: after one file with a future mtime, a restart makes every later download of that feed `outdated`.
 
 Control: that file has the current time.

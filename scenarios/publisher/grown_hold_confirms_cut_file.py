@@ -1,4 +1,3 @@
-# expected-failure: 304
 """PUB10: after a file that is held as `grown`, the first cut file removes over 100 entries without a confirming file.
 
 Control: no grown file precedes the cut one.

@@ -1,4 +1,3 @@
-# expected-failure: 303
 """PUB9, PUB5: text that ends within a line passes the guard once it is gzipped, as after a failed `curl URL | gzip`.
 
 The cut line lists a whole shared host, and all later entries are removed. Control: the same text without gzip.

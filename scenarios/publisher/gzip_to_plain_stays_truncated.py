@@ -1,4 +1,3 @@
-# expected-failure: 312
 """PUB12 ("a good file ends the fault"): after a change from gzip to plain text, no good file can remove an entry.
 
 Control: the feed stays gzipped.

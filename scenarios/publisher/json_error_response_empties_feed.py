@@ -1,4 +1,3 @@
-# expected-failure: 303
 """PUB8, PUB12: a JSON error response with a link counts as a complete feed, and removes all entries without a fault.
 
 Control: the response has the key "error", which is refused.

@@ -1,4 +1,3 @@
-# expected-failure: 306
 """PUB9, PUB12: a watched feed that is cut at a line end removes entries without a fault.
 
 Control: the downloads are whole.

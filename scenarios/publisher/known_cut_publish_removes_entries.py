@@ -1,4 +1,3 @@
-# expected-failure: 306
 """PUB9: `publish` of a file that is cut at a line end removes a tenth of the list, or a fifth if it adds an entry.
 
 Control: the files are whole.

@@ -1,4 +1,3 @@
-# expected-failure: 304
 """PUB9: after an empty file, a feed that had 10 entries may grow to any size without a fault.
 
 Control: no empty file lies between the two.

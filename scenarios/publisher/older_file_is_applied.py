@@ -1,4 +1,3 @@
-# expected-failure: 305
 """PUB12 ("outdated: the file is older than the published one ... and is ignored"): only a publisher that has just started ignores it.
 
 A download from a lagging mirror removes newer entries without a fault. Control: the publisher restarts with that file.

@@ -1,4 +1,3 @@
-# expected-failure: 304
 """PUB12: just after a publisher's start, `feeds reset` skips its fault check and removes the entries of a refused feed.
 
 Control: the same command after the first poll, which refuses it.

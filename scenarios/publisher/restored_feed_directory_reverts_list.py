@@ -1,4 +1,3 @@
-# expected-failure: 305
 """DUR10, PUB12: a feed directory that is restored with `cp -r` reverts the list to the backup, without a fault.
 
 The runbook asks only for the same file names. Control: `cp -a`, which keeps the mtimes.

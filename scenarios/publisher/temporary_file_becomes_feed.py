@@ -1,4 +1,3 @@
-# expected-failure: 309
 """PUB11: a failed download under a usual temporary name becomes a feed, which keeps a withdrawn entry listed without a fault.
 
 The names are that of the runbook (NAME.new), of mktemp, and of `NAME.tmp.$$`. Control: the name is NAME.tmp.

@@ -1,4 +1,3 @@
-# expected-failure: 303
 """PUB5, PUB8, PUB12: an `!#if false` without `!#endif` disables all later rules, and a watched feed removes them without a fault.
 
 Control: `!#endif` is spelled correctly.

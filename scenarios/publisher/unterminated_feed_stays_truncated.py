@@ -1,4 +1,3 @@
-# expected-failure: 312
 """PUB12: a feed that never ends with a newline and appends its entries stays `truncated` once it withdraws its last entry.
 
 Only a new last line should wait, until another file repeats it. Control: the feed withdraws its first entry instead.

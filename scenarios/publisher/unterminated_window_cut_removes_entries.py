@@ -1,4 +1,3 @@
-# expected-failure: 303
 """PUB9, PUB12: a rolling_window feed without final newlines that is cut within a line is reported as `truncated`, yet removes entries.
 
 Control: the same cut in a feed without rolling_window.

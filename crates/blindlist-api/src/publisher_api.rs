@@ -7,8 +7,8 @@ use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::path::Path;
 use std::time::Duration;
 
-pub use blindlist_sources::PublishReport;
 use blindlist_sources::{BlockedEntries, EntryCounts, FeedsReport, FileEnding, RollbackState};
+pub use blindlist_sources::{PublishReport, SizeOverrides};
 use blindlist_table::{Change, Record, ThreatType};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,8 @@ pub struct PublishOptions {
     pub dry_run: bool,
     /// Accepts a replacement whose size falls or rises by any amount.
     pub accept_size: bool,
+    /// Accepts only a fall, or only a rise.
+    pub size_overrides: Option<SizeOverrides>,
     /// See [`RequestHeader::hold_popular_sites`].
     pub hold_popular_sites: bool,
     /// The longest wait for the version to be saved.
@@ -40,6 +42,7 @@ impl Default for PublishOptions {
             replace: false,
             dry_run: false,
             accept_size: false,
+            size_overrides: None,
             hold_popular_sites: true,
             timeout: Duration::from_secs(1800),
         }
@@ -74,6 +77,9 @@ pub struct RequestHeader {
 pub struct GuardInput {
     /// See [`PublishOptions::accept_size`].
     pub accept_size: bool,
+    /// See [`PublishOptions::size_overrides`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub size_overrides: Option<SizeOverrides>,
     /// Whether the list holds only recent entries, so that its size varies.
     pub rolling_window: bool,
     /// How each file of the changes ends.
@@ -94,7 +100,12 @@ pub enum Command {
     /// Lists a held entry.
     AcceptEntry { url: String, dry_run: bool },
     /// Ends the effects of rollbacks and replacements, and removes unattributed entries.
-    Reset { dry_run: bool, accept_size: Option<bool> },
+    Reset {
+        dry_run: bool,
+        accept_size: Option<bool>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        size_overrides: Option<SizeOverrides>,
+    },
     /// Completes with the allowlisted expressions.
     GetAllowlist,
     /// Completes with a [`SourcesStatus`].
@@ -162,9 +173,13 @@ pub fn publish_changes(
     changes: &[Change],
     options: PublishOptions,
 ) -> Result<PublishReport, ApiError> {
-    let PublishOptions { replace, dry_run, accept_size, hold_popular_sites, timeout } = options;
+    let PublishOptions { replace, dry_run, accept_size, size_overrides, hold_popular_sites, timeout } = options;
     let change_count = changes.len() as u64;
-    let guard = accept_size.then(|| GuardInput { accept_size, ..GuardInput::default() });
+    let guard = (accept_size || size_overrides.is_some()).then(|| GuardInput {
+        accept_size,
+        size_overrides,
+        ..GuardInput::default()
+    });
     let header =
         RequestHeader { replace, dry_run, change_count, rollback: false, state_size: None, hold_popular_sites, guard };
     let PublicationResult { report, blocked } = send_publication(socket_path, &header, changes, &[], timeout)?;

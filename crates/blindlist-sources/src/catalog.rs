@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Origin;
+use crate::history::FeedHistory;
 use crate::{Hash, SourceError};
 
 /// An incomplete integer, and so no encoding of feeds.
@@ -22,11 +23,11 @@ enum ReservedKey {
     Feeds,
     Allowlist,
     Held,
-    FeedFlags,
-    /// The feeds of a state with [`FORMAT_MARKER`].
-    MigratedFeeds,
+    /// The feeds of a state with [`FORMAT_MARKER`]. Earlier releases have used the key 3.
+    MigratedFeeds = 4,
     RequestedExpressions,
     LastReplacement,
+    FeedHistories,
 }
 
 impl ReservedKey {
@@ -94,14 +95,6 @@ pub(crate) struct FeedEnding {
     pub truncation: Option<Truncation>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct FeedFlags {
-    /// Whether the last file that could remove entries was provably complete.
-    pub is_complete: bool,
-    /// Whether the present file had new entries when it was first imported.
-    pub adds_entries: bool,
-}
-
 /// An entry count that a feed had until a file with the modification time `end_time`, in Unix seconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PastCount {
@@ -121,14 +114,14 @@ pub(crate) struct FeedState {
     pub count_before_hold: Option<u64>,
     /// The accepted counts of the last day that no later one reaches, oldest and highest first.
     pub past_counts: Vec<PastCount>,
-    /// Stored under [`ReservedKey::FeedFlags`].
+    /// Stored under [`ReservedKey::FeedHistories`].
     #[serde(skip)]
-    pub flags: FeedFlags,
+    pub history: FeedHistory,
 }
 
 impl FeedState {
-    pub fn new(id: u32) -> Self {
-        Self { id, ..Self::default() }
+    pub fn new(id: u32, history: FeedHistory) -> Self {
+        Self { id, history, ..Self::default() }
     }
 }
 
@@ -169,6 +162,7 @@ pub(crate) struct Catalog {
     is_migrated: bool,
     /// By file name.
     pub feeds: BTreeMap<String, FeedState>,
+    pub removed_feeds: BTreeMap<String, FeedHistory>,
     /// The expression of each allowlisted hash.
     pub allowlist: BTreeMap<Hash, String>,
     pub held: BTreeMap<Hash, HeldEntry>,
@@ -183,11 +177,14 @@ impl Catalog {
         let is_migrated = metadata.get_value(&ReservedKey::Feeds.to_bytes()) == Some(FORMAT_MARKER);
         let feeds_key = if is_migrated { ReservedKey::MigratedFeeds } else { ReservedKey::Feeds };
         let mut feeds: BTreeMap<String, FeedState> = feeds_key.read_value(metadata)?;
-        let flags: BTreeMap<String, FeedFlags> = ReservedKey::FeedFlags.read_value(metadata)?;
-        feeds.iter_mut().for_each(|(name, feed)| feed.flags = flags.get(name).copied().unwrap_or_default());
+        let mut histories: BTreeMap<String, FeedHistory> = ReservedKey::FeedHistories.read_value(metadata)?;
+        for (name, feed) in &mut feeds {
+            feed.history = histories.remove(name).unwrap_or_else(|| FeedHistory::from_earlier_state(feed));
+        }
         Ok(Self {
             is_migrated,
             feeds,
+            removed_feeds: histories,
             allowlist: ReservedKey::Allowlist.read_value(metadata)?,
             held: ReservedKey::Held.read_value(metadata)?,
             requested_expressions: ReservedKey::RequestedExpressions.read_value(metadata)?,
@@ -207,7 +204,6 @@ impl Catalog {
         }
         ReservedKey::Allowlist.write_change(output, &previous.allowlist, &self.allowlist);
         ReservedKey::Held.write_change(output, &previous.held, &self.held);
-        ReservedKey::FeedFlags.write_change(output, &previous.list_flags(), &self.list_flags());
         let stored_feeds = if previous.is_migrated { &previous.feeds } else { &BTreeMap::new() };
         ReservedKey::MigratedFeeds.write_change(output, stored_feeds, &self.feeds);
         ReservedKey::RequestedExpressions.write_change(
@@ -216,9 +212,10 @@ impl Catalog {
             &self.requested_expressions,
         );
         ReservedKey::LastReplacement.write_change(output, &previous.last_replacement, &self.last_replacement);
+        ReservedKey::FeedHistories.write_change(output, &previous.list_histories(), &self.list_histories());
     }
 
-    fn list_flags(&self) -> BTreeMap<&String, FeedFlags> {
-        self.feeds.iter().map(|(name, feed)| (name, feed.flags)).collect()
+    fn list_histories(&self) -> BTreeMap<&String, &FeedHistory> {
+        self.feeds.iter().map(|(name, feed)| (name, &feed.history)).chain(&self.removed_feeds).collect()
     }
 }

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use blindlist_table::{Change, ThreatType, get_metadata_shard_index};
+use blindlist_table::{Change, METADATA_SHARD_COUNT, ThreatType, get_metadata_shard_index};
 use rayon::prelude::*;
 
-use crate::catalog::FeedState;
+use crate::catalog::{FeedState, is_reserved_key};
 use crate::entry::{Entry, Listing};
-use crate::guard::{FeedDifference, Verdict};
+use crate::feed_guard::{FeedDifference, Verdict};
 use crate::rewrite::{Effect, Item, Scope};
 use crate::state::get_upsert;
-use crate::{Hash, ParsedFile, SourceError, Sources, Update};
+use crate::{Hash, ParsedFile, SizeOverrides, SourceError, Sources, Update};
 
 /// What happens to one feed.
 #[derive(Clone, Debug)]
@@ -25,6 +25,26 @@ pub enum FeedAction {
     Touch(ParsedFile),
     /// The feed and its entries are removed.
     Remove,
+}
+
+impl FeedAction {
+    fn get_file(&self) -> Option<&ParsedFile> {
+        match self {
+            Self::Import(file) | Self::Accept(file) | Self::Adopt(file) | Self::Touch(file) => Some(file),
+            Self::Remove => None,
+        }
+    }
+}
+
+/// Why a feed of a batch is left out. `Display` gives its fault.
+#[derive(Debug, thiserror::Error)]
+pub enum FeedRefusal {
+    /// Its file or its settings are an old copy.
+    #[error("outdated: {0}; update it or run `feeds accept`")]
+    Outdated(&'static str),
+    /// It would exceed a limit of the list.
+    #[error("refused: {0}")]
+    Limit(SourceError),
 }
 
 /// A record of one feed, in a fifth of the size of a [`Record`](blindlist_table::Record).
@@ -91,24 +111,72 @@ struct FeedEdit {
 }
 
 impl Sources<'_> {
-    /// Applies `batch`. Also returns the feeds that are left out, with the limit that they exceed.
-    pub fn update_feeds(&self, batch: &FeedBatch) -> Result<(Update, BTreeMap<String, String>), SourceError> {
-        let mut refusals = BTreeMap::new();
-        loop {
-            let update = self.rewrite_feeds(batch, &refusals)?;
-            let get_growth = |(name, action): &&(String, FeedAction)| match action {
-                FeedAction::Import(file) | FeedAction::Accept(file) | FeedAction::Adopt(file) => {
-                    let previous_count = self.catalog.feeds.get(name).map_or(0, |feed| feed.ending.entry_count);
-                    Some(file.version.entry_count as i64 - previous_count as i64)
-                }
-                FeedAction::Touch(_) | FeedAction::Remove => None,
+    /// Applies `batch`. Also returns the feeds that are left out.
+    pub fn update_feeds(&self, batch: &FeedBatch) -> Result<(Update, BTreeMap<String, FeedRefusal>), SourceError> {
+        let (mut refusals, mut candidates) = (BTreeMap::new(), Vec::new());
+        for (feed_index, (name, action)) in (0..).zip(&batch.feeds) {
+            let removed = self.catalog.removed_feeds.get(name);
+            let new_feed = FeedState::new(u32::MAX, removed.cloned().unwrap_or_default());
+            let feed = self.catalog.feeds.get(name).unwrap_or(&new_feed);
+            let difference = match action {
+                FeedAction::Import(file) => self.compare_file(batch, feed_index, feed, file),
+                _ => FeedDifference::default(),
             };
-            let largest = batch.feeds.iter().filter(|(name, _)| !refusals.contains_key(name)).max_by_key(get_growth);
-            match self.check_limits(&update).err().zip(largest) {
-                Some((error, (name, _))) => refusals.insert(name.clone(), error.to_string()),
-                None => return Ok((update, refusals)),
-            };
+            if let FeedAction::Import(file) | FeedAction::Touch(file) = action
+                && let Some(cause) = feed.find_outdated_cause(file, &difference, removed.is_some())
+            {
+                refusals.insert(name.clone(), FeedRefusal::Outdated(cause));
+            } else {
+                candidates.push((feed_index, difference));
+            }
         }
+        let mut candidates = Vec::from_iter(&candidates);
+        let update = self.rewrite_feeds(batch, &candidates)?;
+        if self.check_limits(&update).is_ok() {
+            return Ok((update, refusals));
+        }
+        // The feeds that add the fewest records go first, so each is left out only if it does not fit itself.
+        candidates.sort_by_cached_key(|candidate| {
+            let counts = self.count_changes(self.rewrite_feeds(batch, &[candidate]).ok()?.changes.par_iter());
+            Some(counts.added as i64 - counts.removed as i64)
+        });
+        let (mut update, mut admitted) = (Update::default(), Vec::new());
+        for candidate in candidates {
+            admitted.push(candidate);
+            let next_update = self.rewrite_feeds(batch, &admitted)?;
+            if let Err(error) = self.check_limits(&next_update) {
+                admitted.pop();
+                refusals.insert(batch.feeds[candidate.0 as usize].0.clone(), FeedRefusal::Limit(error));
+            } else {
+                update = next_update;
+            }
+        }
+        Ok((update, refusals))
+    }
+
+    /// Returns how many entries of the feed `feed_id` its file has, has with another threat type, and lacks.
+    fn count_listings(&self, batch: &FeedBatch, feed_index: u32, feed_id: u32) -> [u64; 3] {
+        let count_shard = |index| {
+            let start = batch.records.partition_point(|record| get_metadata_shard_index(&record.hash) < index);
+            let records =
+                batch.records[start..].iter().take_while(|record| get_metadata_shard_index(&record.hash) == index);
+            let mut records = records.filter(|record| record.feed_index == feed_index).peekable();
+            let [mut shared_count, mut retyped_count, mut missing_count] = [0; 3];
+            for (hash, value) in self.metadata.iter_shard(index).filter(|(key, _)| !is_reserved_key(key)) {
+                let listings = Entry::decode_listings(value).unwrap_or_default();
+                let Some(listing) = listings.iter().find(|listing| listing.feed_id == feed_id) else { continue };
+                while records.next_if(|record| record.hash < *hash).is_some() {}
+                if let Some(record) = records.next_if(|record| record.hash == *hash) {
+                    shared_count += 1;
+                    retyped_count += u64::from(record.threat_type != listing.threat_type);
+                } else {
+                    missing_count += 1;
+                }
+            }
+            [shared_count, retyped_count, missing_count]
+        };
+        let add_counts = |left: [u64; 3], right: [u64; 3]| std::array::from_fn(|index| left[index] + right[index]);
+        (0..METADATA_SHARD_COUNT).into_par_iter().map(count_shard).reduce(|| [0; 3], add_counts)
     }
 
     fn compare_file(&self, batch: &FeedBatch, feed_index: u32, feed: &FeedState, file: &ParsedFile) -> FeedDifference {
@@ -120,43 +188,52 @@ impl Sources<'_> {
                     .is_ok_and(|entry| entry.listings.contains(&record.to_listing(feed.id)))
         };
         let line_hash = file.ending.get_exclusive_hash();
-        let get_shard_index = |record: &FeedRecord| get_metadata_shard_index(&record.hash);
-        let has_addition = |shard: &[FeedRecord]| {
-            let mut stored = self.metadata.iter_shard(get_shard_index(&shard[0]));
-            shard.iter().filter(|record| record.feed_index == feed_index && Some(record.hash) != line_hash).any(
-                |record| {
-                    let value = stored.find(|(key, _)| **key == record.hash).map_or(&[][..], |(_, value)| value);
-                    let listings = Entry::decode_listings(value).unwrap_or_default();
-                    listings.iter().all(|listing| listing.feed_id != feed.id)
-                },
-            )
+        let has_entry = |hash| batch.find_record(feed_index, hash).is_some();
+        let is_known = |hash: Hash| {
+            self.find_entry(&hash).is_ok_and(|entry| entry.listings.iter().any(|listing| listing.feed_id == feed.id))
         };
-        let shards = batch.records.par_chunk_by(|left, right| get_shard_index(left) == get_shard_index(right));
-        // The search reads the state of every entry, and the guard uses it only in these cases.
-        let needs_additions = file.ending.last_line.is_some() || file.version.entry_count < feed.get_accepted_count();
+        let [shared_count, retyped_count, missing_count] = self.count_listings(batch, feed_index, feed.id);
+        let added_count = file.version.entry_count - shared_count;
         FeedDifference {
-            adds_entries: needs_additions && shards.any(has_addition),
-            has_previous_last_entry: batch.find_record(feed_index, feed.ending.last_entry).is_some(),
+            adds_entries: added_count > u64::from(has_entry(line_hash) && !line_hash.is_some_and(is_known)),
+            shared_count,
+            missing_count,
+            changed_count: added_count + retyped_count,
+            has_previous_last_entry: has_entry(feed.ending.last_entry),
+            has_previous_end: feed.history.last_entries.iter().any(|hash| has_entry(Some(*hash))),
+            has_held_last_entry: has_entry(feed.history.held_file.and_then(|held| held.last_entry)),
+            is_last_entry_known: file.last_entry.is_some_and(is_known)
+                && feed
+                    .history
+                    .held_file
+                    .is_none_or(|held| held.last_entry != file.last_entry || held.was_last_entry_known),
             is_last_line_new: batch.find_record(feed_index, line_hash).is_some_and(is_new),
         }
     }
 
-    fn rewrite_feeds(&self, batch: &FeedBatch, refusals: &BTreeMap<String, String>) -> Result<Update, SourceError> {
-        let (mut catalog, mut edits) = (self.catalog.clone(), Vec::new());
-        let feeds = (0..).zip(&batch.feeds).filter(|(_, (name, _))| !refusals.contains_key(name));
-        for (feed_index, (name, action)) in feeds.clone() {
+    /// Applies the feeds of `batch` whose indices are in `selection`.
+    fn rewrite_feeds(&self, batch: &FeedBatch, selection: &[&(u32, FeedDifference)]) -> Result<Update, SourceError> {
+        let (mut catalog, mut edits, mut removed_names) = (self.catalog.clone(), Vec::new(), Vec::new());
+        for &&(feed_index, ref difference) in selection {
+            let (name, action) = &batch.feeds[feed_index as usize];
             let next_id = catalog.feeds.values().map(|feed| feed.id + 1).max().unwrap_or(0);
-            let feed = catalog.feeds.entry(name.clone()).or_insert_with(|| FeedState::new(next_id));
+            let history = catalog.removed_feeds.remove(name).unwrap_or_default();
+            let feed = catalog.feeds.entry(name.clone()).or_insert_with(|| FeedState::new(next_id, history));
+            if let Some(file) = action.get_file() {
+                feed.history.record_settings(file);
+            }
             let mut verdict = Verdict::ACCEPTED;
             match action {
                 FeedAction::Import(file) => {
-                    verdict = feed.guard_file(file, &self.compare_file(batch, feed_index, feed, file));
+                    verdict = feed.guard_file(file, difference);
                 }
                 FeedAction::Accept(file) | FeedAction::Adopt(file) => feed.accept_file(file),
-                FeedAction::Remove => {}
+                FeedAction::Remove => removed_names.push(name),
                 FeedAction::Touch(file) => {
                     (feed.file, feed.ending.last_entry) = (file.version.clone(), file.last_entry);
-                    feed.flags.is_complete |= file.ending.is_complete;
+                    let had_end_marker = feed.history.has_end_marker;
+                    feed.history.record_accepted_file(file);
+                    feed.history.has_end_marker |= had_end_marker;
                     continue;
                 }
             }
@@ -164,8 +241,8 @@ impl Sources<'_> {
             edits.extend(verdict.may_add.then_some(FeedEdit { feed_index, feed_id: feed.id, verdict, is_adoption }));
         }
         // Last, so that no new feed of this batch reuses the ID.
-        for (_, (name, _)) in feeds.filter(|(_, (_, action))| matches!(action, FeedAction::Remove)) {
-            catalog.feeds.remove(name);
+        for name in removed_names {
+            catalog.removed_feeds.extend(catalog.feeds.remove_entry(name).map(|(name, feed)| (name, feed.history)));
         }
         let scope = if edits.is_empty() { Scope::Items } else { Scope::AllEntries };
         self.rewrite_entries(&catalog, &batch.records, scope, |hash, records, entry| {
@@ -189,8 +266,8 @@ impl Sources<'_> {
         })
     }
 
-    /// Ends every temporary override, and removes the unattributed records. `accept_size` overrides the guard.
-    pub fn reset_to_feeds(&self, accept_size: bool) -> Result<Update, SourceError> {
+    /// Ends every temporary override, and removes the unattributed records.
+    pub fn reset_to_feeds(&self, overrides: SizeOverrides) -> Result<Update, SourceError> {
         if self.catalog.feeds.is_empty() {
             return Err(SourceError::NoFeeds);
         }
@@ -198,9 +275,7 @@ impl Sources<'_> {
             entry.statements.retain_manual();
             Effect::Changed
         })?;
-        if !accept_size {
-            self.guard_size(&update.changes)?;
-        }
+        self.guard_size(&update.changes, overrides)?;
         Ok(update)
     }
 }

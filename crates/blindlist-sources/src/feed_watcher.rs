@@ -3,20 +3,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use blindlist_runtime::lock;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::FeedState;
-use crate::feed_files::FeedFile;
-use crate::{EditContext, Failure, FeedAction, FeedBatch, FeedDirectory, HeldEntry, ListEditor, PublishReport};
+use crate::feed_files::{FeedFile, may_be_temporary};
+use crate::{
+    EditContext, Failure, FeedAction, FeedBatch, FeedDirectory, FeedRefusal, HeldEntry, ListEditor, PublishReport,
+    SizeOverrides,
+};
 
 /// The name under which [`FeedsReport::feeds`] has the feed directory itself.
 pub const FEED_DIRECTORY_NAME: &str = ".";
 
 const MISSING_FAULT: &str = "missing: its entries stay until the file returns or `feeds accept` removes them";
-const OUTDATED_FAULT: &str = "outdated: the file is older than the published one; update it or run `feeds accept`";
+const TEMPORARY_FAULT: &str = "refused: its name is like that of a temporary file; if it is a feed, run `feeds accept`";
 
 /// The state of one feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +29,9 @@ pub struct FeedReport {
     pub entry_count: u64,
     /// Why the list does not follow the feed's file. It starts with the name of the fault and a colon.
     pub fault: Option<String>,
+    /// Why the file, although it is applied, may be damaged or old.
+    #[serde(default)]
+    pub notice: Option<String>,
 }
 
 /// The part of a publisher's status that concerns its feeds.
@@ -51,8 +58,6 @@ type Faults = BTreeMap<String, String>;
 struct FileHistory {
     /// The last file of each feed that is not worth parsing again, and its fault.
     rejections: BTreeMap<String, (FeedFile, String)>,
-    /// The feeds whose file has been at least as new as the published one. The others may be a standby's old copies.
-    current_feeds: BTreeSet<String>,
 }
 
 /// Publishes the files of a [`FeedDirectory`].
@@ -63,6 +68,8 @@ pub struct FeedWatcher {
     history: Mutex<FileHistory>,
     /// The faults of the last poll that the saved version does not show.
     file_faults: Mutex<Faults>,
+    /// Whether `file_faults` comes from a reading of the directory.
+    has_polled: AtomicBool,
     report: Mutex<FeedsReport>,
 }
 
@@ -71,7 +78,14 @@ impl FeedWatcher {
     pub fn new(directory: FeedDirectory, editor: ListEditor) -> Self {
         let feeds = BTreeMap::from([(FEED_DIRECTORY_NAME.to_owned(), FeedReport::default())]);
         let report = Mutex::new(FeedsReport { feeds, held_entries: Vec::new() });
-        Self { directory, editor, history: Mutex::default(), file_faults: Mutex::default(), report }
+        Self {
+            directory,
+            editor,
+            history: Mutex::default(),
+            file_faults: Mutex::default(),
+            has_polled: false.into(),
+            report,
+        }
     }
 
     /// Publishes the changed files once per `interval`.
@@ -103,21 +117,30 @@ impl FeedWatcher {
         let mut faults: Faults = missing_names.map(|name| (name.clone(), MISSING_FAULT.to_owned())).collect();
         history.rejections.retain(|name, (rejected, _)| matches!(files.get(name), Some(Ok(file)) if file == rejected));
         let mut batch = FeedBatch::default();
-        for (name, file) in files {
+        for (name, file) in &files {
             let result = match file {
-                Ok(file) => self.add_file(&mut batch, &mut history, &name, &file, feeds.get(&name), listing_time),
-                Err(error) if error.kind() == ErrorKind::NotFound && feeds.contains_key(&name) => {
+                Ok(_) if !feeds.contains_key(name) && may_be_temporary(name, files.keys().chain(feeds.keys())) => {
+                    Err(TEMPORARY_FAULT.into())
+                }
+                Ok(file) => self.add_file(&mut batch, &mut history, name, file, feeds.get(name), listing_time),
+                Err(error) if error.kind() == ErrorKind::NotFound && feeds.contains_key(name) => {
                     Err(MISSING_FAULT.into())
                 }
                 Err(error) => Err(format!("refused: {error}")),
             };
-            faults.extend(result.err().map(|fault| (name, fault)));
+            faults.extend(result.err().map(|fault| (name.clone(), fault)));
         }
         if !batch.is_empty() {
             let (_, refusals) = self.publish_batch(batch, EditContext::default())?;
-            faults.extend(refusals.into_iter().map(|(name, cause)| (name, format!("refused: {cause}"))));
+            for (name, refusal) in refusals {
+                if let (FeedRefusal::Outdated(_), Ok(file)) = (&refusal, &files[&name]) {
+                    history.rejections.insert(name.clone(), (file.clone(), refusal.to_string()));
+                }
+                faults.insert(name, refusal.to_string());
+            }
         }
         *lock(&self.file_faults) = faults;
+        self.has_polled.store(true, Ordering::Release);
         Ok(())
     }
 
@@ -132,7 +155,6 @@ impl FeedWatcher {
         listing_time: Instant,
     ) -> Result<(), String> {
         if feed.is_some_and(|feed| feed.file.fingerprint == self.directory.compute_fingerprint(file)) {
-            history.current_feeds.insert(name.to_owned());
             return Ok(());
         }
         if let Some((_, fault)) = history.rejections.get(name) {
@@ -147,22 +169,22 @@ impl FeedWatcher {
         let (parsed, changes) =
             result.map_err(|refusal| reject_file(format!("refused: {}", refusal.cause), refusal.is_permanent))?;
         let is_same_content = feed.is_some_and(|feed| feed.file.content_digest == parsed.version.content_digest);
-        let is_older = feed.is_some_and(|feed| parsed.version.modification_time < feed.file.modification_time);
         if is_same_content && feed.and_then(FeedState::describe_hold).is_none() {
             batch.add_feed(name.to_owned(), FeedAction::Touch(parsed), &[]);
-        } else if is_older && !is_same_content && !history.current_feeds.contains(name) {
-            return Err(reject_file(OUTDATED_FAULT.to_owned(), true));
         } else if feed.is_none() && self.directory.is_published_in_format_1(file) {
             batch.add_feed(name.to_owned(), FeedAction::Adopt(parsed), &changes);
         } else {
             batch.add_feed(name.to_owned(), FeedAction::Import(parsed), &changes);
         }
-        history.current_feeds.insert(name.to_owned());
         Ok(())
     }
 
-    /// Also returns the feeds that exceed a limit of the list, with the cause.
-    fn publish_batch(&self, batch: FeedBatch, context: EditContext) -> Result<(PublishReport, Faults), Failure> {
+    /// Also returns the feeds that are left out.
+    fn publish_batch(
+        &self,
+        batch: FeedBatch,
+        context: EditContext,
+    ) -> Result<(PublishReport, BTreeMap<String, FeedRefusal>), Failure> {
         let dry_run = context.dry_run;
         let result = self.editor.edit_list(context, move |sources| sources.update_feeds(&batch))?;
         if !dry_run {
@@ -191,12 +213,36 @@ impl FeedWatcher {
             None => return Err(refuse(format!("no such feed; the feeds are {:?}", Vec::from_iter(feeds.keys())))),
         }
         let (report, mut refusals) = self.publish_batch(batch, context.clone())?;
-        refusals.remove(name).map_or(Ok(()), |cause| Err(refuse(cause)))?;
+        refusals.remove(name).map_or(Ok(()), |cause| Err(refuse(cause.to_string())))?;
         if !context.dry_run {
             lock(&self.file_faults).remove(name);
             self.refresh_report()?;
         }
         Ok(report)
+    }
+
+    /// Runs [`reset_to_feeds`](crate::Sources::reset_to_feeds), unless a feed has a fault: the unattributed entries may
+    /// be those of a file that has never been imported.
+    pub fn reset_list(&self, context: EditContext, overrides: SizeOverrides) -> Result<PublishReport, Failure> {
+        if !context.dry_run {
+            self.publish_changed_files()?;
+        }
+        if let Some(fault) = self.read_report()?.describe_faults().next() {
+            return Err(Failure::Refused(format!("{fault}; resolve that first")));
+        }
+        let (report, ()) =
+            self.editor.edit_list(context, move |sources| Ok((sources.reset_to_feeds(overrides)?, ())))?;
+        self.refresh_held_entries();
+        Ok(report)
+    }
+
+    /// Returns the report for the saved version. Just after a start it waits for the first poll.
+    pub fn read_report(&self) -> Result<FeedsReport, Failure> {
+        if !self.has_polled.load(Ordering::Acquire) {
+            self.poll_directory();
+        }
+        self.refresh_report()?;
+        Ok(self.get_report())
     }
 
     /// Returns the report of the last refresh.
@@ -216,7 +262,14 @@ impl FeedWatcher {
         let (feeds, held_entries) =
             self.editor.query_list(|sources| Ok((sources.catalog.feeds.clone(), sources.list_held_entries())))?;
         let create_report = |(name, feed): (String, FeedState)| {
-            (name, FeedReport { entry_count: feed.file.entry_count, fault: feed.describe_hold() })
+            (
+                name,
+                FeedReport {
+                    entry_count: feed.file.entry_count,
+                    fault: feed.describe_hold(),
+                    notice: feed.history.notice,
+                },
+            )
         };
         let mut report = FeedsReport { feeds: feeds.into_iter().map(create_report).collect(), held_entries };
         report.feeds.entry(FEED_DIRECTORY_NAME.into()).or_default();
@@ -224,7 +277,13 @@ impl FeedWatcher {
             report.feeds.entry(name.clone()).or_default().fault = Some(fault.clone());
         }
         let list_warnings = |report: &FeedsReport| -> BTreeSet<_> {
-            report.describe_faults().chain(report.held_entries.iter().map(|held| format!("held: {held}"))).collect()
+            let notices =
+                report.feeds.iter().filter_map(|(name, feed)| Some(format!("feed {name} {}", feed.notice.as_ref()?)));
+            report
+                .describe_faults()
+                .chain(notices)
+                .chain(report.held_entries.iter().map(|held| format!("held: {held}")))
+                .collect()
         };
         let previous = std::mem::replace(&mut *lock(&self.report), report.clone());
         for warning in list_warnings(&report).difference(&list_warnings(&previous)) {

@@ -7,6 +7,7 @@ use blindlist_table::Change;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::FileVersion;
+use crate::history::{FileTime, SettingsVersion};
 use crate::state::get_upsert;
 use crate::{Hash, RollbackState, SourceError};
 
@@ -30,8 +31,14 @@ pub struct LastLine {
 pub struct FileEnding {
     /// The file's path, for messages.
     pub name: String,
-    /// Whether its format or its trailer proves that it is not truncated.
+    /// Whether its format or its trailer marks its end.
     pub is_complete: bool,
+    /// Whether its trailer states the right number of entries.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_trailer: bool,
+    /// Its last distinct entries, in input order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub last_entries: Vec<Hash>,
     /// Whether it lacks the trailer of its format.
     pub lacks_trailer: bool,
     /// Present if it ends within a line.
@@ -43,6 +50,8 @@ impl From<&FileSummary> for FileEnding {
         Self {
             name: file.file.display().to_string(),
             is_complete: file.completeness == Completeness::Complete,
+            has_trailer: file.has_trailer,
+            last_entries: file.last_entries.clone(),
             lacks_trailer: file.completeness == Completeness::MissingTrailer,
             last_line: file.unterminated_line.map(|line| LastLine {
                 number: line.line,
@@ -69,12 +78,15 @@ impl FileEnding {
 }
 
 /// A feed's file without its entries.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct ParsedFile {
     pub(crate) version: FileVersion,
     pub(crate) ending: FileEnding,
     pub(crate) last_entry: Option<Hash>,
     pub(crate) is_rolling_window: bool,
+    pub(crate) cancelled_count: u64,
+    pub(crate) settings: SettingsVersion,
+    pub(crate) import_time: FileTime,
 }
 
 impl ParsedFile {
@@ -87,7 +99,7 @@ impl ParsedFile {
         }
         let (content_digest, entry_count) = (hasher.finalize().into(), changes.len() as u64);
         let version = FileVersion { content_digest, entry_count, ..FileVersion::default() };
-        Self { version, ending: FileEnding::default(), last_entry: None, is_rolling_window: false }
+        Self { version, ..Self::default() }
     }
 }
 
@@ -102,6 +114,21 @@ pub enum ManualMode {
     Rollback,
 }
 
+/// The guards of a list's size that a person lifts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SizeOverrides {
+    /// Accepts any fall.
+    pub allow_shrink: bool,
+    /// Accepts any rise.
+    pub allow_growth: bool,
+}
+
+impl SizeOverrides {
+    /// Lifts both guards.
+    pub const ALL: Self = Self { allow_shrink: true, allow_growth: true };
+}
+
 /// How to apply a manual publication.
 #[derive(Clone, Debug)]
 pub struct ManualOptions {
@@ -113,8 +140,8 @@ pub struct ManualOptions {
     pub rollback_state: Option<Arc<RollbackState>>,
     /// Whether feeds are expected, even if none has been imported yet.
     pub has_feed_directory: bool,
-    /// Accepts a list whose size falls or rises by any amount.
-    pub accept_size: bool,
+    /// The guards of the list's size that are lifted.
+    pub size_overrides: SizeOverrides,
     /// Whether the list holds only recent entries, so that its size varies.
     pub is_rolling_window: bool,
     /// The files that the changes come from.

@@ -11,9 +11,12 @@ mod catalog;
 mod editor;
 mod entry;
 mod feed_files;
+mod feed_guard;
 mod feed_update;
 mod feed_watcher;
+mod file_access;
 mod guard;
+mod history;
 mod input;
 mod manual;
 mod popular_sites;
@@ -29,10 +32,10 @@ pub use catalog::{HeldEntry, HoldCause};
 pub use editor::{EditContext, Failure, ListEditor, Planner, PublishReport, Query, VersionWriter};
 pub use entry::Override;
 pub use feed_files::FeedDirectory;
-pub use feed_update::{FeedAction, FeedBatch};
+pub use feed_update::{FeedAction, FeedBatch, FeedRefusal};
 pub use feed_watcher::{FEED_DIRECTORY_NAME, FeedReport, FeedWatcher, FeedsReport};
 pub use guard::check_first_list;
-pub use input::{FileEnding, LastLine, ManualMode, ManualOptions, ParsedFile};
+pub use input::{FileEnding, LastLine, ManualMode, ManualOptions, ParsedFile, SizeOverrides};
 pub use manual::BlockedEntries;
 pub use popular_sites::PopularHosts;
 pub use provenance::{EntryCounts, EntrySources, FeedIndex, FeedListing, UrlSources};
@@ -53,8 +56,8 @@ pub enum SourceError {
     #[error("the feed state would take {size} bytes; the limit from max_records is {max_size}")]
     StateTooLarge { size: usize, max_size: usize },
     #[error(
-        "the list would shrink from {previous_count} to {record_count} records; pass --allow-shrink if that is \
-         intended, or use `publish --update` for changes"
+        "the list would shrink from {previous_count} to {record_count} records, so a file may be incomplete; pass \
+         --allow-shrink if that is intended, or use `publish --update` for changes"
     )]
     Shrunk { previous_count: u64, record_count: u64 },
     #[error(

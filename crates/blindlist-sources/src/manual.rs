@@ -11,7 +11,7 @@ use crate::rewrite::{Effect, Item, Resolver, Scope};
 use crate::state::{find_change, get_upsert};
 use crate::{Hash, HeldEntry, ManualMode, ManualOptions, SourceError, Sources, Update};
 
-/// The additions that a manual publication leaves out.
+/// The additions that a manual publication leaves out, and the guard's notice.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct BlockedEntries {
@@ -19,6 +19,9 @@ pub struct BlockedEntries {
     pub allowlisted: Vec<String>,
     /// The entries that cover a popular site or an allowlisted URL.
     pub held: Vec<HeldEntry>,
+    /// Why the publication, although it is applied, may be damaged.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub notice: Option<String>,
 }
 
 impl Item for Change {
@@ -55,7 +58,8 @@ impl Sources<'_> {
             changes.dedup_by_key(|change| change.hash());
         }
         let (resolver, mut catalog) = (Resolver::new(self, &self.catalog), self.catalog.clone());
-        let (blocked, blocked_hashes) = self.find_blocked_additions(&resolver, &changes, options.hold_popular_sites);
+        let (mut blocked, blocked_hashes) =
+            self.find_blocked_additions(&resolver, &changes, options.hold_popular_sites);
         let target = options.rollback_state.as_deref().filter(|_| options.mode == ManualMode::Rollback);
         let scope = if options.mode == ManualMode::Update { Scope::Items } else { Scope::AllEntries };
         if scope == Scope::AllEntries {
@@ -65,9 +69,11 @@ impl Sources<'_> {
             add_deletes(&mut changes, target.statements.keys().copied().collect());
             catalog.last_replacement.clone_from(&target.last_replacement);
         } else if options.mode == ManualMode::Replace {
-            catalog.last_replacement = Some(Vec::new());
+            catalog.last_replacement = Some(
+                options.files.iter().map(|file| file.last_entries.clone()).filter(|end| !end.is_empty()).collect(),
+            );
         }
-        self.guard_publication(&changes, &blocked_hashes, options)?;
+        blocked.notice = self.guard_publication(&changes, &blocked_hashes, options)?;
         let has_feeds = options.has_feed_directory || !catalog.feeds.is_empty();
         let update = self.rewrite_entries(&catalog, &changes, scope, |hash, changes, entry| {
             // A held addition is left out, whereas an allowlisted one takes effect after `allow --remove`.

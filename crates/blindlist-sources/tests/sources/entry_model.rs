@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use blindlist_sources::{EditContext, ManualMode, ManualOptions, RollbackState, SourceError, Sources, Update};
+use blindlist_sources::{
+    EditContext, ManualMode, ManualOptions, RollbackState, SizeOverrides, SourceError, Sources, Update,
+};
 use blindlist_table::{Change, Record, ThreatType};
 use blindlist_url::hash_expression;
 use proptest::collection::{btree_map, vec};
@@ -163,7 +165,7 @@ fn run_operation(publisher: &mut Publisher, operation: Operation, history: &[Sna
             // The model has no guard, which refuses a list of only allowlisted entries.
             publish_changes(
                 create_upserts(&contents),
-                ManualOptions { accept_size: true, ..create_options(ManualMode::Replace) },
+                ManualOptions { size_overrides: SizeOverrides::ALL, ..create_options(ManualMode::Replace) },
             );
         }
         Operation::Rollback(target) => {

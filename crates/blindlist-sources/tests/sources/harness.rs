@@ -64,7 +64,7 @@ pub fn create_options(mode: ManualMode) -> ManualOptions {
         rollback_state: None,
         hold_popular_sites: true,
         has_feed_directory: true,
-        accept_size: false,
+        size_overrides: Default::default(),
         is_rolling_window: false,
         files: Vec::new(),
     }

@@ -2,6 +2,7 @@
 
 mod editor;
 mod entry_model;
+mod feed_faults;
 mod harness;
 mod operations;
 mod publications;

@@ -229,7 +229,7 @@ fn rollback_lasts_until_the_feeds_agree_or_are_reset() {
     list.expect_entries("bad-1.test/ old-2.test/");
 
     list.publish_manually(ManualMode::Update, create_upserts(&parse_contents("manual.test/")));
-    list.apply_operation(|sources| sources.reset_to_feeds(false)).unwrap();
+    list.apply_operation(|sources| sources.reset_to_feeds(Default::default())).unwrap();
     list.expect_entries("bad-1.test/ bad-2.test/ manual.test/");
 }
 

@@ -1,6 +1,6 @@
 //! Manual publications under the guard, and the arguments of `allow`.
 
-use blindlist_sources::{ManualMode, ManualOptions};
+use blindlist_sources::{ManualMode, ManualOptions, SizeOverrides};
 
 use crate::harness::{Publisher, create_options, create_samples, format_hosts, parse_records};
 
@@ -19,11 +19,14 @@ fn replacement_is_refused_for_a_large_fall_or_rise() {
     for (previous_count, contents, expected) in [
         (1000, format_hosts("b", 0..1), "shrink from 1000 to 1 "),
         (2000, format_hosts("a", 0..1799), "shrink from 2000 to 1799"),
-        (2000, format_hosts("a", 0..1800), ""),
+        (2000, format_hosts("a", 0..1994), "shrink"),
+        (2000, format_hosts("b", 0..1) + &format_hosts("a", 0..1800), "shrink"),
+        (2000, format_hosts("a", 200..2000), ""),
         (1000, format_hosts("b", 0..799), "shrink from 1000 to 799"),
-        (1000, format_hosts("b", 0..800), ""),
-        (1000, format_array(100), ""),
-        (1000, format_array(99), "shrink"),
+        (1000, format_hosts("b", 0..800), "shrink"),
+        (1000, format_hosts("b", 0..995), ""),
+        (1000, format_array(800), ""),
+        (1000, format_array(799), "shrink"),
         (100, format_hosts("a", 0..1), ""),
         (3, "# END 0 entries\n".to_owned(), "shrink from 3 to 0"),
         (100, format_hosts("a", 0..9000), ""),
@@ -35,8 +38,14 @@ fn replacement_is_refused_for_a_large_fall_or_rise() {
         let error = publisher.publish_text(&contents, options.clone()).err().unwrap_or_default();
         assert!(error.contains(expected) && error.is_empty() == expected.is_empty(), "expected {expected:?}: {error}");
         if !error.is_empty() {
+            let allow_shrink = expected.contains("shrink");
+            let publish_text = |allow_shrink: bool| {
+                let size_overrides = SizeOverrides { allow_shrink, allow_growth: !allow_shrink };
+                publisher.publish_text(&contents, ManualOptions { size_overrides, ..options.clone() })
+            };
+            assert_eq!(publish_text(!allow_shrink), Err(error));
             publisher.expect_list(previous);
-            publisher.publish_text(&contents, ManualOptions { accept_size: true, ..options }).unwrap();
+            publish_text(allow_shrink).unwrap();
         }
     }
 }

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use blindlist_sources::{EditContext, ManualMode};
+use blindlist_sources::{EditContext, ManualMode, SizeOverrides};
 use blindlist_table::{Metadata, Record, Table};
 use flate2::write::GzEncoder;
 use serde_json::Value;
@@ -91,12 +91,14 @@ fn large_fall_is_held_unless_the_file_is_complete() {
     assert_eq!(publisher.update_feed("feed", format_hosts("a", 202..1001)), "shrunk");
     publisher.expect_list(format_hosts("a", 0..1001));
     assert_eq!(publisher.update_feed("feed", format_hosts("a", 200..1000)), "ok");
-    assert_eq!(publisher.update_feed("feed", format_hosts("a", 200..900)), "ok");
+    assert_eq!(publisher.update_feed("feed", format_hosts("a", 200..900)), "shrunk");
 
     let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::fast());
     encoder.write_all(format_hosts("a", 0..10).as_bytes()).unwrap();
     assert_eq!(publisher.update_feed("feed", encoder.finish().unwrap()), "shrunk");
-    assert!(publisher.is_listed("a-899.example/"));
+    publisher.expect_list(format_hosts("a", 0..10) + &format_hosts("a", 200..1000));
+    assert_eq!(publisher.update_feed("feed", format_hosts("a", 200..750) + "# END 550 entries\n"), "ok");
+    publisher.expect_list(format_hosts("a", 200..750));
 }
 
 #[test]
@@ -136,8 +138,8 @@ fn new_contents_truncated_at_a_line_end_remove_many_entries_only_once_another_fi
         (90..4200, "shrunk", 90..5000),
         (90..4200, "shrunk", 90..5000),
         (80..5000, "ok", 80..5000),
-        (70..4900, "ok", 70..4900),
-        (60..4200, "shrunk", 60..4900),
+        (70..4900, "shrunk", 70..5000),
+        (60..4200, "shrunk", 60..5000),
         (50..4190, "ok", 50..4190),
     ] {
         assert_eq!(publisher.update_feed("feed", format_hosts("a", indices.clone())), fault, "{indices:?}");
@@ -155,10 +157,10 @@ fn empty_feed_removes_its_entries_once_it_is_accepted() {
         assert_eq!(publisher.update_feed("feed", contents), expected);
         assert_eq!(publisher.accept_feed("feed").removed, 10);
         assert_eq!(publisher.update_feed("feed", contents), "ok", "a download of the same empty file");
-        assert_eq!(
-            publisher.update_feed("feed", format!("{:?}", Vec::from_iter(format_hosts("b", 0..500).lines()))),
-            "ok"
-        );
+        for (count, expected) in [(500, "grown"), (200, "ok")] {
+            let contents = format!("{:?}", Vec::from_iter(format_hosts("b", 0..count).lines()));
+            assert_eq!(publisher.update_feed("feed", contents), expected);
+        }
     }
 }
 
@@ -183,11 +185,14 @@ fn rolling_window_follows_any_size_but_a_prefix_of_its_contents() {
     publisher.write_file("feeds.toml", ROLLING_SETTINGS);
     publisher.watcher.poll_directory();
     publisher.expect_list(format_hosts("a", 990..1010));
-    for indices in [1000..6000, 5000..6000, 7000..7100] {
+    for indices in [1000..6000, 5000..6000, 7000..8000] {
         assert_eq!(publisher.update_feed("feed", format_hosts("a", indices.clone())), "ok");
         publisher.expect_list(format_hosts("a", indices));
     }
     assert_eq!(publisher.update_feed("feed", format_hosts("a", 7000..7050)), "shrunk");
+    assert_eq!(publisher.update_feed("feed", format_hosts("a", 8000..8100)), "shrunk");
+    assert_eq!(publisher.update_feed("feed", format_hosts("a", 9000..9110)), "ok");
+    publisher.expect_list(format_hosts("a", 9000..9110));
 }
 
 #[test]
@@ -221,13 +226,14 @@ fn settings_apply_to_their_feed_and_a_mistake_in_them_changes_nothing() {
     let expected = "{\"url\":\"a.example\",\"threat_type\":\"malware\"}\n{\"url\":\"b.example\"}\n";
     publisher.expect_list(expected);
     assert!(publisher.get_fault("typo.txt").contains("feeds.toml names it, but it has no file"));
-    for (settings, cause) in [("[a.txt]\n", "quoted file name"), ("[\"a.txt\"]\nthreat = 1", "unknown field `threat`")]
-    {
-        publisher.write_file("feeds.toml", settings);
-        publisher.update_feed("b.txt", "c.example\n");
-        assert!(publisher.get_fault(".").contains(cause), "{}", publisher.get_fault("."));
-        publisher.expect_list(expected);
-    }
+    publisher.write_file("feeds.toml", "[a.txt]\n");
+    publisher.update_feed("b.txt", "c.example\n");
+    assert!(publisher.get_fault(".").contains("quoted file name"), "{}", publisher.get_fault("."));
+    publisher.expect_list(expected);
+    publisher.write_file("feeds.toml", "[\"a.txt\"]\nthreat = 1");
+    publisher.update_feed("a.txt", "d.example\n");
+    assert!(publisher.get_fault("a.txt").contains("unknown field `threat`"), "{}", publisher.get_fault("a.txt"));
+    publisher.expect_list(expected.replace("b.example", "c.example"));
 }
 
 #[test]
@@ -254,13 +260,11 @@ fn reset_that_removes_most_records_needs_acceptance() {
     let publisher = Publisher::new();
     publisher.update_feed("feed", "a-0.example\n");
     publisher.publish_text(format_hosts("a", 0..1000), create_options(ManualMode::Rollback)).unwrap();
-    let reset_list = |accept_size| {
-        publisher
-            .editor
-            .edit_list(EditContext::default(), move |sources| Ok((sources.reset_to_feeds(accept_size)?, ())))
+    let reset_list = |allow_shrink| {
+        publisher.watcher.reset_list(EditContext::default(), SizeOverrides { allow_shrink, allow_growth: true })
     };
     assert!(reset_list(false).unwrap_err().to_string().contains("shrink from 1000 to 1 "));
-    assert_eq!(reset_list(true).unwrap().0.removed, 999);
+    assert_eq!(reset_list(true).unwrap().removed, 999);
 }
 
 #[test]
@@ -324,16 +328,20 @@ fn history_of_a_rolling_feed_needs_no_person() {
     let [_, longest_run] = ["", ROLLING_SETTINGS].map(|settings| {
         let publisher = Publisher::with_capacity(1_000_000);
         publisher.write_file("feeds.toml", settings);
+        let mut missing_file_count = 0;
         let apply_file = |path| {
             let contents = fs::read(path).unwrap();
             publisher.update_feed("feed", &contents);
-            publisher.list_records() != parse_records(&contents)
+            let (actual, expected) = (publisher.list_records(), parse_records(&contents));
+            missing_file_count += usize::from(!actual.is_superset(&expected));
+            actual != expected
         };
         let differences: Vec<_> = paths.iter().map(apply_file).collect();
         let runs: Vec<_> = differences.split(|is_different| !is_different).map(<[bool]>::len).collect();
         let (count, longest_run) = (runs.iter().sum::<usize>(), runs.into_iter().max().unwrap());
         println!(
-            "{settings:?}: the list differs from {count} of {} files, at most {longest_run} in a row",
+            "{settings:?}: the list differs from {count} of {} files, at most {longest_run} in a row, and lacks \
+             entries of {missing_file_count}",
             paths.len()
         );
         longest_run

@@ -6,6 +6,7 @@ use anyhow::Result;
 use blindlist_api::publisher_api::{self, SourcesStatus};
 use blindlist_sources::{EntryCounts, EntrySources, FEED_DIRECTORY_NAME, HeldEntry, Override, UrlSources};
 
+use super::publish::SizeArguments;
 use super::publisher_client::{PublisherArguments, WriteArguments, check_url_arguments};
 use crate::output::{escape_text, print_json, print_line};
 
@@ -47,9 +48,8 @@ pub enum Command {
     Reset {
         #[command(flatten)]
         write: WriteArguments,
-        /// Accept a large fall or rise of the list's size
-        #[arg(long, visible_alias = "allow-growth")]
-        allow_shrink: bool,
+        #[command(flatten)]
+        size: SizeArguments,
     },
 }
 
@@ -72,9 +72,11 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::AcceptEntry { write, url } => {
             write.run_command(|dry_run| publisher_api::Command::AcceptEntry { url, dry_run })
         }
-        Command::Reset { write, allow_shrink } => {
-            write.run_command(|dry_run| publisher_api::Command::Reset { dry_run, accept_size: Some(allow_shrink) })
-        }
+        Command::Reset { write, size } => write.run_command(|dry_run| publisher_api::Command::Reset {
+            dry_run,
+            accept_size: None,
+            size_overrides: size.get_overrides(),
+        }),
     }?;
     Ok(ExitCode::SUCCESS)
 }
@@ -86,7 +88,8 @@ fn print_status(status: &SourcesStatus) -> Result<()> {
     for (name, feed) in
         status.report.feeds.iter().filter(|(name, feed)| *name != FEED_DIRECTORY_NAME || feed.fault.is_some())
     {
-        print_row(name, &feed.entry_count.to_string(), feed.fault.as_deref().unwrap_or("ok"))?;
+        let notice = feed.notice.as_ref().map(|notice| format!("ok, but it {notice}"));
+        print_row(name, &feed.entry_count.to_string(), feed.fault.as_deref().or(notice.as_deref()).unwrap_or("ok"))?;
     }
     status.report.held_entries.iter().try_for_each(|held| print_line(format_args!("held: {held}")))?;
     let EntryCounts { manual, deleted, temporary, unattributed, allowlisted } = status.entry_counts;

@@ -7,7 +7,7 @@ use anyhow::Result;
 use blindlist_api::publisher_api::{GuardInput, PublicationResult, RequestHeader, send_publication};
 use blindlist_deploy::StoreDirectories;
 use blindlist_feed::{FileSummary, ImportMode, SkippedEntry};
-use blindlist_sources::{HoldCause, ManualMode, RollbackState};
+use blindlist_sources::{HoldCause, ManualMode, RollbackState, SizeOverrides};
 use blindlist_table::Change;
 use serde::Serialize;
 
@@ -27,18 +27,34 @@ struct CommonArguments {
 }
 
 #[derive(clap::Args)]
+pub struct SizeArguments {
+    /// Accept a fall of the list's size that the guard refuses
+    #[arg(long)]
+    allow_shrink: bool,
+    /// Accept a rise of the list's size that the guard refuses
+    #[arg(long)]
+    allow_growth: bool,
+}
+
+impl SizeArguments {
+    pub fn get_overrides(&self) -> Option<SizeOverrides> {
+        let Self { allow_shrink, allow_growth } = *self;
+        (allow_shrink || allow_growth).then_some(SizeOverrides { allow_shrink, allow_growth })
+    }
+}
+
+#[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     common: CommonArguments,
     /// Apply the files as changes instead of replacing the list
-    #[arg(long)]
+    #[arg(long, conflicts_with_all = ["allow_shrink", "allow_growth"])]
     update: bool,
     /// Accept an update file without entries
     #[arg(long, requires = "update")]
     allow_empty: bool,
-    /// Accept a large fall or rise of the list's size
-    #[arg(long, visible_alias = "allow-growth", conflicts_with = "update")]
-    allow_shrink: bool,
+    #[command(flatten)]
+    size: SizeArguments,
     #[command(flatten)]
     import: ImportArguments,
     /// List or feed files; the format is detected
@@ -99,6 +115,9 @@ impl CommonArguments {
         for cause in held.chain(allowlisted).take(MAX_SHOWN_ENTRIES) {
             print_progress(format_args!("warning: not listed: {}", escape_text(&cause)));
         }
+        if let Some(notice) = &blocked.notice {
+            print_progress(format_args!("warning: the publication {notice}"));
+        }
         Ok(summary)
     }
 }
@@ -109,10 +128,16 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let mut options = arguments.import.create_options(mode, client.trust.generation().max_records);
     options.allow_empty = arguments.allow_empty;
     let import = import_with_progress(&arguments.files, &options)?;
+    let mut files = arguments.import.describe_endings(&import);
+    if arguments.update {
+        // An update replaces no former end.
+        files.iter_mut().for_each(|file| (file.last_entries, file.has_trailer) = (Vec::new(), false));
+    }
     let guard = GuardInput {
-        accept_size: arguments.allow_shrink,
+        accept_size: false,
+        size_overrides: arguments.size.get_overrides(),
         rolling_window: options.settings.rolling_window,
-        files: arguments.import.describe_endings(&import),
+        files,
     };
     let mode = if arguments.update { ManualMode::Update } else { ManualMode::Replace };
     print_json(&ImportSummary {

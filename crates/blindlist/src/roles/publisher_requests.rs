@@ -12,8 +12,8 @@ use blindlist_api::publisher_api::{
 };
 use blindlist_runtime::lower_thread_priority;
 use blindlist_sources::{
-    EditContext, Failure, FeedWatcher, ListEditor, ManualMode, ManualOptions, RollbackState, SourceError, Sources,
-    Update,
+    EditContext, Failure, FeedWatcher, ListEditor, ManualMode, ManualOptions, RollbackState, SizeOverrides,
+    SourceError, Sources, Update,
 };
 use blindlist_table::Change;
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -72,7 +72,7 @@ impl RequestHandler {
             rollback_state: rollback_state.map(Arc::new),
             hold_popular_sites: header.hold_popular_sites,
             has_feed_directory: self.has_feed_directory,
-            accept_size: guard.accept_size,
+            size_overrides: select_overrides(guard.accept_size, guard.size_overrides),
             is_rolling_window: guard.rolling_window,
             files: guard.files,
         };
@@ -99,20 +99,15 @@ impl RequestHandler {
                 json!(self.edit_list(create_context(dry_run), move |sources| sources.accept_entry(&url))?)
             }
             Command::AcceptFeed { feed, dry_run } => json!(self.watcher.accept_feed(&feed, create_context(dry_run))?),
-            Command::Reset { dry_run, accept_size } => {
-                // The unattributed entries may be those of a feed that has never been imported.
-                if let Some(fault) = self.watcher.get_report().describe_faults().next() {
-                    return Err(Failure::Refused(format!("{fault}; resolve that first")));
-                }
-                json!(self.edit_list(create_context(dry_run), move |sources| {
-                    sources.reset_to_feeds(accept_size == Some(true))
-                })?)
+            Command::Reset { dry_run, accept_size, size_overrides } => {
+                let overrides = select_overrides(accept_size == Some(true), size_overrides);
+                json!(self.watcher.reset_list(create_context(dry_run), overrides)?)
             }
             Command::GetAllowlist => json!(self.editor.query_list(|sources| Ok(sources.list_allowlist()))?),
             Command::GetStatus => {
+                let report = self.watcher.read_report()?;
                 let entry_counts = self.editor.query_list(|sources| sources.count_entries())?;
-                self.watcher.refresh_report()?;
-                json!(SourcesStatus { report: self.watcher.get_report(), entry_counts })
+                json!(SourcesStatus { report, entry_counts })
             }
             Command::FindSources { urls } => json!(self.editor.query_list(move |sources| {
                 urls.iter().map(|url| sources.find_sources(url)).collect::<Result<Vec<_>, _>>()
@@ -129,6 +124,10 @@ impl RequestHandler {
         self.watcher.refresh_held_entries();
         Ok(report)
     }
+}
+
+fn select_overrides(accept_size: bool, overrides: Option<SizeOverrides>) -> SizeOverrides {
+    if accept_size { SizeOverrides::ALL } else { overrides.unwrap_or_default() }
 }
 
 fn is_closed(stream: &UnixStream) -> bool {

@@ -1,0 +1,141 @@
+//! What the publisher remembers of a feed's earlier files, and the one rule that recognizes an old copy.
+
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{FeedState, FileVersion};
+use crate::feed_guard::FeedDifference;
+use crate::guard::FEW_ENTRIES;
+use crate::{Hash, ParsedFile};
+
+/// A week of changes at the default `publish_interval_ms`.
+const MAX_PAST_DIGESTS: usize = 2016;
+
+/// A modification time, in Unix seconds and nanoseconds.
+pub(crate) type FileTime = (i64, i64);
+
+/// The start of a content digest.
+type ShortDigest = [u8; 4];
+
+fn shorten_digest(version: &FileVersion) -> ShortDigest {
+    *version.content_digest.first_chunk().expect("a digest has 32 bytes")
+}
+
+/// The settings with which a file is imported.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SettingsVersion {
+    pub digest: [u8; 32],
+    /// That of `feeds.toml`, or 0 without that file.
+    pub modification_time: FileTime,
+}
+
+/// A file whose removals wait for another file to confirm them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HeldFile {
+    pub last_entry: Option<Hash>,
+    pub was_last_entry_known: bool,
+    pub missing_count: u64,
+}
+
+/// The part of a feed's state that outlasts its removal. A file is **accepted** if it could remove entries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FeedHistory {
+    /// The latest modification time of an accepted file.
+    accepted_time: FileTime,
+    /// The digests of the accepted files, oldest first.
+    digests: Vec<ShortDigest>,
+    settings: SettingsVersion,
+    /// The last entries of the last accepted file.
+    pub last_entries: Vec<Hash>,
+    /// Whether that file was a JSON document or had a trailer.
+    pub has_end_marker: bool,
+    /// The entries that other lines of that file cancelled.
+    pub cancelled_count: u64,
+    /// The entry count of the last accepted file that had any.
+    pub last_nonzero_count: u64,
+    /// Whether the present file had new entries when it was first imported.
+    pub adds_entries: bool,
+    pub held_file: Option<HeldFile>,
+    /// Why the present file, although it is applied, may be damaged or old.
+    pub notice: Option<String>,
+}
+
+impl FeedHistory {
+    /// Returns what the state of an earlier release shows.
+    pub fn from_earlier_state(feed: &FeedState) -> Self {
+        Self {
+            accepted_time: feed.file.modification_time,
+            digests: Vec::from_iter(feed.describe_hold().is_none().then(|| shorten_digest(&feed.file))),
+            last_entries: Vec::from_iter(feed.ending.last_entry),
+            last_nonzero_count: feed.get_accepted_count(),
+            ..Self::default()
+        }
+    }
+
+    /// Records the settings of an imported `file`.
+    pub fn record_settings(&mut self, file: &ParsedFile) {
+        let modification_time =
+            file.select_latest_time(self.settings.modification_time, file.settings.modification_time);
+        self.settings = SettingsVersion { modification_time, ..file.settings };
+    }
+
+    pub fn record_accepted_file(&mut self, file: &ParsedFile) {
+        let digest = shorten_digest(&file.version);
+        self.digests.retain(|past| *past != digest);
+        self.digests.push(digest);
+        self.digests.drain(..self.digests.len().saturating_sub(MAX_PAST_DIGESTS));
+        self.accepted_time = file.select_latest_time(self.accepted_time, file.version.modification_time);
+        self.last_entries.clone_from(&file.ending.last_entries);
+        (self.has_end_marker, self.cancelled_count, self.held_file) =
+            (file.ending.is_complete, file.cancelled_count, None);
+        if file.version.entry_count > 0 {
+            self.last_nonzero_count = file.version.entry_count;
+        }
+    }
+
+    /// Returns how many files have been accepted since one with the entries of `file`.
+    pub fn count_later_files(&self, file: &ParsedFile) -> Option<usize> {
+        self.digests.iter().rev().position(|digest| *digest == shorten_digest(&file.version))
+    }
+}
+
+impl ParsedFile {
+    /// Returns the later time. One in the future shows a wrong clock, and no order.
+    fn select_latest_time(&self, stored: FileTime, own: FileTime) -> FileTime {
+        [stored, own].into_iter().filter(|time| *time <= self.import_time).max().unwrap_or_default()
+    }
+
+    fn is_earlier(&self, own: FileTime, stored: FileTime) -> bool {
+        own < stored && stored <= self.import_time
+    }
+}
+
+impl FeedState {
+    /// Returns why `file` is an old copy. The result depends only on the saved version, so every publisher agrees.
+    pub(crate) fn find_outdated_cause(
+        &self,
+        file: &ParsedFile,
+        difference: &FeedDifference,
+        is_removed: bool,
+    ) -> Option<&'static str> {
+        let (history, settings) = (&self.history, file.settings);
+        let is_older_than = |time| file.is_earlier(file.version.modification_time, time);
+        let later_count = history.count_later_files(file);
+        // The last accepted contents are superseded only by a newer file that is held.
+        let is_superseded = later_count.is_some_and(|count| count > 0 || is_older_than(self.file.modification_time));
+        if settings.digest != history.settings.digest
+            && file.is_earlier(settings.modification_time, history.settings.modification_time)
+        {
+            Some("feeds.toml is missing or older than the published settings of this feed")
+        } else if is_removed && later_count.is_some() {
+            Some("the file is a copy of a removed feed")
+        } else if file.version.content_digest == self.file.content_digest {
+            None
+        } else if later_count != Some(0) && is_older_than(history.accepted_time) {
+            Some("the file is older than the published one")
+        } else if is_superseded && difference.changed_count + difference.missing_count > FEW_ENTRIES {
+            Some("the file has exactly the entries of an earlier one, as a restored backup has")
+        } else {
+            None
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Damaged files, old copies, and the good files that end their faults.
+
+use std::fs::{self, File};
+use std::time::{Duration, UNIX_EPOCH};
+
+use blindlist_sources::{EditContext, SizeOverrides, Update};
+use blindlist_table::Change;
+
+use crate::harness::{Publisher, format_hosts, parse_records};
+
+fn write_dated_file(publisher: &Publisher, name: &str, contents: &str, day: u64) {
+    publisher.write_file(name, contents);
+    let time = UNIX_EPOCH + Duration::from_hours(24 * day);
+    File::open(publisher.get_directory().join(name)).unwrap().set_modified(time).unwrap();
+    publisher.watcher.poll_directory();
+}
+
+#[test]
+fn cut_at_any_line_end_is_held_or_reported() {
+    for settings in ["", "[feed]\nrolling_window = true\n"] {
+        let publisher = Publisher::with_capacity(1000);
+        publisher.write_file("feeds.toml", settings);
+        publisher.update_feed("feed", format_hosts("a", 20..140));
+        let (version, old_records) = (publisher.get_version(), publisher.list_records());
+        for line_count in 1..140 {
+            publisher.set_version(version.clone());
+            publisher.update_feed("feed", format_hosts("a", 0..line_count));
+            let report = publisher.watcher.get_report().feeds["feed"].clone();
+            let is_applied = line_count >= if settings.is_empty() { 135 } else { 115 };
+            assert_eq!((report.notice.is_some(), report.fault.is_none()), (is_applied, is_applied), "{line_count}");
+            assert_eq!(publisher.list_records().is_superset(&old_records), !is_applied, "{line_count}");
+        }
+    }
+}
+
+#[test]
+fn json_error_response_neither_removes_nor_adds() {
+    for settings in ["", "[feed]\nrolling_window = true\n"] {
+        let publisher = Publisher::new();
+        publisher.write_file("feeds.toml", settings);
+        publisher.update_feed("feed", format!("{:?}", Vec::from_iter(format_hosts("a", 0..50).lines())));
+        for index in 0..2 {
+            let response = format!(r#"[{{"code":401,"url":"https://feed.example/{index}"}}]"#);
+            assert_ne!(publisher.update_feed("feed", response), "ok");
+            publisher.expect_list(format_hosts("a", 0..50));
+        }
+    }
+}
+
+#[test]
+fn grown_file_confirms_no_fall() {
+    let publisher = Publisher::with_capacity(20_000);
+    publisher.update_feed("feed", format_hosts("a", 1..700));
+    assert_eq!(publisher.update_feed("feed", format_hosts("b", 0..15_000)), "grown");
+    assert_eq!(publisher.update_feed("feed", format_hosts("a", 0..580)), "shrunk");
+    publisher.expect_list(format_hosts("a", 0..700));
+}
+
+#[test]
+fn truncated_file_without_its_exceptions_adds_nothing() {
+    let publisher = Publisher::new();
+    publisher.update_feed("feed", "||a.example^\n||b.example^\n||c.example^\n@@||a.example^\n");
+    assert_eq!(publisher.update_feed("feed", "||a.example^\n||b.exa"), "truncated");
+    publisher.expect_list("b.example\nc.example\n");
+}
+
+#[test]
+fn second_good_file_confirms_a_changed_ending() {
+    let first = format_hosts("a", 0..50) + "innocent.example";
+    for (first, terminator) in [(first.clone(), ""), (first.clone() + "\n", ""), (first + "\n# END 51 entries\n", "\n")]
+    {
+        let publisher = Publisher::new();
+        publisher.update_feed("feed", first);
+        for (count, is_listed) in [(60, true), (70, false)] {
+            publisher.update_feed("feed", format_hosts("a", 0..count).trim_end().to_owned() + terminator);
+            assert_eq!(publisher.is_listed("innocent.example/"), is_listed, "terminator={terminator:?}");
+        }
+    }
+}
+
+#[test]
+fn reset_reads_the_directory_first() {
+    let publisher = Publisher::new();
+    let changes = parse_records(b"partner.example\n").into_iter().map(Change::Upsert).collect();
+    publisher.editor.edit_list(EditContext::default(), |_| Ok((Update { changes, ..Update::default() }, ()))).unwrap();
+    publisher.update_feed("base", "base.example\n");
+    publisher.write_file("partner", "<html></html>");
+    assert!(publisher.watcher.reset_list(EditContext::default(), SizeOverrides::ALL).is_err());
+    assert!(publisher.is_listed("partner.example/"));
+}
+
+#[test]
+fn old_copies_are_outdated_with_and_without_restarts() {
+    for is_restarted in [false, true] {
+        let (mut publisher, mut listed) = (Publisher::new(), 0..0);
+        for (indices, day, expected) in [
+            (0..100, 10, "ok"),
+            (1..110, 20, "ok"),
+            (2..110, 15, "outdated"),
+            (1..110, 5, "ok"),
+            (2..110, 15, "outdated"),
+            (0..100, 30, "outdated"),
+            (1..111, 50_000, "ok"),
+            (1..112, 31, "ok"),
+            (1..111, 32, "ok"),
+        ] {
+            if is_restarted {
+                publisher.restart_watcher();
+            }
+            write_dated_file(&publisher, "feed", &format_hosts("a", indices.clone()), day);
+            assert!(publisher.get_fault("feed").starts_with(expected), "day={day}: {}", publisher.get_fault("feed"));
+            if expected == "ok" {
+                listed = indices;
+            }
+            publisher.expect_list(format_hosts("a", listed.clone()));
+        }
+    }
+}
+
+#[test]
+fn copy_of_a_removed_feed_is_outdated_until_it_is_accepted() {
+    let publisher = Publisher::new();
+    publisher.update_feed("feed", "a.example\n");
+    fs::remove_file(publisher.get_directory().join("feed")).unwrap();
+    publisher.accept_feed("feed");
+    assert_eq!(publisher.update_feed("feed", "a.example\n"), "outdated");
+    assert_eq!(publisher.accept_feed("feed").added, 1);
+}
+
+#[test]
+fn older_or_missing_settings_are_outdated() {
+    let publisher = Publisher::new();
+    write_dated_file(&publisher, "feeds.toml", "[feed]\nthreat_type = \"malware\"\n", 20);
+    publisher.update_feed("feed", "a.example\n");
+    let expected = publisher.list_records();
+    write_dated_file(&publisher, "feeds.toml", "", 10);
+    assert!(publisher.get_fault("feed").starts_with("outdated"));
+    fs::remove_file(publisher.get_directory().join("feeds.toml")).unwrap();
+    assert_eq!(publisher.update_feed("feed", "a.example\n"), "outdated");
+    assert_eq!(publisher.list_records(), expected);
+    write_dated_file(&publisher, "feeds.toml", "", 30);
+    publisher.expect_list("a.example\n");
+}
+
+#[test]
+fn new_file_with_a_temporary_name_needs_acceptance() {
+    let publisher = Publisher::new();
+    for name in ["a.txt", "hosts", "hosts.txt", "templates.txt", "new.txt"] {
+        assert_eq!(publisher.update_feed(name, "a.example\n"), "ok", "{name}");
+    }
+    for name in ["a.txt.new", "tmp.Xk3P9aQz1b", "b.txt.tmp.4711", "a.txt.1", "hosts.Xk3P9a"] {
+        assert_eq!(publisher.update_feed(name, "b.example\n"), "refused", "{name}");
+    }
+    assert_eq!(publisher.accept_feed("a.txt.1").added, 1);
+    assert_eq!(publisher.update_feed("a.txt.1", "c.example\n"), "ok");
+}
+
+#[test]
+fn feed_that_does_not_fit_blocks_no_withdrawal() {
+    let publisher = Publisher::with_capacity(200);
+    publisher.update_feed("good", format_hosts("a", 0..80));
+    publisher.update_feed("recent", format_hosts("b", 0..100));
+    assert_eq!(publisher.update_feed("recent", format_hosts("c", 0..50)), "refused");
+    assert_eq!(publisher.update_feed("good", format_hosts("a", 1..80)), "ok");
+    assert!(!publisher.is_listed("a-0.example/"));
+}

@@ -1,0 +1,26 @@
+"""PUB12, DUR10: a file with unchanged entries and an older mtime lowers the saved mtime, so a standby's old copy is applied.
+
+Control: the active publisher's file keeps its mtime, and the standby's copy is `outdated`.
+"""
+
+import time
+
+from common import create_hosts, run_scenario
+
+
+def run_case(cluster, is_control):
+    cluster.start_cluster()
+    base, recent = create_hosts("base", 500), create_hosts("recent", 50)
+    cluster.write_feed("a.txt", base, wait=False, publisher_index=1, modification_time=time.time() - 3600)
+    cluster.write_feed("a.txt", recent + base)
+    if not is_control:
+        cluster.write_feed("a.txt", recent + base, modification_time=time.time() - 7200)
+    assert cluster.count_listed(recent) == len(recent)
+    cluster.stop_publisher()
+    cluster.start_publisher(1)
+    cluster.wait_for_poll()
+    faults, listed_count = cluster.get_faults(), cluster.count_listed(recent)
+    return listed_count < len(recent), f"{listed_count} of {len(recent)} newer entries are listed; faults: {faults}"
+
+
+run_scenario(run_case)
