@@ -10,7 +10,7 @@ const MAX_PAGE_BACKLOG = { checkCount: 512, size: 8 * 1024 * 1024 };
 /** The caller of navigations by the user, the browser and extensions. */
 export const BROWSER_CALLER = "#browser";
 
-/** @typedef {{ resolve: (verdict: Verdict) => void, onSuspected: (verdict: Verdict) => void, suspected: boolean, start: number, size: number }} Check */
+/** @typedef {{ resolve: (verdict: Verdict) => void, onUpdate: (verdict: Verdict) => void, suspected: boolean, caller: string, isContended: boolean, start: number, size: number }} Check */
 
 /** @type {AgentStatus} */
 const UNAVAILABLE_STATUS = { protection: { state: "off", cause: "agent_unavailable" } };
@@ -18,13 +18,21 @@ const UNAVAILABLE_STATUS = { protection: { state: "off", cause: "agent_unavailab
 export const statusListeners = new Set();
 
 /** @param {string} code @param {string} explanation @returns {Verdict} */
-function createRefusal(code, explanation, suspected = false) {
+export function createRefusal(code, explanation, suspected = false) {
   return { status: "refused", code, reason: `${code}: ${explanation}`, suspected };
+}
+
+/** @param {Map<number, Check>} checks @param {number} size That of a further check. */
+function hasCapacity(checks, size) {
+  const totalSize = [...checks.values()].reduce((sum, check) => sum + check.size, size);
+  return checks.size < MAX_PAGE_BACKLOG.checkCount && totalSize <= MAX_PAGE_BACKLOG.size;
 }
 
 class Connection {
   /** @type {Map<number, Check>} In order of submission. */
   #checks = new Map();
+  /** @type {Map<number, Check>} Refused for a timeout. Their answers still count, since a page can slow the browser. */
+  #expiredChecks = new Map();
   #nextId = 0;
   #timeoutMs = RESPONSE_MARGIN_MS;
   #lookupTimeMs = 0;
@@ -53,25 +61,32 @@ class Connection {
     }
   }
 
-  /** @param {string} url @param {string} caller @param {Check["onSuspected"]} onSuspected @returns {Promise<Verdict>} */
-  submitCheck(url, caller, onSuspected) {
+  /** @param {string} url @param {string} caller @param {Check["onUpdate"]} onUpdate @returns {Promise<Verdict>} */
+  submitCheck(url, caller, onUpdate) {
     return new Promise((resolve) => {
       const id = this.#nextId++;
       // The fragment is not part of any expression, and a URL that is cut here still exceeds the limit.
       const request = { id, url: url.split("#", 1)[0].slice(0, MAX_URL_LENGTH + 1), caller };
       const size = JSON.stringify(request).length;
-      if (caller !== BROWSER_CALLER && !this.#hasPageCapacity(size)) {
+      if (caller !== BROWSER_CALLER && !hasCapacity(this.#checks, size)) {
         return resolve(createRefusal("queue_full", "too many checks by pages are unanswered"));
       }
-      this.#checks.set(id, { resolve, onSuspected, suspected: false, start: performance.now(), size });
+      let isContended = false;
+      for (const other of this.#checks.values()) {
+        isContended ||= other.caller !== BROWSER_CALLER;
+        other.isContended ||= caller !== BROWSER_CALLER;
+      }
+      this.#checks.set(id, {
+        resolve,
+        onUpdate,
+        suspected: false,
+        caller,
+        isContended,
+        start: performance.now(),
+        size,
+      });
       this.#postMessage(request);
     });
-  }
-
-  /** @param {number} size */
-  #hasPageCapacity(size) {
-    const totalSize = [...this.#checks.values()].reduce((sum, check) => sum + check.size, size);
-    return this.#checks.size < MAX_PAGE_BACKLOG.checkCount && totalSize <= MAX_PAGE_BACKLOG.size;
   }
 
   /** @param {AgentEvent} event */
@@ -86,23 +101,27 @@ class Connection {
       return statusListeners.forEach((listener) => listener(event));
     }
     if (event.event === "error") return this.#close(event.message);
-    const check = this.#checks.get(event.id);
+    const check = this.#checks.get(event.id) ?? this.#expiredChecks.get(event.id);
     if (!check) return;
     if (event.event === "suspected") {
-      if (!check.suspected) check.onSuspected({ status: "suspected", lookupTimeMs: this.#lookupTimeMs });
+      if (!check.suspected) check.onUpdate({ status: "suspected", lookupTimeMs: this.#lookupTimeMs });
       check.suspected = true;
     } else {
-      this.#checks.delete(event.id);
+      const deliverVerdict = this.#checks.delete(event.id) ? check.resolve : check.onUpdate;
+      if (this.#expiredChecks.delete(event.id) && this.#expiredChecks.size === 0) this.requestStatus();
       const { status, version, matches, code, reason, suspected } = event;
-      check.resolve({ status, version, matches, code, reason, suspected, protection: this.#protection });
+      const { isContended } = check;
+      deliverVerdict({ status, version, matches, code, reason, suspected, isContended, protection: this.#protection });
     }
   }
 
   #expireChecks() {
     const [oldest] = this.#checks.values();
-    if (oldest && performance.now() - oldest.start > this.#timeoutMs) {
-      this.#close(`the agent did not respond within ${this.#timeoutMs} ms`);
-    }
+    if (!oldest || performance.now() - oldest.start <= this.#timeoutMs) return;
+    const cause = `the agent did not respond within ${this.#timeoutMs} ms`;
+    if (!hasCapacity(this.#expiredChecks, 0)) return this.#close(cause);
+    this.#checks.forEach((check, id) => this.#expiredChecks.set(id, check));
+    this.#refuseChecks(cause);
   }
 
   /** @param {string} cause */
@@ -110,6 +129,11 @@ class Connection {
     this.isClosed = true;
     clearInterval(this.#timer);
     this.#port.disconnect();
+    this.#refuseChecks(cause);
+  }
+
+  /** @param {string} cause */
+  #refuseChecks(cause) {
     for (const { resolve, suspected } of this.#checks.values()) {
       resolve(createRefusal("agent_unavailable", cause, suspected));
     }
@@ -125,10 +149,10 @@ let connection = new Connection();
  * Returns the final verdict for `url`. Every failure is a refusal.
  * @param {string} url
  * @param {string} caller A host name, which the relay reduces to its site, or a name that starts with "#".
- * @param {Check["onSuspected"]} onSuspected Called first if the prefilter matches.
+ * @param {Check["onUpdate"]} onUpdate Called first if the prefilter matches, and with any answer after a timeout.
  */
-export function checkUrl(url, caller, onSuspected = () => {}) {
-  return getConnection().submitCheck(url, caller, onSuspected);
+export function checkUrl(url, caller, onUpdate = () => {}) {
+  return getConnection().submitCheck(url, caller, onUpdate);
 }
 
 /** @returns {Promise<AgentStatus>} */

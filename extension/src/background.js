@@ -1,76 +1,25 @@
-// The service worker: checks every top-level navigation, covers a suspected page, and replaces a listed one.
+// The service worker: follows the browser's events, so that every top-level URL and every download is checked.
 
-import { BROWSER_CALLER, checkUrl, fetchStatus, statusListeners } from "./agent.js";
+import { BROWSER_CALLER, fetchStatus, statusListeners } from "./agent.js";
+import { loadPendingDownloads } from "./downloads.js";
 import { describeProtection } from "./protection.js";
-import { Severity, describeVerdict, getSeverity } from "./verdict.js";
-import { WarningTab, ignoreClosedTab } from "./warning-tab.js";
-import { MAX_STORED_URL_LENGTH, WARNING_URL, createWarningUrl, longUrls } from "./warning-url.js";
+import { RedirectChain, findChain, isCheckable, isSameUrl } from "./redirect-chain.js";
+import { Tab, getOrigin } from "./tab.js";
+import { WarningTab, findTab } from "./warning-tab.js";
+import { WARNING_URL, longUrls } from "./warning-url.js";
 
-/** A tab whose page keeps cancelling the warning is replaced after this many attempts. */
-const MAX_WARNING_ATTEMPTS = 10;
 /** The transition types of the navigations that a page can start. */
 const PAGE_TRANSITIONS = ["link", "form_submit", "reload"];
-/** A covered page that causes more warnings is replaced at its next refusal. */
-const MAX_WARNING_COUNT = 32;
-/** A download can start this long before the service worker learns of its request. */
+/** A navigation with one of these qualifiers may be a page's, although it has the type of the user's earlier one. */
+const PAGE_QUALIFIERS = ["forward_back", "client_redirect"];
+/** A download can start this long after its page was paused or left. */
 const DOWNLOAD_START_MARGIN_MS = 2000;
-const NOTIFICATION_ID = "refusal";
-const BADGES = [
-  { text: "", color: "#1e7a46" },
-  { text: "?", color: "#f2b01e" },
-  { text: "…", color: "#4a5260" },
-  { text: "!", color: "#b3261e" },
-];
-
-class Tab {
-  /** Changes when the user navigates or a warning opens. Until then late verdicts count, so redirects hide nothing. */
-  epoch = 0;
-  /** @type {string | undefined} The URL of the navigation in progress, if `webRequest` reported it. */
-  requestedUrl;
-  /** @type {string | undefined} The same for all hops of a redirect chain. */
-  requestId;
-  /** The URL of the first hop of that chain. */
-  firstUrl = "";
-  /** Whether a hop of that chain had a method other than GET. */
-  isSubmission = false;
-  /** @type {{ url: string, verdict?: Verdict } | undefined} */
-  latestCheck;
-  /** @type {string | undefined} The latest committed page that caused no warning and that a GET request reopens. */
-  committedUrl;
-  /** @type {Map<string, number>} The severity that the user has accepted for each origin. */
-  acceptedSeverities = new Map();
-  /** @type {{ url: string, warning: Warning, attemptCount: number } | undefined} Until the user leaves it. */
-  activeWarning;
-  isClosed = false;
-
-  /** @param {number} tabId */
-  constructor(tabId) {
-    this.warningTab = new WarningTab(tabId);
-  }
-
-  /** Ends the warnings so far, including those of checks that are still running. */
-  startEpoch() {
-    this.epoch++;
-    this.warningTab.removeWarnings(() => true);
-  }
-
-  /** @param {string} url @param {Verdict} verdict */
-  acceptVerdict(url, verdict) {
-    const { origin } = new URL(url);
-    const severity = getSeverity(verdict);
-    this.acceptedSeverities.set(origin, Math.max(severity, this.acceptedSeverities.get(origin) ?? Severity.NONE));
-    this.warningTab.removeWarnings((warning) => warning.url === url || this.isAccepted(warning.url, warning.verdict));
-  }
-
-  /** @param {string} url @param {Verdict} verdict */
-  isAccepted(url, verdict) {
-    return getSeverity(verdict) <= (this.acceptedSeverities.get(new URL(url).origin) ?? Severity.NONE);
-  }
-}
+const WEB_URLS = ["http://*/*", "https://*/*"];
 
 /** @type {Map<number, Tab>} If the service worker stops, the user is only asked again. */
 const tabs = new Map();
-let hasNotified = false;
+/** @type {Set<UrlCheck[]>} The `pageChecks` of the documents that were left within `DOWNLOAD_START_MARGIN_MS`. */
+const recentPages = new Set();
 
 /** @param {number} tabId */
 function getTab(tabId) {
@@ -81,118 +30,90 @@ function getTab(tabId) {
 
 /**
  * Returns the caller of a navigation. Only the initiator can time it, so each site gets its own cache and queue share.
- * @param {string | undefined} initiator An origin; "null" if it is opaque or unknown; undefined for the user.
+ * @param {string | undefined} initiator An origin; "null" if it is opaque, which has no caller; undefined for the user.
  */
 function getCaller(initiator) {
   if (initiator === undefined || initiator.startsWith("chrome")) return BROWSER_CALLER;
-  return /^https?:/.test(initiator) ? new URL(initiator).hostname : `#${crypto.randomUUID()}`;
+  return /^https?:/.test(initiator) ? new URL(initiator).hostname : undefined;
 }
 
-/** @param {number} tabId @param {CheckedNavigation} navigation */
-async function checkNavigation(tabId, navigation) {
-  const { url, caller, isSubmission } = navigation;
-  const tab = getTab(tabId);
-  const { epoch, committedUrl: previousUrl } = tab;
-  /** @type {Tab["latestCheck"]} */
-  const check = (tab.latestCheck = { url });
-  const startTime = Date.now();
-  /** @param {Verdict} verdict */
-  const warnUser = (verdict) => {
-    if (tab.epoch !== epoch) return;
-    if (tab.isAccepted(url, verdict)) return tab.warningTab.removeWarnings((warning) => warning.url === url);
-    const warning = {
-      url,
-      caller,
-      verdict,
-      isSubmission,
-      startTime,
-      previousUrl: previousUrl === url ? undefined : previousUrl,
-    };
-    if (needsWarningTab(tab, warning)) tab.warningTab.setWarning(warning);
-    else openWarning(tabId, tab, warning);
-  };
-  check.verdict = await checkUrl(url, caller, (verdict) => {
-    check.verdict = verdict;
-    updateBadge(tabId, tab);
-    warnUser(verdict);
+/** @param {Tab} tab @param {string} url */
+function startNavigation(tab, url) {
+  tab.navigation?.checkUrls();
+  tab.previousNavigation = tab.navigation;
+  return (tab.navigation = new RedirectChain(tab, url).registerChain());
+}
+
+/** Removes the navigation that has committed `url`. The next one can start before that. @param {Tab} tab @param {string} url */
+function takeNavigation(tab, url) {
+  const { navigation, previousNavigation } = tab;
+  const chain =
+    [navigation, previousNavigation].find((chain) => chain?.startUrl === url || chain?.hasUrl(url)) ??
+    // No event reports a redirect that a service worker makes up.
+    (isCheckable(url) && !navigation?.requestId ? navigation : undefined);
+  tab.previousNavigation = undefined;
+  if (chain === navigation) tab.navigation = undefined;
+  return chain;
+}
+
+/** Keeps the checks of the current document of `tab` for the downloads that it has started. @param {Tab} tab */
+function retainPage({ pageChecks }) {
+  recentPages.add(pageChecks);
+  setTimeout(() => recentPages.delete(pageChecks), DOWNLOAD_START_MARGIN_MS);
+}
+
+/** Checks the URL that the current document of `tab` has taken. @param {Tab} tab @param {string} url @param {string} [caller] */
+function checkDocumentUrl(tab, url, caller) {
+  if (!isCheckable(url) || isSameUrl(tab.pageChecks.at(-1)?.url, url)) return;
+  const check = tab.checkNavigation({
+    url,
+    caller: caller ?? tab.opaqueCaller,
+    isRedirect: false,
+    isSubmission: false,
   });
-  updateBadge(tabId, tab);
-  if (getSeverity(check.verdict) !== Severity.UNCHECKED) {
-    hasNotified = false;
-    warnUser(check.verdict);
-    if (check.verdict.status === "listed" && !tab.isAccepted(url, check.verdict)) {
-      await removeDownloads(navigation.firstUrl, startTime);
-    }
-  } else if (await needsRefusalWarning(check.verdict, navigation)) {
-    warnUser(check.verdict);
-  } else if (!hasNotified) {
-    hasNotified = true;
-    const [title, message] = describeVerdict(check.verdict);
-    await chrome.notifications.create(NOTIFICATION_ID, { type: "basic", iconUrl: "/icon.png", title, message });
-  }
+  tab.setPageChecks([...tab.pageChecks.filter(({ verdict }) => verdict?.status !== "not_listed"), check]);
+  if (!tab.activeWarning) tab.committedUrl = url;
 }
 
 /**
- * Replacing the page cancels its request or discards the response, and the request may not be repeatable.
- * @param {Tab} tab @param {Warning} warning
+ * Returns the checks of the documents that can have started a download without a request, as of a `blob:` URL.
+ * @param {chrome.downloads.DownloadItem} download
  */
-function needsWarningTab({ isClosed, warningTab }, { verdict: { status, suspected }, isSubmission }) {
-  if (status === "suspected") return true;
-  if (isClosed) return warningTab.warningCount > 0;
-  return status === "refused" && (suspected || isSubmission) && warningTab.warningCount < MAX_WARNING_COUNT;
+function findSourceChecks({ url, referrer }) {
+  const origin = [url, referrer].filter(isCheckable).map(getOrigin)[0];
+  const runningTabs = [...tabs.values()].filter(
+    (tab) => Date.now() < tab.pagePause.startTime + DOWNLOAD_START_MARGIN_MS,
+  );
+  const pages = [...runningTabs.map((tab) => tab.pageChecks), ...recentPages];
+  return pages.filter((checks) => checks.some((check) => !origin || getOrigin(check.url) === origin)).flat();
 }
 
-/** Cancels and deletes what the navigation to `url` has downloaded since `startTime`. @param {string} url @param {number} startTime */
-async function removeDownloads(url, startTime) {
-  const startedAfter = new Date(startTime - DOWNLOAD_START_MARGIN_MS).toISOString();
-  for (const { id } of await chrome.downloads.search({ url, startedAfter })) {
-    await chrome.downloads.cancel(id);
-    // It fails unless the download was complete, and the cancellation has then removed the partial file.
-    await chrome.downloads.removeFile(id).catch(() => {});
+/** A separate warning outlasts its page, since a tab that was opened for a download closes by itself. @param {number} tabId */
+function removeTab(tabId) {
+  const tab = getTab(tabId);
+  tab.handleRemoval();
+  tab.navigation?.checkUrls();
+  retainPage(tab);
+  tabs.delete(tabId);
+  WarningTab.releaseTab(tabId);
+}
+
+/** Checks the pages that were opened before the extension started or was enabled. */
+async function checkOpenTabs() {
+  if ((await chrome.storage.session.get("hasStarted")).hasStarted) return;
+  await chrome.storage.session.set({ hasStarted: true });
+  for (const { id, url } of await chrome.tabs.query({ url: WEB_URLS, discarded: false })) {
+    if (id !== undefined && url && !getTab(id).latestCheck) checkDocumentUrl(getTab(id), url, BROWSER_CALLER);
   }
 }
 
-/** @param {Verdict} refusal @param {CheckedNavigation} navigation */
-async function needsRefusalWarning({ code }, { url, caller, isRedirect }) {
-  // The author of a page, a redirect or a URL can cause these refusals, to get a listed URL past the check.
-  const isChosenBySite = caller !== BROWSER_CALLER || isRedirect;
-  if (url.length > MAX_STORED_URL_LENGTH || (isChosenBySite && code === "queue_full")) return true;
-  // Escapes in the path can raise the number of expressions above the smallest queue capacity.
-  if (code === "too_many_lookups" && new URL(url).pathname.includes("%")) return true;
-  return Boolean((await chrome.storage.local.get("warnOnRefusal")).warnOnRefusal);
-}
-
-/** @param {number} tabId @param {Tab} tab @param {Warning} warning */
-function openWarning(tabId, tab, warning) {
-  tab.startEpoch();
-  tab.committedUrl = warning.previousUrl;
-  const url = createWarningUrl(warning);
-  const attemptCount = (tab.activeWarning?.attemptCount ?? 0) + 1;
-  tab.activeWarning = { url, warning, attemptCount };
-  if (attemptCount <= MAX_WARNING_ATTEMPTS) {
-    chrome.tabs.update(tabId, { url }).catch(ignoreClosedTab);
-  } else if (attemptCount === MAX_WARNING_ATTEMPTS + 1) {
-    replaceTab(tabId, url).catch(ignoreClosedTab);
+/** Resumes the checks of downloads that had no answer when the browser or the service worker stopped. */
+async function checkPendingDownloads() {
+  const tab = new Tab(chrome.tabs.TAB_ID_NONE);
+  for (const { url, downloadIds } of await loadPendingDownloads()) {
+    const check = tab.checkNavigation({ url, caller: tab.opaqueCaller, isRedirect: false, isSubmission: false });
+    downloadIds.forEach((id) => tab.addDownload(check, id));
   }
-}
-
-/** @param {number} tabId @param {string} url */
-async function replaceTab(tabId, url) {
-  const { windowId, index, active } = await chrome.tabs.get(tabId);
-  await chrome.tabs.create({ windowId, index, active, url });
-  await chrome.tabs.remove(tabId);
-}
-
-/** @param {number} tabId @param {Tab} tab */
-function updateBadge(tabId, tab) {
-  const verdict = tab.latestCheck?.verdict;
-  if (!verdict) return;
-  const { text, color } = BADGES[getSeverity(verdict)];
-  Promise.all([
-    chrome.action.setBadgeText({ tabId, text }),
-    chrome.action.setBadgeBackgroundColor({ tabId, color }),
-    chrome.action.setTitle({ tabId, title: `Blindlist: ${describeVerdict(verdict)[0]}` }),
-  ]).catch(ignoreClosedTab);
 }
 
 // The button's state for tabs without a verdict.
@@ -201,75 +122,122 @@ statusListeners.add(({ protection }) => {
   void chrome.action.setTitle({ title: `Blindlist: ${describeProtection(protection).title}` });
 });
 
-// Reports each hop of a redirect chain, with its initiator, as the request starts.
+// This event lacks the initiator, so the check waits for the request, or else for the end of the navigation.
+chrome.webNavigation.onBeforeNavigate.addListener(({ tabId, frameId, url }) => {
+  if (frameId !== 0 || url.startsWith(WARNING_URL)) return;
+  WarningTab.releaseTab(tabId);
+  const tab = getTab(tabId);
+  tab.leaveWarning();
+  const { navigation } = tab;
+  const chain = navigation?.hasUrl(url) && !navigation.hasStartEvent ? navigation : startNavigation(tab, url);
+  chain.hasStartEvent = true;
+});
+
+// Reports each hop of a redirect chain, with its initiator, as the request starts. Requests other than a tab's
+// navigation are checked only if they become a download or a page.
 chrome.webRequest.onBeforeRequest.addListener(
-  ({ tabId, url, method, initiator, requestId, documentLifecycle }) => {
-    if (tabId === chrome.tabs.TAB_ID_NONE || documentLifecycle === "prerender") return undefined;
+  ({ tabId, type, url, method, initiator, requestId, documentLifecycle }) => {
+    if (tabId === chrome.tabs.TAB_ID_NONE) return undefined;
     const tab = getTab(tabId);
-    const caller = getCaller(initiator);
-    const isRedirect = requestId === tab.requestId;
-    if (caller === BROWSER_CALLER && !isRedirect) {
-      tab.startEpoch();
-      tab.activeWarning = undefined;
+    const isPrerender = documentLifecycle === "prerender";
+    const isNavigation = type === "main_frame" && !isPrerender;
+    let chain = findChain((chain) => chain.requestId === requestId);
+    if (!chain) {
+      // A navigation gets another request ID after a failed upgrade to HTTPS, or a hop through a service worker.
+      chain = isNavigation
+        ? (tab.navigation ?? startNavigation(tab, url))
+        : new RedirectChain(tab, url).registerChain();
+      Object.assign(chain, { requestId, isPrerender, caller: getCaller(initiator) });
     }
-    if (!isRedirect) tab.firstUrl = url;
-    tab.requestId = requestId;
-    tab.requestedUrl = url;
-    tab.isSubmission = method !== "GET" || (isRedirect && tab.isSubmission);
-    void checkNavigation(tabId, { url, caller, isRedirect, firstUrl: tab.firstUrl, isSubmission: tab.isSubmission });
+    chain.isSubmission ||= method !== "GET";
+    chain.addUrl(url);
+    if (isNavigation) chain.checkUrls();
     return undefined;
   },
-  { urls: ["http://*/*", "https://*/*"], types: ["main_frame"] },
+  { urls: WEB_URLS, types: ["main_frame", "sub_frame", "object", "other"] },
 );
 
-// Covers pages that arrive without a request: from the back/forward cache, a service worker or a prerender.
+// A hop that a site's service worker answers has no request of the tab, and that worker's own requests have no tab.
+chrome.webRequest.onBeforeRedirect.addListener(
+  ({ tabId, url, redirectUrl, requestId }) => {
+    const chains =
+      tabId === chrome.tabs.TAB_ID_NONE
+        ? [...tabs.values()].map((tab) => tab.navigation).filter((chain) => isSameUrl(chain?.urls.at(-1), url))
+        : [findChain((chain) => chain.requestId === requestId)];
+    for (const chain of chains) {
+      chain?.addUrl(redirectUrl);
+      if (chain && chain === chain.tab.navigation) chain.checkUrls();
+    }
+  },
+  { urls: WEB_URLS },
+);
+
+// Also covers pages that arrive without a request: from the back/forward cache, a service worker, a blob or a prerender.
 chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url, transitionType, transitionQualifiers }) => {
   if (frameId !== 0) return;
   const tab = getTab(tabId);
-  if (/^https?:/.test(url)) {
-    // A navigation that the dangerous page started can commit after the warning, and replace it.
-    if (!PAGE_TRANSITIONS.includes(transitionType) || transitionQualifiers.includes("forward_back")) {
-      tab.activeWarning = undefined;
-    } else if (tab.activeWarning) {
-      return openWarning(tabId, tab, tab.activeWarning.warning);
-    }
-    const isChecked = url === tab.requestedUrl;
-    const isSubmission = isChecked ? tab.isSubmission : transitionType === "form_submit";
-    if (!isChecked)
-      void checkNavigation(tabId, { url, caller: getCaller("null"), isRedirect: false, firstUrl: url, isSubmission });
-    if (!isSubmission) tab.committedUrl = url;
-  } else if (!url.startsWith(WARNING_URL)) {
-    tab.activeWarning = undefined;
-    tab.latestCheck = undefined;
+  retainPage(tab);
+  if (tab.activeWarning) {
+    tab.navigation?.checkUrls();
+    return tab.handleWarningCommit(tab.activeWarning, url);
   }
-  tab.requestedUrl = undefined;
-  // The browser resets the badge at each commit.
-  updateBadge(tabId, tab);
+  const startedChain = takeNavigation(tab, url);
+  const chain = startedChain ?? new RedirectChain(tab, url);
+  if (!chain.requestId) {
+    findChain((other) => other.isPrerender && other.hasUrl(url))?.urls.forEach((url) => chain.addUrl(url));
+    chain.isSubmission = transitionType === "form_submit";
+  }
+  chain.addUrl(url);
+  chain.checkUrls();
+  const mayBeByPage =
+    transitionType === "reload" || transitionQualifiers.some((name) => PAGE_QUALIFIERS.includes(name));
+  const isByUser = chain.requestId ? chain.caller === BROWSER_CALLER : !PAGE_TRANSITIONS.includes(transitionType);
+  const isLast = (/** @type {UrlCheck} */ check) => Number(isSameUrl(check.url, url));
+  if (startedChain && isByUser && !mayBeByPage) tab.startEpoch(chain.earlierCheckCount);
+  if (/^https?:/.test(url) && !chain.isSubmission) tab.committedUrl = url;
+  tab.setPageChecks(isCheckable(url) ? chain.checks.toSorted((a, b) => isLast(a) - isLast(b)) : []);
 });
 
-// A page that commits or navigates while the warning is loading cancels it.
-chrome.webNavigation.onErrorOccurred.addListener(({ tabId, url }) => {
-  const tab = tabs.get(tabId);
-  if (tab?.activeWarning?.url === url) openWarning(tabId, tab, tab.activeWarning.warning);
+chrome.webNavigation.onHistoryStateUpdated.addListener(({ tabId, frameId, url }) => {
+  if (frameId === 0) checkDocumentUrl(getTab(tabId), url, getCaller(getOrigin(url)));
 });
 
-chrome.webNavigation.onBeforeNavigate.addListener(({ tabId, frameId, url }) => {
-  if (frameId === 0 && !url.startsWith(WARNING_URL)) WarningTab.releaseTab(tabId);
+// A download also ends its navigation with an error.
+chrome.webNavigation.onErrorOccurred.addListener(({ tabId, frameId, url }) => {
+  const tab = frameId === 0 ? tabs.get(tabId) : undefined;
+  // A page that commits or navigates while the warning is loading cancels it.
+  if (tab?.activeWarning && [tab.activeWarning.url, tab.activeWarning.blankUrl].includes(url))
+    tab.openWarning(tab.activeWarning.warning);
+  else if (tab?.navigation?.hasUrl(url)) tab.navigation.checkUrls();
+});
+
+chrome.downloads.onCreated.addListener((download) => {
+  // The browser also reports the downloads of earlier sessions as it loads its history.
+  if (download.state !== "in_progress") return;
+  const knownChain = findChain((chain) => isSameUrl(chain.urls[0], download.url));
+  const chain = knownChain ?? new RedirectChain(new Tab(chrome.tabs.TAB_ID_NONE), download.url);
+  chain.addUrl(download.finalUrl);
+  chain.checkUrls();
+  // The page that the user leaves by typing an address has not started the download.
+  const isByUser = chain.caller === BROWSER_CALLER;
+  const sourceChecks = isByUser ? [] : (knownChain?.sourceChecks ?? findSourceChecks(download));
+  for (const check of new Set([...chain.checks, ...sourceChecks])) check.tab.addDownload(check, download.id);
 });
 
 chrome.tabs.onActivated.addListener(({ tabId }) => tabs.get(tabId)?.warningTab.activateTab());
-
-// A separate warning outlasts its page, since a tab that was opened for a download closes by itself.
-chrome.tabs.onRemoved.addListener((tabId) => {
-  getTab(tabId).isClosed = true;
-  tabs.delete(tabId);
-  WarningTab.releaseTab(tabId);
+// The cover can be in another window than its page.
+chrome.windows.onFocusChanged.addListener(async (windowId) => {
+  if (windowId === chrome.windows.WINDOW_ID_NONE) return;
+  const [tab] = await chrome.tabs.query({ windowId, active: true });
+  if (tab?.id !== undefined) tabs.get(tab.id)?.warningTab.activateTab();
 });
+chrome.tabs.onRemoved.addListener(removeTab);
+chrome.tabs.onReplaced.addListener((_, removedTabId) => removeTab(removedTabId));
 
 // Only the extension's own pages can send messages: it has no content script and no external listener.
 chrome.runtime.onMessage.addListener((/** @type {PageMessage} */ message, sender, sendResponse) => {
   if (message.type === "check") {
-    void checkUrl(message.url, message.caller).then(sendResponse);
+    void Tab.repeatCheck(message.url, message.caller).then(sendResponse);
     return true;
   }
   if (message.type === "get_status") {
@@ -277,16 +245,21 @@ chrome.runtime.onMessage.addListener((/** @type {PageMessage} */ message, sender
     return true;
   }
   if (message.type === "get_verdict") {
-    sendResponse(tabs.get(message.tabId)?.latestCheck?.verdict);
+    sendResponse(tabs.get(message.tabId)?.getVerdict());
   } else if (message.type === "get_long_url") {
     sendResponse(longUrls.get(message.longUrlId));
+  } else if (message.type === "is_cover") {
+    sendResponse(WarningTab.isOpen(sender.tab?.id));
+  } else if (message.type === "replace_page") {
+    void findTab(message.tabId).then((tab) => tab && getTab(message.tabId).openWarning(message.warning));
+    // Whether the sender will be closed. A closed tab has no cover, and a restart of the service worker forgets it.
+    sendResponse(Boolean(tabs.get(message.tabId)?.warningTab.warningCount));
   } else if (sender.tab?.id !== undefined) {
-    const tab = getTab(message.tabId ?? sender.tab.id);
-    tab.activeWarning = undefined;
-    if (message.type === "proceed") tab.acceptVerdict(message.url, message.verdict);
-    else if (message.type === "replace_page") openWarning(message.tabId, tab, message.warning);
-    else tab.startEpoch();
+    getTab(message.tabId ?? sender.tab.id).acceptVerdict(message.url, message.verdict);
     sendResponse();
   }
   return false;
 });
+
+void checkOpenTabs();
+void checkPendingDownloads();

@@ -15,6 +15,8 @@ interface Verdict {
   suspected?: boolean;
   /** With `suspected`: the longest time of one lookup. */
   lookupTimeMs?: number;
+  /** Whether checks by pages were unanswered during this one, and so could take its slots. */
+  isContended?: boolean;
   /** At the time of a final result. */
   protection?: Protection;
 }
@@ -36,15 +38,48 @@ type AgentEvent =
   | ({ event: "result"; id: number } & Verdict)
   | { event: "error"; message: string };
 
-/** One hop of a top-level navigation. */
+/** One hop of a top-level navigation or of a download. */
 interface CheckedNavigation {
   url: string;
   caller: string;
   isRedirect: boolean;
-  /** The URL of the first hop. */
-  firstUrl: string;
   /** Whether this hop or an earlier one had a method other than GET. The extension never requests such a URL. */
   isSubmission: boolean;
+}
+
+/** A check with what depends on its verdict. */
+interface UrlCheck extends CheckedNavigation {
+  tab: import("./tab.js").Tab;
+  /** The position among the checks of `tab`. */
+  index: number;
+  verdict?: Verdict;
+  startTime: number;
+  previousUrl?: string;
+  /** The downloads that a listed verdict deletes. */
+  downloadIds: number[];
+}
+
+/** A warning that replaces a tab's page. */
+interface ActiveWarning {
+  /** The URL of the latest attempt. */
+  url: string;
+  warning: Warning;
+  /** That of the blank page which precedes it in a paused tab. */
+  blankUrl: string;
+  /** The URLs of all attempts. The commit of an earlier one can cancel the latest. */
+  urls: string[];
+  /** Set once the debugger must stay detached, because the warning itself is loading. */
+  isUnpaused?: boolean;
+  /** Covers and then replaces the tab. It is set until the warning has committed. */
+  timer?: ReturnType<typeof setTimeout>;
+}
+
+/** The used fields of `Target.attachedToTarget` and `Fetch.requestPaused`. */
+interface DebuggerEventParameters {
+  sessionId?: string;
+  targetInfo?: { type: string };
+  requestId?: string;
+  resourceType?: string;
 }
 
 /** The state of a warning page, which is kept in the fragment of its URL. */
@@ -53,8 +88,10 @@ interface Warning {
   /** Set if `url` is only a prefix. The service worker keeps the whole URL under this ID. */
   longUrlId?: string;
   isSubmission: boolean;
-  /** Set if the warning has its own tab: the tab in which the page continues to load. */
+  /** Set if the warning has its own tab: the tab of the paused page. */
   pageTabId?: number;
+  /** Set if the user has chosen "Go back" in that separate tab, so that the page opens `previousUrl` at once. */
+  isLeaving?: boolean;
   caller: string;
   verdict: Verdict;
   /** The start of the check, as `Date.now()`. */
@@ -67,8 +104,8 @@ interface Warning {
 type PageMessage =
   | { type: "check"; url: string; caller: string }
   | { type: "proceed"; url: string; verdict: Verdict; tabId?: number }
-  | { type: "go_back"; tabId?: number }
   | { type: "replace_page"; warning: Warning; tabId: number }
+  | { type: "is_cover" }
   | { type: "get_status" }
   | { type: "get_long_url"; longUrlId: string }
   | { type: "get_verdict"; tabId: number };

@@ -1,4 +1,4 @@
-// The separate tab that covers a page whose verdict is not confirmed. The page continues to load behind it, so a false
+// The separate tab that covers a page whose verdict is not confirmed. The page stays in its own tab, so a false
 // match cancels no request and repeats none.
 
 import { getSeverity } from "./verdict.js";
@@ -12,6 +12,11 @@ export function ignoreClosedTab(error) {
   if (!error.message.startsWith("No tab with id")) throw error;
 }
 
+/** Returns nothing for a closed tab and for `TAB_ID_NONE`. @param {number} tabId */
+export async function findTab(tabId) {
+  return tabId === chrome.tabs.TAB_ID_NONE ? undefined : chrome.tabs.get(tabId).catch(() => undefined);
+}
+
 /** @type {Map<number, WarningTab>} The open ones, by their own tab ID. */
 const warningTabs = new Map();
 
@@ -23,16 +28,25 @@ export class WarningTab {
   /** @type {number | undefined} */
   #tabId;
   #pageTabId;
+  /** @type {chrome.windows.CreateData | undefined} Set while the page has left its popup window. */
+  #popupBounds;
+  #onChange;
   /** Serializes the changes of the tab. */
   #latestUpdate = Promise.resolve();
 
-  /** @param {number} pageTabId */
-  constructor(pageTabId) {
+  /** @param {number} pageTabId @param {() => void} onChange Called when `warningCount` may have changed. */
+  constructor(pageTabId, onChange) {
     this.#pageTabId = pageTabId;
+    this.#onChange = onChange;
   }
 
   get warningCount() {
     return this.#warnings.size;
+  }
+
+  /** @param {string} url */
+  getWarning(url) {
+    return this.#warnings.get(url);
   }
 
   /** @param {Warning} warning */
@@ -52,7 +66,15 @@ export class WarningTab {
   activateTab() {
     if (this.#tabId === undefined || this.#warnings.size === 0) return;
     const retryLater = () => setTimeout(() => this.activateTab(), ACTIVATION_RETRY_MS);
-    chrome.tabs.update(this.#tabId, { active: true }).catch(retryLater);
+    chrome.tabs
+      .update(this.#tabId, { active: true })
+      .then((tab) => tab && chrome.windows.update(tab.windowId, { focused: true }))
+      .catch(retryLater);
+  }
+
+  /** @param {number | undefined} tabId */
+  static isOpen(tabId) {
+    return tabId !== undefined && warningTabs.has(tabId);
   }
 
   /** Dismisses the warnings of the tab `tabId`, which the user has closed or uses for another page. @param {number} tabId */
@@ -62,9 +84,11 @@ export class WarningTab {
     warningTabs.delete(tabId);
     warningTab.#warnings.clear();
     warningTab.#tabId = warningTab.#shownWarning = undefined;
+    warningTab.#onChange();
   }
 
   #scheduleUpdate() {
+    this.#onChange();
     this.#latestUpdate = this.#latestUpdate.then(() => this.#updateTab().catch(ignoreClosedTab)).catch(console.error);
   }
 
@@ -80,12 +104,28 @@ export class WarningTab {
   /** @param {string} url */
   async #openTab(url) {
     // A tab that was opened for a download closes by itself.
-    const pageTab = await chrome.tabs.get(this.#pageTabId).catch(() => undefined);
+    const pageTab = await findTab(this.#pageTabId);
     const position = pageTab && { windowId: pageTab.windowId, index: pageTab.index + 1, active: pageTab.active };
     const { id = chrome.tabs.TAB_ID_NONE, windowId, active } = await chrome.tabs.create({ ...position, url });
     warningTabs.set((this.#tabId = id), this);
-    // A popup window takes no second tab.
     if (active && windowId !== pageTab?.windowId) await chrome.windows.update(windowId, { focused: true });
+    if (pageTab && windowId !== pageTab.windowId) await this.#hidePopup(pageTab.windowId, windowId);
+  }
+
+  /** A popup window takes no second tab, so its page moves behind the cover. @param {number} popupId @param {number} windowId */
+  async #hidePopup(popupId, windowId) {
+    const { left, top, width, height } = await chrome.windows.get(popupId);
+    await chrome.tabs.move(this.#pageTabId, { windowId, index: -1 });
+    this.#popupBounds = { left, top, width, height };
+    this.activateTab();
+  }
+
+  /** @param {boolean} focused */
+  async #restorePopup(focused) {
+    const [bounds, incognito] = [this.#popupBounds, chrome.extension.inIncognitoContext];
+    this.#popupBounds = undefined;
+    if (!bounds || !(await findTab(this.#pageTabId))) return;
+    await chrome.windows.create({ ...bounds, tabId: this.#pageTabId, type: "popup", focused, incognito });
   }
 
   /** @param {number} tabId */
@@ -93,7 +133,9 @@ export class WarningTab {
     warningTabs.delete(tabId);
     this.#tabId = undefined;
     const { active } = await chrome.tabs.get(tabId);
-    if (active) await chrome.tabs.update(this.#pageTabId, { active }).catch(ignoreClosedTab);
+    if (active && (await findTab(this.#pageTabId)))
+      await chrome.tabs.update(this.#pageTabId, { active }).catch(ignoreClosedTab);
     await chrome.tabs.remove(tabId);
+    await this.#restorePopup(active);
   }
 }

@@ -1,6 +1,7 @@
 // The URL of a warning page, whose fragment holds the page's state.
 
 export const WARNING_URL = chrome.runtime.getURL("src/warning.html");
+export const BLANK_URL = chrome.runtime.getURL("src/blank.html");
 /** The fragment holds URLs in escaped form, and the browser drops a navigation above 2 MiB. */
 export const MAX_STORED_URL_LENGTH = 100_000;
 const MAX_LONG_URL_COUNT = 16;

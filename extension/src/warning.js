@@ -28,7 +28,7 @@ async function repeatCheck(url) {
   if (warning.verdict.status === "not_listed") await acceptUrl(url);
   else renderVerdict(warning.verdict, url);
   if (warning.verdict.status === "listed" && tabId !== undefined) {
-    await sendMessage({ type: "replace_page", warning: { ...warning, pageTabId: undefined }, tabId });
+    await sendMessage({ type: "replace_page", warning, tabId });
   }
 }
 
@@ -43,11 +43,13 @@ function renderProgress(lookupTimeMs) {
 
 // Not `history.back()`: the previous entry is the dangerous page if that committed before its verdict arrived.
 getElement("back").addEventListener("click", async () => {
-  // First, since the message uncovers the page. Its tab may have closed.
-  if (tabId !== undefined) await chrome.tabs.update(tabId, { url: previousUrl }).catch(() => {});
-  await sendMessage({ type: "go_back", tabId });
-  leaveWarning(previousUrl);
+  // A covered page could cancel an ordinary navigation, so a warning replaces it first.
+  const isClosing =
+    tabId !== undefined &&
+    (await sendMessage({ type: "replace_page", warning: { ...warning, isLeaving: true }, tabId }));
+  if (!isClosing) leaveWarning(previousUrl);
 });
+if (warning.isLeaving) leaveWarning(previousUrl);
 
 renderVerdict(warning.verdict, warning.url);
 if (isSubmission && tabId === undefined) getElement("proceed").textContent = "Allow this site and return to the form";
@@ -60,6 +62,8 @@ if (lookupTimeMs) {
 if (url) {
   getElement("proceed").addEventListener("click", () => acceptUrl(url));
   getElement("retry").addEventListener("click", () => repeatCheck(url));
+  // The check of a restored tab has ended with the previous session.
+  if (warning.verdict.status === "suspected" && !(await sendMessage({ type: "is_cover" }))) await repeatCheck(url);
 } else {
   getElement("proceed").remove();
   getElement("retry").remove();

@@ -6,6 +6,7 @@ import { existsSync } from "node:fs";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, afterEach, before, beforeEach, describe, it } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster, LIST_PATH, launchBrowser, startPageServer, waitUntil } from "./support.js";
 
 /** @type {Cluster} */ let cluster;
@@ -529,13 +530,196 @@ describe("extension with suspected URLs and refusals", () => {
     await cluster.pauseNodesDuring("b-frontend", async () => {
       const [warningTab] = await Promise.all([browser.waitForEvent("page"), submitForm(url)]);
       await warningTab.getByText("probably dangerous").waitFor();
-      await page.waitForURL(url);
+      await page.waitForURL(url, { waitUntil: "commit" });
       // The tab may close before the click is acknowledged.
       await Promise.all([warningTab.waitForEvent("close"), warningTab.click("#back").catch(() => {})]);
       await page.waitForURL(createUrl("form.test"));
     });
     assert.deepEqual(pages.requests, [`POST ${url} amount=5`, `GET ${createUrl("form.test")}`]);
   });
+});
+
+describe("extension with hostile pages", () => {
+  setUpSuite(["--set", "generation.prefilter_bits=16"]);
+  afterEach(() =>
+    Promise.all(
+      browser
+        .pages()
+        .slice(1)
+        .map((tab) => tab.close()),
+    ),
+  );
+
+  /** @param {string} host @param {string} body */
+  const createPageUrl = (host, body, path = "/") => createUrl(host, `${path}?body=${encodeURIComponent(body)}`);
+  /** @param {string} script */
+  const runScript = (script) => page.evaluate(`void setTimeout(() => { ${script} })`);
+  const countBeacons = () => pages.requests.filter((request) => /\/beacon-\w+$/.test(request)).length;
+  /** @param {string} name */
+  const createBeaconScript = (name) =>
+    `setInterval(() => { console.log("${name}"); fetch(origin + "/beacon-${name}") }, 50)`;
+
+  /** Waits until the only page in any tab is a warning for a listed URL, and has been for a second. */
+  function waitForOnlyWarning() {
+    const listUrls = () =>
+      browser
+        .pages()
+        .slice(1)
+        .map((tab) => decodeURIComponent(tab.url()));
+    return waitUntil("a warning has replaced the page", async () => {
+      const [url = "", ...otherUrls] = listUrls();
+      if (!/^chrome-extension:.*"status":"listed"/.test(url) || url.includes("pageTabId") || otherUrls.length > 0)
+        return false;
+      await sleep(1000);
+      return listUrls().join() === url;
+    });
+  }
+
+  /** Runs `action` while no record arrives, and returns the warning tab. @param {() => Promise<unknown>} action */
+  async function runWithoutRecords(action, onCovered = async () => {}) {
+    const opening = browser.waitForEvent("page");
+    await cluster.pauseNodesDuring("b-frontend", async () => {
+      await action();
+      await waitForWarning("refused", "probably dangerous", await opening);
+      await onCovered();
+    });
+    return opening;
+  }
+
+  /** Runs `action`, and waits until the one download that it starts is deleted. @param {() => Promise<unknown>} action */
+  async function expectDeletedDownload(action) {
+    const downloading = page.waitForEvent("download");
+    let path = "";
+    const warningTab = await runWithoutRecords(action, async () => void (path = await (await downloading).path()));
+    assert.ok(existsSync(path));
+    await warningTab.click("#retry").catch(() => {});
+    await waitUntil("the file is deleted", async () => !existsSync(path));
+    await waitForOnlyWarning();
+  }
+
+  it("pauses the scripts of a suspected page, its frames and its workers, and resumes them after a false match", async () => {
+    const frameUrl = createPageUrl("frame.test", `<script>${createBeaconScript("frame")}</script>`);
+    const workerScript = `new Worker(URL.createObjectURL(new Blob([${JSON.stringify(createBeaconScript("worker"))}])))`;
+    const body = `Local page<iframe src="${frameUrl}"></iframe><script>${workerScript}; ${createBeaconScript("page")}</script>`;
+    const names = new Set();
+    page.on("console", (message) => message.type() === "log" && names.add(message.text()));
+    await openUnlistedPage(createPageUrl("application.test", body));
+    await waitUntil("all scripts run", async () => names.size === 3);
+    const index = findCollidingIndex("phishing.test/", (index) => `application.test/${index}`);
+    const warningTab = await runWithoutRecords(
+      () => runScript(`history.pushState(null, "", "/${index}")`),
+      () =>
+        waitUntil("no script runs and no request arrives for 2 s", async () => {
+          names.clear();
+          pages.requests.length = 0;
+          await sleep(2000);
+          return names.size + pages.requests.length === 0;
+        }),
+    );
+    await warningTab.click("#retry").catch(() => {});
+    await waitUntil("all scripts run again", async () => names.size === 3 && countBeacons() >= 3);
+    assert.equal(pages.requests.length, countBeacons());
+  });
+
+  it("lets a paused page send nothing while a warning replaces it", async () => {
+    const script = `onpagehide = onunload = () => navigator.sendBeacon("/beacon-unload"); ${createBeaconScript("page")}`;
+    const warningTab = await runWithoutRecords(() =>
+      openUrl(createPageUrl("phishing.test", `<script>${script}</script>`)),
+    );
+    pages.requests.length = 0;
+    await warningTab.click("#retry").catch(() => {});
+    await waitForOnlyWarning();
+    await sleep(1000);
+    assert.deepEqual(pages.requests, []);
+  });
+
+  it("replaces a suspected page that it cannot pause", async () => {
+    await worker.evaluate(() => {
+      const { attach } = chrome.debugger;
+      Object.assign(globalThis, { restoreDebugger: () => Object.assign(chrome.debugger, { attach }) });
+      Object.assign(chrome.debugger, { attach: () => Promise.reject(new Error("disabled by policy")) });
+    });
+    await openUnlistedPage(createUrl("shared-host.test"));
+    await cluster
+      .pauseNodesDuring("b-frontend", async () => {
+        await runScript(`history.pushState(null, "", "/downloads/unpaused")`);
+        await waitForWarning("refused", "probably dangerous");
+      })
+      .finally(() => worker.evaluate("void restoreDebugger()"));
+  });
+
+  for (const [name, script] of Object.entries({
+    "asks to stay": "onbeforeunload = (event) => event.preventDefault()",
+    "opens dialogs in a loop": "while (true) alert('Call support')",
+    "never yields": "onbeforeunload = () => {}; while (true);",
+    "stops every navigation": "setInterval(() => { stop(); history.back(); history.forward() })",
+  })) {
+    it(`replaces a listed page that ${name}`, async () => {
+      // The user chooses to stay, and leaves other dialogs open.
+      page.on("dialog", (dialog) => dialog.type() === "beforeunload" && dialog.dismiss().catch(() => {}));
+      await openUnlistedPage(createUrl("shared-host.test"));
+      await page.click("h1");
+      await runScript(`history.pushState(null, "", "/downloads/"); ${script}`);
+      await waitForOnlyWarning();
+    });
+  }
+
+  it("keeps the verdict of a listed page that goes back in the history", async () => {
+    await openUnlistedPage(createUrl("start.test"));
+    await openUnlistedPage(createUrl("back.shared-host.test"));
+    await runScript(`history.replaceState(null, "", "/downloads/"); history.back()`);
+    await waitForOnlyWarning();
+  });
+
+  it("warns about a page whose verdict arrives after the extension's timeout", async () => {
+    const url = createUrl("late.phishing.test");
+    await cluster.pauseNodesDuring("agent", async () => {
+      await openUrl(url);
+      await waitForPage(url, "?", "The Blindlist agent is not reachable");
+    });
+    await waitForOnlyWarning();
+  });
+
+  it("checks a hop that a site's service worker requests", async () => {
+    await cluster.publishUrls("worker.localhost/bad/");
+    await openUnlistedPage(createUrl("worker.localhost"));
+    const scriptUrl = createPageUrl(
+      "worker.localhost",
+      "onfetch = (event) => event.respondWith(fetch(event.request))",
+      "/w.js",
+    );
+    await page.evaluate(async (url) => {
+      await navigator.serviceWorker.register(url);
+      await navigator.serviceWorker.ready;
+    }, scriptUrl);
+    await openUrl(createUrl("worker.localhost", "/?redirect=/bad/?redirect=/final"));
+    await waitForOnlyWarning();
+  });
+
+  it("does not say that a listed page is not listed after it starts an unlisted navigation", async () => {
+    const url = createUrl("toolbar.test");
+    await openUrl(url);
+    await waitForWarning("listed", "unwanted software");
+    await page.click("#proceed");
+    await waitForPage(url, "!", "This site distributes unwanted software");
+    await runScript(`location = "${createUrl("unlisted.test", "/?empty")}"`);
+    await waitUntil("the request arrives", async () => pages.requests.some((request) => request.endsWith("?empty")));
+    await sleep(1000);
+    await waitForPage(url, "!", "This site distributes unwanted software");
+  });
+
+  for (const [name, target] of Object.entries({
+    blob: "URL.createObjectURL(new Blob(['payload']))",
+    data: "'data:text/plain,payload'",
+    unlisted: "'/file.bin'",
+  })) {
+    it(`deletes a listed page's download of a ${name} URL`, async () => {
+      await cluster.publishUrls(`${name}.test/bad`);
+      await openUnlistedPage(createUrl(`${name}.test`));
+      const link = `Object.assign(document.createElement("a"), { href: ${target}, download: "a.txt", rel: "noreferrer" })`;
+      await expectDeletedDownload(() => runScript(`history.pushState(null, "", "/bad"); ${link}.click()`));
+    });
+  }
 });
 
 /** Returns an unlisted host whose hash starts with the same 16 bits as that of `listedHost`. @param {string} listedHost */

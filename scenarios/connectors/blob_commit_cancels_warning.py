@@ -1,4 +1,3 @@
-# expected-failure: 203
 """CLI18: a listed page that navigates from one of its blob: URLs to the next for 3 s cancels the warning permanently.
 
 --control: the page navigates to one blob: URL and stays there.

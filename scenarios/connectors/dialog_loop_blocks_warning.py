@@ -1,4 +1,3 @@
-# expected-failure: 203
 """CLI18: a listed page that opens alert() or prompt() in a loop is never replaced: the warning's navigation stays pending.
 
 --control: the page opens no dialog. --profile NAME: the cluster's profile (default: small with a prefilter).

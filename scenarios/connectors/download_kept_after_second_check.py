@@ -1,4 +1,3 @@
-# expected-failure: 205
 """CLI18: a suspected download whose first check is refused stays on disk after "Check again" proves it listed.
 
 --control: no frontend is paused.

@@ -1,4 +1,3 @@
-# expected-failure: 203
 """CLI18, CLI19: a listed page that calls history.back() to an entry that answers 204 is never replaced.
 
 --control: the listed page does not call history.back(). --profile NAME: the cluster's profile (default: small with a prefilter).

@@ -1,4 +1,3 @@
-# expected-failure: 205
 """CLI18: the warning says "listed", but the download stays on disk.
 
 Cases: a link with the download attribute that redirects to the listed file; a listed page that starts its download from a blob

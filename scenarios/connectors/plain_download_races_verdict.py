@@ -1,4 +1,3 @@
-# expected-failure: 205
 """CLI18: a plain link to a listed file leaves the file on disk if the download starts just after the verdict.
 
 The server's delay sweeps the time in which verdicts arrive. --control: the server responds 2 s later, long after the verdict.

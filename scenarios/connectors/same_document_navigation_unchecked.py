@@ -1,4 +1,3 @@
-# expected-failure: 204
 """CLI18: a link to a listed URL that a single-page application handles with history.pushState is not checked, and the toolbar says "Not listed".
 
 --control: the page does not handle the click.

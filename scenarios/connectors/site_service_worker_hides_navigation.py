@@ -1,4 +1,3 @@
-# expected-failure: 204
 """CLI18: if the site has a pass-through service worker, a link to its listed download or listed redirect is never checked.
 
 --control: the site registers no service worker.

@@ -26,7 +26,10 @@ def test_takeover(directory):
         agent.reload_config(cluster.client_file, sources)
     time.sleep(3)
     print_log("saved version", cluster.publish_update(["new.test"]))
-    is_suspected = lambda: agent.check_url("new.test").get("suspected", False)
+
+    def is_suspected():
+        return agent.check_url("new.test").get("suspected", False)
+
     assert wait_until(is_suspected, 55)
     print_log("new.test is suspected", agent.get_status())
     is_reverted = wait_until(lambda: not is_suspected(), 35)

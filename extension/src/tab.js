@@ -1,0 +1,334 @@
+// One tab's checks, and what their verdicts do: cover and pause the page, replace it, and delete its downloads.
+
+import { BROWSER_CALLER, checkUrl, createRefusal } from "./agent.js";
+import { removeDownload, setDownloadsPending } from "./downloads.js";
+import { PagePause } from "./page-pause.js";
+import { Severity, describeVerdict, getSeverity } from "./verdict.js";
+import { WarningTab, findTab, ignoreClosedTab } from "./warning-tab.js";
+import { BLANK_URL, MAX_STORED_URL_LENGTH, WARNING_URL, createWarningUrl } from "./warning-url.js";
+
+/** A tab whose page keeps cancelling the warning is replaced after this many attempts. */
+const MAX_WARNING_ATTEMPTS = 10;
+/** A page that delays the warning, as by a dialog, is covered after this time. */
+const WARNING_TIMEOUT_MS = 2000;
+/** Its tab is replaced this much later. A busy machine also delays the warning, and should not cost the tab's history. */
+const REPLACEMENT_DELAY_MS = 15_000;
+/** A covered page that causes more warnings is replaced at its next refusal. */
+const MAX_WARNING_COUNT = 32;
+/** The refused check of a download is repeated this often, up to `MAX_RETRY_COUNT` times. */
+const RETRY_INTERVAL_MS = 60_000;
+const MAX_RETRY_COUNT = 24 * 60;
+const NOTIFICATION_ID = "refusal";
+const BADGES = [
+  { text: "", color: "#1e7a46" },
+  { text: "?", color: "#f2b01e" },
+  { text: "…", color: "#4a5260" },
+  { text: "!", color: "#b3261e" },
+];
+
+/** @type {Set<UrlCheck>} The refused checks that have downloads. */
+const refusedChecks = new Set();
+let hasNotified = false;
+
+export class Tab {
+  /** @type {Set<UrlCheck>} The checks that can still warn. Only the user ends them early, so a page hides nothing. */
+  #openChecks = new Set();
+  /** @type {UrlCheck[]} The checks of the URLs that led to the current document. That of its URL is last. */
+  pageChecks = [];
+  /** @type {import("./redirect-chain.js").RedirectChain | undefined} The latest navigation, until it commits. */
+  navigation;
+  /** @type {Tab["navigation"]} */
+  previousNavigation;
+  checkCount = 0;
+  /** @type {UrlCheck | undefined} */
+  latestCheck;
+  /** @type {string | undefined} The latest committed page that caused no warning and that a GET request reopens. */
+  committedUrl;
+  /** @type {Map<string, number>} The severity that the user has accepted for each origin. */
+  acceptedSeverities = new Map();
+  /** @type {ActiveWarning | undefined} The warning that replaces the page, until the user leaves it. */
+  activeWarning;
+  #isReplaced = false;
+  /** The caller of navigations whose initiator is opaque or unknown. It changes with the page's origin. */
+  opaqueCaller = `#${crypto.randomUUID()}`;
+
+  /** @param {number} tabId `TAB_ID_NONE` for a download of an unknown tab. */
+  constructor(tabId) {
+    this.id = tabId;
+    this.isClosed = tabId === chrome.tabs.TAB_ID_NONE;
+    this.pagePause = new PagePause(tabId, () => this.#replaceUnpausedPage());
+    this.warningTab = new WarningTab(tabId, () => this.#updatePause());
+  }
+
+  /** Ends the warnings of the first `checkCount` checks, including those that are still running. */
+  startEpoch(checkCount = this.checkCount) {
+    this.#openChecks = new Set([...this.#openChecks].filter(({ index }) => index >= checkCount));
+    this.warningTab.removeWarnings(({ url }) => ![...this.#openChecks].some((check) => check.url === url));
+  }
+
+  /** @param {string} url @param {Verdict} verdict */
+  acceptVerdict(url, verdict) {
+    const origin = getOrigin(url);
+    const severity = getSeverity(verdict);
+    this.acceptedSeverities.set(origin, Math.max(severity, this.acceptedSeverities.get(origin) ?? Severity.NONE));
+    this.warningTab.removeWarnings((warning) => warning.url === url || this.isAccepted(warning.url, warning.verdict));
+  }
+
+  /** @param {string} url @param {Verdict} verdict */
+  isAccepted(url, verdict) {
+    // The browser may have upgraded an accepted URL to HTTPS.
+    const origins = [url, url.replace(/^https:/, "http:")].map(getOrigin);
+    return origins.some((origin) => getSeverity(verdict) <= (this.acceptedSeverities.get(origin) ?? Severity.NONE));
+  }
+
+  /** Starts a check, whose verdict arrives later. @param {CheckedNavigation} navigation */
+  checkNavigation(navigation) {
+    const previousUrl = this.committedUrl === navigation.url ? undefined : this.committedUrl;
+    /** @type {UrlCheck} */
+    const check = {
+      ...navigation,
+      tab: this,
+      index: this.checkCount++,
+      startTime: Date.now(),
+      previousUrl,
+      downloadIds: [],
+    };
+    this.#openChecks.add((this.latestCheck = check));
+    const setVerdict = (/** @type {Verdict} */ verdict) => this.#setVerdict(check, verdict);
+    void checkUrl(check.url, check.caller, setVerdict).then(setVerdict);
+    return check;
+  }
+
+  /** @param {UrlCheck} check @param {Verdict} verdict */
+  async #setVerdict(check, verdict) {
+    check.verdict = verdict;
+    this.updateBadge();
+    this.#updateDownloads(check);
+    if (getSeverity(verdict) !== Severity.UNCHECKED) {
+      hasNotified &&= verdict.status === "suspected";
+      this.#warnUser(check, verdict);
+    } else if (await needsRefusalWarning(verdict, check)) {
+      if (check.verdict === verdict) this.#warnUser(check, verdict);
+    } else if (!hasNotified) {
+      hasNotified = true;
+      const [title, message] = describeVerdict(verdict);
+      await chrome.notifications.create(NOTIFICATION_ID, { type: "basic", iconUrl: "/icon.png", title, message });
+    }
+    // An answer can follow `agent_unavailable`.
+    if (getSeverity(verdict) <= Severity.UNCHECKED && verdict.code !== "agent_unavailable")
+      this.#openChecks.delete(check);
+  }
+
+  /** Makes the download `id` depend on the verdict of `check`, whichever came first. @param {UrlCheck} check @param {number} id */
+  addDownload(check, id) {
+    check.downloadIds.push(id);
+    this.#updateDownloads(check);
+    if (this.isClosed && check.verdict?.status === "listed") this.#warnUser(check, check.verdict);
+  }
+
+  /** @param {UrlCheck} check */
+  #updateDownloads(check) {
+    const { url, verdict, downloadIds } = check;
+    if (downloadIds.length === 0) return;
+    setDownloadsPending(check, verdict?.status !== "listed" && verdict?.status !== "not_listed");
+    if (!verdict) return;
+    if (verdict.status === "listed" && !this.isAccepted(url, verdict)) downloadIds.forEach(removeDownload);
+    if (verdict.status !== "refused") refusedChecks.delete(check);
+    else if (!refusedChecks.has(check)) void retryCheck(check);
+  }
+
+  /** Checks `url` again, and applies an answer to the downloads of its refused checks. @param {string} url @param {string} caller */
+  static async repeatCheck(url, caller) {
+    const verdict = await checkUrl(url, caller);
+    for (const check of refusedChecks) {
+      if (check.url === url && verdict.status !== "refused")
+        check.tab.#updateDownloads(Object.assign(check, { verdict }));
+    }
+    return verdict;
+  }
+
+  /** @param {UrlCheck} check @param {Verdict} verdict */
+  #warnUser(check, verdict) {
+    const { url, caller, isSubmission, startTime, previousUrl } = check;
+    if (!this.#openChecks.has(check)) return;
+    const warning = { url, caller, verdict, isSubmission, startTime, previousUrl };
+    if (this.activeWarning) {
+      const shown = this.activeWarning.warning;
+      const isUpgrade = verdict.status === "listed" && shown.verdict.status !== "listed" && !shown.isLeaving;
+      if (isUpgrade && !this.isClosed && !this.isAccepted(url, verdict)) this.openWarning(warning);
+    } else if (this.isAccepted(url, verdict)) {
+      this.warningTab.removeWarnings((warning) => warning.url === url);
+    } else if (this.#needsWarningTab(check, verdict)) {
+      this.warningTab.setWarning(warning);
+    } else if (!this.isClosed) {
+      this.openWarning(warning);
+    }
+  }
+
+  /**
+   * Replacing the page cancels its request or discards the response, and the request may not be repeatable.
+   * @param {UrlCheck} check @param {Verdict} verdict
+   */
+  #needsWarningTab({ isSubmission, downloadIds }, { status, suspected }) {
+    const { warningCount } = this.warningTab;
+    if (status === "suspected") return true;
+    if (this.isClosed) return warningCount > 0 || downloadIds.length > 0;
+    return status === "refused" && (suspected || isSubmission) && warningCount < MAX_WARNING_COUNT;
+  }
+
+  #updatePause() {
+    return this.pagePause.setPaused(
+      !this.isClosed && !this.activeWarning?.isUnpaused && this.warningTab.warningCount > 0,
+    );
+  }
+
+  /** Stopping a suspected page takes precedence over keeping its response. An earlier page in the tab may run. */
+  #replaceUnpausedPage() {
+    const warning = this.#findPageWarning();
+    if (!warning || this.activeWarning || this.isClosed) return;
+    const refusal = createRefusal("page_not_paused", "the browser cannot pause this page during its lookup", true);
+    this.openWarning({ ...warning, verdict: warning.verdict.status === "suspected" ? refusal : warning.verdict });
+  }
+
+  /** Replaces the page. A covered page stays covered until the warning has committed. @param {Warning} warning */
+  openWarning(warning) {
+    this.committedUrl = warning.previousUrl;
+    const url = createWarningUrl({ ...warning, pageTabId: undefined });
+    const urls = [...(this.activeWarning?.urls ?? []), url];
+    const timer = this.activeWarning?.timer ?? setTimeout(() => this.#coverPage(), WARNING_TIMEOUT_MS);
+    this.activeWarning = { ...this.activeWarning, url, blankUrl: `${BLANK_URL}?${urls.length}`, urls, warning, timer };
+    void (urls.length <= MAX_WARNING_ATTEMPTS ? this.#replacePage(this.activeWarning) : this.#replaceTab());
+  }
+
+  /**
+   * A blank page replaces a paused one first, because the debugger's unanswered commands reach the next document.
+   * @param {ActiveWarning} attempt
+   */
+  async #replacePage(attempt) {
+    attempt.isUnpaused ||= this.warningTab.warningCount === 0;
+    if (attempt.isUnpaused) await this.#updatePause();
+    else if (this.#findPageWarning()) await this.pagePause.clearPage();
+    const url = attempt.isUnpaused ? attempt.url : attempt.blankUrl;
+    if (this.activeWarning === attempt) await chrome.tabs.update(this.id, { url }).catch(ignoreClosedTab);
+  }
+
+  /** Returns a warning for which the current document is covered, rather than a navigation or a download. */
+  #findPageWarning() {
+    return this.pageChecks.map(({ url }) => this.warningTab.getWarning(url)).find(Boolean);
+  }
+
+  #coverPage() {
+    if (!this.activeWarning || this.#isReplaced) return;
+    this.warningTab.setWarning({ ...this.activeWarning.warning, isLeaving: false });
+    this.activeWarning.timer = setTimeout(() => this.#replaceTab(), REPLACEMENT_DELAY_MS);
+  }
+
+  /** Opens the warning in a new tab, and closes this one. */
+  async #replaceTab() {
+    const url = this.activeWarning?.url;
+    if (!url || this.isClosed || this.#isReplaced) return;
+    this.#isReplaced = true;
+    const tab = await findTab(this.id);
+    await chrome.tabs.create({ windowId: tab?.windowId, index: tab?.index, active: tab?.active, url });
+    this.isClosed = true;
+    // Unlike a removal, discarding runs no `beforeunload` listener. It can change the ID.
+    const discardedTab = await chrome.tabs.discard(this.id).catch(() => undefined);
+    await chrome.tabs.remove(discardedTab?.id ?? this.id).catch(ignoreClosedTab);
+    this.startEpoch();
+  }
+
+  /**
+   * Handles a commit while `attempt` is active. After that of the warning, only the user can start a navigation.
+   * @param {ActiveWarning} attempt @param {string} url
+   */
+  handleWarningCommit(attempt, url) {
+    if (url.startsWith(BLANK_URL) || url.startsWith(WARNING_URL)) {
+      attempt.isUnpaused = true;
+      this.setPageChecks([]);
+      // The page is gone, so any further delay is not its doing.
+      clearTimeout(attempt.timer);
+      attempt.timer = undefined;
+    }
+    // A navigation that the dangerous page started can commit after the warning, and replace it.
+    if (!attempt.urls.includes(url)) this.openWarning(attempt.warning);
+    else this.warningTab.removeWarnings(() => true);
+  }
+
+  /** A tab closes by itself as its download starts. A warning that was loading then needs its own. */
+  handleRemoval() {
+    this.isClosed = true;
+    const { timer, warning } = this.activeWarning ?? {};
+    clearTimeout(timer);
+    this.activeWarning = undefined;
+    const hasDownload = [...this.#openChecks].some(({ downloadIds }) => downloadIds.length > 0);
+    if (warning && timer && hasDownload && !this.#isReplaced)
+      this.warningTab.setWarning({ ...warning, isLeaving: false });
+    void this.#updatePause();
+  }
+
+  /** Ends the active warning, if it has committed. */
+  leaveWarning() {
+    if (!this.activeWarning || this.activeWarning.timer !== undefined) return;
+    this.activeWarning = undefined;
+    this.startEpoch();
+  }
+
+  /** Handles a commit, within the document or of a new one. @param {UrlCheck[]} checks See `pageChecks`. */
+  setPageChecks(checks) {
+    const [previous, current] = [this.pageChecks, checks].map((checks) => checks.at(-1));
+    if (current && (!previous || getOrigin(previous.url) !== getOrigin(current.url))) {
+      this.opaqueCaller = `#${crypto.randomUUID()}`;
+    }
+    this.pageChecks = checks;
+    this.latestCheck = current;
+    // No debugger attaches to a page of the browser, such as that of a new tab.
+    this.#updatePause();
+    this.updateBadge();
+  }
+
+  /** Returns the worse verdict of the page and of a later URL, such as a download. "Not listed" needs both. */
+  getVerdict() {
+    if (this.activeWarning) return this.activeWarning.warning.verdict;
+    const getRank = (/** @type {Verdict | undefined} */ verdict) => (verdict ? getSeverity(verdict) : 0.5);
+    const [page, latest] = [this.pageChecks.at(-1)?.verdict, this.latestCheck?.verdict];
+    return getRank(latest) > getRank(page) ? latest : page;
+  }
+
+  updateBadge() {
+    if (this.isClosed) return;
+    const [tabId, verdict] = [this.id, this.getVerdict()];
+    const { text, color } = BADGES[verdict ? getSeverity(verdict) : Severity.NONE];
+    // No text and an empty title restore the button's state for tabs without a verdict.
+    Promise.all([
+      chrome.action.setBadgeText({ tabId, text: verdict && text }),
+      verdict && chrome.action.setBadgeBackgroundColor({ tabId, color }),
+      chrome.action.setTitle({ tabId, title: verdict ? `Blindlist: ${describeVerdict(verdict)[0]}` : "" }),
+    ]).catch(ignoreClosedTab);
+  }
+}
+
+/** @param {string} url */
+export function getOrigin(url) {
+  return new URL(url.replace(/^view-source:/, "")).origin;
+}
+
+/** Repeats the refused `check` of a download until it has an answer. @param {UrlCheck} check */
+async function retryCheck(check) {
+  refusedChecks.add(check);
+  for (let count = 0; count < MAX_RETRY_COUNT && refusedChecks.has(check); count++) {
+    await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
+    if (refusedChecks.has(check)) await Tab.repeatCheck(check.url, check.caller);
+  }
+  refusedChecks.delete(check);
+}
+
+/** @param {Verdict} refusal @param {CheckedNavigation} navigation */
+async function needsRefusalWarning({ code, isContended }, { url, caller, isRedirect }) {
+  // The author of a page, a redirect or a URL can cause these refusals, to get a listed URL past the check.
+  const isChosenBySite = caller !== BROWSER_CALLER || isRedirect;
+  if (url.length > MAX_STORED_URL_LENGTH || (isChosenBySite && code === "queue_full")) return true;
+  if (isContended && (code === "queue_full" || code === "timeout")) return true;
+  // Escapes in the path can raise the number of expressions above the smallest queue capacity.
+  if (code === "too_many_lookups" && new URL(url).pathname.includes("%")) return true;
+  return Boolean((await chrome.storage.local.get("warnOnRefusal")).warnOnRefusal);
+}

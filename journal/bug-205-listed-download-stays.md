@@ -1,0 +1,16 @@
+# Bug 205: A listed download stayed on disk
+
+**Found by** an independent tester of the connectors.
+
+**Symptom.** The warning opened, but the file stayed: after 12 of 90 plain links, after a redirect of a link with `download`, from a listed page, and after "Check again".
+
+**Cause.** Downloads were searched once, at the verdict, and only by the navigation's first URL.
+
+**Fix.** Each new download is attached to the checks of its hops and of the page that started it, and is deleted when one of them is listed, whichever comes first. A cancellation that loses the race with the completion is
+followed by a deletion. The refused check of a download is repeated every minute, for up to a day.
+
+The browser names no tab for a download. Its request identifies one. A `blob:` download is attached to the running pages of its origin, and a `data:` download without a referrer to all running pages.
+
+**Tests.** `plain_download_races_verdict.py`, `listed_download_is_kept.py`, `download_kept_after_second_check.py` in `scenarios/connectors/`, and the suite "extension with hostile pages".
+
+**Cost.** Another tab's `blob:` or `data:` download can be deleted too, if it starts while a listed page runs or within 2 s afterwards.
