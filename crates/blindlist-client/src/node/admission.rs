@@ -120,6 +120,8 @@ impl ClientNode {
     }
 
     /// Joins at once if a handshake has ended the retries, or has shown that a NAT has changed the client's address.
+    ///
+    /// New links wait until every frontend has its copy of the current request.
     pub(super) fn check_new_sessions(&mut self, now: Time) {
         if let Mode::Retrying { start, timeout } = self.mode
             && self.links.iter().any(OperatorLink::has_session)
@@ -128,7 +130,10 @@ impl ClientNode {
             let timeout = if self.last_tick_time - start > 3 * JOIN_INTERVAL { now + JOIN_TIMEOUT } else { timeout };
             self.mode = Mode::Joining { timeout, reason: JoinReason::Recovery };
             self.schedule = Schedule::new(now.max(self.last_tick_time + JOIN_INTERVAL), JOIN_INTERVAL);
-        } else if self.mode == Mode::Querying && self.links.iter().all(OperatorLink::has_new_address) {
+        } else if self.mode == Mode::Querying
+            && !self.step.is_partly_sent()
+            && self.links.iter().all(OperatorLink::has_new_address)
+        {
             self.handle_network_change(now);
         }
     }

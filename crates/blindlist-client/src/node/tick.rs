@@ -28,6 +28,13 @@ pub(super) enum TickState {
     Sending { send_times: SendTimes, keys: Option<PreparedKeys> },
 }
 
+impl TickState {
+    /// Returns whether some frontends have the request of this tick, and others not yet.
+    pub(super) fn is_partly_sent(&self) -> bool {
+        matches!(self, Self::Sending { send_times, .. } if send_times[..2].contains(&Time::MAX))
+    }
+}
+
 /// When the request leaves for each frontend, by [`lane::get_source_index`]. It is `Time::MAX` once it has.
 pub(super) type SendTimes = [Time; 4];
 
@@ -173,5 +180,6 @@ impl ClientNode {
         if self.mode == Mode::Releasing {
             self.start_backoff(now.time);
         }
+        self.check_new_sessions(now.time);
     }
 }

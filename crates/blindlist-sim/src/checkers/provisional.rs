@@ -22,11 +22,9 @@ pub(crate) fn check_provisional_results(
             require(find_matches(ledger, url, *version)?.contains(found), "had a wrong first match")?;
             require(index + 1 == updates.len(), "had a provisional result after its first match")?;
         } else {
-            // A status names no prefilter that the link thread has not accepted yet, or has given up.
-            let numbers = match check.filter_number.zip(provisional.filter_number) {
-                Some((first, last)) => first.min(last)..=first.max(last),
-                None => 1..=ledger.get_newest_number(),
-            };
+            // The prefilter may have advanced between the submission and the update.
+            let filter_numbers = || check.filter_number.into_iter().chain(provisional.filter_number);
+            let numbers = filter_numbers().min().unwrap_or(0)..=filter_numbers().max().unwrap_or(0);
             let has_match = |number| prefix_bits.is_some_and(|bits| has_prefix_match(ledger, url, number, bits));
             require(
                 index == 0 && ledger.iter_numbers(numbers).any(has_match),

@@ -91,6 +91,28 @@ fn first_request_from_a_new_address_at_a_nat_starts_new_links() {
     }
 }
 
+/// The first member's handshake reply shows the new address before the second member's copy is due.
+#[test]
+fn new_address_at_a_nat_cuts_no_request_short() {
+    let mut cluster = start_fleet(4, 2);
+    cluster.world.run_for(40 * SECOND);
+    let (host, (sender, receiver)) = (cluster.clients[0].0, std::sync::mpsc::channel());
+    cluster.world.set_send_observer(move |sent| {
+        if sent.host == host {
+            sender.send(sent.destination).unwrap();
+        }
+    });
+    for round in 0..4 {
+        cluster.world.rebind_socket(host, 0, ([10, 9, 0, round], 2).into());
+        cluster.world.run_for(165 * SECOND);
+    }
+    let destinations = Vec::from_iter(receiver.try_iter());
+    assert!(destinations.len() > 4 * 30, "the client sent {} datagrams", destinations.len());
+    for (index, request) in destinations.chunks_exact(4).enumerate() {
+        assert_eq!(BTreeSet::from_iter(request).len(), 4, "request {index} went to {request:?}");
+    }
+}
+
 /// A constant difference would leave only the wake-up latencies, which show whether the CPU is busy.
 #[test]
 fn difference_between_any_two_requests_of_a_tick_is_random() {

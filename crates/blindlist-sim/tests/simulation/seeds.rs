@@ -83,6 +83,12 @@ fn retries_after_a_pause_keep_the_stagger_of_a_join() {
     run_seed(401_548).unwrap();
 }
 
+/// A client learns that its sessions have expired between the two members' copies of a request.
+#[test]
+fn new_links_start_after_the_last_copy_of_a_request() {
+    run_seed(7_300_480).unwrap();
+}
+
 /// A client's prefilter arrives at a version that its statuses have skipped, ahead of the version that its slots name.
 #[test]
 fn prefilter_ahead_of_the_slots_is_not_overruled_by_their_cache() {
