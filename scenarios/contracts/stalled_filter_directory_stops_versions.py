@@ -1,4 +1,3 @@
-# expected-failure: 506
 """FRE5, OPS10: a stalled `filter_directory` must not stop the versions without an alert of kind `cause`.
 
 The directory is a network share that stops responding; a FUSE mount stands in for it. In the control it is read-only

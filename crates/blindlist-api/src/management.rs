@@ -92,6 +92,8 @@ pub enum NotReadyCause {
     WorkersNotAnswering,
     #[strum(to_string = "no version has a freshness lease and has reached the workers")]
     NoFreshVersion,
+    #[strum(to_string = "filter_directory does not respond, or holds the files of another generation")]
+    FilterDirectoryUnusable,
     /// A cause of a later release.
     #[serde(other)]
     #[strum(to_string = "unknown cause; read the node's /health")]

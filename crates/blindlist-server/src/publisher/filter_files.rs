@@ -5,16 +5,20 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use blindlist_protocol::{CertifiedManifest, FilterFile, FilterFileKind, NodeSecret, Trust};
-use blindlist_runtime::{Disk, Task, Time, lock};
+use blindlist_runtime::{Disk, Executor, Task, Time, lock};
 use blindlist_table::Prefilter;
 
-use super::filter_writer::{FilterVersion, FilterWriter};
+use super::filter_writer::{FOREIGN_DIRECTORY_ERROR, FilterVersion, FilterWriter};
 use crate::replica::Replica;
 use crate::replica::list::{List, RECENT_VERSION_COUNT};
 
 /// The deltas kept for clients of release 0.2.0. One that is further behind fetches the snapshot.
 const LEGACY_DELTA_COUNT: u64 = 288;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+/// The next version waits this long for the files of an earlier one. One delta later covers the versions without files.
+const MAX_VERSION_DELAY: Duration = Duration::from_secs(15);
+/// A write that has not returned counts as one disk error in each such time.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Consecutive saved versions, and the prefilter of the last one.
 type Update = (Vec<FilterVersion>, Prefilter);
@@ -37,6 +41,12 @@ pub(super) struct FilterFiles {
     /// The highest version that the directory has named, which may be one that a restore has lost.
     pub highest_directory_version: u64,
     activity: PipelineState,
+    /// Runs the writes, instead of the executor of the data directory.
+    pub executor: Option<Arc<dyn Executor>>,
+    write_start_time: Time,
+    stall_time: Time,
+    /// Whether the directory does not respond, or is another generation's.
+    pub is_unusable: bool,
 }
 
 impl FilterFiles {
@@ -49,6 +59,10 @@ impl FilterFiles {
             directory_version: 0,
             highest_directory_version: 0,
             activity: PipelineState::Idle(Time(0)),
+            executor: None,
+            write_start_time: Time(0),
+            stall_time: Time::MAX,
+            is_unusable: false,
         }
     }
 
@@ -62,7 +76,7 @@ impl FilterFiles {
             let (number, disk, writer) = (*number, Arc::clone(&self.disk), Arc::clone(&self.writer));
             self.activity = update.map_or(PipelineState::Idle(now), |(versions, filter)| {
                 let secret = secret.clone();
-                let task = replica.jobs().spawn_disk(move |_| {
+                let write_files = move || {
                     let mut writer = lock(&writer);
                     writer.secret = secret;
                     let directory_version = writer.read_version_number()?;
@@ -71,12 +85,23 @@ impl FilterFiles {
                     }
                     writer.write_versions(&versions, &filter)?;
                     write_legacy_files(&*disk, &versions, &filter).map(|()| (directory_version, number))
-                });
+                };
+                let task = match &self.executor {
+                    Some(executor) => Task::spawn(&**executor, write_files),
+                    None => replica.jobs().spawn_disk(|_| write_files()),
+                };
+                (self.write_start_time, self.stall_time) = (now, now + STALL_TIMEOUT);
                 PipelineState::Writing(number, task)
             });
         }
         if let PipelineState::Writing(number, task) = &mut self.activity {
-            match task.take_result() {
+            let result = task.take_result();
+            if result.is_some() {
+                let mut writer = lock(&self.writer);
+                replica.jobs_mut().damaged_file_count += std::mem::take(&mut writer.damaged_file_count);
+                self.is_unusable = matches!(&result, Some(Err(error)) if error.kind() == FOREIGN_DIRECTORY_ERROR);
+            }
+            match result {
                 Some(Ok((previous_version, directory_version))) => {
                     self.highest_directory_version = self.highest_directory_version.max(previous_version);
                     if directory_version == *number {
@@ -88,6 +113,12 @@ impl FilterFiles {
                     replica.jobs_mut().report_disk_error(&error);
                     self.activity = PipelineState::Idle(now + RETRY_DELAY);
                 }
+                None if now >= self.stall_time => {
+                    let message =
+                        format!("filter_directory has not responded for {} s", (now - self.write_start_time).as_secs());
+                    replica.jobs_mut().report_disk_error(&io::Error::new(io::ErrorKind::TimedOut, message));
+                    (self.stall_time, self.is_unusable) = (now + STALL_TIMEOUT, true);
+                }
                 None => {}
             }
         }
@@ -98,8 +129,12 @@ impl FilterFiles {
     }
 
     /// Returns whether the files of an earlier version keep it from starting on those of the version `saved`.
-    pub fn is_behind(&self, saved: u64) -> bool {
-        matches!(self.activity, PipelineState::Copying(number, _) | PipelineState::Writing(number, _) if number < saved)
+    pub fn is_behind(&self, saved: u64, now: Time) -> bool {
+        match self.activity {
+            PipelineState::Idle(_) => false,
+            PipelineState::Copying(number, _) => number < saved,
+            PipelineState::Writing(number, _) => number < saved && now - self.write_start_time < MAX_VERSION_DELAY,
+        }
     }
 
     fn start_copying(&mut self, replica: &Replica) {

@@ -18,6 +18,8 @@ const DELTA_RETENTION_SECONDS: u64 = 14 * DAY_SECONDS;
 const SNAPSHOT_RETENTION_SECONDS: u64 = DAY_SECONDS;
 /// A snapshot is also written when the deltas since the last one exceed an eighth of it by this many bytes.
 const MIN_SNAPSHOT_SAVING: u64 = 64 << 10;
+/// The kind of the error for a directory of another generation.
+pub(super) const FOREIGN_DIRECTORY_ERROR: ErrorKind = ErrorKind::DirectoryNotEmpty;
 
 /// A saved version, and its encoded prefilter delta if that is known.
 pub type FilterVersion = (Arc<CertifiedManifest>, Option<Vec<u8>>);
@@ -29,12 +31,14 @@ pub struct FilterWriter {
     pub(super) secret: NodeSecret,
     /// A cache of the prefilters at which the next deltas start. They share their unchanged blocks.
     filters: BTreeMap<ShortVersionId, Prefilter>,
+    /// The damaged files that a new snapshot has replaced.
+    pub(super) damaged_file_count: u64,
 }
 
 impl FilterWriter {
     /// Returns a writer that continues the files on `disk`, and signs as the publisher of `secret`.
     pub fn new(disk: Arc<dyn Disk>, trust: Arc<Trust>, secret: NodeSecret) -> Self {
-        Self { disk, trust, secret, filters: BTreeMap::new() }
+        Self { disk, trust, secret, filters: BTreeMap::new(), damaged_file_count: 0 }
     }
 
     /// Adds those of the consecutive `versions` that the directory lacks. `filter` is the prefilter of the last one.
@@ -64,9 +68,11 @@ impl FilterWriter {
         if pointer.version != version {
             pointer = empty;
         }
-        let names = self.disk.list_files()?;
+        let mut names = self.disk.list_files()?;
+        let damaged_names = self.list_damaged_files(&pointer, &names);
+        names.retain(|name| !damaged_names.contains(name));
         pointer.snapshots.retain(|entry| names.contains(&entry.get_name()) && names.contains(&entry.get_chunks_name()));
-        if needs_snapshot(&pointer, &names) {
+        if !damaged_names.is_empty() || needs_snapshot(&pointer, &names) {
             pointer.snapshots.push(self.write_snapshot(newest, filter)?);
         }
         remove_expired_entries(&mut pointer, newest.manifest.get_unverified().issue_time);
@@ -78,6 +84,8 @@ impl FilterWriter {
         let (signed, statement) =
             (Delegated::sign(pointer.clone(), &self.secret), self.trust.get_key_statement(Party::Publisher));
         self.disk.save_file(FilterPointer::NAME, &[&signed.encode_file(statement.as_ref())])?;
+        self.damaged_file_count += damaged_names.len() as u64;
+        damaged_names.iter().for_each(|name| tracing::warn!("the prefilter file {name} is damaged; a new snapshot replaces it"));
         let is_range_start = |number| MERGED_DELTA_SPANS.iter().any(|span| number == version.number / span * span);
         self.filters.retain(|id, _| *id == version || is_range_start(id.number));
         // Caches may still serve the previous pointer, so its files stay for one more version.
@@ -95,12 +103,36 @@ impl FilterWriter {
         Ok(self.read_pointer()?.map_or(0, |pointer| pointer.version.number))
     }
 
-    /// Returns `None` if there is no valid pointer of this generation.
+    /// Returns those of `names` that a new client needs and that do not match `pointer`.
+    fn list_damaged_files(&self, pointer: &FilterPointer, names: &[String]) -> Vec<String> {
+        let Some(snapshot) = pointer.snapshots.last() else { return Vec::new() };
+        let mut files = vec![(snapshot.get_name(), snapshot.file), (snapshot.get_chunks_name(), snapshot.chunks)];
+        for range in pointer.ranges.iter().filter(|range| range.delta.parent.number >= snapshot.version.number) {
+            files.push((range.delta.get_name(), range.delta.file));
+        }
+        files.retain(|(name, file)| names.contains(name) && self.read_verified_file(name, *file).is_none());
+        files.into_iter().map(|(name, _)| name).collect()
+    }
+
+    /// Returns whether `pointer` and its snapshot agree on another generation, which a damaged pointer does not.
+    fn is_foreign_pointer(&self, pointer: &FilterPointer) -> bool {
+        let read_generation = |entry: &SnapshotEntry| {
+            let chunks: SnapshotChunks = decode(&self.read_verified_file(&entry.get_chunks_name(), entry.chunks)?).ok()?;
+            Some(chunks.version.manifest.get_unverified().generation)
+        };
+        pointer.generation != self.trust.generation_digest() && pointer.snapshots.last().and_then(read_generation) == Some(pointer.generation)
+    }
+
+    /// Returns `None` if there is no valid pointer, and an error for that of another generation.
     fn read_pointer(&self) -> io::Result<Option<FilterPointer>> {
         let signed = match self.disk.read_file(FilterPointer::NAME) {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             result => Delegated::decode_file(&result?).ok(),
         };
+        if signed.as_ref().is_some_and(|(signed, _)| self.is_foreign_pointer(signed.get_unverified())) {
+            let message = "filter_directory holds the files of another generation; give each generation its own";
+            return Err(io::Error::new(FOREIGN_DIRECTORY_ERROR, message));
+        }
         // The delegation may have expired or been revoked since.
         Ok(signed.and_then(|(signed, _)| signed.verify_pointer(&self.trust.to_historical(), 0).ok().cloned()))
     }

@@ -47,6 +47,7 @@ pub struct Cluster {
     /// Read at every start of a node.
     pub deployment: Rc<RefCell<Deployment>>,
     pub popular_sites: Rc<RefCell<Option<PopularSites>>>,
+    pub filter_executor: Rc<RefCell<Option<Arc<dyn blindlist_runtime::Executor>>>>,
     pub filter_disk: Arc<SimulatedDisk>,
     pub trust: Trust,
     /// The list after every publication that has been confirmed.
@@ -83,6 +84,7 @@ impl Cluster {
             certificate_names: BTreeMap::new(),
             save_times: BTreeMap::new(),
             allows_repeated_numbers: false,
+            filter_executor: Rc::default(),
             replica_count: nodes.len(),
         };
         nodes.into_iter().for_each(|node| cluster.add_replica(node));
@@ -107,8 +109,10 @@ impl Cluster {
             return;
         }
         let (filter_disk, popular_sites) = (Arc::clone(&self.filter_disk), Rc::clone(&self.popular_sites));
+        let executor = Rc::clone(&self.filter_executor);
         add_server(&mut self.world, &self.deployment, node, move |setup| {
             let publisher = setup.start_publisher()?.with_filter_disk(filter_disk.clone());
+            let publisher = executor.borrow().iter().cloned().fold(publisher, Publisher::with_filter_executor);
             Ok(popular_sites.borrow().iter().cloned().fold(publisher, Publisher::with_popular_sites))
         });
     }

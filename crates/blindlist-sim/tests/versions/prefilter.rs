@@ -1,8 +1,10 @@
 //! The prefilter deltas that stores serve, and the publisher's static files.
 
+use std::sync::{Arc, Mutex};
+
 use blindlist_protocol::messages::ObjectName;
 use blindlist_protocol::*;
-use blindlist_runtime::Disk;
+use blindlist_runtime::{Disk, Executor, Job};
 use blindlist_table::{Change, PopularSites, Prefilter, PrefilterDelta};
 
 use crate::cluster::*;
@@ -129,4 +131,68 @@ fn old_delta_files_are_removed() {
     for host in STORES {
         assert!(cluster.list_file_names(host, ".snapshot").iter().any(|name| name.starts_with("0000000512")));
     }
+}
+
+#[test]
+fn damaged_snapshot_chunk_list_or_delta_is_replaced_with_the_next_version() {
+    for extension in ["snapshot", "chunks", "delta"] {
+        let mut cluster = start_with_prefilter(5);
+        let number = cluster.publish_versions(1);
+        read_filter(&mut cluster, number);
+        let names = cluster.filter_disk.list_files().unwrap();
+        let name =
+            names.iter().find(|name| FileId::parse_name(name).is_some_and(|parsed| parsed.1 == extension)).unwrap();
+        let mut contents = cluster.filter_disk.read_file(name).unwrap();
+        contents[20] ^= 1;
+        cluster.filter_disk.save_file(name, &[&contents]).unwrap();
+        let number = cluster.publish_versions(2);
+        read_filter(&mut cluster, number);
+        let pointer: Delegated<FilterPointer> =
+            decode(&cluster.filter_disk.read_file(FilterPointer::NAME).unwrap()).unwrap();
+        assert_eq!(pointer.get_unverified().snapshots.last().unwrap().version.number, number - 1, "{extension}");
+        assert_eq!(cluster.get_publisher_status(PUBLISHER).unwrap().replica.damaged_file_count, 1);
+    }
+}
+
+#[test]
+fn publisher_changes_nothing_in_the_filter_directory_of_another_generation() {
+    let mut spec = create_spec();
+    (spec.generation.prefilter_bits, spec.generation.number) = (Some(40), 2);
+    let (mut other, mut cluster) = (Cluster::start(&spec, 6), start_with_prefilter(6));
+    other.run_for(SECOND);
+    read_filter(&mut cluster, 1);
+    cluster.filter_disk.restore_image(&other.filter_disk.get_image());
+    let number = cluster.publish_versions(2);
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.filter_disk.get_image() == other.filter_disk.get_image());
+    assert!(cluster.get_publisher_status(PUBLISHER).unwrap().is_filter_directory_unusable);
+    cluster.filter_disk.wipe();
+    read_filter(&mut cluster, number);
+    assert!(!cluster.get_publisher_status(PUBLISHER).unwrap().is_filter_directory_unusable);
+}
+
+/// Holds its jobs while it has a list for them, and otherwise runs them at once.
+struct StallingExecutor(Mutex<Option<Vec<Job>>>);
+
+impl Executor for StallingExecutor {
+    fn submit_job(&self, job: Job) {
+        match &mut *self.0.lock().unwrap() {
+            Some(jobs) => jobs.push(job),
+            None => job(),
+        }
+    }
+}
+
+#[test]
+fn stalled_filter_directory_stops_no_version_and_is_reported_until_it_responds() {
+    let (mut cluster, executor) = (start_with_prefilter(7), Arc::new(StallingExecutor(Some(Vec::new()).into())));
+    *cluster.filter_executor.borrow_mut() = Some(executor.clone());
+    cluster.restart_hosts(&[PUBLISHER]);
+    let number = cluster.publish_versions(3);
+    cluster.run_for(60 * SECOND);
+    let status = cluster.get_publisher_status(PUBLISHER).unwrap();
+    assert_eq!((status.is_filter_directory_unusable, status.replica.disk_error_count), (true, 1));
+    executor.0.lock().unwrap().take().into_iter().flatten().for_each(|job| job());
+    read_filter(&mut cluster, number);
+    assert!(!cluster.get_publisher_status(PUBLISHER).unwrap().is_filter_directory_unusable);
 }

@@ -9,7 +9,7 @@ use blindlist_api::management::{Health, NotReadyCause};
 use blindlist_deploy::reports::RoleReport;
 use blindlist_feed::{ImportMode, ImportOptions, read_url_lines};
 use blindlist_protocol::{FileId, NodeConfig, NodeSecret, Role};
-use blindlist_runtime::{FileDisk, Now, lower_thread_priority, read_clock};
+use blindlist_runtime::{FileDisk, Now, Priority, ThreadExecutor, lower_thread_priority, read_clock};
 use blindlist_server::{KeyStatus, Publisher, PublisherStatus};
 use blindlist_sources::{FeedDirectory, FeedWatcher, ListEditor, PopularHosts, list_exempt_hashes};
 use blindlist_table::PopularSites;
@@ -35,7 +35,9 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     if let Some(directory) = &section.filter_directory {
         let disk =
             FileDisk::open_public(directory, |name| name.starts_with("filter") || FileId::parse_name(name).is_some());
-        publisher = publisher.with_filter_disk(Arc::new(disk.context("cannot open filter_directory")?));
+        publisher = publisher
+            .with_filter_disk(Arc::new(disk.context("cannot open filter_directory")?))
+            .with_filter_executor(Arc::new(ThreadExecutor::new("filter-files", Priority::Background)));
     }
     let mut popular_hosts = PopularHosts::default();
     if let Some(path) = &section.popular_sites_file {
@@ -95,8 +97,11 @@ impl ManagedNode for Publisher {
     }
 
     fn get_health(status: &PublisherStatus) -> Health {
-        let requirements =
-            [(status.is_leader, NotReadyCause::NotLeader), (status.saved_version.is_some(), NotReadyCause::CatchingUp)];
+        let requirements = [
+            (status.is_leader, NotReadyCause::NotLeader),
+            (status.saved_version.is_some(), NotReadyCause::CatchingUp),
+            (!status.is_filter_directory_unusable, NotReadyCause::FilterDirectoryUnusable),
+        ];
         check_requirements(status.saved_version, &requirements)
     }
 

@@ -1,0 +1,47 @@
+"""DUR5, AVA2: the publisher does not notice a damaged snapshot in filter_directory, so no new client gets a prefilter.
+
+--control deletes the file instead, which the publisher repairs with its next version.
+"""
+
+from common import IS_CONTROL, Cluster, log_message, run_test, wait_until
+
+
+def check_repair(root):
+    # The scrub of the publisher's files runs every 5 s.
+    cluster = Cluster(
+        root, ["generation.min_version_interval_ms=200"], ["--profile", "fleet", "--tick-ms", 500, "--clients", 4]
+    )
+    cluster.start_with_list([name for name in cluster.names if name != "agent"])
+    path = wait_until(
+        lambda: [path for path in (cluster.directory / "filters").glob("*.snapshot") if path.name != "filter.snapshot"],
+        10,
+        "no snapshot",
+    )[0]
+    contents = bytearray(path.read_bytes())
+    contents[len(contents) // 2] ^= 1
+    path.unlink() if IS_CONTROL else path.write_bytes(contents)
+    cluster.stop_node("publisher-0")
+    cluster.start_node("publisher-0")
+    cluster.wait_until_ready()
+    for index in range(20):
+        version = cluster.publish_update({f"new-{index}.example": "new"})
+    cluster.start_node("agent")
+
+    def get_details():
+        return (cluster.get_status("agent") or {}).get("details", {})
+
+    is_protected = wait_until(lambda: get_details().get("protection", {}).get("state") == "protected", 25)
+    replica = cluster.get_status("publisher-0")["details"]["replica"]
+    log_message(
+        f"publisher-0: is_ready={cluster.is_ready('publisher-0')} damaged_file_count={replica['damaged_file_count']} disk_error_count={replica['disk_error_count']}"
+    )
+    log_message(f"agent: {get_details()}")
+    log_message(f"checks: {cluster.check_hosts('http://www.initial-1.example/a/b/c.html')}")
+    return (
+        None
+        if is_protected
+        else f"a new client is not protected at version {version}, 20 versions after the damage to {path.name}"
+    )
+
+
+run_test(check_repair, 170)
