@@ -1,4 +1,3 @@
-# expected-failure: 513
 """CLI5: the new generation fails just after the move, and the agent gets the old client.toml again.
 It refuses lookups for two check timeouts although the old generation is healthy. --control waits out that time before the failure."""
 

@@ -1,4 +1,3 @@
-# expected-failure: 512
 """CLI5, CLI8: blindlist_update_config does not block, and a fetcher may wait for any thread but the one that stops the client.
 
 Cancelling a move joins the download thread of the new generation. If start_fetch waits for a mutex that the caller of

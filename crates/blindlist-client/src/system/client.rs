@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, RwLock, Weak, mpsc};
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use blindlist_protocol::{ClientConfig, Trust};
@@ -63,10 +63,11 @@ impl Client {
             checker_target,
             active,
             candidate: None,
-            previous: None,
+            previous: Vec::new(),
+            stopped: Vec::new(),
             newest_version: None,
             candidate_update_time: Time(0),
-            has_change_thread: false,
+            change_thread: None,
             options,
             daemon,
             directory,
@@ -99,15 +100,15 @@ impl Client {
         let mut guard = lock(&self.connections);
         let connections = guard.as_mut().expect("only `drop` takes the connections");
         connections.set_candidate(config, filter_sources)?;
-        if connections.candidate.is_some() && !connections.has_change_thread {
+        if connections.is_changing() && connections.change_thread.is_none() {
             let handle = Arc::downgrade(&self.connections);
-            thread::Builder::new().name("blindlist-change".into()).spawn(move || complete_change(&handle))?;
-            connections.has_change_thread = true;
+            let builder = thread::Builder::new().name("blindlist-change".into());
+            connections.change_thread = Some(builder.spawn(move || complete_change(&handle))?);
         }
         Ok(())
     }
 
-    /// Returns false if the link thread has ended after an error of the operating system. Every check is then refused.
+    /// Returns false if a thread has ended after a panic or an error of the operating system. Every check is then refused.
     pub fn is_running(&self) -> bool {
         !self.checker.get_shared().is_stopped()
     }
@@ -115,7 +116,11 @@ impl Client {
 
 impl Drop for Client {
     fn drop(&mut self) {
-        lock(&self.connections).take();
+        let mut connections = lock(&self.connections).take();
+        if let Some(thread) = connections.as_mut().and_then(|connections| connections.change_thread.take()) {
+            thread.thread().unpark();
+            let _ = thread.join();
+        }
     }
 }
 
@@ -124,13 +129,15 @@ struct Connections {
     active: Connection,
     /// Takes over once it can answer.
     candidate: Option<Connection>,
-    /// Finishes its checks until the given time.
-    previous: Option<(Connection, Time)>,
+    /// Each finishes its checks until the given time.
+    previous: Vec<(Connection, Time)>,
+    /// The change thread joins their threads, which may wait for the program's fetcher.
+    stopped: Vec<Connection>,
     /// The newest version that `active` has used during a change, and when it last did.
     newest_version: Option<(u64, Time)>,
     /// See [`CANDIDATE_UPDATE_INTERVAL`].
     candidate_update_time: Time,
-    has_change_thread: bool,
+    change_thread: Option<JoinHandle<()>>,
     options: ClientOptions,
     daemon: DaemonState,
     /// Last, so that it stays locked until the connections have stopped.
@@ -139,7 +146,11 @@ struct Connections {
 
 impl Connections {
     fn iter_all(&self) -> impl Iterator<Item = &Connection> {
-        [&self.active].into_iter().chain(&self.candidate).chain(self.previous.as_ref().map(|(previous, _)| previous))
+        [&self.active]
+            .into_iter()
+            .chain(&self.candidate)
+            .chain(self.previous.iter().map(|(previous, _)| previous))
+            .chain(&self.stopped)
     }
 
     fn set_candidate(&mut self, config: &ClientConfig, filter_sources: Option<Vec<String>>) -> Result<(), StartError> {
@@ -152,7 +163,11 @@ impl Connections {
         // A connected client needs no second lease for new directories.
         if is_same(&self.active) || is_same_service && status.is_connected {
             *lock(&self.active.shared.new_config) = Some(crate::VerifiedConfig::new(config)?.into());
-            self.candidate = None;
+            self.replace_candidate(None);
+        } else if let Some(index) = self.previous.iter().position(|(previous, _)| is_same(previous)) {
+            // A reversed move keeps its links and its prefilter.
+            let (previous, _) = self.previous.remove(index);
+            self.replace_candidate(Some(previous));
         } else if !self.candidate.as_ref().is_some_and(is_same) {
             let trust = Trust::new(&config.trust)?;
             let is_same_generation =
@@ -163,10 +178,19 @@ impl Connections {
             };
             let bind_address = self.options.bind_address.map(|address| SocketAddr::new(address.ip(), 0));
             let options = ClientOptions { filter_sources, bind_address, ..self.options.clone() };
-            self.candidate = Some(Connection::start(config, options, store, self.daemon.clone())?);
+            self.replace_candidate(Some(Connection::start(config, options, store, self.daemon.clone())?));
             tracing::info!("connecting to generation {}", trust.generation().number);
         }
         Ok(())
+    }
+
+    fn replace_candidate(&mut self, candidate: Option<Connection>) {
+        let replaced = std::mem::replace(&mut self.candidate, candidate);
+        self.stopped.extend(replaced.inspect(|connection| connection.shared.stop_threads()));
+    }
+
+    fn is_changing(&self) -> bool {
+        self.iter_all().count() > 1
     }
 
     /// Forgets a version once no ancestor of it can be valid, so that a restore with lower numbers takes over too.
@@ -199,14 +223,15 @@ impl Connections {
     /// Takes the next step of a change, and returns whether the change is unfinished.
     fn advance_change(&mut self, now: Time) -> bool {
         self.record_active_version(now);
-        self.previous.take_if(|(_, stop_time)| now >= *stop_time);
+        let expired = self.previous.extract_if(.., |(_, stop_time)| now >= *stop_time);
+        self.stopped.extend(expired.map(|(previous, _)| previous));
         let has_older_filter = self.update_older_candidate(now);
         let can_take_over = |candidate: &mut Connection| {
             let status = candidate.get_status();
             // Version numbers are comparable only within one generation.
             let is_older = candidate.shared.trust.generation() == self.active.shared.trust.generation()
                 && status.version < self.newest_version.map(|(number, _)| number);
-            self.previous.is_none() && candidate.can_answer(&status) && !is_older && !has_older_filter
+            candidate.can_answer(&status) && !is_older && !has_older_filter
         };
         if let Some(candidate) = self.candidate.take_if(can_take_over) {
             tracing::info!("answering from generation {}", candidate.shared.trust.generation().number);
@@ -215,13 +240,14 @@ impl Connections {
             let previous = std::mem::replace(&mut self.active, candidate);
             // A fixed time, because stopping after the last check would show when that was.
             let stop_time = now + 2 * previous.shared.timeout;
-            (self.previous, self.newest_version) = (Some((previous, stop_time)), None);
+            self.previous.push((previous, stop_time));
+            self.newest_version = None;
         }
-        self.has_change_thread = self.candidate.is_some() || self.previous.is_some();
-        if !self.has_change_thread {
+        if !self.is_changing() {
+            self.change_thread = None;
             self.remove_other_generations();
         }
-        self.has_change_thread
+        self.is_changing()
     }
 
     fn remove_other_generations(&self) {
@@ -234,9 +260,13 @@ impl Connections {
 fn complete_change(handle: &Weak<Mutex<Option<Connections>>>) {
     let advance = |connections: &mut Connections| {
         let interval = connections.active.shared.trust.generation().request_interval() / 8;
-        connections.advance_change(read_clock().time).then_some(interval.max(MIN_CHANGE_POLL_INTERVAL))
+        let is_unfinished = connections.advance_change(read_clock().time);
+        is_unfinished.then(|| (interval.max(MIN_CHANGE_POLL_INTERVAL), std::mem::take(&mut connections.stopped)))
     };
-    while let Some(interval) = handle.upgrade().and_then(|connections| lock(&connections).as_mut().and_then(advance)) {
-        thread::sleep(interval);
+    while let Some((interval, stopped)) =
+        handle.upgrade().and_then(|connections| lock(&connections).as_mut().and_then(advance))
+    {
+        drop(stopped);
+        thread::park_timeout(interval);
     }
 }

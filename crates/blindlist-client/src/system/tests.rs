@@ -374,6 +374,31 @@ fn snapshot_that_was_deleted_or_kept_in_memory_is_stored_with_the_next_version()
 }
 
 #[test]
+fn cancelling_a_move_does_not_wait_for_its_blocked_fetcher() {
+    struct BlockingFetcher(mpsc::Sender<&'static str>, std::sync::Mutex<mpsc::Receiver<()>>);
+    impl Fetcher for BlockingFetcher {
+        fn start_fetch(&self, _: FetchRequest, _: FetchResponse) {
+            let _ = (self.0.send("started"), self.1.lock().unwrap().recv_timeout(TIMEOUT), self.0.send("returned"));
+        }
+    }
+    let ([old, new], (sender, events), (release_sender, releases)) =
+        ([1, 2].map(Fixture::new), mpsc::channel(), mpsc::channel());
+    let options = ClientOptions {
+        filter_sources: vec![old.get_source("files")],
+        fetcher: Some(Arc::new(BlockingFetcher(sender, releases.into()))),
+        ..ClientOptions::default()
+    };
+    let client = Client::start(&old.config, options).unwrap();
+    client.update_config(&new.config, Some(vec!["https://mirror.test".into()])).unwrap();
+    assert_eq!(events.recv_timeout(TIMEOUT), Ok("started"));
+    client.update_config(&old.config, None).unwrap();
+    assert_eq!(events.try_recv().ok(), None);
+    drop(release_sender);
+    drop(client);
+    assert_eq!((events.try_recv(), events.try_recv()), (Ok("returned"), Err(mpsc::TryRecvError::Disconnected)));
+}
+
+#[test]
 fn loader_starts_again_after_a_panic() {
     struct PanickingFetcher(AtomicBool, DiskFetcher);
     impl Fetcher for PanickingFetcher {

@@ -85,7 +85,9 @@ impl FilterWriter {
             (Delegated::sign(pointer.clone(), &self.secret), self.trust.get_key_statement(Party::Publisher));
         self.disk.save_file(FilterPointer::NAME, &[&signed.encode_file(statement.as_ref())])?;
         self.damaged_file_count += damaged_names.len() as u64;
-        damaged_names.iter().for_each(|name| tracing::warn!("the prefilter file {name} is damaged; a new snapshot replaces it"));
+        damaged_names
+            .iter()
+            .for_each(|name| tracing::warn!("the prefilter file {name} is damaged; a new snapshot replaces it"));
         let is_range_start = |number| MERGED_DELTA_SPANS.iter().any(|span| number == version.number / span * span);
         self.filters.retain(|id, _| *id == version || is_range_start(id.number));
         // Caches may still serve the previous pointer, so its files stay for one more version.
@@ -117,10 +119,12 @@ impl FilterWriter {
     /// Returns whether `pointer` and its snapshot agree on another generation, which a damaged pointer does not.
     fn is_foreign_pointer(&self, pointer: &FilterPointer) -> bool {
         let read_generation = |entry: &SnapshotEntry| {
-            let chunks: SnapshotChunks = decode(&self.read_verified_file(&entry.get_chunks_name(), entry.chunks)?).ok()?;
+            let chunks: SnapshotChunks =
+                decode(&self.read_verified_file(&entry.get_chunks_name(), entry.chunks)?).ok()?;
             Some(chunks.version.manifest.get_unverified().generation)
         };
-        pointer.generation != self.trust.generation_digest() && pointer.snapshots.last().and_then(read_generation) == Some(pointer.generation)
+        pointer.generation != self.trust.generation_digest()
+            && pointer.snapshots.last().and_then(read_generation) == Some(pointer.generation)
     }
 
     /// Returns `None` if there is no valid pointer, and an error for that of another generation.
