@@ -58,8 +58,8 @@ check_planted_bug longer-lease-wins blindlist-client/src/versions/mod.rs \
 check_planted_bug unbounded-queue blindlist-client/src/queue/mod.rs \
     'if is_full {' 'if is_full && false {' \
     overload_fills_every_slot 'promise: Overload'
-check_planted_bug check-never-expires blindlist-client/src/node/exchange.rs \
-    'queue.expire_checks(now);' '' \
+check_planted_bug check-never-expires blindlist-client/src/queue/deferred.rs \
+    'self.expire_checks(now);' '' \
     too_few_workers 'promise: Overload'
 check_planted_bug silence-towards-dead-peer blindlist-server/src/worker/mod.rs \
     'self.links.peers.send_tick(now, store_index,' \
@@ -122,14 +122,17 @@ check_planted_bug one-row-for-both-pairs blindlist-client/src/view/mod.rs \
 check_planted_bug location-of-older-filter blindlist-client/src/view/mod.rs \
     '&[subtable, 1 - subtable]' '&[subtable]' \
     lookups_find_records 'promise: ExactAnswers'
-check_planted_bug queued-lookup-keeps-location blindlist-client/src/queue/mod.rs \
-    '            self.unplan_queued_lookups();' \
+check_planted_bug queued-lookup-keeps-location blindlist-client/src/queue/deferred.rs \
+    'self.unplan_queued_lookups();' \
     'for caller in self.callers.values_mut() {
          for target in caller.queue.clone() {
              let waiters = caller.waiters.remove(&(self.version.number, target)).unwrap_or_default();
              caller.waiters.insert((version.number, target), waiters);
          }
-     }' \
+         caller.take_cache();
+     }
+     self.version = version;
+     return;' \
     lookups_find_records 'promise: ExactAnswers'
 check_planted_bug unpaced-links blindlist-server/src/operator_links.rs \
     'settings.get_pacing_interval()' 'Duration::ZERO' \
