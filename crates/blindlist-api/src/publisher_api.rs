@@ -115,7 +115,7 @@ pub enum Command {
 }
 
 /// A whole request.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Request {
     /// Changes to the list.
     Publish(RequestHeader, Vec<Change>, Option<RollbackState>),

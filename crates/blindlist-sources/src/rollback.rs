@@ -11,7 +11,7 @@ use crate::entry::{Entry, Statements};
 use crate::{Hash, SourceError};
 
 /// What the sources other than feeds and the allowlist stated in one version.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct RollbackState {
     pub(crate) last_replacement: Option<Vec<Vec<Hash>>>,
     /// The statements of the entries that have any, apart from `stateless_hashes`.

@@ -15,6 +15,7 @@ mod receiver;
 mod remote;
 mod root;
 mod seeding;
+mod successor;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -32,6 +33,7 @@ pub use self::receiver::receive_request;
 pub use self::remote::NodeKeyState;
 pub use self::root::RootKey;
 pub use self::seeding::SeedOutcome;
+pub use self::successor::{Successor, has_first_version};
 use crate::config::{
     PublisherSection, WorkerSection, create_invalid_file_error, override_worker_layout, read_key_statements, read_toml,
 };

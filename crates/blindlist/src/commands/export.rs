@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use blindlist_api::local_socket::write_message;
 use blindlist_deploy::config::{NodeFile, read_toml};
 use blindlist_deploy::durable_file::{PUBLIC_MODE, replace_file};
+use blindlist_deploy::site::Successor;
 use blindlist_deploy::{StoreDirectories, confirm_newest_version};
 use blindlist_protocol::{Operator, Trust};
 use blindlist_runtime::read_clock;
@@ -83,6 +84,11 @@ const SEED_FILE_PREFIX: &[u8] = b"blindlist seed ";
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let stores = arguments.stores.open_stores()?;
+    if let (Some(path), Some(_)) = (&arguments.stores.config, &arguments.feed_state)
+        && let Some(successor) = Successor::find(path, stores.trust.generation().number)?
+    {
+        successor.mark_export()?;
+    }
     let number = match (arguments.version, &arguments.stores.config) {
         (None, Some(path)) => Some(confirm_newest_version(&NodeFile::read(path)?, &stores)?),
         (number, _) => number,

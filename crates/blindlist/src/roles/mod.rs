@@ -3,6 +3,7 @@
 // The link thread may run at real-time priority, where a channel's spinning starves the thread that it waits for.
 #![deny(clippy::disallowed_methods)]
 
+mod forwarding;
 mod health;
 mod metrics;
 mod operator;

@@ -15,6 +15,7 @@ use blindlist_sources::{FeedDirectory, FeedWatcher, ListEditor, PopularHosts, li
 use blindlist_table::PopularSites;
 use blindlist_url::{CanonicalUrl, hash_expression};
 
+use super::forwarding::RequestForwarder;
 use super::health::check_requirements;
 use super::publisher_requests::RequestHandler;
 use super::submitter::Submitter;
@@ -66,8 +67,19 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     // An update may delete every record and add as many.
     let max_change_count = 2 * generation.max_records;
     let uploads = UploadLimit::new(MAX_UPLOADS);
-    let handler =
-        RequestHandler { uploads, editor, watcher: Arc::clone(&watcher), has_feed_directory, max_change_count };
+    let forwarder = RequestForwarder {
+        config_path: process.config_path.clone(),
+        generation: generation.number,
+        order_lock: Default::default(),
+    };
+    let handler = RequestHandler {
+        uploads,
+        forwarder,
+        editor,
+        watcher: Arc::clone(&watcher),
+        has_feed_directory,
+        max_change_count,
+    };
     serve_local_api(&section.api_socket, MAX_CONNECTIONS, move |connection| handler.serve_connection(connection))?;
     process.run(publisher, exchange_requests, move |status| RoleReport::Publisher {
         status,

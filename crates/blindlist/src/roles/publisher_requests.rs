@@ -21,10 +21,13 @@ use serde_json::{Value, json};
 
 use blindlist_service::{LocalConnection, UploadLimit};
 
+use super::forwarding::RequestForwarder;
+
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct RequestHandler {
     pub uploads: UploadLimit,
+    pub forwarder: RequestForwarder,
     pub editor: ListEditor,
     pub watcher: Arc<FeedWatcher>,
     pub has_feed_directory: bool,
@@ -42,8 +45,10 @@ impl RequestHandler {
         let request = read_request(&mut BufReader::new(self.uploads.create_reader(connection)), self.max_change_count);
         let _guard = connection.begin_request();
         let result = match request {
-            Ok(Request::Publish(header, changes, state)) => self.publish_changes(header, changes, state, context),
-            Ok(Request::Command(command)) => self.run_command(command, context),
+            Ok(request) => self.forwarder.run_request(request, |request| match request {
+                Request::Publish(header, changes, state) => self.publish_changes(header, changes, state, context),
+                Request::Command(command) => self.run_command(command, context),
+            }),
             Err(error) => Err(Failure::Refused(format!("invalid request: {error}"))),
         };
         let response = match result {

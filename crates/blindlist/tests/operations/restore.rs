@@ -87,3 +87,21 @@ fn second_generation_needs_its_own_number_and_ports_and_a_whole_export() {
     run_script(&[seed]).expect_error("already has a seed file");
     assert!(rehearsal.get_path("publisher/g2/public/first.seed").metadata().unwrap().len() > 0);
 }
+
+#[test]
+fn change_after_the_export_is_confirmed_only_once_both_generations_have_it() {
+    let rehearsal = Rehearsal::start("");
+    let run_script = |script: &str| rehearsal.run_script(&[get_commands("Raise `max_records`"), script].concat());
+    let publish = |host: &str| rehearsal.run_script(&format!("blindlist publish {PUBLISHER} --update <(echo {host})"));
+    run_script(&[SMALL_PLAN, get_commands("Create the sites")].concat()).expect_exit_code(0);
+    publish("before.example").expect_exit_code(0);
+    run_script(get_commands("Seed the generation")).expect_exit_code(0);
+    publish("after.example").expect_error("but the next one has not");
+    run_script(get_commands("Start the servers")).expect_exit_code(0);
+    publish("after.example").expect_exit_code(0);
+    rehearsal.run_script(&format!("blindlist allow {PUBLISHER} listed-7.example")).expect_exit_code(0);
+    let [expected, actual] = ["g1", "g2"].map(|site| {
+        rehearsal.run_script(&format!("blindlist export {}", PUBLISHER.replace("g1", site))).expect_exit_code(0).stdout
+    });
+    assert!(actual == expected && actual.lines().count() == 5001);
+}

@@ -8,10 +8,10 @@ use anyhow::{Context, Result, ensure};
 use blindlist_api::local_socket::read_message;
 use blindlist_deploy::config::{NodeFile, read_secret_toml};
 use blindlist_deploy::durable_file::{PUBLIC_MODE, create_file};
-use blindlist_deploy::site::Site;
+use blindlist_deploy::site::{Site, has_first_version};
 use blindlist_protocol::{NodeId, NodeSecret};
 use blindlist_runtime::{FileDisk, OsRandom, read_clock};
-use blindlist_server::{Edit, SEED_FILE_NAME, create_seed_file, list_version_files, verify_seed_file};
+use blindlist_server::{Edit, SEED_FILE_NAME, create_seed_file, verify_seed_file};
 use blindlist_table::{Change, Record};
 use tempfile::NamedTempFile;
 
@@ -79,8 +79,8 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
     }
     let directory = NodeFile::read(&site.get_config_path(NodeId::new_publisher(0)))?.data_directory;
     // A running publisher would not read the file.
-    let disk = FileDisk::open(&directory).context("cannot open the publisher's data directory")?;
-    let is_empty = list_version_files(&disk)?.is_empty() && !directory.join(SEED_FILE_NAME).exists();
+    let _lock = FileDisk::open(&directory).context("cannot open the publisher's data directory")?;
+    let is_empty = !has_first_version(&directory)?;
     ensure!(is_empty, "{} already has a seed file or data; a generation has one first version", directory.display());
     print_bytes(&bytes)?;
     write_file(&directory.join(SEED_FILE_NAME))
