@@ -1,4 +1,3 @@
-# expected-failure: 117
 """DUR7: a worker whose data directory holds the table of another deployment must exit and change nothing.
 --control gives that treatment to a store."""
 

@@ -6,6 +6,7 @@ mod evaluator;
 mod held_versions;
 mod load;
 mod maintenance;
+mod owner_file;
 mod queue;
 mod rotation;
 mod scan_job;
@@ -101,6 +102,7 @@ impl Worker {
         options: WorkerOptions,
         now: Now,
     ) -> Result<Self, StartError> {
+        owner_file::check_owner(&*resources.disk, &config.trust)?;
         let keys = NodeKeys::open(config, Role::Worker, &secret, &resources, now)?;
         let trust = keys.trust().clone();
         let generation = trust.generation();

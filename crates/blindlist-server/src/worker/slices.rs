@@ -75,9 +75,10 @@ impl SliceSet {
     ) -> Self {
         let (source, source_trust) = (files.clone(), trust.clone());
         let load_task = Task::spawn(&*executor, move || {
+            let owner_error = source.save_owner().err();
             let seed_error = source.import_seed_file(&source_trust).err();
             let LoadResult { table, error } = source.load_table();
-            LoadResult { table, error: seed_error.or(error) }
+            LoadResult { table, error: seed_error.or(error).or(owner_error) }
         });
         let position = (worker_index + 1) as f64 / settings.get_worker_count() as f64;
         Self {

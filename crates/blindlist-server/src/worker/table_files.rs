@@ -15,6 +15,7 @@ use blindlist_protocol::{
 use blindlist_runtime::Disk;
 use blindlist_scan::{Slice, encode_slice};
 
+use super::owner_file;
 use super::table::{Difference, Table, TableError, TableFormat, VersionLabel, VersionSlices};
 use crate::SEED_FILE_NAME;
 use crate::replica::seed::read_seed_table;
@@ -62,6 +63,7 @@ pub(super) struct TableFiles {
     disk: Arc<dyn Disk>,
     /// Keys the checksum, so that the file of another list, coding or worker is rejected like a corrupt one.
     scope: Digest,
+    anchors: Arc<TrustAnchors>,
     pub format: TableFormat,
 }
 
@@ -89,7 +91,12 @@ impl TableFiles {
         // Every worker of a pool holds the same slices.
         let scope =
             if settings.get_assignment().is_pool() { encode(&(anchors, settings.row_ranges)) } else { encode(&scope) };
-        Self { disk, scope: Digest::compute(&scope), format }
+        Self { disk, scope: Digest::compute(&scope), anchors: Arc::new(anchors.clone()), format }
+    }
+
+    /// Marks the directory as this deployment's.
+    pub fn save_owner(&self) -> io::Result<()> {
+        owner_file::save_owner(&*self.disk, &self.anchors)
     }
 
     /// Replaces the files with the table of the seed file, if there is one, and removes that.

@@ -105,6 +105,7 @@ fn workers_restart_from_their_own_disks_unless_those_are_corrupt() {
     let mut cluster = start_reference(1, 3);
     (0..3).for_each(|index| cluster.world.crash_host(cluster.get_host(Operator::A, Role::Store, index), Crash::Kill));
     let corrupt = cluster.get_host(Operator::A, Role::Worker, 0);
+    blindlist_runtime::Disk::remove_file(&**cluster.world.get_disk(corrupt), "owner").unwrap();
     cluster.world.get_disk(corrupt).corrupt_file(&mut SeededRandom::new(0)).unwrap();
     (0..8).for_each(|index| {
         cluster.world.restart_host(cluster.get_host(Operator::A, Role::Worker, index), Crash::PowerLoss)

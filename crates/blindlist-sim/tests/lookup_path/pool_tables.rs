@@ -83,6 +83,7 @@ fn reseeds_cost_no_slot_and_leave_at_most_two_tables() {
     }
     let results = cluster.collect_results(30 * SECOND);
     assert_eq!((results.answer_count, results.newest_version, count_failed_slots(&cluster)), (60, 4, failed_count));
-    let files = list_files(&cluster, host, "");
+    let mut files = list_files(&cluster, host, "");
+    assert_eq!(files.pop().unwrap(), "owner");
     assert!(files.len() == 4 && files.iter().all(|name| name.starts_with("0000000004-")), "{files:?}");
 }
