@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use blindlist_protocol::{
-    DeltaEntry, FilterFile, FilterPointer, MAX_DELTA_SPAN, MAX_LIVE_VERSIONS, SnapshotEntry, VersionId,
+    DeltaEntry, FilterFile, FilterPointer, MAX_DELTA_SPAN, MAX_LIVE_VERSIONS, Manifest, SnapshotChunks, SnapshotEntry,
+    VersionId, get_restore_prefix,
 };
 use blindlist_runtime::{Now, Time};
 use blindlist_table::PrefilterDelta;
@@ -105,7 +106,10 @@ impl CatchUp {
             Some(StepPlan::Deltas(start, batch)) => apply_deltas(download, &start, &batch).inspect_err(|_| {
                 (self.newest, self.damaged_version) = (None, Some(start.version.id()));
             })?,
-            Some(StepPlan::Snapshot(entry)) => download.fetch_snapshot(&pointer, &entry)?,
+            Some(StepPlan::Snapshot(entry)) => {
+                check_pointer_order(download, need, &pointer)?;
+                download.fetch_snapshot(&pointer, &entry)?
+            }
         };
         self.damaged_version.take_if(|id| *id == filter.version.id());
         (self.newest, self.missing_since) = (Some(filter.clone()), None);
@@ -121,7 +125,7 @@ impl CatchUp {
         target: u64,
         now: Now,
     ) -> Result<Option<StepPlan>, DownloadError> {
-        // A later issue time under a lower number shows a restore from a backup. With links the operators show it.
+        // A later issue time under a lower number suggests a restore from a backup. With links the operators show it.
         let is_lost = |filter: &VersionedFilter| {
             !need.has_links
                 && filter.get_number() > pointer.version.number
@@ -174,6 +178,39 @@ impl CatchUp {
             self.missing_since.get_or_insert(now.time);
         }
     }
+}
+
+/// Fails if a snapshot of `pointer` would take a client without links back to a history that a restore has abandoned.
+fn check_pointer_order(download: &mut Download<'_>, need: &Need, pointer: &FilterPointer) -> Result<(), DownloadError> {
+    let current = need.filter.as_ref().map(|filter| &filter.version);
+    let Some(current) =
+        current.filter(|version| !need.has_links && !download.shared.trust.is_revoked(version.signer()))
+    else {
+        return Ok(());
+    };
+    let (current_number, number) = (current.id().number, pointer.version.number);
+    let needs_epoch = get_restore_prefix(current_number) == get_restore_prefix(number);
+    // A snapshot also replaces missing deltas, so without the manifest the numbers decide.
+    let newest = needs_epoch.then(|| fetch_newest_manifest(download, pointer)).flatten();
+    if newest.map_or(current_number > number, |newest| current.manifest().is_newer_than(&newest)) {
+        let cause =
+            format!("{} has version {number} of a history that version {current_number} replaces", download.location);
+        return Err(DownloadError::new(DownloadFault::Outdated, cause));
+    }
+    Ok(())
+}
+
+/// Returns the manifest of the version of `pointer`, whose signature covers the file that holds it.
+fn fetch_newest_manifest(download: &mut Download<'_>, pointer: &FilterPointer) -> Option<Manifest> {
+    let certified = match pointer.snapshots.last().filter(|entry| entry.version == pointer.version) {
+        Some(entry) => download.fetch_index::<SnapshotChunks>(entry.get_chunks_name(), entry.chunks).ok()?.version,
+        None => {
+            let delta = pointer.ranges.last()?.delta;
+            download.fetch_deltas(vec![(delta.get_name(), delta.file)]).ok()?;
+            FilterFile::decode(&download.progress.deltas[&delta.file]).ok()?.version
+        }
+    };
+    Some(certified.manifest.get_unverified().clone())
 }
 
 fn is_pointer_old(pointer: &FilterPointer, need: &Need, now: Now) -> bool {
@@ -235,3 +272,6 @@ fn apply_deltas(
         start.contents.apply_deltas(|| shared.store.create_snapshot(None), version, &deltas)
     })
 }
+
+#[cfg(all(test, feature = "system"))]
+mod tests;
