@@ -56,7 +56,7 @@ check_planted_bug longer-lease-wins blindlist-client/src/versions/mod.rs \
     'get_expiry(version)).min()' 'get_expiry(version)).max()' \
     inflated_validity 'promise: Freshness'
 check_planted_bug unbounded-queue blindlist-client/src/queue/mod.rs \
-    'if is_full {' 'if is_full && false {' \
+    'if check.is_admitted {' 'if true {' \
     overload_fills_every_slot 'promise: Overload'
 check_planted_bug check-never-expires blindlist-client/src/queue/deferred.rs \
     'self.expire_checks(now);' '' \
