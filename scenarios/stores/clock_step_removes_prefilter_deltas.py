@@ -1,4 +1,3 @@
-# expected-failure: 707
 """PRE3: one version issued with the publisher's clock 15 days ahead removes the prefilter deltas before the last snapshot."""
 
 import time

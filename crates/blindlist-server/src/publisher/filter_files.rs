@@ -75,10 +75,11 @@ impl FilterFiles {
         {
             let (number, disk, writer) = (*number, Arc::clone(&self.disk), Arc::clone(&self.writer));
             self.activity = update.map_or(PipelineState::Idle(now), |(versions, filter)| {
-                let secret = secret.clone();
+                let clocks = replica.peers().iter_summaries().map(|summary| summary.unix_seconds);
+                let (secret, max_unix_seconds) = (secret.clone(), clocks.max().unwrap_or(0));
                 let write_files = move || {
                     let mut writer = lock(&writer);
-                    writer.secret = secret;
+                    (writer.secret, writer.max_unix_seconds) = (secret, max_unix_seconds);
                     let directory_version = writer.read_version_number()?;
                     if directory_version > number && !is_leader {
                         return Ok((directory_version, directory_version));

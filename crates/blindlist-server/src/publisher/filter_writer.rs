@@ -29,6 +29,8 @@ pub struct FilterWriter {
     disk: Arc<dyn Disk>,
     trust: Arc<Trust>,
     pub(super) secret: NodeSecret,
+    /// The present by the stores' clocks, so that a wrong issue time alone expires no file.
+    pub(super) max_unix_seconds: u64,
     /// A cache of the prefilters at which the next deltas start. They share their unchanged blocks.
     filters: BTreeMap<ShortVersionId, Prefilter>,
     /// The damaged files that a new snapshot has replaced.
@@ -38,7 +40,7 @@ pub struct FilterWriter {
 impl FilterWriter {
     /// Returns a writer that continues the files on `disk`, and signs as the publisher of `secret`.
     pub fn new(disk: Arc<dyn Disk>, trust: Arc<Trust>, secret: NodeSecret) -> Self {
-        Self { disk, trust, secret, filters: BTreeMap::new(), damaged_file_count: 0 }
+        Self { disk, trust, secret, max_unix_seconds: u64::MAX, filters: BTreeMap::new(), damaged_file_count: 0 }
     }
 
     /// Adds those of the consecutive `versions` that the directory lacks. `filter` is the prefilter of the last one.
@@ -75,7 +77,7 @@ impl FilterWriter {
         if !damaged_names.is_empty() || needs_snapshot(&pointer, &names) {
             pointer.snapshots.push(self.write_snapshot(newest, filter)?);
         }
-        remove_expired_entries(&mut pointer, newest.manifest.get_unverified().issue_time);
+        remove_expired_entries(&mut pointer, newest.manifest.get_unverified().issue_time.min(self.max_unix_seconds));
         let (statements, statements_name) = (self.trust.list_key_statements(), pointer.get_statements_name());
         let mut values = statements.iter().map(|signed| signed.get_unverified());
         if values.any(|statement| statement.party != Party::Publisher && !statement.rotations.is_empty()) {
