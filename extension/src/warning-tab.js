@@ -84,12 +84,15 @@ export class WarningTab {
     warningTabs.delete(tabId);
     warningTab.#warnings.clear();
     warningTab.#tabId = warningTab.#shownWarning = undefined;
-    warningTab.#onChange();
+    warningTab.#scheduleUpdate();
   }
 
   #scheduleUpdate() {
     this.#onChange();
-    this.#latestUpdate = this.#latestUpdate.then(() => this.#updateTab().catch(ignoreClosedTab)).catch(console.error);
+    this.#latestUpdate = this.#latestUpdate
+      .then(() => this.#updateTab().catch(ignoreClosedTab))
+      .then(() => this.#restorePopup())
+      .catch(console.error);
   }
 
   async #updateTab() {
@@ -120,12 +123,12 @@ export class WarningTab {
     this.activateTab();
   }
 
-  /** @param {boolean} focused */
-  async #restorePopup(focused) {
+  async #restorePopup() {
+    if (this.#warnings.size > 0) return;
     const [bounds, incognito] = [this.#popupBounds, chrome.extension.inIncognitoContext];
     this.#popupBounds = undefined;
     if (!bounds || !(await findTab(this.#pageTabId))) return;
-    await chrome.windows.create({ ...bounds, tabId: this.#pageTabId, type: "popup", focused, incognito });
+    await chrome.windows.create({ ...bounds, tabId: this.#pageTabId, type: "popup", incognito });
   }
 
   /** @param {number} tabId */
@@ -136,6 +139,5 @@ export class WarningTab {
     if (active && (await findTab(this.#pageTabId)))
       await chrome.tabs.update(this.#pageTabId, { active }).catch(ignoreClosedTab);
     await chrome.tabs.remove(tabId);
-    await this.#restorePopup(active);
   }
 }

@@ -621,6 +621,24 @@ describe("extension with hostile pages", () => {
     assert.equal(pages.requests.length, countBeacons());
   });
 
+  it("loads a paused popup completely after a false match, and requests each of its resources once", async () => {
+    const host = findCollidingHost("markup.test");
+    const scriptUrl = createPageUrl(host, "document.title = 'loaded'", "/a.js");
+    const url = createPageUrl(host, `<script src="${new URL(scriptUrl)}"></script>`);
+    await openUnlistedPage(createUrl("opener.test"));
+    const popup = await waitForNewTab(() => page.evaluate(() => void open("", "_blank", "width=400,height=500")));
+    pages.requests.length = 0;
+    const warningTab = await runWithoutRecords(() => popup.evaluate(`void setTimeout(() => (location = "${url}"))`));
+    await warningTab.click("#retry").catch(() => {});
+    await popup.waitForFunction(() => document.title === "loaded" && opener);
+    const hasPopup = async () => (await chrome.windows.getAll()).some(({ type }) => type === "popup");
+    await waitUntil("the page is in a popup again", () => worker.evaluate(hasPopup));
+    assert.deepEqual(
+      pages.requests,
+      [url, scriptUrl].map((url) => `GET ${new URL(url)}`),
+    );
+  });
+
   it("lets a paused page send nothing while a warning replaces it", async () => {
     const script = `onpagehide = onunload = () => navigator.sendBeacon("/beacon-unload"); ${createBeaconScript("page")}`;
     const warningTab = await runWithoutRecords(() =>
