@@ -6,6 +6,7 @@ use blindlist_runtime::Time;
 use blindlist_url::{CanonicalUrl, CheckTarget, UrlDefect, hash_expression};
 
 use super::{Answer, Hash, LookupTarget};
+use crate::versions::RUN_SLOT_COUNT;
 use crate::{CallerId, CheckEvent, CheckResult, CheckUpdate, EventSink, Match, Refusal};
 
 /// A check weighs one more for each this many bytes of its URL, so that the weight limit bounds memory.
@@ -117,6 +118,9 @@ impl Check {
     ///
     /// One record decides the verdict. If there is none among them, the next attempt continues with the others.
     pub(super) fn defer_excess_targets(&mut self, targets: &mut Vec<LookupTarget>, capacity: usize) {
+        // After a restart, the lookups must fit the slots for which the client is sure to keep a version.
+        let capacity =
+            if self.is_admitted { capacity.min((capacity / 2).max(RUN_SLOT_COUNT as usize)) } else { capacity };
         self.has_deferred_targets =
             targets.len() > capacity && targets.iter().all(|target| self.filter_matches.contains(&target.hash));
         if self.has_deferred_targets {

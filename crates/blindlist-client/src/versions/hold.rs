@@ -9,7 +9,7 @@ use blindlist_protocol::{Generation, Operator};
 use blindlist_runtime::Time;
 
 /// Any ten consecutive requests, which is the timeout of a check, have a run of this many slots on one version.
-const RUN_SLOT_COUNT: u32 = 4;
+pub(crate) const RUN_SLOT_COUNT: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct VersionHold {

@@ -21,6 +21,7 @@ use blindlist_protocol::{
 };
 use blindlist_runtime::Time;
 
+pub(crate) use self::hold::RUN_SLOT_COUNT;
 use self::hold::VersionHold;
 pub(crate) use self::listings::Listings;
 use crate::VerifiedFilterFile;
