@@ -1,4 +1,3 @@
-# expected-failure: 207
 """CLI6: an agent without links whose wall clock is 61 minutes ahead takes no update from a current mirror, and reports success.
 --control sets the clock 30 minutes ahead."""
 

@@ -1,4 +1,3 @@
-# expected-failure: 207
 """PRE3, PRE5, CLI6: the preferred mirror of a client without links fails once, and the second mirror has stopped copying.
 
 The client never asks the preferred mirror again, reports each update as complete, and misses new entries.

@@ -11,6 +11,7 @@
 //! | A named delta is missing or invalid for ten minutes, or the deltas exceed half a snapshot | Fetches a newer snapshot, if there is one |
 //! | A change of network | Cancels the download, forgets its connections, backoff and unapplied deltas, and continues |
 //! | A pointer that is more than eight versions behind the operators or, without them, an hour old | Advances only to a multiple of 256, so that a mirror cannot leave one device at a version of its own, and tries the next source |
+//! | Without links, a source has nothing newer | Tries the next source. If all pointers are old, the update fails and is retried |
 //! | Snapshots and failed downloads reach two snapshots' bytes | Waits. The budget refills by half a snapshot a day, and failed downloads stay charged after a restart. Deltas may overdraw it by an eighth, and the rest of a snapshot at a source that has not failed by a sixteenth |
 
 mod catch_up;
@@ -21,12 +22,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use blindlist_protocol::FilterPointer;
 use blindlist_runtime::{Now, Random, Time, lock};
 
 use self::catch_up::{CatchUp, Need, StepOutcome};
 use self::download::{Download, PartialSnapshot, Progress};
 use crate::Checker;
-use crate::prefilter::{DownloadBudget, DownloadError, DownloadFault, Fetcher, VerifiedFilterFile, VersionedFilter};
+use crate::prefilter::{
+    ClockSkew, DownloadBudget, DownloadError, DownloadFault, Fetcher, VerifiedFilterFile, VersionedFilter,
+};
 use crate::shared::Shared;
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -50,6 +54,20 @@ fn has_left_network(shared: &Shared, has_new_network: &AtomicBool) -> bool {
     has_new_network.load(Ordering::Relaxed) || !shared.has_links && shared.has_network_change.load(Ordering::Relaxed)
 }
 
+/// Returns the pointer of `download`, and the time by the publisher's wall clock. `skew` is loaded if it is `None`.
+fn fetch_dated_pointer(
+    download: &mut Download<'_>,
+    skew: &mut Option<ClockSkew>,
+    read_clock: &dyn Fn() -> Now,
+) -> Result<(FilterPointer, Now), DownloadError> {
+    let pointer = download.fetch_pointer(read_clock())?;
+    let (store, issue_time, now) = (&download.shared.store, pointer.get_issue_time(), read_clock());
+    let skew = skew.get_or_insert_with(|| store.load_clock_skew().unwrap_or_default());
+    let unix_seconds = issue_time.saturating_add(skew.estimate_age(issue_time, now));
+    store.save_clock_skew(skew);
+    Ok((pointer, Now { unix_seconds, ..now }))
+}
+
 struct Source {
     location: String,
     /// The end of its `Retry-After`.
@@ -58,7 +76,7 @@ struct Source {
 
 /// Brings a client's prefilter up to date when its lane cannot: by deltas, and by a snapshot as the last resort.
 pub struct FilterLoader {
-    /// The one that last succeeded is first.
+    /// With links, the one that last succeeded is first. Without, nothing would show that it has stopped copying.
     sources: Vec<Source>,
     fetcher: Arc<dyn Fetcher>,
     random: Box<dyn Random>,
@@ -68,6 +86,10 @@ pub struct FilterLoader {
     pub(crate) has_links: bool,
     /// `None` until it has been read from the store.
     budget: Option<DownloadBudget>,
+    /// Likewise.
+    clock_skew: Option<ClockSkew>,
+    /// Whether the last step of a client without links completed with a prefilter that is known to be behind.
+    is_outdated: bool,
     catch_up: CatchUp,
     progress: Progress,
     partial: Option<PartialSnapshot>,
@@ -90,6 +112,8 @@ impl FilterLoader {
             has_new_network: Arc::default(),
             has_links: true,
             budget: None,
+            clock_skew: None,
+            is_outdated: false,
             catch_up: CatchUp::default(),
             progress: Progress::default(),
             partial: None,
@@ -155,15 +179,21 @@ impl FilterLoader {
                 return now.time;
             }
             let now = read_clock();
+            if let Ok(StepOutcome::Complete(filter)) = &result
+                && need.filter.as_ref().is_none_or(|current| self.may_replace(&shared, current, filter))
+            {
+                self.install_filter(&shared, filter.clone().into(), &read_clock);
+            }
             match result {
                 Ok(StepOutcome::AwaitingListing) => {}
                 // It could replace a prefilter that still answers.
                 Ok(StepOutcome::Advanced(_)) if need.filter.is_some() => {}
                 Ok(StepOutcome::Advanced(filter)) => self.install_filter(&shared, filter.into(), &read_clock),
-                Ok(StepOutcome::Complete(filter)) => {
-                    if need.filter.is_none_or(|current| self.may_replace(&shared, &current, &filter)) {
-                        self.install_filter(&shared, filter.into(), &read_clock);
-                    }
+                Ok(StepOutcome::Complete(_)) if self.is_outdated => {
+                    let error = DownloadError::new(DownloadFault::Outdated, "no source has a current pointer");
+                    self.record_failure(checker, now, &error);
+                }
+                Ok(StepOutcome::Complete(_)) => {
                     shared.set_faults(|faults| faults.download = None);
                     if !self.has_links {
                         shared.set_needs_filter_file(false);
@@ -172,15 +202,17 @@ impl FilterLoader {
                     self.schedule_retry(now.time + INSTALL_TIME);
                 }
                 Err(_) if has_left_network(&shared, &self.has_new_network) => {}
-                Err(error) => {
-                    if checker.get_status(now).download_fault != Some(error.fault) {
-                        tracing::warn!("the prefilter is not current: {error}");
-                    }
-                    shared.set_faults(|faults| faults.download = Some(error.fault));
-                    self.schedule_retry(now.time);
-                }
+                Err(error) => self.record_failure(checker, now, &error),
             }
         }
+    }
+
+    fn record_failure(&mut self, checker: &Checker, now: Now, error: &DownloadError) {
+        if checker.get_status(now).download_fault != Some(error.fault) {
+            tracing::warn!("the prefilter is not current: {error}");
+        }
+        checker.get_shared().set_faults(|faults| faults.download = Some(error.fault));
+        self.schedule_retry(now.time);
     }
 
     /// Returns the newest served prefilter that the sources have, without a backoff and without installing it.
@@ -238,13 +270,15 @@ impl FilterLoader {
 
     /// Runs one step at the first source that can serve it. The error is that of the first source that was asked.
     ///
-    /// A source with an old pointer completes the catch-up only if no later one has a newer prefilter.
+    /// A source with an old pointer, or without links one with nothing newer, completes the catch-up only if no later one has
+    /// a newer prefilter.
     fn try_sources(
         &mut self,
         shared: &Shared,
         need: &Need,
         read_clock: &dyn Fn() -> Now,
     ) -> Result<StepOutcome, DownloadError> {
+        self.is_outdated = false;
         let is_served = |filter: &&VersionedFilter| {
             need.served_number == Some(filter.get_number())
                 && need.served_id.is_none_or(|id| id.number < filter.get_number() || id == filter.version.id())
@@ -253,7 +287,8 @@ impl FilterLoader {
             return Ok(StepOutcome::Complete(filter.clone()));
         }
         let (has_new_network, mut first_error) = (Arc::clone(&self.has_new_network), None);
-        let mut old_filters = Vec::new();
+        let (mut old_filters, mut are_all_old, mut min_age_seconds) = (Vec::new(), true, u64::MAX);
+        let kept_id = need.filter.as_ref().filter(|_| !need.has_links).map(|filter| filter.version.id());
         let is_cancelled = || shared.is_stopped() || has_left_network(shared, &has_new_network);
         for index in 0..self.sources.len() {
             if read_clock().time < self.sources[index].available_time || is_cancelled() {
@@ -262,6 +297,7 @@ impl FilterLoader {
             let budget = self.budget.get_or_insert_with(|| shared.store.load_budget().unwrap_or_default());
             let (used_bytes, chunk_count) =
                 (budget.get_used_bytes(), self.partial.as_ref().map_or(0, |partial| partial.chunk_count));
+            let mut age_seconds = 0;
             let mut download = Download {
                 shared,
                 fetcher: &*self.fetcher,
@@ -271,7 +307,15 @@ impl FilterLoader {
                 partial: &mut self.partial,
                 is_cancelled: &is_cancelled,
             };
-            let result = self.catch_up.run_step(&mut download, need, read_clock());
+            let result = if self.has_links {
+                self.catch_up.run_step(&mut download, need, read_clock())
+            } else {
+                fetch_dated_pointer(&mut download, &mut self.clock_skew, read_clock).and_then(|(pointer, now)| {
+                    age_seconds = now.unix_seconds - pointer.get_issue_time();
+                    self.catch_up.pointer = Some(pointer);
+                    self.catch_up.run_step(&mut download, need, now)
+                })
+            };
             if budget.get_used_bytes() != used_bytes {
                 shared.store.save_budget(&budget.to_stored());
             }
@@ -279,12 +323,16 @@ impl FilterLoader {
                 self.retry_interval = MIN_RETRY_INTERVAL;
             }
             let error = match result {
-                Ok(StepOutcome::Complete(filter)) if self.catch_up.is_pointer_old => {
+                Ok(StepOutcome::Complete(filter))
+                    if self.catch_up.is_pointer_old || kept_id == Some(filter.version.id()) =>
+                {
+                    are_all_old &= self.catch_up.is_pointer_old;
+                    min_age_seconds = min_age_seconds.min(age_seconds);
                     old_filters.push(filter);
                     continue;
                 }
                 Ok(outcome) => {
-                    self.sources[..=index].rotate_right(1);
+                    self.sources[..=index].rotate_right(usize::from(self.has_links));
                     return Ok(outcome);
                 }
                 Err(error) => error,
@@ -294,6 +342,9 @@ impl FilterLoader {
             }
             first_error.get_or_insert(error);
         }
+        // A source that has failed probably has the version that is overdue at the others.
+        let is_overdue = first_error.is_some() && min_age_seconds > shared.trust.generation().freshness().as_secs();
+        self.is_outdated = !self.has_links && (are_all_old || is_overdue);
         old_filters.into_iter().max_by_key(VersionedFilter::get_number).map(StepOutcome::Complete).ok_or_else(|| {
             first_error
                 .unwrap_or_else(|| DownloadError::new(DownloadFault::Deferred, "every source has sent Retry-After"))

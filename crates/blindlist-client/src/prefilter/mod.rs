@@ -1,6 +1,7 @@
 //! The prefilter: its verified form, its updates, and the interfaces that fetch and store it.
 
 mod budget;
+mod clock_skew;
 mod fault;
 mod fetch;
 mod file;
@@ -8,6 +9,7 @@ mod snapshot;
 mod store;
 
 pub(crate) use budget::DownloadBudget;
+pub(crate) use clock_skew::ClockSkew;
 pub(crate) use fault::Faults;
 pub use fault::{DownloadError, DownloadFault, StorageFault};
 pub(crate) use fetch::ResponseReader;

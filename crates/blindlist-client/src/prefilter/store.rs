@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use blindlist_protocol::{Directory, FileId, KeyStatement, Operator, Party, Signed, Trust};
 
-use super::{DownloadBudget, SnapshotOutput, StorageFault, VersionedFilter};
+use super::{ClockSkew, DownloadBudget, SnapshotOutput, StorageFault, VersionedFilter};
 
 /// Calls block, so the link thread makes none. Whatever is loaded must be verified.
 pub(crate) trait ClientStore: Send + Sync {
@@ -19,6 +19,12 @@ pub(crate) trait ClientStore: Send + Sync {
     fn save_budget(&self, _budget: &DownloadBudget) {}
 
     fn load_budget(&self) -> Option<DownloadBudget> {
+        None
+    }
+
+    fn save_clock_skew(&self, _skew: &ClockSkew) {}
+
+    fn load_clock_skew(&self) -> Option<ClockSkew> {
         None
     }
 

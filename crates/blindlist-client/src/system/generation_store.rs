@@ -8,6 +8,7 @@
 //! | `filter-*.snapshot` | An immutable prefilter. It is replaced after 262,144 changed members, about 20 hours of 300 additions a version. |
 //! | `filter.log` | For each later version, its signed manifest and the changed members. |
 //! | `*.partial`, `download.budget` | An unfinished snapshot, and the used budget. |
+//! | `clock.skew` | Without links, how far the wall clock is ahead of the publisher's. |
 //! | `confirmed-*.directory` | The newest directory of each operator. |
 
 use std::fs::{self, File, TryLockError};
@@ -25,10 +26,13 @@ use blindlist_table::SnapshotStorage;
 
 use super::filter_log::{LoggedFilter, decode_log, encode_record};
 use super::snapshot_file::{FileOutput, SnapshotPath, TemporaryStore, open_snapshot};
-use crate::prefilter::{ClientStore, DownloadBudget, FilterContents, SnapshotOutput, StorageFault, VersionedFilter};
+use crate::prefilter::{
+    ClientStore, ClockSkew, DownloadBudget, FilterContents, SnapshotOutput, StorageFault, VersionedFilter,
+};
 
 const LOG_NAME: &str = "filter.log";
 const BUDGET_NAME: &str = "download.budget";
+const CLOCK_SKEW_NAME: &str = "clock.skew";
 const PARTIAL_EXTENSION: &str = "partial";
 /// A longer log is rewritten as one record, which has at most 2.1 MB.
 const MAX_LOG_SIZE: usize = 3 << 20;
@@ -105,7 +109,7 @@ impl GenerationStore {
         let log = read_file(&self.path.join(LOG_NAME)).and_then(|log| decode_log(&log));
         let mut used_names = Vec::from(Operator::BOTH.map(get_directory_name));
         used_names.extend(Party::ALL.map(get_key_statement_name));
-        used_names.push(BUDGET_NAME.into());
+        used_names.extend([BUDGET_NAME, CLOCK_SKEW_NAME].map(String::from));
         used_names.extend(log.into_iter().flat_map(|log| [get_snapshot_name(log.snapshot_id), LOG_NAME.into()]));
         for path in list_entries(&self.path).filter(|_| self.fault.is_none()) {
             if !is_regular_file(&path) || !is_partial(&path) && !used_names.iter().any(|name| path.ends_with(name)) {
@@ -248,6 +252,14 @@ impl ClientStore for GenerationStore {
         // A damaged count could block downloads for years.
         let (checksum, budget): (Digest, _) = decode(&read_file(&self.path.join(BUDGET_NAME))?).ok()?;
         (checksum == Digest::compute(&encode(&budget))).then_some(budget)
+    }
+
+    fn save_clock_skew(&self, skew: &ClockSkew) {
+        self.log_failure(self.replace_file(CLOCK_SKEW_NAME, &encode(skew)));
+    }
+
+    fn load_clock_skew(&self) -> Option<ClockSkew> {
+        decode(&read_file(&self.path.join(CLOCK_SKEW_NAME))?).ok()
     }
 
     fn save_filter(&self, filter: &VersionedFilter) -> Result<(), StorageFault> {

@@ -1,0 +1,74 @@
+//! How far the wall clock of a client without links is ahead of the publisher's.
+//!
+//! To such a client, a clock that is ahead makes every pointer look old. No pointer has a negative age, so the lowest
+//! apparent age is an upper bound of the skew. A mirror that replays old pointers cannot raise it.
+
+use blindlist_runtime::Now;
+use serde::{Deserialize, Serialize};
+
+/// Smaller differences between the two clocks are rounding and drift.
+const MIN_STEP_SECONDS: i64 = 60;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ClockSkew {
+    /// The lowest apparent age of any pointer, in seconds.
+    min_age: Option<i64>,
+    first_issue_time: Option<u64>,
+    /// Whether a later pointer has followed the first, which may have been that of a frozen mirror.
+    is_confirmed: bool,
+    /// The wall clock minus the monotonic clock at the previous pointer, in seconds.
+    #[serde(skip)]
+    clock_offset: Option<i64>,
+}
+
+impl ClockSkew {
+    /// Records a pointer with `issue_time`, and returns its age in seconds by the publisher's clock.
+    pub fn estimate_age(&mut self, issue_time: u64, now: Now) -> u64 {
+        let offset = now.unix_seconds as i64 - (now.time.0 / 1_000_000_000) as i64;
+        let step = self.clock_offset.replace(offset).map(|previous| offset - previous);
+        let step = step.filter(|step| step.abs() >= MIN_STEP_SECONDS).unwrap_or(0);
+        let age = now.unix_seconds.saturating_sub(issue_time) as i64;
+        let min_age =
+            *self.min_age.insert(self.min_age.map_or(age, |min_age| min_age.saturating_add(step).clamp(0, age)));
+        self.is_confirmed |= issue_time > *self.first_issue_time.get_or_insert(issue_time);
+        (age - if self.is_confirmed { min_age } else { 0 }) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindlist_protocol::{decode, encode};
+    use blindlist_runtime::Time;
+
+    use super::*;
+
+    const START: u64 = 1_800_000_000;
+
+    /// Returns the estimate for a pointer of `age` after `elapsed` seconds, on a clock that is `lead` seconds ahead.
+    fn estimate_age(skew: &mut ClockSkew, elapsed: u64, lead: u64, age: u64) -> u64 {
+        let now = Now { time: Time(elapsed * 1_000_000_000), unix_seconds: START + elapsed + lead };
+        skew.estimate_age(START + elapsed - age, now)
+    }
+
+    #[test]
+    fn clock_that_is_ahead_is_corrected_from_the_second_version() {
+        let skew = &mut ClockSkew::default();
+        let ages =
+            [(0, 0), (100, 100), (300, 0), (9000, 8700)].map(|(elapsed, age)| estimate_age(skew, elapsed, 7200, age));
+        assert_eq!(ages, [7200, 7300, 0, 8700]);
+    }
+
+    #[test]
+    fn replayed_pointers_stay_old_after_a_restart() {
+        let mut skew = ClockSkew::default();
+        estimate_age(&mut skew, 0, 0, 0);
+        let skew = &mut decode(&encode(&skew)).unwrap();
+        assert_eq!([20_000, 20_300, 20_600].map(|elapsed| estimate_age(skew, elapsed, 0, 7200)), [7200; 3]);
+    }
+
+    #[test]
+    fn step_of_the_wall_clock_changes_no_age() {
+        let skew = &mut ClockSkew::default();
+        assert_eq!([(0, 0), (300, 7200), (600, 0)].map(|(elapsed, lead)| estimate_age(skew, elapsed, lead, 0)), [0; 3]);
+    }
+}
