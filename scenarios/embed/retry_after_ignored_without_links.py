@@ -1,4 +1,3 @@
-# expected-failure: 522
 """PRE5: the client follows Retry-After. Without links, each periodic update forgets it. --control uses an agent with links."""
 
 import json

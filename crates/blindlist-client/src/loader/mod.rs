@@ -142,7 +142,11 @@ impl FilterLoader {
         let shared = checker.get_shared();
         loop {
             if self.has_new_network.swap(false, Ordering::Relaxed) {
-                self.forget_network();
+                if self.has_links {
+                    self.forget_network()
+                } else {
+                    self.restart_catch_up()
+                }
                 self.poll_time = Time(0);
             }
             if !self.has_links && shared.has_network_change.swap(false, Ordering::Relaxed) {
@@ -353,8 +357,13 @@ impl FilterLoader {
 
     /// Discards the times and the sets of files that a mirror has chosen, by which it could recognise the device.
     fn forget_network(&mut self) {
-        self.fetcher.reset_connections();
         self.sources.iter_mut().for_each(|source| source.available_time = Time(0));
+        self.restart_catch_up();
+    }
+
+    /// Starts again with new connections and without a backoff. Each `Retry-After` still holds.
+    fn restart_catch_up(&mut self) {
+        self.fetcher.reset_connections();
         self.catch_up.restart();
         (self.progress, self.listing_deadline) = (Progress::default(), None);
         (self.retry_time, self.retry_interval) = (Time(0), MIN_RETRY_INTERVAL);
