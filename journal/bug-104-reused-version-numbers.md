@@ -29,3 +29,6 @@ restore, and the refill of one node is not.
 links already had. A running generation 2 of an earlier release keeps its small numbers, and generation 65 repeats those of generation 1. Numbers
 still repeat if every store and the publisher return to file-system copies while no frontend, worker or prefilter directory survives, because nothing
 then differs from an ordinary start.
+
+**Failed attempts.** The publisher first chose the number as soon as it led. In 3 of 160 simulated runs with wrong clocks that preceded the workers'
+reports, so one version got a number below the lost ones before the second jump. It now waits 20 replication ticks.

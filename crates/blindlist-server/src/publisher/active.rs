@@ -27,6 +27,9 @@ pub(super) struct ActivePublication {
 
 impl Publisher {
     pub(super) fn start_next_publication(&mut self, now: Now, epoch: u64) {
+        if self.is_awaiting_evidence(now) {
+            return;
+        }
         let (generation, saved) = (self.replica.trust().generation(), self.replica.get_saved_number());
         let (age, has_room) = (self.pacer.get_age(saved, now.time), self.pacer.allows_successor(saved, now.time));
         let has_passed = |interval_ms: u32| has_room && age >= Duration::from_millis(interval_ms.into());

@@ -16,6 +16,11 @@ impl Publisher {
         *is_restoring &= saved.epoch != epoch;
     }
 
+    /// Returns whether the restored stores may not have heard their workers and frontends yet.
+    pub(super) fn is_awaiting_evidence(&self, now: Now) -> bool {
+        self.is_restoring == Some(true) && !self.replica.peers().has_settled_quorums(now)
+    }
+
     /// Returns the number of the next version, unless it is that of the parent plus 1.
     pub(super) fn select_restore_number(&self, now: Now) -> Option<u64> {
         let (peers, saved) = (self.replica.peers(), self.replica.get_saved_manifest()?);

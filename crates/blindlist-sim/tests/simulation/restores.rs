@@ -36,7 +36,8 @@ fn run_restores(seed: u64) -> TestResult {
 
 #[test]
 fn returning_disks_frontends_and_mirrors_undo_no_restore() {
-    let failures =
-        Vec::from_iter((0..12).filter_map(|seed| Some(format!("seed {seed}: {}", run_restores(seed).err()?))));
+    let failures = Vec::from_iter(
+        (0..12).chain([100, 133, 136]).filter_map(|seed| Some(format!("seed {seed}: {}", run_restores(seed).err()?))),
+    );
     assert_eq!(failures, Vec::<String>::new());
 }

@@ -2,7 +2,7 @@
 
 use blindlist_protocol::messages::replication::{Recovery, ReplicaReport, ReplicaSummary};
 use blindlist_protocol::{CertifiedManifest, Operator, Role, STORE_QUORUM};
-use blindlist_runtime::Now;
+use blindlist_runtime::{Now, Time};
 
 use super::{Peer, Peers};
 use crate::replica::epoch::get_publisher_index;
@@ -88,6 +88,12 @@ impl Peers {
     pub fn has_continuous_quorum(&self) -> bool {
         let holders = self.iter_reports().filter(|(_, _, report)| report.saved > 0 || report.staged.is_some());
         count_quorums(holders.map(|(index, ..)| &self.peers[index]).filter(|peer| peer.is_continuous())) > 0
+    }
+
+    /// Returns whether a quorum of each operator has run for the silence timeout.
+    pub fn has_settled_quorums(&self, now: Now) -> bool {
+        let is_settled = |time: Time| now.time - time >= self.get_silence_timeout();
+        self.has_responsive_quorums(now, |peer| peer.process.first_summary_time.is_none_or(is_settled))
     }
 
     pub fn has_all_summaries(&self) -> bool {
