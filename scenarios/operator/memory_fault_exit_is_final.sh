@@ -5,7 +5,7 @@ source "$(dirname "$0")/common.sh"
 deploy_all
 pid=$(get_node_pid a-store-0)
 if ! $is_control; then
-    for file in a/data/$site/a-store-0/data/*snapshot*; do printf damaged | dd of="$file" bs=1 seek=5000 conv=notrunc,nocreat status=none || fail_harness "no snapshot"; done
+    for file in a/data/"$site"/a-store-0/data/*snapshot*; do printf damaged | dd of="$file" bs=1 seek=5000 conv=notrunc,nocreat status=none || fail_harness "no snapshot"; done
 fi
 python3 - "$pid" <<'END' || fail_harness "cannot change the memory"
 import hashlib, re, sys
