@@ -10,6 +10,8 @@ use blindlist_runtime::Time;
 
 /// Any ten consecutive requests, which is the timeout of a check, have a run of this many slots on one version.
 pub(crate) const RUN_SLOT_COUNT: u32 = 4;
+/// A version may have been superseded for this many ticks at its first slot: a client hears of it, fetches its delta, and sends.
+const ADOPTION_TICK_COUNT: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct VersionHold {
@@ -51,7 +53,8 @@ impl VersionHold {
     pub fn is_active(&self, generation: &Generation, expiry: Time, now: Time) -> bool {
         // Lanes alone need time to catch up. With a short freshness bound, that time must leave room for a run.
         let (bound, tick) = (generation.freshness(), generation.request_interval());
-        let catch_up_time = (bound / 2).min(bound.saturating_sub(tick * (RUN_SLOT_COUNT + 1))).max(2 * tick);
+        let catch_up_time =
+            (bound / 2).min(bound.saturating_sub(tick * (RUN_SLOT_COUNT + ADOPTION_TICK_COUNT))).max(2 * tick);
         expiry - now > catch_up_time
             && self.last_change.is_some_and(|VersionChange { run_end, change_time }| {
                 !allows_any_change(generation, run_end, now) && !self.is_run_complete(generation, change_time, now)

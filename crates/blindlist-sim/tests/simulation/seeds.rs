@@ -89,6 +89,12 @@ fn new_links_start_after_the_last_copy_of_a_request() {
     run_seed(7_300_480).unwrap();
 }
 
+/// With a freshness bound of 11 ticks, a client adopts a version that has been superseded for two, and a check needs four slots.
+#[test]
+fn short_freshness_bound_leaves_room_for_four_slots_on_a_superseded_version() {
+    run_seed(9_004_427).unwrap();
+}
+
 /// A client's prefilter arrives at a version that its statuses have skipped, ahead of the version that its slots name.
 #[test]
 fn prefilter_ahead_of_the_slots_is_not_overruled_by_their_cache() {
