@@ -193,3 +193,23 @@ Entries of that range that this table omits are accepted for their stated reason
 |---|---|
 | `withdrawn_row_cancels_other_rows_in_either_order` expects `block unblock block` to be unlisted, and checks the report | The rows need not be in the order of time |
 | `covers a false match with a neutral page…` no longer expects the origin's next suspected page to be uncovered | That page may be listed, as `covers a listed page after a false match on its origin` shows |
+
+## Second reading of the changes since `a0def54`
+
+A reader who wrote none of them compared every changed or deleted line of a test, checker, scenario and CI script up to `LAST_COMMIT`. The table omits changes that only follow
+a new signature, or add a case. [Bug 602](bug-602-loosened-checks.md) and [bug 603](bug-603-checker-exemptions.md) have the verdicts on earlier changes.
+
+| Change | Verdict |
+|---|---|
+| `prefilter_of_another_manifest_proves_nothing`: a newer prefilter's match waits | Stricter. It had asserted bug 201 |
+| `prefilter_answers_while_every_caller_slot_is_taken` accepts 9 checks, not 64 | Accepted. The others could not finish. It now also requires the 9 answers, and a unit test has the limit of 64 callers |
+| The simulator's ledger and its durability checker follow parents instead of consecutive numbers | Accepted. Without a restore they require the same versions |
+| `allows_repeated_numbers` in the cluster of `tests/versions` | Accepted. Only one new test sets it, after it has rolled back every disk |
+| `each_corrupt_file_is_detected_and_replaced` treats `save-times` like `state`; two tests handle a worker's file `owner` | Accepted. These files are new, and the others are checked as before |
+| Feed and `publish` tests expect a hold or refusal where they expected success, and gzip is no proof of completeness | Stricter. They had asserted bugs 303, 304 and 306. `large_fall_is_held…` briefly lacked its complete file, and has one again |
+| `rolling_window_follows_any_size…` no longer applies a fall to a tenth at once | Accepted. The fall is still tested: it is held, and applies with the next file |
+| A mistake in one feed's settings no longer stops the others | Accepted. The test requires that feed to stay unchanged |
+| The model in `sources/operations.rs` keeps manual entries under `allow`, and records every delete | Stricter. It had modelled bug 301 |
+| An extension test waits for a covered page's commit, not its load | Accepted. That page is now paused, and the assertions are unchanged |
+| `known_safe_browsing_port_taken.py` uses the packaged socket unit | **Narrower.** It shows that the packaged port cannot be taken. A port that the agent binds itself, as in a local cluster, still can |
+| `.ci/checks/transports` adds no source routes | Stricter. They hid bug 505 |
