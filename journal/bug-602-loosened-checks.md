@@ -12,7 +12,7 @@ of several hundred says little about them. Those verdicts rest on whether the ea
 | Change | Earlier form | Now |
 |---|---|---|
 | The proxy delayed a session's first request instead of dropping it | It had found a real hang (bug 510). Seed 200618 passes with that fix | The proxy drops it again |
-| Tolerated `fleet` seeds had a freshness bound of 20 ticks instead of 7 | Passes seed 1221, and every such seed below 6,000 that has few clients | All seeds have the short bound |
+| Tolerated `fleet` seeds had a freshness bound of 20 ticks instead of 7 | Passes seed 1221, and fails 9004427 through a [fault of the client](bug-607-hold-ends-early.md) | All seeds have the short bound |
 | Without a prefilter in the status, a match in any version excused `suspected`, and none was required | Fails 7 of 300 seeds: the client holds a prefilter that its status does not name | The checker asks which prefilter the client holds. It requires `suspected` for that one, and accepts it for no other |
 | A pool's reply timeout rose from 4 to 10 batch ticks | Validation refuses 4. The least valid, 7, passes the pools of 750 seeds | A quarter of the pool seeds have the least valid timeout |
 | The start of the backoff was unchecked | | The test of an unready network requires the join pace for 5 s, and a slower one after it |

@@ -196,7 +196,7 @@ Entries of that range that this table omits are accepted for their stated reason
 
 ## Second reading of the changes since `a0def54`
 
-A reader who wrote none of them compared every changed or deleted line of a test, checker, scenario and CI script up to `LAST_COMMIT`. The table omits changes that only follow
+A reader who wrote none of them compared every changed or deleted line of a test, checker, scenario and CI script up to `1aba2ea`. The table omits changes that only follow
 a new signature, or add a case. [Bug 602](bug-602-loosened-checks.md) and [bug 603](bug-603-checker-exemptions.md) have the verdicts on earlier changes.
 
 | Change | Verdict |
