@@ -1,4 +1,3 @@
-# expected-failure: 409
 """PRI3, PRI11: on a busy host a frontend sends the missed ticks of a stream later and together. Its UDP links stay constant.
 
 Two processes with nice -20 share one CPU with the frontends of operator a. --control leaves them out.

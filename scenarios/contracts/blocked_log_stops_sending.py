@@ -1,4 +1,3 @@
-# expected-failure: 409
 """PRI2, B4: a running store must keep its constant traffic while the reader of its log is stalled.
 
 Its stderr is a pipe that is full when the next version is saved. In the control the pipe has room.

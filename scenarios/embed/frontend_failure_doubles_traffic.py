@@ -1,4 +1,3 @@
-# expected-failure: 406
 """B4, B10, PRI2: a client sends the same number of datagrams in every tick, whether machines fail or restart.
 
 An agent has adopted a client.toml with a renewed directory. When one frontend then fails, it opens a second set of links,

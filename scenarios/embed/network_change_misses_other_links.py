@@ -1,4 +1,3 @@
-# expected-failure: 407
 """PRI9: after blindlist_notify_network_change, no link keeps its port, session and lease.
 
 During a move to another generation the client has two sets of links, and only the set that answers checks is renewed.

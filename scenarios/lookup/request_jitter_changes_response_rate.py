@@ -1,4 +1,3 @@
-# expected-failure: 409
 """B4, PRI2: each request is delayed by a random 0 to 180 ms, which is less than the 200 ms tick, so no datagram is lost or
 reordered. A frontend must still send one response in each tick. --control delays each request by a constant 180 ms."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# expected-failure: 743
 # KEY2, OPS2: "Renewing also ends the outage that follows an expiry", and "a node restarts after a crash".
 # Trigger: two stores of a crash while their delegation is expired. A loop applies the unit's Restart=always and
 # RestartPreventExitStatus. Control: they crash after the renewal.

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# expected-failure: 741
 # AVA10, DUR10: during "Replace the publisher's host", "lookups continue for max_version_age_seconds, a day by default".
 # Trigger: the new publisher starts when operator a has reloaded and operator b has not yet.
 # Control: b is equally late, but the new publisher is not started. FRESHNESS_MS=600000 TIMEOUT_SECONDS=900 uses the default bound.

@@ -14,6 +14,6 @@ struct Command {
 
 fn main() -> anyhow::Result<()> {
     let Command { arguments } = Command::parse();
-    blindlist_service::start_logging();
+    let _log_guard = blindlist_service::start_queued_logging();
     blindlist_agent::run_agent(arguments)
 }

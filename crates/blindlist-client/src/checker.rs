@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::{Arc, Mutex, PoisonError, RwLock, Weak};
 use std::time::Duration;
 
 use blindlist_protocol::Generation;
@@ -21,12 +21,15 @@ pub struct Checker {
     target: Target,
 }
 
+/// The nodes of one client.
+pub(crate) type NodeList = Arc<Mutex<Vec<Weak<Shared>>>>;
+
 #[derive(Clone)]
 enum Target {
     /// One node. A load generator reads the status of very many, and saves a cache miss on each.
     Node(Arc<Shared>),
-    /// The node that a client has made its active one.
-    Active(Arc<RwLock<Arc<Shared>>>),
+    /// The node that a client has made its active one, and all its nodes.
+    Active(Arc<RwLock<Arc<Shared>>>, NodeList),
 }
 
 impl Checker {
@@ -35,8 +38,8 @@ impl Checker {
     }
 
     /// Returns a handle that uses whichever node `active` holds at the time.
-    pub(crate) fn follow_active(active: Arc<RwLock<Arc<Shared>>>) -> Self {
-        Self { target: Target::Active(active) }
+    pub(crate) fn follow_active(active: Arc<RwLock<Arc<Shared>>>, nodes: NodeList) -> Self {
+        Self { target: Target::Active(active, nodes) }
     }
 
     /// Makes `shared` the node of the handles that follow `active`, and of their subscriptions.
@@ -49,7 +52,7 @@ impl Checker {
     pub(crate) fn get_shared(&self) -> Cow<'_, Arc<Shared>> {
         match &self.target {
             Target::Node(shared) => Cow::Borrowed(shared),
-            Target::Active(active) => Cow::Owned(Arc::clone(&active.read().unwrap_or_else(PoisonError::into_inner))),
+            Target::Active(active, _) => Cow::Owned(Arc::clone(&active.read().unwrap_or_else(PoisonError::into_inner))),
         }
     }
 
@@ -95,9 +98,18 @@ impl Checker {
     /// Reports a wake or a change of network to a [`Client`](crate::Client), which starts new links that nobody can tie
     /// to the previous ones. Call it when the operating system reports either, and never because of a user's action.
     pub fn notify_network_change(&self) {
-        let shared = self.get_shared();
-        shared.has_network_change.store(true, Ordering::Relaxed);
-        shared.link_thread.notify_thread();
+        for shared in self.list_nodes() {
+            shared.has_network_change.store(true, Ordering::Relaxed);
+            shared.link_thread.notify_thread();
+        }
+    }
+
+    /// Returns the active node and, during a change of configuration, those beside it.
+    fn list_nodes(&self) -> Vec<Arc<Shared>> {
+        match &self.target {
+            Target::Node(shared) => vec![Arc::clone(shared)],
+            Target::Active(_, nodes) => lock(nodes).iter().filter_map(Weak::upgrade).collect(),
+        }
     }
 
     /// Returns the generation that checks are answered from. Version numbers are comparable only within one.
@@ -141,7 +153,7 @@ impl Checker {
         let add_sink = |shared: &Shared| lock(&shared.state).protection.add_sink(Box::new(sink));
         match &self.target {
             Target::Node(shared) => add_sink(shared),
-            Target::Active(active) => add_sink(&active.read().unwrap_or_else(PoisonError::into_inner)),
+            Target::Active(active, _) => add_sink(&active.read().unwrap_or_else(PoisonError::into_inner)),
         }
     }
 

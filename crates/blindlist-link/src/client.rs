@@ -207,13 +207,14 @@ impl ClientLink {
             (self.channel, self.incarnation, self.peer) = (Some(channel), incarnation, peer);
         }
         if let Some(channel) = &self.channel {
-            if channel.is_expired(now.time, &self.rekey_policy) {
+            if channel.is_expired(now.time, &self.rekey_policy) || !self.peer.check_expiry(now) {
                 self.reconnect();
             } else if now.time - channel.creation_time >= PREVIOUS_KEY_LIFETIME {
                 self.previous_channel = None;
             }
         }
         let needs_handshake = self.is_probing
+            || self.peer.is_expired()
             || self.channel.as_ref().is_none_or(|channel| channel.needs_rekey(now.time, &self.rekey_policy));
         self.is_probe_unanswered =
             self.is_probing || self.has_standby_probe && self.channel.is_some() && self.incarnation != 0;

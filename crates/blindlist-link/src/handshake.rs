@@ -2,8 +2,8 @@
 //!
 //! The initiator repeats the handshake after 2 minutes (server links) or 1 hour (client links), or after 2^36 bytes.
 //! The old session carries frames until the new one is in use. A session is discarded 10 minutes after its rekey was
-//! due, or at 2^39 bytes; that bounds the use of an expired credential. A listener stops accepting such a session's
-//! datagrams.
+//! due, or at 2^39 bytes. A listener stops accepting such a session's datagrams. The expiry of a credential starts a
+//! rekey at once, and ends the session 16 ticks and at least 5 s later.
 //!
 //! Only the first datagram of a tick carries a handshake message, so its loss delays the handshake by a tick.
 
@@ -92,7 +92,7 @@ impl ExpectedPeer<'_> {
     ) -> Result<(Payload<'a>, PeerCredential), DropCause> {
         let public_key = public_key.try_into().map_err(|_| DropCause::InvalidHandshake)?;
         let payload = Payload::decode(payload).ok_or(DropCause::InvalidHandshake)?;
-        let peer = PeerCredential { public_key, credential: payload.credential.into() };
+        let peer = PeerCredential::new(public_key, payload.credential, self.authorizer);
         if self.is_authorized(&peer) { Ok((payload, peer)) } else { Err(DropCause::Unauthorized) }
     }
 

@@ -1,11 +1,16 @@
 //! Who a node is, and who it accepts.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use blindlist_runtime::Now;
+use blindlist_runtime::{Now, Time};
 
 use crate::MAX_CREDENTIAL_SIZE;
 use crate::x25519::KeyPair;
+
+/// A session whose credential has expired lasts for both of these, so that a rekey can present the renewed one.
+const RENEWAL_TICKS: u32 = 16;
+const MIN_RENEWAL_TIME: Duration = Duration::from_secs(5);
 
 /// The name of a node, as an [`Authorizer`] derives it from a credential.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -20,6 +25,11 @@ pub trait Authorizer: Send + Sync {
     fn get_revision(&self, _peer: PeerId) -> u64 {
         0
     }
+
+    /// Returns the last Unix second at which the authorized `credential` is valid.
+    fn get_expiry(&self, _credential: &[u8]) -> u64 {
+        u64::MAX
+    }
 }
 
 /// What the other end has presented in a handshake. It is checked again after a revocation.
@@ -27,6 +37,26 @@ pub trait Authorizer: Send + Sync {
 pub(crate) struct PeerCredential {
     pub public_key: [u8; 32],
     pub credential: Box<[u8]>,
+    not_after: u64,
+    /// When the credential was first found expired, and the ticks since.
+    expiry: Option<(Time, u32)>,
+}
+
+impl PeerCredential {
+    pub fn new(public_key: [u8; 32], credential: &[u8], authorizer: &dyn Authorizer) -> Self {
+        Self { public_key, credential: credential.into(), not_after: authorizer.get_expiry(credential), expiry: None }
+    }
+
+    /// Returns whether the session may continue at `now`. Call it once in each tick.
+    pub fn check_expiry(&mut self, now: Now) -> bool {
+        let (time, tick_count) = self.expiry.unwrap_or((now.time, 0));
+        self.expiry = (now.unix_seconds > self.not_after).then_some((time, tick_count.saturating_add(1)));
+        self.expiry.is_none() || tick_count < RENEWAL_TICKS || now.time - time < MIN_RENEWAL_TIME
+    }
+
+    pub fn is_expired(&self) -> bool {
+        self.expiry.is_some()
+    }
 }
 
 /// A node's static X25519 key and the public credential that certifies it.

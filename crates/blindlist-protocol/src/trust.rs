@@ -285,6 +285,10 @@ impl Authorizer for Trust {
         (delegation.link_key.0 == *public_key).then(|| delegation.node.into())
     }
 
+    fn get_expiry(&self, credential: &[u8]) -> u64 {
+        decode::<Signed<Delegation>>(credential).map_or(0, |signed| signed.value.not_after)
+    }
+
     fn get_revision(&self, peer: PeerId) -> u64 {
         Party::from_peer_id(peer).map_or(0, |party| self.get_key_serial(party).into())
     }

@@ -179,3 +179,18 @@ fn epoch_orders_histories_that_share_their_numbers() {
     let (lost, restored) = (Manifest { epoch: 1, ..create_manifest(&trust, 9) }, create_manifest(&trust, 6));
     assert!(restored.replaces(&lost) && !lost.is_newer_than(&restored));
 }
+
+#[test]
+#[should_panic(expected = "revoked keys have forged a saved version")]
+fn known_issue_411_history_rejects_a_version_that_was_signed_after_the_revocation_of_all_its_keys() {
+    let (deployment, trust) = generate_deployment(1);
+    for party in Party::ALL {
+        let mut statement = KeyStatement::new(party, *deployment.trust.roots.get_key(party));
+        for secret in deployment.secrets.values().filter(|secret| secret.get_node().party == party) {
+            statement.revoke_key(&secret.delegation.get_unverified().verifying_key);
+        }
+        trust.add_key_statement(&Signed::sign(statement, &deployment.root_secrets[party as usize])).unwrap();
+    }
+    let forged = certify_manifest(&deployment, create_manifest(&trust, 7));
+    assert!(forged.verify(&trust.to_historical(), 0).is_err(), "revoked keys have forged a saved version");
+}

@@ -49,6 +49,9 @@ pub(crate) struct NodeKeys {
     write: Option<Task<io::Result<()>>>,
     /// It is `Time::MAX` while the file is current.
     write_time: Time,
+    /// Whether a publisher keeps the statements of its start to itself. They may revoke the key of every served
+    /// version, which would then expire before this publisher can sign another.
+    is_withholding: bool,
     /// By peer index.
     assemblies: BTreeMap<usize, Assembly>,
     /// The following fields derive from the statements with these serials.
@@ -88,6 +91,7 @@ impl NodeKeys {
             disk_executor: Arc::clone(&resources.disk_executor),
             write: None,
             write_time: Time::MAX,
+            is_withholding: role == Role::Publisher,
             assemblies: BTreeMap::new(),
             serials: [0; 3],
             objects: BTreeMap::new(),
@@ -103,6 +107,7 @@ impl NodeKeys {
 
     /// Checks `config` and `secret`. It adopts the statements even if it fails, since they may revoke `secret`.
     pub fn reload(&mut self, config: &NodeConfig, secret: &NodeSecret, now: Now) -> Result<(), ConfigError> {
+        self.release_statements();
         for statement in &config.key_statements {
             // Another party's conflicting statements must not block this party's renewals.
             if let Err(error) = self.trust.add_key_statement(statement) {
@@ -112,6 +117,11 @@ impl NodeKeys {
         config.validate(&self.trust, self.delegation.get_unverified().node.role, secret, now.unix_seconds)?;
         self.delegation = secret.delegation.clone();
         Ok(())
+    }
+
+    /// Lets a publisher send its statements, once it leads or is reloaded.
+    pub fn release_statements(&mut self) {
+        self.is_withholding = false;
     }
 
     pub fn get_status(&self) -> KeyStatus {
@@ -158,7 +168,7 @@ impl NodeKeys {
 
     /// Appends the part for a link's own `tick`, unless a handshake message has taken its room.
     pub fn write_fragment(&self, writer: &mut FrameWriter<'_>, tick: u64) {
-        if let Some(index) = (tick as usize).checked_rem(self.fragments.len()) {
+        if let Some(index) = (tick as usize).checked_rem(self.fragments.len()).filter(|_| !self.is_withholding) {
             writer.push_bytes(KeyFragmentHeader::KIND, &self.fragments[index]);
         }
     }

@@ -28,6 +28,8 @@ use blindlist_runtime::{
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Handle;
 use tokio::signal::unix::SignalKind;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::fmt::MakeWriter;
 
 pub use self::connections::RequestGuard;
 pub use self::http::{HttpConnection, serve_http};
@@ -40,6 +42,7 @@ pub use self::process::{OWNER_VARIABLE, ProcessIdentity, ProcessState};
 pub use self::uploads::UploadLimit;
 use crate::signals::{handle_signal, start_runtime, watch_interrupts_on};
 
+const MAX_QUEUED_LOG_LINES: usize = 1024;
 const OWNER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Linux's `SIGURG`, for which Tokio has no constructor.
 #[cfg(feature = "fault-injection")]
@@ -165,9 +168,23 @@ pub fn spawn_thread(name: &str, body: impl FnOnce() + Send + 'static) -> Result<
 
 /// Sends log lines to standard error, from the level in `BLINDLIST_LOG`.
 pub fn start_logging() {
+    install_subscriber(std::io::stderr);
+}
+
+/// Like [`start_logging`], for a process with links: a thread writes the lines, and a full queue drops them.
+///
+/// Dropping the result writes the queued lines.
+pub fn start_queued_logging() -> WorkerGuard {
+    let (writer, guard) =
+        NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_LOG_LINES).finish(std::io::stderr());
+    install_subscriber(writer);
+    guard
+}
+
+fn install_subscriber(writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) {
     let level = std::env::var("BLINDLIST_LOG").ok().and_then(|level| level.parse().ok());
     tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
+        .with_writer(writer)
         .with_ansi(std::io::stderr().is_terminal())
         .with_max_level(level.unwrap_or(tracing::Level::INFO))
         .with_target(false)

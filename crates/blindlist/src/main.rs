@@ -15,6 +15,7 @@ mod small_profile;
 use std::io;
 use std::process::ExitCode;
 
+use blindlist_protocol::TrustError;
 use blindlist_runtime::ExitReason;
 use clap::Parser;
 use rustix::io::Errno;
@@ -36,9 +37,18 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    blindlist_service::start_logging();
+    let has_links = {
+        use commands::Command::{Agent, Frontend, Node, Publisher, Store, Worker};
+        matches!(arguments.command, Agent(_) | Frontend(_) | Node(_) | Publisher(_) | Store(_) | Worker(_))
+    };
+    let log_guard = has_links.then(blindlist_service::start_queued_logging);
+    if !has_links {
+        blindlist_service::start_logging();
+    }
     let is_supervised = matches!(arguments.command, commands::Command::Node(_));
-    arguments.command.run().unwrap_or_else(|error| {
+    let result = arguments.command.run();
+    drop(log_guard);
+    result.unwrap_or_else(|error| {
         if error.is::<output::ClosedOutput>() {
             return CLOSED_OUTPUT_EXIT_CODE.into();
         }
@@ -55,5 +65,7 @@ fn is_temporary(error: &anyhow::Error) -> bool {
             || matches!(Errno::from_io_error(cause), Some(Errno::IO | Errno::MFILE | Errno::NFILE | Errno::NOBUFS))
     };
     matches!(error.downcast_ref(), Some(ExitReason::Temporary(_)))
+        // A renewal reloads only the nodes that run.
+        || error.chain().any(|cause| matches!(cause.downcast_ref(), Some(TrustError::Expired { .. })))
         || error.chain().filter_map(|cause| cause.downcast_ref()).any(is_temporary_cause)
 }

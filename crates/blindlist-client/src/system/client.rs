@@ -14,6 +14,7 @@ use blindlist_runtime::{DriverCounters, PartitionSwitch, Time, lock, read_clock}
 use super::StartError;
 use super::connection::{Connection, DaemonState};
 use super::state_directory::StateDirectory;
+use crate::checker::NodeList;
 use crate::shared::Shared;
 use crate::{CallerId, CheckResult, CheckUpdate, Checker, ClientOptions, Refusal};
 
@@ -58,9 +59,11 @@ impl Client {
         let store = directory.as_ref().map(|directory| Arc::new(directory.open_first_store(&trust)));
         let active = Connection::start(config, options.clone(), store, daemon.clone())?;
         let checker_target = Arc::new(RwLock::new(Arc::clone(&active.shared)));
-        let checker = Checker::follow_active(Arc::clone(&checker_target));
+        let nodes = Arc::new(Mutex::new(vec![Arc::downgrade(&active.shared)]));
+        let checker = Checker::follow_active(Arc::clone(&checker_target), Arc::clone(&nodes));
         let connections = Connections {
             checker_target,
+            nodes,
             active,
             candidate: None,
             previous: Vec::new(),
@@ -126,6 +129,7 @@ impl Drop for Client {
 
 struct Connections {
     checker_target: Arc<RwLock<Arc<Shared>>>,
+    nodes: NodeList,
     active: Connection,
     /// Takes over once it can answer.
     candidate: Option<Connection>,
@@ -163,6 +167,7 @@ impl Connections {
         // A connected client needs no second lease for new directories.
         if is_same(&self.active) || is_same_service && status.is_connected {
             *lock(&self.active.shared.new_config) = Some(crate::VerifiedConfig::new(config)?.into());
+            self.active.config = config.clone();
             self.replace_candidate(None);
         } else if let Some(index) = self.previous.iter().position(|(previous, _)| is_same(previous)) {
             // A reversed move keeps its links and its prefilter.
@@ -179,6 +184,7 @@ impl Connections {
             let bind_address = self.options.bind_address.map(|address| SocketAddr::new(address.ip(), 0));
             let options = ClientOptions { filter_sources, bind_address, ..self.options.clone() };
             self.replace_candidate(Some(Connection::start(config, options, store, self.daemon.clone())?));
+            *lock(&self.nodes) = self.iter_all().map(|connection| Arc::downgrade(&connection.shared)).collect();
             tracing::info!("connecting to generation {}", trust.generation().number);
         }
         Ok(())

@@ -115,6 +115,8 @@ pub(super) struct Link {
     hello: Option<Hello>,
     /// Whether a responder other than the current session's has asked for a handshake.
     is_invited: bool,
+    /// Whether the current session has presented a previous identity of this endpoint, which may expire sooner.
+    has_new_identity: bool,
     /// Oldest first.
     pending: Vec<PendingSession>,
     /// The responder's trailer for the next tick.
@@ -140,6 +142,7 @@ impl Link {
             has_logged_stall: false,
             hello: None,
             is_invited: false,
+            has_new_identity: false,
             pending: Vec::new(),
             response: None,
         }
@@ -235,6 +238,7 @@ impl Link {
         write: impl FnOnce(&mut FrameWriter),
     ) {
         self.discard_revoked_sessions(now, &*endpoint.authorizer);
+        self.sessions.retain_mut(|session| session.peer.check_expiry(now));
         let now = now.time;
         self.handshake_budgets = [HANDSHAKES_PER_TICK; 3];
         self.discard_expired_sessions(now, &endpoint.rekey_policy);
@@ -257,7 +261,7 @@ impl Link {
 
     /// Stops repeating the handshake messages of the endpoint's previous identity.
     pub(super) fn discard_handshake_messages(&mut self) {
-        self.hello = None;
+        (self.hello, self.has_new_identity) = (None, true);
         // The sessions stay, since the initiator may have accepted one. A repeated hello gets a new response.
         self.pending.iter_mut().for_each(|pending| pending.hello = None);
     }
@@ -286,6 +290,7 @@ impl Link {
         }
         self.sessions.truncate(MAX_SESSION_COUNT - 1);
         self.sessions.push_front(session);
+        self.has_new_identity = false;
         // Only a live process can complete a handshake that starts after this point, so incarnations never go back.
         self.pending.clear();
         (self.hello, self.response, self.is_invited) = (None, None, false);
@@ -295,7 +300,11 @@ impl Link {
     fn needs_handshake(&self, now: Time, policy: &RekeyPolicy) -> bool {
         let max_silence = self.config.interval.saturating_mul(SILENCE_TICKS).max(MIN_SILENCE);
         self.sessions.front().is_none_or(|session| {
-            self.is_invited || now - session.activity_time > max_silence || session.channel.needs_rekey(now, policy)
+            self.is_invited
+                || now - session.activity_time > max_silence
+                || self.has_new_identity
+                || session.peer.is_expired()
+                || session.channel.needs_rekey(now, policy)
         })
     }
 

@@ -52,14 +52,25 @@ pub struct StreamLimits {
 /// The datagrams of one tick for one connection.
 pub(super) struct OutgoingTick {
     pub connection_id: u32,
+    /// When the node has sent it.
+    pub time: Time,
     pub datagram_size: usize,
     pub datagrams: Vec<u8>,
+}
+
+impl OutgoingTick {
+    /// A tick that has waited longer is not sent.
+    const MAX_LATENESS: Duration = Duration::from_secs(1);
+
+    pub fn is_missed(&self, now: Time) -> bool {
+        now - self.time > Self::MAX_LATENESS
+    }
 }
 
 /// What the two threads share. The link thread only tries the locks.
 pub(super) struct Queues {
     pub incoming: Mutex<VecDeque<(SocketAddr, Vec<u8>)>>,
-    pub outgoing: Mutex<Vec<OutgoingTick>>,
+    pub outgoing: Mutex<VecDeque<OutgoingTick>>,
     pub connection_count: AtomicUsize,
     pub waker: Waker,
 }
@@ -163,7 +174,12 @@ impl Listener {
 
     fn send_ticks(&mut self, now: Time) {
         let ticks = std::mem::take(&mut *lock(&self.queues.outgoing));
-        for OutgoingTick { connection_id, datagram_size, datagrams } in ticks {
+        // After a pause of this thread, the missed ticks are dropped as on UDP.
+        let newest_times: HashMap<_, _> = ticks.iter().map(|tick| (tick.connection_id, tick.time)).collect();
+        let is_current = |tick: &OutgoingTick| {
+            tick.time == newest_times[&tick.connection_id] && !tick.is_missed(crate::read_clock().time)
+        };
+        for OutgoingTick { connection_id, datagram_size, datagrams, .. } in ticks.into_iter().filter(is_current) {
             let Some(connection) = self.connections.get_mut(&connection_id) else { continue };
             let State::Open(stream) = &mut connection.state else { continue };
             connection.deadline = now + self.limits.idle_timeout;

@@ -69,10 +69,18 @@ impl<N: Node> Node for StreamNode<N> {
             now = read_clock();
         }
         if now.time >= self.node.get_next_deadline() {
-            self.node.handle_timeout(now, &mut Router { udp: output, ticks: &mut self.outgoing });
+            self.node.handle_timeout(now, &mut Router { time: now.time, udp: output, ticks: &mut self.outgoing });
         }
-        let append_ticks =
-            |ticks: &mut Vec<_>| self.queues.outgoing.try_lock().map(|mut queue| queue.append(ticks)).is_ok();
+        let append_ticks = |ticks: &mut Vec<OutgoingTick>| {
+            self.queues
+                .outgoing
+                .try_lock()
+                .map(|mut queue| {
+                    while queue.pop_front_if(|tick| tick.is_missed(now.time)).is_some() {}
+                    queue.extend(ticks.drain(..));
+                })
+                .is_ok()
+        };
         if !self.outgoing.is_empty() && append_ticks(&mut self.outgoing) {
             // It fails only if the thread has ended.
             let _ = self.queues.waker.wake();
@@ -104,6 +112,7 @@ impl<N: Node> Node for StreamNode<N> {
 }
 
 struct Router<'a> {
+    time: Time,
     udp: &'a mut dyn Transmit,
     ticks: &'a mut Vec<OutgoingTick>,
 }
@@ -119,7 +128,10 @@ impl Transmit for Router<'_> {
         match destination {
             SocketAddr::V6(address) if address.flowinfo() == STREAM_FLOW_INFO => {
                 let (connection_id, datagrams) = (address.scope_id(), vec![0; size * count]);
-                &mut self.ticks.push_mut(OutgoingTick { connection_id, datagram_size: size, datagrams }).datagrams
+                &mut self
+                    .ticks
+                    .push_mut(OutgoingTick { connection_id, time: self.time, datagram_size: size, datagrams })
+                    .datagrams
             }
             _ => self.udp.allocate_datagrams(socket, destination, size, count),
         }

@@ -132,7 +132,9 @@ impl PhaseTable {
         let timely_indices = (next_tick..).take(timely_count).map(|tick| self.get_phase_index(tick));
         let is_current = |index: u32| current.is_some_and(|phase| phase.index == index);
         let wait = timely_indices.clone().position(is_current);
-        let near_phase = current.filter(|_| wait.is_some_and(|wait| wait <= JITTER_TICKS));
+        // Within a short tick, moves can wrap around instead of cancelling, which would change the rate of responses.
+        let max_wait = if self.is_tick_past_deadline() { JITTER_TICKS } else { self.max_wait_ticks };
+        let near_phase = current.filter(|_| wait.is_some_and(|wait| wait <= max_wait));
         let mut indices = near_phase.map(|phase| phase.index).into_iter().chain(timely_indices);
 
         let count_others = |index, is_reserved| {
@@ -217,6 +219,15 @@ mod tests {
         let phase = table.place_session(create_requester(3, 3, 1), None, 5);
         assert_eq!(table.place_session(create_requester(3, 3, 1), phase, 9), None);
         assert_eq!(table.get_sessions(5, true), [3]);
+    }
+
+    #[test]
+    fn jitter_moves_no_session_whose_tick_is_within_the_deadline() {
+        let (mut table, requester) = (PhaseTable::new(4, 4, 3), create_requester(0, 0, 1));
+        let phase = table.place_session(requester, None, 0);
+        for next_tick in (1..20).map(|index| 4 * index + index % 4) {
+            assert_eq!(table.place_session(requester, phase, next_tick), phase, "next_tick={next_tick}");
+        }
     }
 
     #[test]

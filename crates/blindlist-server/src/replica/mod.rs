@@ -148,6 +148,10 @@ impl Replica {
         self.keys.trust()
     }
 
+    pub fn keys_mut(&mut self) -> &mut NodeKeys {
+        &mut self.keys
+    }
+
     pub fn keys(&self) -> &NodeKeys {
         &self.keys
     }

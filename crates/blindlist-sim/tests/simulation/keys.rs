@@ -418,3 +418,33 @@ fn kept_statement_lets_no_revoked_frontend_answer_on_new_links() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn sessions_end_with_their_delegations() -> TestResult {
+    let mut simulation = Simulation::start(17, Parameters::default())?;
+    renew_party(&mut simulation, Party::A);
+    let hosts = simulation.cluster().find_servers(|node| node.party == Party::A && node.role != Role::Store);
+    simulation.run_with_fault(crash_hosts(&hosts, DiskFault::Current), SECOND)?;
+    simulation.wait_for_recovery()?;
+    simulation.advance_calendar(91 * DAY);
+    simulation.run_for(30 * SECOND)?;
+    let [worker, frontend] =
+        [Role::Worker, Role::Frontend].map(|role| find_host(&simulation, NodeId::new(Operator::A, role, 0)));
+    let cluster = simulation.cluster();
+    assert_eq!(cluster.get_worker_status(worker).unwrap().responsive_store_count, 0);
+    assert_eq!(cluster.get_frontend_status(frontend).unwrap().lease_count, 0);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the node has not learned of its revocation")]
+fn known_issue_411_revoked_node_reports_its_revocation_without_a_reload() {
+    let (mut simulation, node) =
+        (Simulation::start(18, Parameters::default()).unwrap(), NodeId::new(Operator::A, Role::Worker, 0));
+    let stolen = simulation.deployment().secrets[&node].clone();
+    revoke_key(&mut simulation, &stolen);
+    simulation.reload_servers(Party::A, |other| other.party == Party::A && other.role == Role::Store);
+    simulation.run_for(BEYOND_FRESHNESS).unwrap();
+    let status = simulation.get_key_status(find_host(&simulation, node)).unwrap();
+    assert!(status.is_revoked, "the node has not learned of its revocation");
+}
