@@ -2,7 +2,7 @@
 //!
 //! A restore abandons the versions after its backup, and a disk that holds them may return. Its certificates are valid,
 //! so only the parent links tell the two histories apart. Nodes of different histories ignore each other's reports, and
-//! the one that a quorum of both operators contradicts exits. Neither a clock nor a number decides that.
+//! the one that a quorum of both operators contradicts exits.
 
 use blindlist_protocol::messages::replication::ReplicaReport;
 use blindlist_protocol::{CertifiedManifest, STORE_COUNT};
@@ -57,7 +57,7 @@ impl Replica {
         }
         self.peers.classify_peers(|report| classify_report(&self.archive.history, report));
         let saved = self.pipeline.saved;
-        let is_contradicted = self.peers.has_conflicting_quorums(now);
+        let is_contradicted = self.peers.has_conflicting_quorums(saved, now);
         if self.history().get_newest_number() > saved {
             // Certificates whose versions the node has not saved bind it to nothing.
             if (is_contradicted || self.peers.count_conflicting_own_stores() == STORE_COUNT - 1) && self.is_idle() {

@@ -1,7 +1,7 @@
 //! What the peers' reports, summaries and certificates show about restores and other histories.
 
 use blindlist_protocol::messages::replication::{Recovery, ReplicaReport, ReplicaSummary};
-use blindlist_protocol::{CertifiedManifest, Operator, Role, STORE_QUORUM};
+use blindlist_protocol::{CertifiedManifest, Operator, Role, STORE_QUORUM, get_restore_prefix};
 use blindlist_runtime::{Now, Time};
 
 use super::{Peer, Peers};
@@ -59,9 +59,13 @@ impl Peers {
 
     /// Returns whether a quorum of each operator has saved versions of another history.
     ///
-    /// A leading publisher stands for one of them, since it has led both.
-    pub fn has_conflicting_quorums(&self, now: Now) -> bool {
+    /// A leading publisher stands for one of them, since it has led both. Peers from before the restore that led to the
+    /// version `saved` do not count: if theirs is the live history, it first jumps above that number.
+    pub fn has_conflicting_quorums(&self, saved: u64, now: Now) -> bool {
         let conflicting = self.iter_responsive_peers(now).filter(|peer| peer.process.lineage == Lineage::Conflicting);
+        let conflicting = conflicting.filter(|peer| {
+            peer.report.as_ref().is_some_and(|report| get_restore_prefix(report.saved) >= get_restore_prefix(saved))
+        });
         let has_leader = conflicting.clone().any(|peer| {
             peer.node.role == Role::Publisher
                 && peer.report.as_ref().is_some_and(|report| report.recovery == Recovery::CaughtUp)
