@@ -28,7 +28,10 @@ def run_scenario(root):
     cluster.start_nodes(REPLICAS)
     cluster.wait_until_ready()
     confirmed_version = cluster.publish_update({"restored.example": "restored"})
-    get_answer = lambda: cluster.check_hosts("restored.example")[0]
+
+    def get_answer():
+        return cluster.check_hosts("restored.example")[0]
+
     wait_until(lambda: get_answer()["status"] == "listed", 60, "the agent does not follow the restore")
 
     for name in RETURNING_NAMES:

@@ -16,9 +16,12 @@ impl Publisher {
         *is_restoring &= saved.epoch != epoch;
     }
 
-    /// Returns whether the restored stores may not have heard their workers and frontends yet.
+    /// Returns whether stores that may have been restored have not had the time to hear their workers and frontends.
     pub(super) fn is_awaiting_evidence(&self, now: Now) -> bool {
-        self.is_restoring == Some(true) && !self.replica.peers().has_settled_quorums(now)
+        let peers = self.replica.peers();
+        let has_vouching_store = peers.iter_reports().any(|(_, _, report)| report.current.is_some());
+        self.is_restoring.is_some_and(|is_restoring| is_restoring || !has_vouching_store)
+            && !peers.has_settled_quorums(now)
     }
 
     /// Returns the number of the next version, unless it is that of the parent plus 1.
