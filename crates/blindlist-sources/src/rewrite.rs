@@ -125,7 +125,7 @@ impl<'a> Resolver<'a> {
             let result = self.resolve_entry(&hash, &mut entry, old_record.is_some());
             let (record, held) = result.map_or_else(|held| (None, Some(held)), |record| (record, None));
             let value = entry.encode(self.catalog.get_default_origin(), record.as_ref());
-            if record != old_record {
+            if record != old_record || record.is_none() {
                 update.changes.push(record.map_or(Change::Delete(hash), Change::Upsert));
             }
             if held.as_ref() != self.catalog.held.get(&hash) {

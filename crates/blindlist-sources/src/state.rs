@@ -1,5 +1,7 @@
 //! A saved version with the updates that will form its successor.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use blindlist_table::{Applied, Change, ChangeCounts, Metadata, Record, Table, TableError, get_max_metadata_size};
 use rayon::prelude::*;
 
@@ -9,10 +11,13 @@ use crate::{Hash, PopularHosts, SourceError};
 /// The changes that one operation makes.
 #[derive(Default)]
 pub struct Update {
-    /// The changes to the table. Those of an operation are sorted by hash, and each has an effect.
+    /// The changes to the table. Those of an operation are sorted by hash, and each upsert has an effect. A delete
+    /// of an absent record makes the publisher verify its rows, in which damage could hide it.
     pub changes: Vec<Change>,
     /// The input of [`Metadata::apply_changes`].
     pub metadata_changes: Vec<u8>,
+    /// Whether the changes depend on every record of the table.
+    pub reads_whole_table: bool,
 }
 
 /// A list with the sources of its entries.
@@ -25,6 +30,7 @@ pub struct Sources<'a> {
     layers: Vec<Vec<Change>>,
     /// The total size of the metadata changes of those updates.
     metadata_change_size: usize,
+    has_listed_hashes: AtomicBool,
     pub(crate) record_count: u64,
     pub(crate) metadata: Metadata,
     pub(crate) popular_hosts: &'a PopularHosts,
@@ -58,6 +64,7 @@ impl<'a> Sources<'a> {
             saved_metadata: metadata,
             layers: Vec::new(),
             metadata_change_size: 0,
+            has_listed_hashes: false.into(),
             record_count: staged.map_or(table.record_count(), Applied::get_previous_record_count),
             metadata: metadata.clone(),
             popular_hosts,
@@ -80,6 +87,7 @@ impl<'a> Sources<'a> {
     /// Returns the hashes of all records in ascending order.
     pub(crate) fn list_hashes(&self) -> Vec<Hash> {
         assert!(self.staged.is_none(), "edits run while no version is staged");
+        self.has_listed_hashes.store(true, Ordering::Relaxed);
         let changed_hashes = self.layers.iter().flatten().map(Change::hash);
         let mut hashes: Vec<_> = self.table.iter_records().map(|record| record.hash()).chain(changed_hashes).collect();
         hashes.par_sort_unstable();
@@ -91,9 +99,10 @@ impl<'a> Sources<'a> {
         }
     }
 
-    /// Counts `changes`, each of which has an effect.
+    /// Counts `changes`, whose upserts all have an effect.
     pub(crate) fn count_changes<'b>(&self, changes: impl ParallelIterator<Item = &'b Change>) -> ChangeCounts {
-        let changes: Vec<_> = changes.collect();
+        let changes: Vec<_> =
+            changes.filter(|change| get_upsert(change).is_some() || self.is_listed(&change.hash())).collect();
         let removed = changes.par_iter().filter(|change| get_upsert(change).is_none()).count() as u64;
         let added = changes.par_iter().filter(|change| !self.is_listed(&change.hash())).count() as u64;
         ChangeCounts { added, changed: changes.len() as u64 - added - removed, removed }
@@ -131,6 +140,7 @@ impl<'a> Sources<'a> {
         Update {
             changes: self.layers.into_iter().reduce(concatenate).unwrap_or_default(),
             metadata_changes: self.metadata.compute_changes(self.saved_metadata),
+            reads_whole_table: self.has_listed_hashes.into_inner(),
         }
     }
 }

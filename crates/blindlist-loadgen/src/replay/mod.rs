@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use blindlist_api::publisher_api::PublishOptions;
+use blindlist_api::publisher_api::{PublishOptions, SizeOverrides};
 use blindlist_deploy::config::read_toml;
 use blindlist_launcher::LocalCluster;
 use blindlist_protocol::{DeploymentSpec, Operator, Profile};
@@ -55,9 +55,12 @@ pub struct ReplayOptions {
     /// First port of the local cluster [default: a free range]
     #[arg(long, conflicts_with = "client_config")]
     pub base_port: Option<u16>,
-    /// Replace the list behind --publisher-socket even if its size falls or rises by a large amount
-    #[arg(long, visible_alias = "allow-growth")]
+    /// Replace the list behind --publisher-socket even if its size falls by a large amount
+    #[arg(long)]
     pub allow_shrink: bool,
+    /// Replace the list behind --publisher-socket even if its size rises by a large amount
+    #[arg(long)]
+    pub allow_growth: bool,
     /// Fail above this share of slots that are not on time [default: the value in workload.json, or 0.001]
     #[arg(long, value_parser = parse_share)]
     pub max_missed_slot_share: Option<f64>,
@@ -129,7 +132,7 @@ pub fn run_replay(
     pool.create_session_starter()(clients.len());
     let list = cluster.is_none().then_some(&workload.sources[0].changes[..]);
     let overrides = PublishOptions {
-        accept_size: options.allow_shrink,
+        size_overrides: Some(SizeOverrides { allow_shrink: options.allow_shrink, allow_growth: options.allow_growth }),
         hold_popular_sites: cluster.is_none(),
         ..PublishOptions::default()
     };

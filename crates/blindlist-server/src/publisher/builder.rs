@@ -79,8 +79,13 @@ impl VersionBuilder {
         let table = list.as_ref().map_or(&empty_table, List::table);
         let parent_metadata = list.as_ref().map(List::get_base_metadata).cloned().unwrap_or_default();
         let edit = (request.planner)(table, &parent_metadata).map_err(PublishError::Rejected)?;
-        let verify_rows =
-            || if edit.replace { table.verify_all_parts() } else { table.verify_candidate_rows(&edit.changes) };
+        let verify_rows = || {
+            if edit.replace || edit.reads_whole_table {
+                table.verify_all_parts()
+            } else {
+                table.verify_candidate_rows(&edit.changes)
+            }
+        };
         if list.is_some() && !verify_rows() {
             return Err(PublishError::CorruptMemory);
         }

@@ -25,6 +25,8 @@ pub struct Edit {
     pub replace: bool,
     /// The input of [`Metadata::apply_changes`].
     pub metadata_changes: Vec<u8>,
+    /// Whether the changes depend on every record, so that the whole table must be intact.
+    pub reads_whole_table: bool,
 }
 
 impl From<Vec<Change>> for Edit {

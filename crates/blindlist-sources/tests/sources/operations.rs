@@ -46,7 +46,7 @@ impl List {
     fn open_sources(&self) -> Sources<'_> {
         let mut sources = Sources::open(&self.table, None, &self.metadata, &self.popular_hosts).unwrap();
         for (changes, metadata_changes) in self.pending_updates.clone() {
-            sources.apply_update(Update { changes, metadata_changes }).unwrap();
+            sources.apply_update(Update { changes, metadata_changes, ..Update::default() }).unwrap();
         }
         sources
     }
@@ -284,4 +284,24 @@ fn manual_entry_without_a_threat_type_takes_that_of_a_feed() {
     list.update_feeds(FeedAction::Import, &[("feed", contents.clone())]);
     list.publish_manually(ManualMode::Update, create_upserts(&parse_contents("a.test/")));
     list.expect_contents(&contents);
+}
+
+#[test]
+fn removal_of_a_damaged_record_makes_the_publisher_verify_it() {
+    let hash = hash_expression("a.test/");
+    let removals: [&dyn Fn(&mut List); 3] = [
+        &|list| list.set_feed("feed", "b.test/"),
+        &|list| list.publish_manually(ManualMode::Update, vec![Change::Delete(hash)]),
+        &|list| list.publish_manually(ManualMode::Replace, create_upserts(&parse_contents("b.test/"))),
+    ];
+    for (index, remove_record) in removals.into_iter().enumerate() {
+        let mut list = List::new(100);
+        list.set_feed("feed", "a.test/ b.test/");
+        list.save_version();
+        list.table.flip_record_bit(&hash, 160);
+        remove_record(&mut list);
+        let update = list.open_sources().into_update();
+        assert!(!list.table.verify_candidate_rows(&update.changes), "index={index}");
+        assert_eq!(update.reads_whole_table, index == 2);
+    }
 }

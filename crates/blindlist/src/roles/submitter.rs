@@ -67,8 +67,8 @@ impl VersionWriter for Submitter {
         let _guard = dry_run.then(|| lock(&self.dry_run_lock));
         let request = Request {
             planner: Box::new(move |table, metadata| {
-                let Update { changes, metadata_changes } = planner(table, metadata)?;
-                Ok(Edit { changes, replace: false, metadata_changes })
+                let Update { changes, metadata_changes, reads_whole_table } = planner(table, metadata)?;
+                Ok(Edit { changes, replace: false, metadata_changes, reads_whole_table })
             }),
             mode: if dry_run { RequestMode::DryRun } else { RequestMode::Write },
         };

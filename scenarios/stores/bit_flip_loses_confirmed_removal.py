@@ -1,0 +1,96 @@
+"""DUR8, PUB1, PUB11: one flipped bit in the publisher's table makes a confirmed removal have no effect, permanently.
+
+    bit_flip_loses_confirmed_removal.py [delete|publish|feed] [--control]
+
+The bit is in the hash of the record that the operation removes. The publisher is then restarted, which repairs its memory.
+"""
+
+import hashlib
+import json
+import os
+import re
+import sys
+import time
+from pathlib import Path
+
+from common import IS_CONTROL, Cluster, HarnessError, log_message, run_checked, run_test, wait_until
+
+OPERATION = next((argument for argument in sys.argv[1:] if not argument.startswith("--")), "delete")
+HOST, DETAIL = "false-positive.example", "the record to remove"
+
+
+def flip_record_bit(pid):
+    """Flips one hash bit of each whole 256-byte cell with the record, and returns the number of cells."""
+    cell = (hashlib.sha256(f"{HOST}/".encode()).digest() + bytes([1, len(DETAIL)]) + DETAIL.encode()).ljust(256, b"\0")
+    cell_count = 0
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        for fields in map(str.split, Path(f"/proc/{pid}/maps").read_text().splitlines()):
+            start, end = (int(text, 16) for text in fields[0].split("-"))
+            if fields[1].startswith("rw") and end - start < 1 << 29:
+                for match in re.finditer(re.escape(cell), os.pread(memory.fileno(), end - start, start)):
+                    os.pwrite(memory.fileno(), bytes([cell[20] ^ (not IS_CONTROL)]), start + match.start() + 20)
+                    cell_count += 1
+    return cell_count
+
+
+def write_list(path, has_host):
+    details = {f"listed-{index}.example": "other" for index in range(200)} | ({HOST: DETAIL} if has_host else {})
+    path.with_name(".list").write_text(
+        "".join(
+            json.dumps({"url": host, "threat_type": "malware", "detail": detail}) + "\n"
+            for host, detail in sorted(details.items())
+        )
+    )
+    path.with_name(".list").replace(path)
+
+
+def check_removal(root):
+    (root / "feeds").mkdir()
+    list_path = root / "feeds" / "list.jsonl"
+    write_list(list_path, True)
+    feed_options = ["--feed-directory", root / "feeds", "--set", "generation.publish_interval_ms=2000"] * (
+        OPERATION == "feed"
+    )
+    cluster = Cluster(
+        root, options=["--profile", "fleet", "--tick-ms", 500, "--clients", 4, *feed_options], max_records=100000
+    )
+    config = ["--config", cluster.get_config("publisher-0")]
+
+    def restart_publisher():
+        cluster.stop_node("publisher-0")
+        cluster.start_node("publisher-0")
+        cluster.wait_until_ready(["publisher-0"])
+
+    cluster.start_nodes()
+    wait_until(lambda: cluster.get_status("publisher-0"), 30, "publisher-0 does not respond")
+    if OPERATION != "feed":
+        run_checked("publish", *config, list_path)
+    cluster.wait_until_ready()
+    wait_until(lambda: cluster.check_hosts(HOST)[0]["status"] == "listed", 30, f"{HOST} is not listed")
+    # After a start, the periodic verification begins with the first part, and rarely reaches the record within seconds.
+    restart_publisher()
+    cell_count = flip_record_bit(cluster.processes["publisher-0"].pid)
+    if not cell_count:
+        raise HarnessError("the record is not in the memory of publisher-0")
+    write_list(list_path, False)
+    if OPERATION == "delete":
+        output = f"version {cluster.publish_update({HOST: None})}"
+    elif OPERATION == "feed":
+        time.sleep(10)
+        output = run_checked("feeds", "status", *config)
+    else:
+        output = run_checked("publish", *config, list_path)
+    log_message(f"cell_count={cell_count}; {OPERATION} exited with 0: {output[:300]}")
+    restart_publisher()
+    time.sleep(6 * (OPERATION == "feed"))
+    version = cluster.publish_update({"later.example": "later"})
+    wait_until(lambda: cluster.get_version("agent") >= version, 30, f"the agent does not reach version {version}")
+    answer = cluster.check_hosts(HOST)[0]
+    log_message(f"answer: {answer}")
+    if answer["status"] == "refused":
+        raise HarnessError("the check was refused")
+    if answer["status"] == "listed":
+        return f"{HOST} is listed in version {answer['version']}, after its removal was confirmed"
+
+
+run_test(check_removal, 170)
