@@ -8,6 +8,6 @@
 
 **Fix.** The planner emits a delete for every edited entry that has no record. An operation that lists all records (`publish`, `rollback`, `feeds reset`) has the whole table verified.
 
-**Tests.** `removal_of_a_damaged_record_makes_the_publisher_verify_it` and `bit_flip_loses_confirmed_removal.py`.
+**Tests.** `removal_of_a_damaged_record_makes_the_publisher_verify_it` and `bit_flip_loses_confirmed_removal.py`, which now repeats a command that reports corrupt memory.
 
 **Cost.** Those three commands hash the whole table once; the time was not measured.

@@ -1,5 +1,5 @@
 # variant: --host-listed
-# expected-failure: 307
+
 """PUB13 (CHANGELOG: "`allow` fails if the site would stay listed"): `allow HOST` exits with 0 and leaves HOST/kit listed.
 
 With --host-listed the feed also has HOST, and `allow` does not even warn. Control: the argument is the blocked URL.

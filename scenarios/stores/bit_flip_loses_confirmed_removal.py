@@ -5,6 +5,8 @@
 The bit is in the hash of the record that the operation removes. The publisher is then restarted, which repairs its memory.
 """
 
+# variant: publish
+# variant: feed
 import hashlib
 import json
 import os
@@ -73,13 +75,22 @@ def check_removal(root):
     if not cell_count:
         raise HarnessError("the record is not in the memory of publisher-0")
     write_list(list_path, False)
-    if OPERATION == "delete":
-        output = f"version {cluster.publish_update({HOST: None})}"
-    elif OPERATION == "feed":
-        time.sleep(10)
-        output = run_checked("feeds", "status", *config)
-    else:
-        output = run_checked("publish", *config, list_path)
+
+    def remove_record():
+        if OPERATION == "delete":
+            return f"version {cluster.publish_update({HOST: None})}"
+        if OPERATION == "feed":
+            time.sleep(10)
+            return run_checked("feeds", "status", *config)
+        return run_checked("publish", *config, list_path)
+
+    try:
+        output = remove_record()
+    except HarnessError as error:
+        if "memory was corrupt" not in str(error):
+            raise
+        restart_publisher()
+        output = remove_record()
     log_message(f"cell_count={cell_count}; {OPERATION} exited with 0: {output[:300]}")
     restart_publisher()
     time.sleep(6 * (OPERATION == "feed"))

@@ -152,6 +152,9 @@ pub struct AllowResult {
     pub report: PublishReport,
     /// The expressions that were not listed before.
     pub not_listed: Vec<String>,
+    /// The first entries of feeds that stay listed below an allowed host or directory.
+    #[serde(default)]
+    pub still_listed: Vec<String>,
 }
 
 /// The publisher's answer.

@@ -1,6 +1,6 @@
 //! The files of a watched feed directory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -9,10 +9,11 @@ use std::{fs, io};
 
 use blindlist_feed::{FeedSettings, ImportOptions, RefusalReason, import_files};
 use blindlist_table::Change;
+use blindlist_url::CanonicalUrl;
 
-use crate::ParsedFile;
 use crate::file_access::FileAccess;
 use crate::history::{FileTime, SettingsVersion};
+use crate::{ParsedFile, narrower_entries};
 
 /// The file of the directory that has the settings of each feed.
 const SETTINGS_FILE_NAME: &str = "feeds.toml";
@@ -182,6 +183,13 @@ impl FeedDirectory {
             .ok()
             .and_then(|now| now.checked_sub(Duration::new(seconds.max(0) as u64, nanoseconds as u32)));
         std::thread::sleep(self.debounce_interval.saturating_sub(age.unwrap_or_default().max(listing_time.elapsed())));
+    }
+
+    /// Returns the expressions in `file` that one of `parents` covers.
+    pub(crate) fn search_file(&self, file: &FeedFile, parents: Vec<CanonicalUrl>) -> io::Result<BTreeSet<String>> {
+        self.access.run_operation(&file.path, READ_TIMEOUT, move |path, report_progress| {
+            narrower_entries::search_file(path, &parents, report_progress)
+        })?
     }
 
     /// Parses `file`, unless it has changed since it was listed.

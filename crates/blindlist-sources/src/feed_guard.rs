@@ -13,6 +13,8 @@ const PEAK_WINDOW_SECONDS: u64 = 24 * 3600;
 const SAME_SIZE_DIVISOR: u64 = 100;
 /// The same for a rolling window.
 const SAME_WINDOW_SIZE_DIVISOR: u64 = 5;
+/// A part of a feed that is below its count divided by this is negligible.
+const NEGLIGIBLE_DIVISOR: u64 = 10;
 /// A few unknown entries in place of over this many times as many are the links of an error response.
 const ERROR_RESPONSE_FACTOR: u64 = 10;
 
@@ -126,7 +128,14 @@ impl FeedState {
             is_fall && !is_rolling_window && peak_count > SHORT_LIST_ENTRIES && entry_count < peak_count / PEAK_DIVISOR;
         let is_turnover =
             !is_fall && (is_rolling_window || difference.shared_count == 0 || self.history.last_entries.is_empty());
-        let is_unconfirmed = comparison.may_be_cut() && !is_turnover && !has_held_size && !reaches_held_end;
+        // If a window's exports have almost nothing in common, a whole file would remove the same entries.
+        let replaces_entries = difference.shared_count < previous_count.min(entry_count) / NEGLIGIBLE_DIVISOR;
+        let is_next_batch = is_rolling_window
+            && replaces_entries
+            && self.history.replaces_entries
+            && entry_count > previous_count / NEGLIGIBLE_DIVISOR;
+        let is_unconfirmed =
+            comparison.may_be_cut() && !is_turnover && !is_next_batch && !has_held_size && !reaches_held_end;
         let is_grown = comparison.is_large_rise(self.history.last_nonzero_count);
         let is_error_response = difference.shared_count == 0
             && (1..=FEW_ENTRIES).contains(&entry_count)
@@ -141,6 +150,7 @@ impl FeedState {
         if may_remove {
             let is_repeat = self.history.count_later_files(file).is_some_and(|count| count > 0);
             self.accept_file(file);
+            self.history.replaces_entries = replaces_entries;
             if !reaches_held_end {
                 // A feed without final terminators has one when it is truncated at the end of a line.
                 let is_whole = previous_count == 0 || difference.has_previous_last_entry;

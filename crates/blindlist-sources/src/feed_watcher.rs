@@ -7,18 +7,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use blindlist_runtime::lock;
+use blindlist_url::hash_expression;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::FeedState;
 use crate::feed_files::{FeedFile, may_be_temporary};
 use crate::{
     EditContext, Failure, FeedAction, FeedBatch, FeedDirectory, FeedRefusal, HeldEntry, ListEditor, PublishReport,
-    SizeOverrides,
+    SizeOverrides, parse_argument,
 };
 
 /// The name under which [`FeedsReport::feeds`] has the feed directory itself.
 pub const FEED_DIRECTORY_NAME: &str = ".";
 
+const MAX_NARROWER_ENTRIES: usize = 20;
 const MISSING_FAULT: &str = "missing: its entries stay until the file returns or `feeds accept` removes them";
 const TEMPORARY_FAULT: &str = "refused: its name is like that of a temporary file; if it is a feed, run `feeds accept`";
 
@@ -234,6 +236,27 @@ impl FeedWatcher {
             self.editor.edit_list(context, move |sources| Ok((sources.reset_to_feeds(overrides)?, ())))?;
         self.refresh_held_entries();
         Ok(report)
+    }
+
+    /// Returns listed entries of the feeds' files that are below the hosts and directories among `urls`.
+    pub fn find_narrower_entries(&self, urls: &[String]) -> Result<Vec<String>, Failure> {
+        let urls: Vec<_> = urls.iter().flat_map(|url| parse_argument(url)).map(|location| location.url).collect();
+        let parents: Vec<_> = urls.iter().filter(|url| url.covers_subpaths()).cloned().collect();
+        if parents.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut expressions = BTreeSet::new();
+        for (name, file) in self.directory.list_files().unwrap_or_default() {
+            match file.and_then(|file| self.directory.search_file(&file, parents.clone())) {
+                Ok(found) => expressions.extend(found),
+                Err(error) => tracing::warn!("cannot search the feed {name:?} for narrower entries: {error}"),
+            }
+        }
+        expressions.retain(|expression| urls.iter().all(|url| url.as_entry_expression() != expression));
+        self.editor.query_list(|sources| {
+            let listed = expressions.into_iter().filter(|expression| sources.is_listed(&hash_expression(expression)));
+            Ok(listed.take(MAX_NARROWER_ENTRIES).collect())
+        })
     }
 
     /// Returns the report for the saved version. Just after a start it waits for the first poll.

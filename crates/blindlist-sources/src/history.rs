@@ -54,6 +54,8 @@ pub(crate) struct FeedHistory {
     pub last_nonzero_count: u64,
     /// Whether the present file had new entries when it was first imported.
     pub adds_entries: bool,
+    /// Whether the last accepted file kept almost none of its predecessor's entries.
+    pub replaces_entries: bool,
     pub held_file: Option<HeldFile>,
     /// Why the present file, although it is applied, may be damaged or old.
     pub notice: Option<String>,

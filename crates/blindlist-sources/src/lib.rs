@@ -19,6 +19,7 @@ mod guard;
 mod history;
 mod input;
 mod manual;
+mod narrower_entries;
 mod popular_sites;
 mod provenance;
 mod rewrite;

@@ -3,10 +3,10 @@
 use std::fs::{self, File};
 use std::time::{Duration, UNIX_EPOCH};
 
-use blindlist_sources::{EditContext, SizeOverrides, Update};
+use blindlist_sources::{EditContext, ManualMode, SizeOverrides, Update};
 use blindlist_table::Change;
 
-use crate::harness::{Publisher, format_hosts, parse_records};
+use crate::harness::{Publisher, create_options, format_hosts, parse_records};
 
 fn write_dated_file(publisher: &Publisher, name: &str, contents: &str, day: u64) {
     publisher.write_file(name, contents);
@@ -163,4 +163,24 @@ fn feed_that_does_not_fit_blocks_no_withdrawal() {
     assert_eq!(publisher.update_feed("recent", format_hosts("c", 0..50)), "refused");
     assert_eq!(publisher.update_feed("good", format_hosts("a", 1..80)), "ok");
     assert!(!publisher.is_listed("a-0.example/"));
+}
+
+#[test]
+fn entries_of_feeds_below_an_allowed_host_are_found() {
+    let publisher = Publisher::new();
+    publisher.update_feed("a", "shop.example\nhxxps://shop[.]example/a\n# shop.example/comment\nmyshop.example\n");
+    publisher.update_feed("b", "||b.shop.example^\n");
+    publisher.update_feed("c", r#"[{"url":"https:\/\/SHOP.example\/c"}]"#);
+    publisher.update_feed("d", "id,url,detail\n1,shop.example/d,kit\n");
+    let entries = publisher.watcher.find_narrower_entries(&["shop.example".into()]).unwrap();
+    assert_eq!(entries, ["b.shop.example/", "shop.example/a", "shop.example/c", "shop.example/d"]);
+}
+
+#[test]
+#[should_panic(expected = "the published entry is not found")]
+fn known_issue_307_published_entry_below_an_allowed_host_is_found() {
+    let publisher = Publisher::new();
+    publisher.publish_text("shop.example/kit\n", create_options(ManualMode::Update)).unwrap();
+    let entries = publisher.watcher.find_narrower_entries(&["shop.example".into()]).unwrap();
+    assert!(!entries.is_empty(), "the published entry is not found");
 }

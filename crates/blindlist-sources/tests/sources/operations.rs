@@ -302,6 +302,9 @@ fn removal_of_a_damaged_record_makes_the_publisher_verify_it() {
         remove_record(&mut list);
         let update = list.open_sources().into_update();
         assert!(!list.table.verify_candidate_rows(&update.changes), "index={index}");
-        assert_eq!(update.reads_whole_table, index == 2);
     }
+    let list = List::new(100);
+    let sources = list.open_sources();
+    sources.publish_manually(Vec::new(), &create_options(ManualMode::Replace)).unwrap();
+    assert!(sources.into_update().reads_whole_table);
 }

@@ -185,7 +185,7 @@ fn rolling_window_follows_any_size_but_a_prefix_of_its_contents() {
     publisher.write_file("feeds.toml", ROLLING_SETTINGS);
     publisher.watcher.poll_directory();
     publisher.expect_list(format_hosts("a", 990..1010));
-    for indices in [1000..6000, 5000..6000, 7000..8000] {
+    for indices in [1000..6000, 5000..6000, 10_000..13_000, 7000..8000] {
         assert_eq!(publisher.update_feed("feed", format_hosts("a", indices.clone())), "ok");
         publisher.expect_list(format_hosts("a", indices));
     }

@@ -1,6 +1,6 @@
 //! `allow`: the publisher's allowlist.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use blindlist_api::publisher_api::{AllowResult, Command, send_command};
 
 use super::publisher_client::{WriteArguments, check_url_arguments};
@@ -10,7 +10,7 @@ use crate::output::{print_json, print_line, print_progress};
 pub struct Arguments {
     #[command(flatten)]
     write: WriteArguments,
-    /// Let the feeds list the URLs again, also after a manual delete or a rollback
+    /// Remove the URLs from the allowlist; for other URLs, end a manual delete or a rollback's removal
     #[arg(long)]
     remove: bool,
     /// Print the allowlist, one expression per line
@@ -38,5 +38,12 @@ pub fn run(Arguments { write, remove, list, urls }: Arguments) -> Result<()> {
              if a URL is blocked, pass that URL"
         ));
     }
-    print_json(&summary)
+    print_json(&summary)?;
+    let still_listed = &summary.result.still_listed;
+    ensure!(
+        still_listed.is_empty(),
+        "narrower entries stay listed; to unlist them, pass them too: {}",
+        still_listed.join(" ")
+    );
+    Ok(())
 }

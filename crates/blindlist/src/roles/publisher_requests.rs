@@ -92,10 +92,11 @@ impl RequestHandler {
         let create_context = |dry_run| EditContext { dry_run, ..context };
         Ok(match command {
             Command::Allow { urls, dry_run } => {
+                let arguments = urls.clone();
                 let (report, not_listed) =
                     self.editor.edit_list(create_context(dry_run), move |sources| sources.allow_urls(&urls))?;
                 self.watcher.refresh_held_entries();
-                json!(AllowResult { report, not_listed })
+                json!(AllowResult { report, not_listed, still_listed: self.watcher.find_narrower_entries(&arguments)? })
             }
             Command::Disallow { urls, dry_run } => {
                 json!(self.edit_list(create_context(dry_run), move |sources| sources.disallow_urls(&urls))?)

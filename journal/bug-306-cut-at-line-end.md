@@ -1,0 +1,35 @@
+# Bug 306: A file cut at a line end removed entries silently
+
+**Found by** a review of the manual, and reproduced by an independent tester of the publisher.
+
+**Symptoms.** Such a file removed 100 entries of a feed, 990 of 1,000 of a rolling window, and 601 of 3,000 through `publish`.
+
+**Cause.** The guard judged by counts, and one new entry counted as proof that a file was no prefix. `publish` did not know how the previous files ended.
+
+**Fix.** The state has the last six entries of each feed and of each file of the last `publish`. A file without them removes nothing until a later export confirms it, and `publish` refuses it if the list falls.
+
+No rule can separate these cuts from edits, because both give the same bytes after the same history. Each is applied with a notice:
+
+| The cut | Equals | Why it is applied |
+|---|---|---|
+| Loses at most five entries | The withdrawal of the last lines | That is how a person removes a false positive, and the next download repairs a cut |
+| Leaves a window, or a list of `publish`, within five of its size | Expiry of the oldest entries | Every file would be held |
+| Has only new entries, and about as many as before | A feed that replaces its entries | OpenPhish does that |
+| Occurs twice at the same size, in different exports | A real fall | Withdrawals would wait for a person |
+| Is in a list of `publish` with up to 100 entries | Any edit | Such lists are typed |
+| Keeps over a tenth of a window whose exports share almost nothing | A smaller export | A whole file would remove the same entries |
+
+The real histories of [list-guard.md](list-guard.md) were replayed without `feeds accept`. Each cell has the files after which the list differs from the file, and the longest run:
+
+| Feed | Files | No setting, before | After | `rolling_window`, before | After |
+|---|---|---|---|---|---|
+| ThreatFox, daily CSV | 80 | 74, 39 | 77, 67 | 1, 1 | 12, 3 |
+| ThreatFox addresses | 600 | 4, 1 | 3, 1 | 3, 1 | 3, 1 |
+| OpenPhish | 12,237 | 2,561, 2,561 | 2,959, 2,561 | 0 | 11, 2 |
+
+After the fix the list lacks entries of 1, 3 and 0 files; every other difference is a delayed withdrawal. Without the last row of the first table the daily CSV differed 37 times;
+the other two feeds were replayed only before that row was added. The manual test `history_of_a_rolling_feed_needs_no_person` allows a run of one, and so now fails on the first and third history.
+
+**Tests.** `cut_at_any_line_end_is_held_or_reported` and two scenarios. Cases of `publications.rs` and `watched_feeds.rs` that expected such cuts to pass now expect the hold.
+
+**Cost.** A feed whose oldest entries expire needs `rolling_window`, or every second file is held. `publish` of such a feed needs `--allow-shrink` when the list falls by over five. Each changed feed costs one more pass over the state.
