@@ -9,7 +9,8 @@ stores, the clients' versions expired.
 end of the old group's responses.
 
 **Fix.** A client releases its lease and joins another group after one to two times three ticks (at least 10 s) in which every slot was refused, or in
-which no listed version had two thirds of the freshness bound left. The wait doubles up to eight times while moves do not help. Its requests keep
+which no version was listed
+([bug 764](bug-764-clients-leave-serving-group.md)). The wait doubles up to eight times while moves do not help. Its requests keep
 their count, size and times throughout, and real and dummy slots are refused alike. The checker is unchanged by this fix: it already lets a link end
 with its release, as in a drain.
 

@@ -21,6 +21,11 @@ impl OperatorSilence {
         self.deadlines[operator.index()].get_or_insert(now + timeout);
     }
 
+    /// Withdraws a request to `operator` that had no usable transport. A silent operator stays silent.
+    pub fn cancel_request(&mut self, operator: Operator, now: Time) {
+        self.deadlines[operator.index()].take_if(|deadline| now < *deadline);
+    }
+
     /// Records a datagram from any frontend of `operator`.
     pub fn record_response(&mut self, operator: Operator) {
         self.deadlines[operator.index()] = None;

@@ -183,7 +183,11 @@ impl FilterLoader {
                 return now.time;
             }
             let now = read_clock();
+            // A damaged prefilter is not in `need`, but it still suspects URLs that an older one lacks.
+            let held_number = checker.get_filter_number().filter(|&number| Some(number) <= need.served_number);
+            let is_older = |filter: &VersionedFilter| Some(filter.get_number()) < held_number;
             if let Ok(StepOutcome::Complete(filter)) = &result
+                && !is_older(filter)
                 && need.filter.as_ref().is_none_or(|current| self.may_replace(&shared, current, filter))
             {
                 self.install_filter(&shared, filter.clone().into(), &read_clock);
@@ -191,7 +195,7 @@ impl FilterLoader {
             match result {
                 Ok(StepOutcome::AwaitingListing) => {}
                 // It could replace a prefilter that still answers.
-                Ok(StepOutcome::Advanced(_)) if need.filter.is_some() => {}
+                Ok(StepOutcome::Advanced(filter)) if need.filter.is_some() || is_older(&filter) => {}
                 Ok(StepOutcome::Advanced(filter)) => self.install_filter(&shared, filter.into(), &read_clock),
                 Ok(StepOutcome::Complete(_)) if self.is_outdated => {
                     let error = DownloadError::new(DownloadFault::Outdated, "no source has a current pointer");

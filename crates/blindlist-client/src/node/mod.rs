@@ -74,7 +74,7 @@ pub struct ClientNode {
     /// Confirmed directories that the filter worker must store.
     unsaved_directories: Vec<(Operator, Signed<Directory>)>,
     is_service_full: bool,
-    silence: OperatorSilence,
+    pub(crate) silence: OperatorSilence,
 }
 
 impl ClientNode {

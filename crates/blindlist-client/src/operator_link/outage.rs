@@ -16,8 +16,6 @@ const MAX_BACKOFF_FACTOR: u32 = 8;
 
 pub(super) struct OutageDetector {
     timeout: Duration,
-    /// Two thirds of the freshness bound, in which the client can move before its version expires.
-    min_validity_ms: u32,
     /// Whether a share and whether a refusal has arrived since the last tick.
     has_share: bool,
     has_refusal: bool,
@@ -31,7 +29,6 @@ impl OutageDetector {
     pub fn new(generation: &Generation) -> Self {
         Self {
             timeout: MIN_OUTAGE_TIMEOUT.max(3 * generation.request_interval()),
-            min_validity_ms: generation.freshness_ms / 3 * 2,
             has_share: false,
             has_refusal: false,
             remaining_time: None,
@@ -56,12 +53,11 @@ impl OutageDetector {
         statuses: impl Iterator<Item = &'a ResponseStatus>,
         random: &mut dyn Random,
     ) -> bool {
-        let get_validity_ms = |status: &ResponseStatus| status.versions.iter().map(|version| version.validity_ms).max();
-        let is_stale =
-            statuses.map(get_validity_ms).max().is_some_and(|validity| validity < Some(self.min_validity_ms));
+        // A falling validity is no reason to leave: if the stores cause it, every group has the same.
+        let is_stale = statuses.map(|status| status.versions.len()).max() == Some(0);
         let (has_share, has_refusal) = (std::mem::take(&mut self.has_share), std::mem::take(&mut self.has_refusal));
         let elapsed = now - std::mem::replace(&mut self.last_poll_time, now);
-        if has_share && !is_stale {
+        if has_share {
             (self.remaining_time, self.backoff_factor) = (None, 1);
             return false;
         }

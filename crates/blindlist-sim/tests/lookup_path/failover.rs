@@ -73,13 +73,22 @@ fn isolate_group(cluster: &mut Cluster, frontend_index: usize, role: Role) {
 
 #[test]
 fn client_leaves_a_group_that_is_cut_off_from_its_workers_or_stores() {
-    for (role, tick_count) in [(Role::Worker, 12), (Role::Store, 21)] {
+    for (role, tick_count) in [(Role::Worker, 12), (Role::Store, 33)] {
         let (mut cluster, frontend_index) = start_fleet_with_spare_cell(9);
         isolate_group(&mut cluster, frontend_index, role);
         cluster.world.run_for(tick_count * 30 * SECOND);
         cluster.submit_check(0, 3);
         assert_eq!(cluster.collect_results(35 * SECOND).answer_count, 1, "{role}");
         assert_eq!(cluster.get_frontend_report(Operator::A, 2 - frontend_index).lease_count, 1);
+    }
+}
+
+#[test]
+fn client_loses_no_slot_while_the_validity_of_its_version_runs_out() {
+    let (mut cluster, _) = start_fleet_with_spare_cell(9);
+    [0, 2].into_iter().for_each(|index| isolate_group(&mut cluster, index, Role::Store));
+    for tick_index in 0..18 {
+        assert_eq!(crate::outage::count_unserved_clients(&mut cluster, 30 * SECOND), 0, "tick_index={tick_index}");
     }
 }
 

@@ -103,6 +103,7 @@ impl Node for TransportNode {
                 }
                 if self.reachability.is_blocked(path.operator) && !path.has_attempted_stream {
                     link.cancel_timeout(path.address);
+                    self.node.silence.cancel_request(path.operator, now.time);
                 }
             }
         }
