@@ -10,9 +10,9 @@ canary downloaded only when its own prefilter needed it. No rule compared the ca
 
 **Fix.** Targets have a `generation` label, the rules join on it, and a successor must have another name. `DamagedFiles` also fires for a young
 process with a count above 0. `OperatorsDisagree` fires when the canary stays below what both operators listed two minutes earlier.
-The dead mirror is still open: the canary should fetch the pointer and the newest chunk list in each interval.
+The canary fetches the pointer and the newest chunk list in each interval, and reports a fault if no source has current ones.
 
 **Test.** Three cases in `deploy/prometheus/alerts_test.yml`, which failed before, and the scenarios `contracts/dead_publisher_fires_no_alert.py` and
-`contracts/damaged_file_at_start_fires_no_alert.py`. `contracts/failing_mirror_fires_no_alert.py` is expected to fail.
+`contracts/damaged_file_at_start_fires_no_alert.py`. `contracts/failing_mirror_fires_no_alert.py` covers the mirror.
 
 **Cost.** Existing sites need `init configure` for the label, which starts new time series.

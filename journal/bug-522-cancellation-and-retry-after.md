@@ -9,7 +9,7 @@
 mirror has chosen.
 
 **Fix.** An update keeps each source's `Retry-After`; only a change of network clears it.
-Cancellation is still open: it must reach every connection.
+Cancellation reaches every connection of the client.
 
 **Test.** The scenarios `embed/cancel_ignored_after_move.py` and `embed/retry_after_ignored_without_links.py`.
 

@@ -256,7 +256,7 @@ groups:
         for: 3m
         labels: {severity: critical, kind: cause}
         annotations:
-          summary: No mirror delivers the current prefilter. The canary's /status has the download_fault.
+          summary: No mirror delivers the current prefilter. The canary's /status has the download_fault or the source_fault.
       - record: blindlist:frontend_fault
         expr: group(blindlist:down{node=~".*-frontend-.*"} or blindlist_ready{role="frontend"} == 0)
       - alert: BlindlistOperatorsDisagree

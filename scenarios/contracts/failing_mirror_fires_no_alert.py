@@ -1,4 +1,3 @@
-# expected-failure: 519
 """OPS10: "Failing mirrors" must fire DownloadFailed, also while the updates are small enough for the links.
 
 The only mirror stops, so each new client has no protection. The control adds an update of 5,000 records.

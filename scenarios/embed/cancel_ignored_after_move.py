@@ -1,4 +1,3 @@
-# expected-failure: 522
 """CLI1: a cancelled check ends with `cancelled` unless it finishes first.
 
 After a move to another generation, cancelling a check that was submitted before the move has no effect.

@@ -11,6 +11,8 @@ use blindlist_runtime::{OsRandom, Random, lock, lower_thread_priority, read_cloc
 use blindlist_service::spawn_thread;
 use blindlist_url::CanonicalUrl;
 
+const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+
 /// A running canary.
 #[derive(Clone, Default)]
 pub struct Canary(Arc<Mutex<CanaryReport>>);
@@ -34,6 +36,15 @@ impl Canary {
                 if let CheckUpdate::Final(result) = update {
                     recorder.record_result((check_id as usize) < listed_count, &result);
                 }
+            }
+        })?;
+        let (source_checker, fault_recorder) = (checker.clone(), canary.clone());
+        // Small updates arrive in the links, so the canary's own prefilter shows no fault of the mirrors.
+        spawn_thread("canary-sources", move || {
+            loop {
+                let fault = source_checker.probe_filter_sources(read_clock());
+                lock(&fault_recorder.0).source_fault = fault;
+                std::thread::sleep(interval.max(MIN_PROBE_INTERVAL));
             }
         })?;
         spawn_thread("canary", move || {

@@ -48,7 +48,7 @@ pub fn add_agent_metrics(metrics: &mut Metrics, report: &AgentReport) {
     metrics.add_gauge("streams", "The open streams, which replace blocked UDP").set_count(report.stream_count);
     metrics.add_gauge("agent_protection", "The agent's protection state").set_by_label("state", [(state, true)]);
     metrics.add_gauge("agent_protection_cause", "Why the agent is not protected").set_variant("cause", report.protection.get_cause());
-    metrics.add_gauge("agent_download_fault", "Why the last download of prefilter files has failed").set_variant("fault", report.download_fault);
+    metrics.add_gauge("agent_download_fault", "Why the last download of prefilter files has failed").set_variant("fault", report.download_fault.or(report.canary.and_then(|canary| canary.source_fault)));
     metrics.add_gauge("agent_operator_version", "The newest version that the operator says it serves").set_by_label("operator", label_operators(report.operator_versions));
     metrics.add_gauge("agent_operator_key_serials", "The sum of the serials of the key statements that the operator announces").set_by_label("operator", label_operators(report.operator_key_serials));
     metrics.add_counter("agent_slots", "The agent's real and dummy slots").set_by_label("outcome", slots);

@@ -33,6 +33,9 @@ pub struct CanaryReport {
     pub listed: ResultCounts,
     /// Checks of URLs that must not be listed.
     pub unlisted: ResultCounts,
+    /// Why a new client could download no current prefilter.
+    #[serde(default)]
+    pub source_fault: Option<DownloadFault>,
 }
 
 /// Canary checks by result.

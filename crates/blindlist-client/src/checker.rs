@@ -92,7 +92,9 @@ impl Checker {
     /// Withdraws the unsent lookups of a check. Its one final update is then [`Refusal::Cancelled`], unless the check
     /// has finished, or is moving to another version or generation at this moment and finishes there.
     pub fn cancel_check(&self, now: Now, caller: CallerId, check_id: u64) {
-        lock(&self.get_shared().state).queue.cancel_check(now.time, caller, check_id);
+        for shared in self.list_nodes() {
+            lock(&shared.state).queue.cancel_check(now.time, caller, check_id);
+        }
     }
 
     /// Reports a wake or a change of network to a [`Client`](crate::Client), which starts new links that nobody can tie

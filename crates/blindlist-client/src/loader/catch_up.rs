@@ -213,7 +213,7 @@ fn fetch_newest_manifest(download: &mut Download<'_>, pointer: &FilterPointer) -
     Some(certified.manifest.get_unverified().clone())
 }
 
-fn is_pointer_old(pointer: &FilterPointer, need: &Need, now: Now) -> bool {
+pub(super) fn is_pointer_old(pointer: &FilterPointer, need: &Need, now: Now) -> bool {
     match need.served_number {
         Some(served) => served > pointer.version.number + MAX_LIVE_VERSIONS as u64,
         None => now.unix_seconds > pointer.get_issue_time().saturating_add(MAX_POINTER_AGE_SECONDS),

@@ -16,6 +16,7 @@
 
 mod catch_up;
 mod download;
+mod probe;
 mod receipts;
 
 use std::sync::Arc;
@@ -158,9 +159,7 @@ impl FilterLoader {
             need.is_listing_expected = self.has_links && need.served_number.is_none() && now.time < listing_deadline;
             let poll_interval = shared.trust.generation().freshness();
             let filter_number = need.filter.as_ref().map(VersionedFilter::get_number);
-            if std::mem::replace(&mut self.filter_number, filter_number) != filter_number {
-                (self.retry_time, self.retry_interval) = (Time(0), MIN_RETRY_INTERVAL);
-            }
+            self.record_filter_number(filter_number);
             if !is_needed {
                 // The client needs nothing while it adopts the result of a step, but may need the next one afterwards.
                 if !lock(&shared.view).is_filter_updating()
@@ -212,6 +211,13 @@ impl FilterLoader {
                 Err(_) if has_left_network(&shared, &self.has_new_network) => {}
                 Err(error) => self.record_failure(checker, now, &error),
             }
+        }
+    }
+
+    /// Ends the backoff if the client's prefilter has changed.
+    fn record_filter_number(&mut self, filter_number: Option<u64>) {
+        if std::mem::replace(&mut self.filter_number, filter_number) != filter_number {
+            (self.retry_time, self.retry_interval) = (Time(0), MIN_RETRY_INTERVAL);
         }
     }
 

@@ -31,6 +31,8 @@ pub(crate) struct Shared {
     pub filter_files: Mutex<Vec<VerifiedFilterFile>>,
     /// A configuration with the same trust anchors, whose directories the link thread has not taken.
     pub new_config: Mutex<Option<Box<VerifiedConfig>>>,
+    /// The locations and the fetcher of the loader's thread.
+    pub filter_sources: OnceLock<(Vec<String>, std::sync::Weak<dyn crate::Fetcher>)>,
     pub store: Arc<dyn ClientStore>,
     pub filters: SharedFilters,
     /// Whether the program has reported a change of network that the link thread has not handled.
@@ -99,6 +101,7 @@ impl Shared {
             view,
             filter_files: Mutex::default(),
             new_config: Mutex::default(),
+            filter_sources: OnceLock::new(),
             store,
             filters: options.shared_filters.clone(),
             has_network_change: false.into(),

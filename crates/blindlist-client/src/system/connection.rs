@@ -139,7 +139,8 @@ impl Connection {
         }
         let expand_source = |source: &String| source.replace(GENERATION_PLACEHOLDER, &generation.number.to_string());
         let (shared, store) = (Arc::clone(&self.shared), self.store.clone());
-        let sources = self.filter_sources.iter().map(expand_source).collect();
+        let sources: Vec<_> = self.filter_sources.iter().map(expand_source).collect();
+        shared.filter_sources.get_or_init(|| (sources.clone(), Arc::<SystemFetcher>::downgrade(&fetcher)));
         self.threads.push(LoaderTask { shared, store, sources, fetcher, has_new_network }.spawn_thread()?);
         Ok(true)
     }
