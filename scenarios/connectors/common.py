@@ -171,6 +171,9 @@ class Browser:
             "the extension did not start"
         )
         time.sleep(2)
+        assert wait_until(lambda: self.evaluate_in_extension("chrome.webRequest.onBeforeRequest.hasListeners()"), 30), (
+            "the extension has no listener"
+        )
 
     def read_messages(self):
         buffer = b""
@@ -263,6 +266,9 @@ class Browser:
         """Opens page_url in a new tab, runs setup_script there, and clicks a link to link_url. Returns the tab ID."""
         tab_id = self.open_tab(page_url)
         time.sleep(0.7)
+        assert wait_until(
+            lambda: self.evaluate_script(tab_id, "location.href !== 'about:blank' && !!document.body"), 10
+        ), f"{page_url} did not load"
         if setup_script:
             self.evaluate_script(tab_id, setup_script)
         self.evaluate_script(
