@@ -196,7 +196,7 @@ Entries of that range that this table omits are accepted for their stated reason
 
 ## Second reading of the changes since `a0def54`
 
-A reader who wrote none of them compared every changed or deleted line of a test, checker, scenario and CI script up to `1aba2ea`. The table omits changes that only follow
+A reader who wrote none of them compared every changed or deleted line of a test, checker, scenario and CI script up to `5eee20b`. The table omits changes that only follow
 a new signature, or add a case. [Bug 602](bug-602-loosened-checks.md) and [bug 603](bug-603-checker-exemptions.md) have the verdicts on earlier changes.
 
 | Change | Verdict |
@@ -213,3 +213,4 @@ a new signature, or add a case. [Bug 602](bug-602-loosened-checks.md) and [bug 6
 | An extension test waits for a covered page's commit, not its load | Accepted. That page is now paused, and the assertions are unchanged |
 | `known_safe_browsing_port_taken.py` uses the packaged socket unit | **Narrower.** It shows that the packaged port cannot be taken. A port that the agent binds itself, as in a local cluster, still can |
 | `.ci/checks/transports` adds no source routes | Stricter. They hid bug 505 |
+| `client_leaves_a_group_that_is_cut_off…` allows 33 ticks instead of 21 for a group without stores | **Weaker**, as the cost of [bug 764](bug-764-clients-leave-serving-group.md). The client now leaves only after its version has expired, so it is refused for some ticks |
