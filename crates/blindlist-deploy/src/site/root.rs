@@ -140,6 +140,8 @@ impl Site {
         nodes: &[NodeId],
         not_after: u64,
     ) -> Result<Vec<Delegation>, ApiError> {
+        // A restored site regains its statement even if a request is outdated, since only a push can replace that.
+        KeyLedger::open(self, key, plan.file.party)?.save_files(&key.root_key)?;
         let mut ledger = KeyLedger::open_with_delegations(self, key, plan)?;
         let read_request = |&node: &NodeId| {
             let KeyRequest { verifying_key, link_key } = read_toml(&self.get_request_file(node))?;
@@ -148,7 +150,8 @@ impl Site {
         let delegations = nodes.iter().map(read_request).collect::<Result<Vec<_>, ApiError>>()?;
         for delegation @ &Delegation { node, verifying_key, .. } in &delegations {
             if ledger.is_revoked(&verifying_key) {
-                let message = "its key is revoked; create another with --rotate";
+                let message =
+                    "its key is revoked; fetch its host's key with `init push`, or create another with --rotate";
                 return Err(create_invalid_file_error(&self.get_request_file(node), message));
             }
             ledger.add_delegation(plan, delegation);
