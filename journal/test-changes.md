@@ -214,3 +214,12 @@ a new signature, or add a case. [Bug 602](bug-602-loosened-checks.md) and [bug 6
 | `known_safe_browsing_port_taken.py` uses the packaged socket unit | **Narrower.** It shows that the packaged port cannot be taken. A port that the agent binds itself, as in a local cluster, still can |
 | `.ci/checks/transports` adds no source routes | Stricter. They hid bug 505 |
 | `client_leaves_a_group_that_is_cut_off…` allows 33 ticks instead of 21 for a group without stores | **Weaker**, as the cost of [bug 764](bug-764-clients-leave-serving-group.md). The client now leaves only after its version has expired, so it is refused for some ticks |
+
+A reader who had written none of the fixes made or read these further changes:
+
+| Test | Change | Verdict |
+|---|---|---|
+| The request checker's first gap after a pause | It has the send window of 20 ms. | Accepted: every other gap has that window. |
+| `entry_that_covers_a_popular_site_is_held_until_it_is_accepted` | `allow google.com` must fail and name the narrower entry that stays listed. | The earlier form asserted bug 307. The held entry must still be gone afterwards. |
+| `agent_moves_to_a_larger_generation_without_a_gap` | "Retire the old generation" runs with the variables of generation 2, as in the manual. | No assertion changed. |
+| The fuzz target `node_files` | The worker's new `owner` file is no table file. | The rule for every earlier file is unchanged. |

@@ -118,7 +118,9 @@ pub fn run_file(input: &[u8]) -> bool {
     if flags & FLAG_CHECKSUM != 0 {
         contents.extend(Digest::compute(&contents).0);
     }
-    let is_table_file = name != "key-statements";
+    let is_table_file = name != "key-statements" && name != "owner";
+    // With a valid checksum the file may name another deployment, whose table the worker must not load.
+    let may_be_foreign = name == "owner" && flags & FLAG_CHECKSUM != 0;
     let is_original = disk.insert(name, Arc::new(contents.clone())).is_some_and(|original| *original == contents);
     let load_disk = |disk| {
         let mut harness = Harness::new(subject, disk);
@@ -127,7 +129,7 @@ pub fn run_file(input: &[u8]) -> bool {
         harness.get_newest_version()
     };
     let version = load_disk(&disk);
-    if subject == WORKER {
+    if subject == WORKER && !(may_be_foreign && version.is_none()) {
         // Without an intact patch file the worker holds the version before it.
         let is_complete = version == load_disk(&RECORDING.final_disks[&WORKER]);
         assert_eq!(

@@ -209,7 +209,8 @@ fn entry_that_covers_a_popular_site_is_held_until_it_is_accepted() {
 
     fixture.run("feeds accept-entry other.example").expect_error("not a held entry");
     assert_eq!(fixture.run_json("feeds accept-entry bit.ly")["added"], 1);
-    fixture.run("allow google.com").expect_exit_code(0);
+    let outcome = fixture.run("allow google.com").expect_exit_code(2);
+    assert!(outcome.stderr.contains("pass them too: docs.google.com/forms/1"), "{outcome:?}");
     fixture.run("feeds status").expect_exit_code(0);
     fixture.write_file("manual.txt", "dropbox.com\nmanual.example\n");
     assert!(

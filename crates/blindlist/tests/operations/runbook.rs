@@ -160,7 +160,7 @@ fn agent_moves_to_a_larger_generation_without_a_gap() {
         run_sections(&["Start the servers"]);
         wait_until("the agent has moved", || get_generation() == 2);
         wait_until("the first generation has no client", || count_clients(&rehearsal, "a/g1", "a-frontend-0") == 0);
-        rehearsal.run_sections(&["Retire the old generation"]);
+        run_sections(&["Retire the old generation"]);
     });
     assert_eq!(rehearsal.find_agent_report(1).unwrap().pid, agent_pid);
     let report = publish("g2").expect_exit_code(0).parse_lines().remove(0);
