@@ -13,3 +13,7 @@ the returning one.
 **Test.** The scenario `old_quorums_displace_publisher`.
 
 **Cost.** Publishing stops until the four old disks are erased.
+
+**Related.** The same tester saw stores that had caught up with the restored history stay ignored, which stopped all versions. They still reported
+their receipt of a lost version. A store now omits a receipt that is not in its history
+(`stores_that_signed_a_lost_version_without_saving_it_rejoin_the_restored_history`).

@@ -236,3 +236,20 @@ fn second_generation_starts_above_every_number_of_the_first() {
     assert_eq!(cluster.publish_versions(2), first_number + 2);
     cluster.check_history(&STORES);
 }
+
+#[test]
+fn stores_that_signed_a_lost_version_without_saving_it_rejoin_the_restored_history() {
+    let mut cluster = start_cluster(3600, 30);
+    let backup = cluster.export_backup();
+    let lost_prefix = format!("{:010}-", cluster.publish_versions(1));
+    let images = [A[1], A[2]].map(|host| (host, cluster.copy_current_disk(host)));
+    let number = cluster.restore_backup(&backup, &REPLICAS);
+    cluster.crash_hosts(&[PUBLISHER]);
+    for (host, mut image) in images {
+        image.retain(|name, _| !(name.starts_with(&lost_prefix) && name.ends_with(".certificate")));
+        cluster.start_with_disk(host, &image);
+    }
+    cluster.wait_for_stores(&STORES, number);
+    cluster.start_hosts(&[PUBLISHER]);
+    assert_eq!(cluster.publish_versions(1), number + 1);
+}
