@@ -1,4 +1,3 @@
-# expected-failure: 308
 """PUB5: a URL whose route is in its fragment lists the whole host, without a report. Control: the route is in the path."""
 
 from common import run_scenario

@@ -1,4 +1,3 @@
-# expected-failure: 308
 """PUB5: the exception `@@|host^`, AdGuard's DNS syntax for exactly that host, does not cancel `||host^`.
 
 Control: the exception is `@@||host^`.

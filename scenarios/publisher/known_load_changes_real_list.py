@@ -1,4 +1,3 @@
-# expected-failure: 310
 """B1: `load --publisher-socket` publishes its generated entries to a list that is not the synthetic one.
 
 Control: the same command without updates.

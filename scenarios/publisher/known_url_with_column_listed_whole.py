@@ -1,4 +1,3 @@
-# expected-failure: 308
 """PUB5, PUB7: the line `URL,phishing` in a plain list is listed whole, so the URL is `not_listed` after exit status 0.
 
 Control: the line is only the URL.

@@ -1,4 +1,3 @@
-# expected-failure: 313
 """OPS6, PUB15: SIGHUP logs "reloaded the configuration" but does not read popular_sites_file, so a feed lists a host in it.
 
 Control: a restart instead of the reload.

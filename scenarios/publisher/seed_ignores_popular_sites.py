@@ -1,4 +1,3 @@
-# expected-failure: 313
 """PUB15: `init seed --list` lists a host of the publisher's popular_sites_file without a warning.
 
 It follows the runbook, and needs BLINDLIST_SRC for deploy/rehearsal.sh. Control: the entry arrives later, through `publish`.

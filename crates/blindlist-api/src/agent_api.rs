@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, BufReader};
 use std::os::unix::net::UnixStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
@@ -157,7 +157,10 @@ struct PendingCheck {
 /// The results of a stream of URLs, in input order. If the agent is or becomes unreachable, they are refusals.
 pub struct CheckStream {
     urls: Receiver<Vec<u8>>,
+    socket_path: PathBuf,
     connection: io::Result<BufReader<UnixStream>>,
+    /// The earliest time of the next attempt to connect.
+    retry_time: Instant,
     window: Window,
     pending: VecDeque<PendingCheck>,
     /// The total size of the URLs of `pending`.
@@ -171,22 +174,13 @@ pub struct CheckStream {
 impl CheckStream {
     /// Connects to the agent at `socket_path`. The stream ends after the last sender of `urls` is dropped.
     pub fn new(socket_path: &Path, urls: Receiver<Vec<u8>>) -> Self {
-        let mut window = Window::default();
-        let connection = connect_socket(socket_path).and_then(|stream| {
-            stream.set_read_timeout(Some(RESPONSE_MARGIN))?;
-            stream.set_write_timeout(Some(RESPONSE_MARGIN))?;
-            let mut reader = BufReader::new(stream);
-            let Some(Event::Hello { queue_capacity, check_timeout_ms, .. }) = read_message(&mut reader)? else {
-                return Err(io::Error::other("it sent no hello event"));
-            };
-            let check_timeout = Duration::from_millis(check_timeout_ms);
-            window = Window::new(queue_capacity, check_timeout);
-            reader.get_ref().set_read_timeout(Some(check_timeout + RESPONSE_MARGIN))?;
-            Ok(reader)
-        });
+        let start = Instant::now();
+        let (connection, window) = Self::open_connection(socket_path);
         Self {
             urls,
+            socket_path: socket_path.to_owned(),
             connection,
+            retry_time: Instant::now() + start.elapsed(),
             window,
             pending: VecDeque::new(),
             pending_size: 0,
@@ -202,10 +196,41 @@ impl CheckStream {
         Self::new(socket_path, receiver)
     }
 
+    fn open_connection(socket_path: &Path) -> (io::Result<BufReader<UnixStream>>, Window) {
+        let mut window = Window::default();
+        let connection = connect_socket(socket_path).and_then(|stream| {
+            stream.set_read_timeout(Some(RESPONSE_MARGIN))?;
+            stream.set_write_timeout(Some(RESPONSE_MARGIN))?;
+            let mut reader = BufReader::new(stream);
+            let Some(Event::Hello { queue_capacity, check_timeout_ms, .. }) = read_message(&mut reader)? else {
+                return Err(io::Error::other("it sent no hello event"));
+            };
+            let check_timeout = Duration::from_millis(check_timeout_ms);
+            window = Window::new(queue_capacity, check_timeout);
+            reader.get_ref().set_read_timeout(Some(check_timeout + RESPONSE_MARGIN))?;
+            Ok(reader)
+        });
+        (connection, window)
+    }
+
+    /// Replaces a connection that has failed, or that the agent has closed. No check may be pending.
+    fn restore_connection(&mut self) {
+        // An empty write fails if the peer has closed the socket.
+        let is_open =
+            self.connection.as_mut().is_ok_and(|connection| io::Write::write(connection.get_mut(), &[]).is_ok());
+        let start = Instant::now();
+        if !is_open && start >= self.retry_time {
+            (self.connection, self.window) = Self::open_connection(&self.socket_path);
+            // A stopped agent must not cost one timeout for each URL.
+            self.retry_time = Instant::now() + start.elapsed();
+        }
+    }
+
     /// Moves the next URL to `pending` and returns its ID. Blocks on the input only while no result is due.
     fn accept_url(&mut self) -> Option<u64> {
         let url = match self.pending.len() {
-            0 => self.urls.recv().ok()?,
+            0 => self.urls.recv().ok().inspect(|_| self.restore_connection())?,
+            _ if self.connection.is_err() => return None,
             MAX_PENDING_CHECKS.. => return None,
             _ if self.pending_size >= MAX_STREAM_BYTES => return None,
             _ => self.urls.try_recv().ok()?,

@@ -156,6 +156,7 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
 
     /// Returns the number of cancelled entries, and reports each withdrawn row that contradicts another row.
     fn apply_exceptions(&mut self) -> u64 {
+        self.exceptions.remove_superseded_rows();
         let removed_counts = self.entries.cancel_entries(&self.exceptions.list_cancelled_hashes());
         self.summary.last_entries.retain(|hash| !removed_counts.contains_key(hash));
         let rows = self.exceptions.rows.iter().filter(|(hash, _)| removed_counts.contains_key(hash));

@@ -1,10 +1,10 @@
 //! Validates the fields that a format parser extracted and turns them into hashed entries.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use blindlist_table::{Change, MAX_DETAIL_SIZE, Record, ThreatType};
-use blindlist_url::{CanonicalUrl, hash_expression};
+use blindlist_url::CanonicalUrl;
 
 use crate::location::{
     covers_public_suffix, get_site, has_private_address, is_local_host, parse_location, trim_padding,
@@ -105,6 +105,10 @@ pub(crate) struct Exceptions {
     important_rules: Vec<[u8; 32]>,
     /// The withdrawn rows.
     pub rows: Vec<([u8; 32], Position)>,
+    /// The times of the withdrawn rows that state one.
+    withdrawal_times: HashMap<Position, u64>,
+    /// The listing rows that state a time.
+    pub listing_times: Vec<([u8; 32], u64)>,
 }
 
 impl Exceptions {
@@ -113,6 +117,19 @@ impl Exceptions {
         self.important.append(&mut other.important);
         self.important_rules.append(&mut other.important_rules);
         self.rows.append(&mut other.rows);
+        self.withdrawal_times.extend(other.withdrawal_times.drain());
+        self.listing_times.append(&mut other.listing_times);
+    }
+
+    /// Discards each withdrawn row whose entry a row with a later time lists again.
+    pub fn remove_superseded_rows(&mut self) {
+        let mut newest_times: HashMap<_, _> = self.rows.iter().map(|&(hash, _)| (hash, None)).collect();
+        for (hash, time) in &self.listing_times {
+            newest_times.entry(*hash).and_modify(|newest| *newest = Some(time).max(*newest));
+        }
+        self.rows.retain(|(hash, position)| {
+            self.withdrawal_times.get(position).is_none_or(|time| Some(time) >= newest_times[hash])
+        });
     }
 
     pub fn list_cancelled_hashes(&self) -> HashSet<&[u8; 32]> {
@@ -192,20 +209,21 @@ impl EntryBuffer {
     /// Adds the upsert of a blocking Adblock rule.
     pub fn add_rule(&mut self, location: &Location, is_important: bool) -> Result<(), SkipReason> {
         if is_important {
-            self.exceptions.important_rules.push(hash_expression(location.url.as_entry_expression()));
+            self.exceptions.important_rules.extend(location.list_hashes());
         }
         self.add_location(location)
     }
 
-    /// Cancels the file's entries for `url`, before or after this row.
-    pub fn cancel_entries(&mut self, url: &CanonicalUrl) {
-        self.exceptions.rows.push((hash_expression(url.as_entry_expression()), self.position));
+    /// Cancels the file's entries for `location`, before or after this row, unless one is newer than `time`.
+    pub fn cancel_entries(&mut self, location: &Location, time: Option<u64>) {
+        self.exceptions.rows.extend(location.list_hashes().map(|hash| (hash, self.position)));
+        self.exceptions.withdrawal_times.extend(time.map(|time| (self.position, time)));
     }
 
-    /// Cancels the file's entries for `url`, before or after this line.
-    pub fn add_exception(&mut self, url: &CanonicalUrl, is_important: bool) {
+    /// Cancels the file's entries for `location`, before or after this line.
+    pub fn add_exception(&mut self, location: &Location, is_important: bool) {
         let hashes = if is_important { &mut self.exceptions.important } else { &mut self.exceptions.ordinary };
-        hashes.push(hash_expression(url.as_entry_expression()));
+        hashes.extend(location.list_hashes());
     }
 
     pub fn add_fields(&mut self, fields: &Fields<'_>) -> Result<(), SkipReason> {
@@ -250,19 +268,24 @@ impl EntryBuffer {
 
     fn add_entry(
         &mut self,
-        Location { url, has_host_wildcard, has_path_wildcard }: &Location,
+        location: &Location,
         threat_type: Option<ThreatType>,
         detail: &str,
         has_operation: bool,
     ) -> Result<(), SkipReason> {
+        let Location { url, has_host_wildcard, has_path_wildcard, .. } = location;
+        if threat_type.is_some() && location.has_fragment_route {
+            return Err(SkipReason::FragmentRoute);
+        }
         // A delete is exempt, so that a public suffix that was once allowed can always be removed.
         if threat_type.is_some() && !self.options.allow_public_suffixes && covers_public_suffix(url) {
             return Err(SkipReason::PublicSuffix);
         }
-        let hash = hash_expression(url.as_entry_expression());
         self.count_row();
-        self.last_entry = Some(LastEntry { hash, line: self.position.line });
-        self.entries.push(Entry { hash, threat_type, detail: detail.into(), has_operation, occurrence_count: 1 });
+        for hash in location.list_hashes() {
+            self.last_entry = Some(LastEntry { hash, line: self.position.line });
+            self.entries.push(Entry { hash, threat_type, detail: detail.into(), has_operation, occurrence_count: 1 });
+        }
         let is_partial =
             (*has_host_wildcard && !url.covers_subdomains()) || (*has_path_wildcard && !url.covers_subpaths());
         if is_partial && threat_type.is_some() { Err(SkipReason::WildcardTooDeep) } else { Ok(()) }

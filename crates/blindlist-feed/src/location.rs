@@ -5,7 +5,7 @@
 
 use std::net::IpAddr;
 
-use blindlist_url::{CanonicalUrl, CheckTarget, UrlDefect};
+use blindlist_url::{CanonicalUrl, CheckTarget, UrlDefect, hash_expression};
 
 use crate::SkipReason;
 
@@ -103,6 +103,17 @@ pub struct Location {
     pub has_host_wildcard: bool,
     /// Whether the text has `*` after a directory.
     pub has_path_wildcard: bool,
+    /// Whether a route in the fragment, as in `/#/form/7`, names one page of the host or directory that `url` covers.
+    pub has_fragment_route: bool,
+    /// The URL as it is written, if only its path or query looks defanged: brackets are valid there.
+    pub literal_url: Option<CanonicalUrl>,
+}
+
+impl Location {
+    /// Returns the hash of the entry of each reading.
+    pub fn list_hashes(&self) -> impl Iterator<Item = [u8; 32]> {
+        self.literal_url.iter().chain([&self.url]).map(|url| hash_expression(url.as_entry_expression()))
+    }
 }
 
 pub(crate) fn parse_url(text: &str) -> Result<CanonicalUrl, SkipReason> {
@@ -120,14 +131,28 @@ pub fn parse_location(text: &str) -> Result<Location, SkipReason> {
         text = enclosed.map_or(text, trim_padding);
     }
     let (has_defanged_scheme, result) = (has_prefix(text, "hxxp"), parse_literal_location(text));
-    if !has_defanged_scheme && (result.is_ok() || !text.contains(['[', '(', '{'])) {
+    if !has_defanged_scheme && !contains_any(text, b"[({") {
         return result;
     }
     let mut text = DEFANGED_SPELLINGS.iter().fold(text.to_owned(), |text, (from, to)| text.replace(from, to));
     if has_defanged_scheme && has_scheme(&text) {
         text.replace_range(.."http".len(), "http");
     }
-    parse_literal_location(&text)
+    let refanged = parse_literal_location(&text);
+    let (false, Ok(literal)) = (has_defanged_scheme, result) else { return refanged };
+    // `/kit/[.][.]/` must not list the host.
+    let get_shape = |url: &CanonicalUrl| (url.path_and_query().matches('/').count(), is_directory(url));
+    Ok(match refanged {
+        Ok(location) if location.url != literal.url && get_shape(&location.url) == get_shape(&literal.url) => {
+            Location { literal_url: Some(literal.url), ..location }
+        }
+        _ => literal,
+    })
+}
+
+/// Returns whether the entry of `url` is a host or a directory, which covers other paths.
+pub(crate) fn is_directory(url: &CanonicalUrl) -> bool {
+    url.path_and_query().ends_with('/') && !url.path_and_query().contains('?')
 }
 
 fn parse_literal_location(text: &str) -> Result<Location, SkipReason> {
@@ -173,7 +198,16 @@ fn parse_literal_location(text: &str) -> Result<Location, SkipReason> {
     {
         return Err(SkipReason::InvalidUrl);
     }
-    Ok(Location { url, has_host_wildcard: false, has_path_wildcard })
+    let has_fragment_route =
+        is_directory(&url) && path.split_once('#').is_some_and(|(_, fragment)| is_item_route(fragment));
+    Ok(Location { url, has_host_wildcard: false, has_path_wildcard, has_fragment_route, literal_url: None })
+}
+
+/// Returns whether `fragment` is a route with an identifier or parameter, as `/form/7` is. A single word, as in
+/// `/login`, is a view of the application itself.
+fn is_item_route(fragment: &str) -> bool {
+    let is_word_byte = |byte: u8| byte.is_ascii_lowercase() || matches!(byte, b'-' | b'_');
+    fragment.starts_with(['/', '!']) && !fragment.trim_matches(['/', '!']).bytes().all(is_word_byte)
 }
 
 /// Returns the registrable domain of `url`, or its host if it has none.
@@ -189,10 +223,17 @@ pub(crate) fn has_known_suffix(url: &CanonicalUrl) -> bool {
 
 /// Returns whether an entry for `url` would list every site under a public suffix.
 pub(crate) fn covers_public_suffix(url: &CanonicalUrl) -> bool {
-    if url.has_ip_host() || url.path_and_query() != "/" {
+    if url.has_ip_host() || url.path_and_query() != "/" || has_address_label(url.host()) {
         return false;
     }
     // Testing a subdomain also finds the parent of a wildcard rule: `kawasaki.jp` for `*.kawasaki.jp`.
     let subdomain = ["_.", url.host()].concat();
     psl::suffix(subdomain.as_bytes()).is_some_and(|suffix| suffix.as_bytes().len() >= url.host().len())
+}
+
+/// Returns whether the first label of `host` ends in an IPv4 address. `ec2-192-0-2-1.compute-1.amazonaws.com` is one
+/// machine, although a wildcard rule makes it a public suffix.
+fn has_address_label(host: &str) -> bool {
+    let label = host.split('.').next().unwrap_or(host);
+    label.rsplit('-').take_while(|part| part.parse::<u8>().is_ok()).count() >= 4
 }

@@ -155,6 +155,9 @@ pub enum SkipReason {
          ` #`, or quote the URL or state `format = \"plain\"` if it is one"
     )]
     PossibleColumns,
+    /// No lookup includes a fragment, so the entry would cover every other page of the host or directory.
+    #[error("the URL names its page after `#`, which no lookup includes; remove that part to list every page")]
+    FragmentRoute,
     /// An Adblock pattern, narrowed rule or element-hiding rule.
     #[error("Adblock rule does not block every navigation to one host or URL")]
     UnsupportedRule,
@@ -167,7 +170,7 @@ pub enum SkipReason {
     /// The record is marked benign or deleted, or has MISP's `to_ids` off.
     #[error("record is marked as benign, deleted or not for detection")]
     NotAThreat,
-    /// The record withdraws an entry that another record lists. Neither order nor number shows which is newer.
+    /// The record withdraws an entry that another record lists. No time column shows that the latter is newer.
     #[error(
         "record withdraws an entry that another record lists, and either may be newer, so the entry is not listed; \
          keep only its newest record"
@@ -229,7 +232,7 @@ impl SkipReason {
             | ErrorResponse | InvalidJson | MissingUrl | TooManyFields | InvalidOperation | InvalidThreatType => true,
             UrlTooLong | LocalName | AddressRange | UnsupportedWildcard | UnsupportedRule | Exception
             | UnsupportedIndicator | NotAThreat | PublicSuffix | EmptyUrl | AboveHeader | DetailTooLong
-            | WildcardTooDeep | RowFilter | UrlPart | ConflictingRows | PossibleColumns => false,
+            | WildcardTooDeep | RowFilter | UrlPart | ConflictingRows | PossibleColumns | FragmentRoute => false,
         }
     }
 }

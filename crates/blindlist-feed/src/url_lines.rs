@@ -21,16 +21,28 @@ fn read_url_line(text: &mut impl BufRead) -> io::Result<Option<Vec<u8>>> {
         if text.take(MAX_URL_BYTES as u64 + 1).read_until(b'\n', &mut line)? == 0 {
             return Ok(None);
         }
+        // The UTF-16 decoder replaces an incomplete last character, which would become a part of the URL.
+        if line.len() <= MAX_URL_BYTES && line.ends_with("\u{fffd}".as_bytes()) {
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the last line ends within a character"));
+        }
         line.pop_if(|byte| *byte == b'\n');
         if line.len() > MAX_URL_BYTES {
             text.skip_until(b'\n')?;
             return Ok(Some(line));
         }
-        let url = String::from_utf8(line).map_or_else(|error| error.into_bytes(), |line| extract_url(line).into());
+        let url = String::from_utf8(line)
+            .map_or_else(|error| trim_latin1_padding(error.into_bytes()), |line| extract_url(line).into());
         if !url.trim_ascii().is_empty() {
             return Ok(Some(url));
         }
     }
+}
+
+/// Removes Latin-1 no-break spaces around an ASCII `line`. In other text the byte 0xA0 may be part of a character.
+fn trim_latin1_padding(line: Vec<u8>) -> Vec<u8> {
+    let text: String = line.iter().copied().map(char::from).collect();
+    let url = text.trim_matches([' ', '\t', '\u{a0}']);
+    if url.is_ascii() { extract_url(url.to_owned()).into() } else { line }
 }
 
 /// Removes what a spreadsheet or a web page leaves around a URL, and what would become part of its host.
@@ -64,6 +76,18 @@ mod tests {
         for bytes in texts.map(str::as_bytes).into_iter().chain([&utf16[..]]) {
             assert_eq!(read_lines(bytes), ["a.example".as_bytes(), "b.example/é".as_bytes()], "{bytes:?}");
         }
+    }
+
+    #[test]
+    fn input_that_ends_within_a_utf16_code_unit_is_an_error() {
+        let bytes: Vec<_> = "\u{feff}a.example\nb.example/x\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
+        let lines = read_url_lines(&bytes[..bytes.len() - 1]).unwrap().map(|line| line.map_err(|error| error.kind()));
+        assert_eq!(Vec::from_iter(lines), [Ok(b"a.example".to_vec()), Err(io::ErrorKind::UnexpectedEof)]);
+    }
+
+    #[test]
+    fn latin1_padding_is_removed() {
+        assert_eq!(read_lines(b"a.example/x\xa0\n\xa0\nb/\x82\xa0\n"), [&b"a.example/x"[..], b"b/\x82\xa0"]);
     }
 
     #[test]

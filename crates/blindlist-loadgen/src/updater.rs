@@ -10,12 +10,14 @@ use std::time::Duration;
 
 use blindlist_api::ApiError;
 use blindlist_api::publisher_api::{PublishOptions, PublishReport, publish_changes};
+use blindlist_launcher::synthetic::create_synthetic_record;
 use blindlist_protocol::{MIN_RESTORE_DISTANCE, is_start_number};
 use blindlist_runtime::{Time, read_clock};
 use blindlist_table::Change;
 
 use crate::LoadError;
 use crate::clock::sleep_for;
+use crate::error::check_input;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How often the updater looks for versions that the publisher issued by itself.
@@ -58,6 +60,9 @@ impl Updater {
     ) -> Result<Self, LoadError> {
         let mut updater = Self { socket_path, options, step, started_step: step, versions: BTreeMap::new() };
         let deadline = read_clock().time + timeout;
+        if list.is_some() {
+            updater.check_list_is_synthetic(deadline, interrupt)?;
+        }
         let options = PublishOptions { replace: list.is_some(), dry_run: true, ..options };
         let changes = list.unwrap_or_default();
         let (mut report, _) = updater.retry_request(changes, options, deadline, interrupt)?;
@@ -67,6 +72,21 @@ impl Updater {
         }
         updater.record_versions(report.version, step..=step);
         Ok(updater)
+    }
+
+    /// Fails unless the publisher's list is empty or synthetic, so that no run changes a list that users depend on.
+    pub fn check_list_is_synthetic(&self, deadline: Time, interrupt: &AtomicBool) -> Result<(), LoadError> {
+        let options = PublishOptions { dry_run: true, ..PublishOptions::default() };
+        let record_count = self.retry_request(&[], options, deadline, interrupt)?.0.record_count;
+        // Generated updates keep the record count, and modify only the first half of the records.
+        let probe = [Change::Upsert(create_synthetic_record(record_count * 3 / 4))];
+        check_input(
+            record_count == 0 || !self.retry_request(&probe, options, deadline, interrupt)?.0.has_changes(),
+            format_args!(
+                "the list of {record_count} records behind --publisher-socket is not synthetic and may be in use; \
+                 expected an empty list or that of `cluster up --synthetic`"
+            ),
+        )
     }
 
     pub fn get_newest_version(&self) -> Option<u64> {

@@ -85,6 +85,9 @@ impl Default for EditContext {
     }
 }
 
+/// The lock is held only to copy or replace the pointer.
+type SharedHosts = Arc<Mutex<Arc<PopularHosts>>>;
+
 type VersionSender = Sender<Result<u64, Failure>>;
 
 /// Applies one operation, and returns who waits for the version unless the operation is refused.
@@ -94,19 +97,20 @@ type QueuedEdit = Box<dyn FnOnce(&mut Result<Sources<'_>, Failure>) -> Option<Ve
 #[derive(Clone)]
 pub struct ListEditor {
     writer: Arc<dyn VersionWriter>,
-    popular_hosts: Arc<PopularHosts>,
+    popular_hosts: SharedHosts,
     queue: Sender<QueuedEdit>,
 }
 
 /// Writes one version with the edits that `take_edits` returns when it starts.
 fn write_edits(
     writer: &dyn VersionWriter,
-    popular_hosts: &Arc<PopularHosts>,
+    popular_hosts: &SharedHosts,
     dry_run: bool,
     take_edits: impl FnOnce() -> Vec<QueuedEdit> + Send + 'static,
 ) {
     let ((requester_sender, requesters), popular_hosts) = (mpsc::channel(), Arc::clone(popular_hosts));
     let planner: Planner = Box::new(move |table, metadata| {
+        let popular_hosts = Arc::clone(&lock(&popular_hosts));
         let mut sources = Sources::open(table, None, metadata, &popular_hosts).map_err(Failure::from);
         let requesters: Vec<_> = take_edits().into_iter().filter_map(|edit| edit(&mut sources)).collect();
         let sources = sources.ok().filter(|_| !requesters.is_empty()).ok_or("every edit is refused")?;
@@ -122,7 +126,7 @@ fn write_edits(
 impl ListEditor {
     /// Also returns the body of the thread that writes versions. It ends when every clone of the editor is dropped.
     pub fn new(writer: Arc<dyn VersionWriter>, popular_hosts: PopularHosts) -> (Self, impl FnOnce() + Send) {
-        let ((queue, receiver), popular_hosts) = (mpsc::channel(), Arc::new(popular_hosts));
+        let ((queue, receiver), popular_hosts) = (mpsc::channel(), Arc::new(Mutex::new(Arc::new(popular_hosts))));
         let editor = Self { writer: Arc::clone(&writer), popular_hosts: Arc::clone(&popular_hosts), queue };
         let receiver: Arc<Mutex<Receiver<QueuedEdit>>> = Arc::new(Mutex::new(receiver));
         (editor, move || {
@@ -136,6 +140,11 @@ impl ListEditor {
                 });
             }
         })
+    }
+
+    /// Replaces the popular hosts for the edits and queries that start later.
+    pub fn set_popular_hosts(&self, popular_hosts: PopularHosts) {
+        *lock(&self.popular_hosts) = Arc::new(popular_hosts);
     }
 
     /// Saves the update that `operation` returns, and passes its other result on.
@@ -175,6 +184,7 @@ impl ListEditor {
     ) -> Result<T, Failure> {
         let ((sender, result), popular_hosts) = (mpsc::channel(), Arc::clone(&self.popular_hosts));
         self.writer.submit_query(Box::new(move |table, staged, metadata| {
+            let popular_hosts = Arc::clone(&lock(&popular_hosts));
             let sources = Sources::open(table, staged, metadata, &popular_hosts);
             let _ = sender.send(sources.and_then(|sources| query(&sources)));
         }));

@@ -4,10 +4,12 @@ use std::fs::Metadata;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use blindlist_feed::{FeedSettings, Import, ImportMode, ImportOptions, import_files};
+use anyhow::{Context, Result, ensure};
+use blindlist_deploy::config::NodeFile;
+use blindlist_feed::{FeedSettings, Import, ImportMode, ImportOptions, import_files, read_url_lines};
 use blindlist_sources::{FileEnding, PopularHosts, check_first_list};
-use blindlist_table::Change;
+use blindlist_table::{Change, PopularSites};
+use blindlist_url::{CanonicalUrl, hash_expression};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::output::{escape_text, print_progress};
@@ -60,13 +62,17 @@ pub struct InitialImportArguments {
 
 impl InitialImportArguments {
     /// Returns the records of `paths`, and names on stderr those that it leaves out.
-    pub fn import_records(&self, paths: &[PathBuf], max_records: u64) -> Result<Vec<Change>> {
+    pub fn import_records(
+        &self,
+        paths: &[PathBuf],
+        max_records: u64,
+        popular_hosts: &PopularHosts,
+    ) -> Result<Vec<Change>> {
         let options = self.import.create_options(ImportMode::Replace, max_records);
         let import = import_with_progress(paths, &options)?;
         check_first_list(&self.import.describe_endings(&import), import.changes.len() as u64)?;
         let mut changes = import.changes;
         if !self.allow_popular_sites {
-            let popular_hosts = PopularHosts::default();
             changes.retain(|change| {
                 let Some(expression) = popular_hosts.find_expression(&change.hash()) else { return true };
                 print_progress(format_args!(
@@ -117,4 +123,29 @@ pub fn import_with_progress(paths: &[PathBuf], options: &ImportOptions) -> Resul
         print_progress(format_args!("skipped {} more entries", import.skipped_count - shown_entries.len() as u64));
     }
     Ok(import)
+}
+
+/// Returns the built-in popular hosts with those of the `popular_sites_file` of `file`, and that file's sites.
+pub fn load_popular_sites(file: &NodeFile) -> Result<(PopularHosts, Option<PopularSites>)> {
+    let mut hosts = PopularHosts::default();
+    let path = file.publisher.as_ref().and_then(|section| section.popular_sites_file.as_ref());
+    let sites = path.map(|path| {
+        read_popular_sites(path, &mut hosts)
+            .with_context(|| format!("cannot use popular_sites_file {}", path.display()))
+    });
+    Ok((hosts, sites.transpose()?))
+}
+
+/// A visit looks up every expression of a URL, so all of them count as popular. Also adds each host to `hosts`.
+fn read_popular_sites(path: &Path, hosts: &mut PopularHosts) -> Result<PopularSites> {
+    let mut hashes = Vec::new();
+    for (entry_number, line) in (1..).zip(read_url_lines(std::fs::File::open(path)?)?) {
+        let line = line?;
+        if !line.trim_ascii_start().starts_with(b"#") {
+            let url = CanonicalUrl::parse(&line).with_context(|| format!("non-blank line {entry_number}"))?;
+            hosts.add_site(&url);
+            hashes.extend(url.get_expressions().iter().map(|expression| hash_expression(expression)));
+        }
+    }
+    Ok(PopularSites::new(hashes)?)
 }

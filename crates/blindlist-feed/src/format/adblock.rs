@@ -89,12 +89,12 @@ pub(super) fn parse_rule(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
         Some((pattern, options)) => (pattern, parse_options(options)?),
         None => (rule, RuleOptions::default()),
     };
-    let location = parse_pattern(pattern)?;
+    let location = if is_exception { parse_exception_pattern(pattern) } else { parse_pattern(pattern) }?;
     match (is_exception, options.is_badfilter) {
         (true, true) => Err(SkipReason::UnsupportedRule),
         (false, false) => buffer.add_rule(&location, options.is_important),
         _ => {
-            buffer.add_exception(&location.url, options.is_important);
+            buffer.add_exception(&location, options.is_important);
             Err(SkipReason::Exception)
         }
     }
@@ -116,6 +116,17 @@ fn parse_options(text: &str) -> Result<RuleOptions, SkipReason> {
     if has_other_type && !has_document_type { Err(SkipReason::UnsupportedRule) } else { Ok(options) }
 }
 
+/// Accepts any anchor, or none: `@@|host^` excepts only the host itself, but no entry lists its subdomains without it.
+fn parse_exception_pattern(pattern: &str) -> Result<Location, SkipReason> {
+    let pattern = pattern.trim_start_matches('|');
+    let location = ["http://", "https://", "://"].iter().find_map(|scheme| pattern.strip_prefix(scheme));
+    match location.unwrap_or(pattern) {
+        // A regular expression, a path, or only the subdomains.
+        location if location.starts_with(['/', '.']) => Err(SkipReason::UnsupportedRule),
+        location => parse_pattern(&format!("||{location}")),
+    }
+}
+
 /// Returns the host or URL that an anchored `pattern` names.
 fn parse_pattern(pattern: &str) -> Result<Location, SkipReason> {
     let anchored = ["||", "|http://", "|https://"].iter().find_map(|anchor| pattern.strip_prefix(anchor));
@@ -129,7 +140,7 @@ fn parse_pattern(pattern: &str) -> Result<Location, SkipReason> {
     if contains_any(location, b"*^#") || (host.ends_with('.') && path.is_empty() && !terminator.starts_with('^')) {
         return Err(SkipReason::UnsupportedRule);
     }
-    let Location { url, .. } = parse_location(location).map_err(|reason| match reason {
+    let Location { url, literal_url, .. } = parse_location(location).map_err(|reason| match reason {
         SkipReason::InvalidUrl | SkipReason::NameWithoutDot => SkipReason::UnsupportedRule,
         reason => reason,
     })?;
@@ -142,6 +153,6 @@ fn parse_pattern(pattern: &str) -> Result<Location, SkipReason> {
     };
     let has_path_wildcard = path.ends_with('/') && terminator.starts_with('*');
     (!is_entry_wider)
-        .then_some(Location { url, has_host_wildcard, has_path_wildcard })
+        .then_some(Location { url, has_host_wildcard, has_path_wildcard, has_fragment_route: false, literal_url })
         .ok_or(SkipReason::UnsupportedRule)
 }

@@ -1,11 +1,11 @@
 //! Lines of URL, domain, wildcard and hosts lists.
 
-use super::table::{Role, Verdict};
+use super::table::{Role, Verdict, parse_threat_type};
 use super::{adblock, is_comment};
-use crate::entry::EntryBuffer;
+use crate::entry::{EntryBuffer, Fields};
 use crate::location::{
-    contains_any, has_private_address, is_ip_address, is_local_host, list_url_columns, parse_location, parse_url,
-    remove_quotes, trim_padding,
+    contains_any, has_private_address, is_directory, is_ip_address, is_local_host, list_url_columns, parse_location,
+    parse_url, remove_quotes, trim_padding,
 };
 use crate::{FeedFormat, Location, RefusalReason, SkipReason};
 
@@ -79,7 +79,11 @@ pub(super) fn parse_line(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
             buffer.add_location(&location)?;
             let is_one_url = quoted_value.is_some() || buffer.options.settings.format == Some(FeedFormat::Plain);
             let is_ambiguous = !is_one_url && (!is_word || contains_any(value, b",;|")) && has_column_delimiter(value);
-            if is_ambiguous { Err(SkipReason::PossibleColumns) } else { Ok(()) }
+            if is_ambiguous {
+                buffer.add_fields(&parse_labeled_url(value).ok_or(SkipReason::PossibleColumns)?)
+            } else {
+                Ok(())
+            }
         }
         Err(_) if value.starts_with('[') && Role::Category.parse_verdict(value) > Some(Verdict::Threat) => {
             buffer.refuse_import(RefusalReason::AllowlistSection { line: buffer.position.line });
@@ -89,6 +93,22 @@ pub(super) fn parse_line(line: &str, buffer: &mut EntryBuffer) -> Result<(), Ski
         Err(_) if (value.starts_with('[') && value.ends_with(']')) || is_column_name(value) => Ok(()),
         Err(reason) => Err(reason),
     }
+}
+
+/// Reads `line` as a URL and further columns, if the first of those names a threat and none withdraws it.
+///
+/// Returns `None` for a host or directory, since the owner of one page on it can choose a name such as `,phishing`.
+fn parse_labeled_url(line: &str) -> Option<Fields<'_>> {
+    [',', ';', '|', ' '].into_iter().find_map(|delimiter| {
+        let (url, remainder) = line.split_once(delimiter)?;
+        let labels = || remainder.split(delimiter).map(trim_padding).filter(|label| !label.is_empty());
+        // In `/a,b,phishing` the URL may be `/a,b`.
+        let label = labels().next()?;
+        let is_labeled = Verdict::from_value(label) == Some(Verdict::Threat)
+            && labels().all(|label| Role::Category.parse_verdict(label) == Some(Verdict::Threat));
+        let is_page = !has_column_delimiter(url) && parse_url(url).is_ok_and(|url| !is_directory(&url));
+        (is_labeled && is_page).then(|| Fields { url, threat_type: parse_threat_type(label), ..Fields::default() })
+    })
 }
 
 /// Removes a comment that starts after whitespace: `#`, or `;`, `!` or `//` as a word.

@@ -6,7 +6,8 @@
 //! | `status`, `verdict`, `label`, `action` | `confirmed` or `block` lists. `false positive`, `unblock` or a negation (`not phishing`) withdraws, also as a `category` or `type` | An unknown value |
 //! | `to_ids`, `active`; `deleted` | False; true or a date withdraws | Another value |
 //! | `expires`, `valid_until` | | Any value |
-//! | Unknown | Ignored | A path, a URL on the host, a value such as `benign`, or a mix of true and false |
+//! | `date`, `timestamp`, `updated` | A row lists an entry again that an earlier one withdraws | |
+//! | Unknown | Ignored | A path, a URL on the host, a value such as `benign`, a clause such as `false positive`, or a mix of true and false |
 //! | Nested JSON (`meta.status`, `tags.item`; up to 100,000 values in a row) | Withdraws by its last key, and is never listed | As above |
 
 mod row;
@@ -18,8 +19,8 @@ use std::collections::{BTreeSet, HashSet};
 use blindlist_table::ThreatType;
 
 use self::row::{RowError, is_path};
-use self::vocabulary::{Keyword, is_location_type, parse_flag};
-pub(super) use self::vocabulary::{Role, Verdict};
+use self::vocabulary::{Keyword, is_location_type, is_time_column, parse_flag};
+pub(super) use self::vocabulary::{Role, Verdict, parse_threat_type};
 use crate::error::{quote_name, quote_names};
 use crate::location::{has_known_suffix, parse_url};
 use crate::settings::SettingHint;
@@ -78,6 +79,8 @@ pub(super) struct ColumnLayout {
     settings: FeedSettings,
     feed: Option<&'static KnownFeed>,
     columns: Vec<Column>,
+    /// The names of the columns that tell when a row was written.
+    time_columns: Vec<String>,
 }
 
 impl ColumnLayout {
@@ -107,7 +110,8 @@ impl ColumnLayout {
         let is_type_optional =
             settings.url_column.as_ref().is_some_and(|column| Role::from_name(column.as_str()) != Role::Value);
         settings.url_column = settings.url_column.or(feed.map(|feed| feed.columns[0].into()));
-        let mut layout = Self { format, settings, feed, columns: Vec::new() };
+        let time_columns = sample.names.iter().filter(|name| is_time_column(name)).map(|&name| name.into()).collect();
+        let mut layout = Self { format, settings, feed, columns: Vec::new(), time_columns };
         let roles = sample.assign_roles(is_type_optional);
         let is_own_format =
             format == FeedFormat::Jsonl && roles.iter().any(|role| matches!(role, Role::Operation | Role::ThreatType));

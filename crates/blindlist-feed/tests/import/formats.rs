@@ -59,7 +59,7 @@ fn plain_text_accepts_mixed_syntax() {
 #[test]
 fn line_that_may_have_columns_is_one_entry_and_is_reported() {
     for url in ["https://a.test/", "https://a.test/x", "hxxp://a[.]test/x?id=1"] {
-        for suffix in [" score=9", ",phishing", ",score=9", ", 2026-01-01", ";phishing", "|9", " b.html", "\u{a0}9"] {
+        for suffix in [" score=9", ",kit", ",score=9", ", 2026-01-01", ";kit", "|9", " b.html", "\u{a0}9"] {
             let format_feed = |quote| format!("b.test\nc.test\n{quote}{url}{suffix}{quote}\n");
             let import = import_list(format_feed(""));
             assert_eq!(get_skipped_lines(&import), [(3, PossibleColumns)], "url={url} suffix={suffix}");
@@ -186,7 +186,6 @@ fn other_spellings_list_the_same_entry() {
         (r#"{"url":"10.0.0.1/","threat_type":"malware"}"#, "10.0.0.1/"),
         ("# ip\tcount\n192.0.2.1\t\n", "192.0.2.1/"),
         ("a(.)test", "a.test/"),
-        ("http://a.test/x[.]y", "a.test/x[.]y"),
         ("*://*.a.test/*", "a.test/"),
         ("https://*.a.test/kit/*", "a.test/kit/"),
         ("https://a.test/web/*/x?y=/*", "a.test/web/*/x?y=/*"),

@@ -4,6 +4,7 @@ mod adblock;
 mod cases;
 mod endings;
 mod formats;
+mod meanings;
 mod records;
 mod refusals;
 mod saved_forms;

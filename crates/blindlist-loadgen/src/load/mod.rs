@@ -109,6 +109,9 @@ pub fn run_load(options: &LoadOptions, interrupt: &AtomicBool) -> Result<LoadSum
         Updater::connect(socket_path, initial_step, None, Default::default(), run.get_timeout(), interrupt)
     };
     let mut updater = run.publisher_socket.clone().map(connect).transpose()?;
+    if let Some(updater) = updater.as_ref().filter(|_| update_count > 0) {
+        updater.check_list_is_synthetic(blindlist_runtime::read_clock().time + run.get_timeout(), interrupt)?;
+    }
     let mut pool = SessionPool::new(&config, options.count_sessions(), run)?;
     let start_sessions = pool.create_session_starter();
     start_sessions(options.clients as usize);

@@ -36,7 +36,8 @@ const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
 const RELOAD_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The keys of a node's file whose paths a reload may change, because it reads the files that they name.
-const KEYS_COMPARED_BY_CONTENTS: [&str; 7] = [
+const KEYS_COMPARED_BY_CONTENTS: [&str; 8] = [
+    "publisher.popular_sites_file",
     "secret_file",
     "trust_file",
     "replication_file",
@@ -82,6 +83,9 @@ trait ManagedNode: Node {
 /// The configuration that the link thread has yet to apply.
 type NewConfig = Arc<Mutex<Option<LoadedNode>>>;
 
+/// Reads the further files of a role during a reload, outside the link thread. An error refuses the reload.
+type ReloadHook = Arc<dyn Fn(&NodeFile) -> Result<()> + Send + Sync>;
+
 /// A process between reading its configuration and running its node.
 struct NodeProcess {
     loaded: LoadedNode,
@@ -94,6 +98,14 @@ struct NodeProcess {
 impl NodeProcess {
     /// Validates the configuration, and then takes the sockets and the data directory.
     fn open(arguments: NodeArguments, role: Role) -> Result<(Self, Resources)> {
+        Self::open_with_reload_hook(arguments, role, Arc::new(|_| Ok(())))
+    }
+
+    fn open_with_reload_hook(
+        arguments: NodeArguments,
+        role: Role,
+        reload_hook: ReloadHook,
+    ) -> Result<(Self, Resources)> {
         let mut loaded = NodeFile::load(&arguments.config)?;
         let trust = loaded.config.create_trust()?;
         loaded.config.validate(&trust, role, &loaded.secret, read_clock().unix_seconds)?;
@@ -111,7 +123,8 @@ impl NodeProcess {
             random: Box::new(OsRandom),
         };
         // Before the node reads its data: without a handler, a `SIGHUP` would end the process.
-        let new_config = watch_config(&service, arguments.config.clone(), loaded.config.clone(), initial_file)?;
+        let new_config =
+            watch_config(&service, arguments.config.clone(), loaded.config.clone(), initial_file, reload_hook)?;
         Ok((Self { loaded, trust, service, new_config, config_path: arguments.config }, resources))
     }
 
@@ -181,7 +194,13 @@ impl NodeProcess {
 }
 
 /// Reads the configuration at `path` and its secret after each `SIGHUP` or reload request. The node validates them.
-fn watch_config(service: &Service, path: PathBuf, initial: NodeConfig, initial_file: NodeFile) -> Result<NewConfig> {
+fn watch_config(
+    service: &Service,
+    path: PathBuf,
+    initial: NodeConfig,
+    initial_file: NodeFile,
+    reload_hook: ReloadHook,
+) -> Result<NewConfig> {
     let new_config = NewConfig::default();
     let output = Arc::clone(&new_config);
     let request_path = get_reload_request_file(&path);
@@ -189,6 +208,7 @@ fn watch_config(service: &Service, path: PathBuf, initial: NodeConfig, initial_f
     let load_config = move || -> Result<()> {
         let loaded = NodeFile::load(&path)?;
         initial.check_reload(&loaded.config)?;
+        reload_hook(&loaded.file)?;
         let mut changed_keys = list_changed_keys(&initial_file, &loaded.file, &KEYS_COMPARED_BY_CONTENTS);
         changed_keys.extend((hash_certificate(&loaded.file) != initial_certificate).then(|| "certificate_file".into()));
         // The rest is still adopted, since it may renew or revoke a key.

@@ -1,26 +1,24 @@
 //! The publisher process: its node, its local API and its watched directory.
 
-use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use blindlist_api::management::{Health, NotReadyCause};
+use blindlist_deploy::config::NodeFile;
 use blindlist_deploy::reports::RoleReport;
-use blindlist_feed::{ImportMode, ImportOptions, read_url_lines};
+use blindlist_feed::{ImportMode, ImportOptions};
 use blindlist_protocol::{FileId, NodeConfig, NodeSecret, Role};
 use blindlist_runtime::{FileDisk, Now, Priority, ThreadExecutor, lower_thread_priority, read_clock};
 use blindlist_server::{KeyStatus, Publisher, PublisherStatus};
-use blindlist_sources::{FeedDirectory, FeedWatcher, ListEditor, PopularHosts, list_exempt_hashes};
-use blindlist_table::PopularSites;
-use blindlist_url::{CanonicalUrl, hash_expression};
+use blindlist_sources::{FeedDirectory, FeedWatcher, ListEditor, list_exempt_hashes};
 
 use super::forwarding::RequestForwarder;
 use super::health::check_requirements;
 use super::publisher_requests::RequestHandler;
 use super::submitter::Submitter;
 use super::{ManagedNode, NodeArguments, NodeProcess};
-use crate::import::DEBOUNCE_INTERVAL;
+use crate::import::{DEBOUNCE_INTERVAL, load_popular_sites};
 use blindlist_service::{UploadLimit, serve_local_api, spawn_thread};
 
 const MAX_CONNECTIONS: usize = 64;
@@ -28,7 +26,9 @@ const MAX_CONNECTIONS: usize = 64;
 const MAX_UPLOADS: usize = 4;
 
 pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
-    let (process, resources) = NodeProcess::open(arguments, Role::Publisher)?;
+    let (site_sender, reloaded_sites) = mpsc::channel();
+    let reload_sites = move |file: &NodeFile| Ok(site_sender.send(load_popular_sites(file)?)?);
+    let (process, resources) = NodeProcess::open_with_reload_hook(arguments, Role::Publisher, Arc::new(reload_sites))?;
     let section = process.loaded.file.publisher.clone().context("the configuration lacks the [publisher] section")?;
     let mut publisher = Publisher::new(&process.loaded.config, process.loaded.secret.clone(), resources, read_clock())?
         .with_required_seed(!process.loaded.file.get_new_list_marker().exists())
@@ -40,16 +40,22 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
             .with_filter_disk(Arc::new(disk.context("cannot open filter_directory")?))
             .with_filter_executor(Arc::new(ThreadExecutor::new("filter-files", Priority::Background)));
     }
-    let mut popular_hosts = PopularHosts::default();
-    if let Some(path) = &section.popular_sites_file {
-        let sites = read_popular_sites(path, &mut popular_hosts)
-            .with_context(|| format!("cannot use popular_sites_file {}", path.display()))?;
+    let (popular_hosts, popular_sites) = load_popular_sites(&process.loaded.file)?;
+    if let Some(sites) = popular_sites {
         publisher = publisher.with_popular_sites(sites);
     }
 
-    let (submitter, exchange_requests) = Submitter::new(process.loaded.file.clone());
+    let (submitter, mut exchange_requests) = Submitter::new(process.loaded.file.clone());
     let (editor, write_versions) = ListEditor::new(Arc::new(submitter), popular_hosts);
     spawn_thread("list-editor", write_versions)?;
+    let reloaded_editor = editor.clone();
+    let between_steps = move |publisher: &mut Publisher| {
+        if let Ok((hosts, sites)) = reloaded_sites.try_recv() {
+            reloaded_editor.set_popular_hosts(hosts);
+            publisher.set_popular_sites(sites);
+        }
+        exchange_requests(publisher);
+    };
     let generation = process.trust.generation().clone();
     let mut options = ImportOptions::new(ImportMode::Replace, generation.max_records);
     options.allow_public_suffixes = section.allow_public_suffixes;
@@ -81,24 +87,7 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
         max_change_count,
     };
     serve_local_api(&section.api_socket, MAX_CONNECTIONS, move |connection| handler.serve_connection(connection))?;
-    process.run(publisher, exchange_requests, move |status| RoleReport::Publisher {
-        status,
-        sources: watcher.get_report(),
-    })
-}
-
-/// A visit looks up every expression of a URL, so all of them count as popular. Also adds each host to `hosts`.
-fn read_popular_sites(path: &Path, hosts: &mut PopularHosts) -> Result<PopularSites> {
-    let mut hashes = Vec::new();
-    for (entry_number, line) in (1..).zip(read_url_lines(std::fs::File::open(path)?)?) {
-        let line = line?;
-        if !line.trim_ascii_start().starts_with(b"#") {
-            let url = CanonicalUrl::parse(&line).with_context(|| format!("non-blank line {entry_number}"))?;
-            hosts.add_site(&url);
-            hashes.extend(url.get_expressions().iter().map(|expression| hash_expression(expression)));
-        }
-    }
-    Ok(PopularSites::new(hashes)?)
+    process.run(publisher, between_steps, move |status| RoleReport::Publisher { status, sources: watcher.get_report() })
 }
 
 impl ManagedNode for Publisher {

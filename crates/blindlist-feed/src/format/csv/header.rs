@@ -60,7 +60,9 @@ impl Header {
             let first_record = records().find(|(_, fields)| {
                 fields.len() == record.len() && fields.iter().filter(|field| !field.is_empty()).count() > 1
             });
-            let header = first_record.filter(|(_, fields)| !is_data(fields));
+            let last_index = records().rev().find_map(|(_, fields)| fields.iter().position(is_location))?;
+            let header = first_record
+                .filter(|(_, fields)| !is_data(fields) || delimiter != b' ' && is_irregular_header(fields, last_index));
             let (line, names) = header.unwrap_or((0, vec![String::new(); record.len()]));
             Some(Self::new(line, delimiter, names, record.iter().position(is_location)?))
         })
@@ -73,6 +75,15 @@ fn is_location(field: impl AsRef<str>) -> bool {
 
 fn is_data(fields: &[String]) -> bool {
     fields.iter().any(|field| field.starts_with(|character: char| character.is_ascii_digit()) || is_location(field))
+}
+
+/// Returns whether `fields` are names, although some may resemble a host or start with a
+/// digit, as `Lfd.Nr` and `1. Meldung` do. Later rows have their location at `location_index`.
+fn is_irregular_header(fields: &[String], location_index: usize) -> bool {
+    let is_word =
+        |name: &String| !name.is_empty() && name.chars().all(|letter| letter.is_alphabetic() || letter == ' ');
+    let is_value = |field: &String| field.contains("://") || !field.is_empty() && !field.contains(char::is_alphabetic);
+    fields.get(location_index).is_some_and(is_word) && !fields.iter().any(is_value)
 }
 
 fn split_record(text: &str, delimiter: u8) -> Vec<String> {

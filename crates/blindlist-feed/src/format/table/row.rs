@@ -6,10 +6,10 @@ use std::cmp::Reverse;
 
 use blindlist_url::CanonicalUrl;
 
-use super::vocabulary::{Keyword, Verdict, is_location_type, is_url_type, parse_threat_type};
+use super::vocabulary::{Keyword, Verdict, is_location_type, is_url_type, parse_threat_type, parse_time};
 use super::{Cell, ColumnLayout, Role};
 use crate::entry::{EntryBuffer, Fields};
-use crate::location::{contains_any, parse_url, trim_padding};
+use crate::location::{contains_any, parse_location, parse_url, trim_padding};
 use crate::{FeedFormat, ImportMode, SkipReason};
 
 /// The MISP objects whose name and address attributes are parts of a URL.
@@ -55,9 +55,11 @@ impl<'a> Row<'a> {
 impl ColumnLayout {
     pub fn add_row(&self, cells: &[Cell<'_>], buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
         let row = self.read_row(cells).map_err(|error| error.reason)?;
+        let time_cells = self.time_columns.iter().filter_map(|column| cells.iter().find(|(name, _)| name == column));
+        let time = time_cells.filter_map(|(_, value)| parse_time(trim_padding(value))).max();
         if row.verdict > Verdict::Threat {
             if row.verdict > Verdict::Inactive {
-                buffer.cancel_entries(&parse_url(&row.location)?);
+                buffer.cancel_entries(&parse_location(&row.location)?, time);
             }
             // In an update this is a delete under a misnamed `op` column, which deletes nothing.
             let is_delete = row.verdict == Verdict::Removal && buffer.options.mode == ImportMode::Update;
@@ -67,7 +69,8 @@ impl ColumnLayout {
             return Err(SkipReason::InvalidUtf8);
         }
         let threat_type = parse_threat_type(row.get_value(Role::ThreatType));
-        buffer.add_fields(&Fields {
+        let first_index = buffer.entries.len();
+        let result = buffer.add_fields(&Fields {
             url: &row.location,
             operation: row.get_value(Role::Operation),
             threat_type: threat_type.or(self.feed.and_then(|feed| feed.threat_type)),
@@ -77,7 +80,10 @@ impl ColumnLayout {
                 && !self.has_stated_url_column()
                 && !row.get_value(Role::ThreatType).is_empty(),
             is_html_escaped: self.feed.is_some_and(|feed| feed.columns[1] == "phishid"),
-        })
+        });
+        let listing_times = buffer.entries[first_index..].iter().filter_map(|entry| Some((entry.hash, time?)));
+        buffer.exceptions.listing_times.extend(listing_times);
+        result
     }
 
     pub(super) fn read_row<'a>(&self, cells: &'a [Cell<'_>]) -> Result<Row<'a>, RowError<'a>> {

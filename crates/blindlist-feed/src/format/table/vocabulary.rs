@@ -142,6 +142,7 @@ impl Role {
             Self::PossibleWithdrawal if !is_unset() => None,
             Self::Unknown if Verdict::from_value(value) > Some(Verdict::Threat) => None,
             Self::Unknown if value.len() <= MAX_NEGATED_VERDICT_BYTES && has_negated_threat(value) => None,
+            Self::Unknown if has_withdrawing_clause(value) => None,
             _ => Some(Verdict::Threat),
         }
     }
@@ -200,6 +201,42 @@ fn has_negated_threat(value: &str) -> bool {
     list_negated_words(value).any(|word| is_threat_word(word.as_str()))
 }
 
+/// Returns whether free text or embedded JSON has a clause such as `false positive` or `"status":"benign"`.
+fn has_withdrawing_clause(text: &str) -> bool {
+    let clauses = text.split([',', ';', '(', '{']).flat_map(|part| part.split(". ")).flat_map(|part| part.split(" - "));
+    clauses.map(|clause| (clause, clause.split_once(':'))).any(|(clause, member)| {
+        let (key, value) = member.unwrap_or((clause, ""));
+        let value = value.trim_matches([' ', '"', '}', ']', ')', '.']);
+        match Keyword::new(key).as_str() {
+            "falsepositive" | "isfalsepositive" | "withdrawn" | "delisted" | "unblocked" | "whitelisted"
+            | "allowlisted" => parse_flag(value) != Some(false) && (member.is_none() || !value.is_empty()),
+            "status" | "verdict" => Role::Verdict.parse_verdict(value) > Some(Verdict::Threat),
+            _ => false,
+        }
+    })
+}
+
+/// Returns whether the column `name` tells when its row was written, as a `first_seen` does not.
+pub(super) fn is_time_column(name: &str) -> bool {
+    let keyword = Keyword::new(name);
+    let name = keyword.as_str().trim_start_matches("last");
+    matches!(name, "date" | "time" | "datetime" | "timestamp" | "actiontime" | "actiondate")
+        || ["updated", "modified", "changed"].iter().any(|prefix| name.starts_with(prefix))
+}
+
+/// Returns a key that orders the times of one notation: Unix time, or ISO 8601 in UTC or without a zone.
+pub(super) fn parse_time(value: &str) -> Option<u64> {
+    let value = value.trim_end_matches(" UTC").trim_end_matches("+00:00").trim_end_matches('Z');
+    let value =
+        value.split_once('.').filter(|(_, fraction)| fraction.parse::<u64>().is_ok()).map_or(value, |parts| parts.0);
+    let digits = || value.replace(['-', ':', 'T', ' '], "");
+    match value.as_bytes() {
+        [_, _, _, _, b'-', _, _, b'-', _, _] => (digits() + "000000").parse().ok(),
+        [_, _, _, _, b'-', _, _, b'-', _, _, _, _, _, b':', _, _, b':', _, _] => digits().parse().ok(),
+        _ => value.parse().ok(),
+    }
+}
+
 pub(super) fn parse_flag(value: &str) -> Option<bool> {
     if let Ok(number) = value.parse::<f32>() {
         return (number == 0.0 || number == 1.0).then_some(number == 1.0);
@@ -211,10 +248,14 @@ pub(super) fn parse_flag(value: &str) -> Option<bool> {
     }
 }
 
-/// Accepts the list's own threat types and ThreatFox's.
-pub(super) fn parse_threat_type(value: &str) -> Option<ThreatType> {
+/// Accepts the list's own threat types, ThreatFox's and Safe Browsing's.
+pub(in crate::format) fn parse_threat_type(value: &str) -> Option<ThreatType> {
     match Keyword::new(value).as_str() {
         "payloaddelivery" | "payload" | "botnetcc" | "ccskimming" | "c2" => Some(ThreatType::Malware),
+        "potentiallyharmfulapplication" => Some(ThreatType::Malware),
+        "unwantedsoftware" => Some(ThreatType::Unwanted),
+        "threattypeunspecified" => Some(ThreatType::Other),
+        name if name.starts_with("socialengineering") => Some(ThreatType::Phishing),
         name => ThreatType::ALL.into_iter().find(|threat_type| threat_type.as_str() == name),
     }
 }

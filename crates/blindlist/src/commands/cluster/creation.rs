@@ -112,7 +112,8 @@ impl CreationArguments {
             let count = self.synthetic.unwrap_or(0);
             return Ok((InitialList::Synthetic(count), count));
         }
-        let changes = self.import.import_records(&self.list, self.max_records.unwrap_or(MAX_RECORDS))?;
+        let changes =
+            self.import.import_records(&self.list, self.max_records.unwrap_or(MAX_RECORDS), &Default::default())?;
         let count = changes.len() as u64;
         Ok((InitialList::Changes(changes), count))
     }

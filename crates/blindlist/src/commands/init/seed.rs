@@ -17,7 +17,7 @@ use tempfile::NamedTempFile;
 
 use crate::commands::export::ExportLine;
 use crate::commands::feed_state_file::{RecordSummary, read_feed_state};
-use crate::import::InitialImportArguments;
+use crate::import::{InitialImportArguments, load_popular_sites};
 use crate::output::{print_bytes, print_line, print_progress};
 
 #[derive(clap::Args)]
@@ -55,7 +55,10 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
         Some(path) => {
             read_export(path, max_records, &mut summary).with_context(|| format!("cannot use {}", path.display()))?
         }
-        None => arguments.import.import_records(&arguments.list, max_records)?,
+        None => {
+            let file = NodeFile::read(&site.get_config_path(NodeId::new_publisher(0)))?;
+            arguments.import.import_records(&arguments.list, max_records, &load_popular_sites(&file)?.0)?
+        }
     };
     ensure!(
         arguments.export.is_none() || arguments.feed_state.is_some() || arguments.without_feed_state,

@@ -1,0 +1,151 @@
+//! Lines that have several readings list what their author meant, and nothing wider.
+
+use blindlist_feed::SkipReason::{FragmentRoute, PossibleColumns, PublicSuffix};
+use blindlist_table::ThreatType;
+use blindlist_url::{CanonicalUrl, hash_expression};
+
+use crate::{
+    assert_expressions, create_upsert, get_hashes, get_refusal, get_skipped_lines, import_list, import_with_settings,
+};
+
+fn is_listed(feed: &str, url: &str) -> bool {
+    let hashes = get_hashes(&import_list(feed));
+    let expressions = CanonicalUrl::parse(url.as_bytes()).unwrap().get_expressions();
+    expressions.iter().any(|expression| hashes.contains(&hash_expression(expression)))
+}
+
+#[test]
+fn route_in_a_fragment_lists_no_host_or_directory() {
+    for url in ["https://a.test/#/form/7", "https://a.test#!/form/7", "hxxps://a[.]test/app/#/form/7"] {
+        let import = import_list(format!("https://b.test/#/login\nhttps://c.test/page#/form/7\n{url}\n"));
+        assert_expressions(&import, &["b.test/", "c.test/page"]);
+        assert_eq!(get_skipped_lines(&import), [(3, FragmentRoute)]);
+    }
+}
+
+#[test]
+fn page_with_a_threat_label_is_listed() {
+    let format_feed = |line: &str| format!("b.test\nc.test\n{line}\n");
+    for suffix in [",phishing", ";phishing", " Phishing", "|phishing|9", ", phishing, 2026-01-01"] {
+        for page in ["a.test/x", "a.test/x?id=1"] {
+            let line = format!("https://{page}{suffix}");
+            let import = import_list(format_feed(&line));
+            assert!(import.changes.contains(&create_upsert(page, ThreatType::Phishing, "")), "{line}");
+            assert_eq!((import.changes.len(), import.skipped_count), (4, 0), "{line}");
+            assert!(!is_listed(&format_feed(&format!("\"{line}\"")), page), "{line}");
+        }
+        let feed = format_feed(&format!("https://a.test/{suffix}"));
+        assert!(!is_listed(&feed, "a.test/"), "{suffix}");
+        assert_eq!(get_skipped_lines(&import_list(feed)), [(3, PossibleColumns)]);
+    }
+    for suffix in [",phishing,false positive", ",not phishing", ",y,phishing"] {
+        assert!(!is_listed(&format_feed(&format!("https://a.test/x{suffix}")), "a.test/x"), "{suffix}");
+    }
+}
+
+#[test]
+fn exception_with_any_anchor_cancels_the_rule_for_its_host() {
+    let is_host_listed = |pattern| is_listed(&format!("||a.test^\n||b.test^\n@@{pattern}\n"), "a.test");
+    for pattern in ["|a.test^", "|a.test^|", "|https://a.test^", "://a.test^", "a.test^"] {
+        assert!(!is_host_listed(pattern), "{pattern}");
+    }
+    for pattern in ["|www.a.test^", ".a.test^", "/a.test/", "|a.test^$script", "|https://a.test/|"] {
+        assert!(is_host_listed(pattern), "{pattern}");
+    }
+}
+
+#[test]
+fn defanged_path_lists_both_readings() {
+    let import = import_list("http://a.test/invoice[.]exe\nhttp://b.test/kit/[.][.]/\n");
+    assert_expressions(&import, &["a.test/invoice.exe", "a.test/invoice[.]exe", "b.test/kit/[.][.]/"]);
+    let feed = "url,status\nb.test,online\nhttp://a.test/x[.]exe,online\nhttp://a.test/x[.]exe,benign\n";
+    assert_expressions(&import_list(feed), &["b.test/"]);
+}
+
+#[test]
+fn safe_browsing_threat_types_are_read() {
+    for (name, threat_type) in [
+        ("MALWARE", ThreatType::Malware),
+        ("SOCIAL_ENGINEERING", ThreatType::Phishing),
+        ("UNWANTED_SOFTWARE", ThreatType::Unwanted),
+        ("POTENTIALLY_HARMFUL_APPLICATION", ThreatType::Malware),
+        ("THREAT_TYPE_UNSPECIFIED", ThreatType::Other),
+    ] {
+        let import = import_list(format!("{{\"url\":\"a.test\",\"threatType\":\"{name}\"}}\n"));
+        assert_eq!(import.changes, [create_upsert("a.test/", threat_type, "")]);
+    }
+}
+
+#[test]
+fn refusal_shows_the_names_of_a_header_in_another_language() {
+    for header in ["Adresse\tTyp\t1. Meldung", "Adresse\tTyp\tLfd.Nr"] {
+        let feed = format!("{header}\nhttps://a.test/x\tBetrug\t1\nb.test\tBetrug\t2\n");
+        let message = get_refusal(&feed).to_string();
+        assert!(message.contains(r#"["Adresse", "Typ", "#) && message.contains("--url-column Adresse"), "{message}");
+        let import = import_with_settings(&feed, "url_column = 'Adresse'").unwrap();
+        assert_expressions(&import, &["a.test/x", "b.test/"]);
+    }
+}
+
+#[test]
+fn newest_of_contradictory_rows_decides() {
+    for (earlier, later) in [
+        ("2026-01-31", "2026-02-01"),
+        ("2026-01-01T09:00:00+00:00", "2026-01-01 10:00:00"),
+        ("999999999", "1700000000"),
+    ] {
+        for (block_time, unblock_time, expected) in
+            [(later, earlier, true), (earlier, later, false), (later, later, false), (later, "", false)]
+        {
+            let mut rows = [format!("a.test,block,{block_time}\n"), format!("a.test,unblock,{unblock_time}\n")];
+            for _ in 0..2 {
+                rows.reverse();
+                let feed = format!("domain,ActionType,ActionTime\nb.test,block,{later}\n{}", rows.concat());
+                assert_eq!(is_listed(&feed, "a.test"), expected, "{feed}");
+                assert!(!is_listed(&feed.replace("ActionTime", "first_seen"), "a.test"), "{feed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn withdrawal_in_free_text_or_embedded_json_needs_a_row_filter() {
+    let format_feed = |note: &str| format!("domain,notes\nb.test,kit\na.test,\"{}\"\n", note.replace('"', "\"\""));
+    for note in [
+        "Reviewed on Monday. False positive, see ticket 7",
+        r#"{"false_positive":true}"#,
+        r#"{"id":1,"status":"benign"}"#,
+    ] {
+        assert!(get_refusal(format_feed(note)).to_string().contains("row_filter"), "{note}");
+    }
+    for note in
+        ["This is certainly no false positive", r#"{"id":1,"false_positive":false}"#, "Legitimate, but compromised"]
+    {
+        assert!(is_listed(&format_feed(note), "a.test"), "{note}");
+    }
+}
+
+#[test]
+fn machine_below_a_wildcard_suffix_is_listed() {
+    let import = import_list("ec2-192-0-2-1.compute-1.amazonaws.com\neu-west-1.compute.amazonaws.com\nb.test\n");
+    assert_expressions(&import, &["ec2-192-0-2-1.compute-1.amazonaws.com/", "b.test/"]);
+    assert_eq!(get_skipped_lines(&import), [(2, PublicSuffix)]);
+}
+
+#[test]
+#[should_panic(expected = "the excepted page is listed")]
+fn known_issue_314_exception_below_a_listed_host() {
+    assert!(!is_listed("||a.test^\n@@||a.test/page\n", "a.test/page"), "the excepted page is listed");
+}
+
+#[test]
+#[should_panic(expected = "the wildcard covers no subdomain")]
+fn known_issue_314_deep_wildcard() {
+    assert!(is_listed("*.a.b.c.d.e.test\nb.test\n", "x.a.b.c.d.e.test"), "the wildcard covers no subdomain");
+}
+
+#[test]
+#[should_panic(expected = "the withdrawn row is listed")]
+fn known_issue_314_withdrawal_in_unknown_words() {
+    assert!(!is_listed("domain,Befund\na.test,Fehlalarm\nb.test,Betrug\n", "a.test"), "the withdrawn row is listed");
+}

@@ -1,0 +1,16 @@
+# Bug 308: misread lines
+
+Independent testers of the feeds and the publisher found three lines that listed too much or too little.
+
+| Line | Cause | Fix |
+|---|---|---|
+| `https://host/#/form/evil` listed the host | Canonicalization drops the fragment | A host or directory whose route is more than one lowercase word is skipped and reported |
+| `URL,phishing` left the URL unlisted | Only the whole line was listed | A page before a threat label is listed too, with that type |
+| An Adblock exception with one bar cancelled nothing | Exceptions needed the anchors of blocking rules | They take any anchor, or none |
+
+Skipping every route would contradict the OpenPhish sample, in which `https://wallet-sync.test/#/connect` must list its host. So a shared host
+whose items have routes of one lowercase word is still listed whole: the line does not tell the two apart. The cost is that a malicious host
+that is reported only as `host/#/pages/login` is now skipped. `host/,phishing` is still only reported, since the owner of one page can choose that name.
+
+Tests: `tests/import/meanings.rs` of `blindlist-feed`, and one scenario for each line. `line_that_may_have_columns_is_one_entry_and_is_reported` asserted
+the second bug for two suffixes, which now have a word that is no threat label.
