@@ -112,3 +112,150 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [The traffic audit: from packets to ticks](runtime-audit.md)
 - [The deterministic simulator](simulator.md)
 - [Overlapping the steps of CI](ci-phases.md)
+
+## Bugs
+
+- [Independent tests after a0def54](correctness-tests.md)
+- [Bug 101: a disk that returned after a restore replaced or stopped the restored history](bug-101-returning-disk.md)
+- [Bug 102: a restore skipped the seed file and reported success](bug-102-restore-skips-seed.md)
+- [Bug 103: `export` wrote an old version and reported success](bug-103-outdated-export.md)
+- [Bug 104: restores and generations used version numbers again](bug-104-reused-version-numbers.md)
+- [Bug 105: stale frontends or a stale mirror took a client back to a lost history](bug-105-stale-frontends-and-mirrors.md)
+- [Bug 106: after a restore a client never adopted a new file or filter source](bug-106-configuration-after-restore.md)
+- [Bug 107: replacing disks in turn destroyed the retained versions](bug-107-disk-replacement.md)
+- [Bug 108: the publisher's clock alone pruned retained versions](bug-108-pruning-by-one-clock.md)
+- [Bug 109: a truncated export seeded a generation](bug-109-truncated-export.md)
+- [Bug 110: changes after the export reached only the old generation](bug-110-changes-after-export.md)
+- [Bug 111: restarted stores vouched again for an expired version](bug-111-expired-version-returns.md)
+- [Bug 112: `status` called nodes safe to stop without evidence](bug-112-unknown-counts-as-safe.md)
+- [Bug 113: `init push` replaced the files of the running generation](bug-113-push-overwrites-generation.md)
+- [Bug 114: a damaged backup passed `init push`, and then blocked the intact one](bug-114-damaged-seed.md)
+- [Bug 115: `init configure` wrote files that 0.2.0 cannot read](bug-115-configure-breaks-old-nodes.md)
+- [Bug 116: `rolling-restart` skipped an unreachable publisher](bug-116-rolling-restart-skips-publisher.md)
+- [Bug 117: a worker overwrote another deployment's files](bug-117-worker-foreign-data.md)
+- [Bug 201: A prefilter ahead of the slots was overruled by their older version](bug-201-prefilter-ahead-of-slots.md)
+- [Bug 202: A retired prefilter answered after the slots' newer version had](bug-202-retired-prefilter.md)
+- [Bug 203: A listed page cancelled its own warning](bug-203-page-cancels-warning.md)
+- [Bug 204: Navigations through a service worker or `pushState` were not checked](bug-204-unchecked-navigations.md)
+- [Bug 205: A listed download stayed on disk](bug-205-listed-download-stays.md)
+- [Bug 206: Safe Browsing v5 misread bytes that are not UTF-8, and refused long queries](bug-206-safe-browsing-v5-inputs.md)
+- [Bug 207: A client without links missed updates and reported success](bug-207-updates-without-links.md)
+- [Bug 208: A suspected page kept running behind the neutral tab](bug-208-suspected-page-runs.md)
+- [Bug 209: Another process could take the Safe Browsing port](bug-209-safe-browsing-port.md)
+- [Bug 210: A damaged prefilter block gave a refusal without `suspected`](bug-210-damaged-prefilter-block.md)
+- [Bug 211: A URL that six entries cover was always refused](bug-211-more-matches-than-slots.md)
+- [Bug 301: Confirmed manual changes were lost](bug-301-manual-changes-lost.md)
+- [Bug 302: Feeds' withdrawals never applied after `publish` or `rollback`](bug-302-withdrawals-never-apply.md)
+- [Bug 303: A damaged file removed almost a whole feed](bug-303-damaged-file-empties-feed.md)
+- [Bug 304: Four ways past the guard](bug-304-guard-skipped.md)
+- [Bug 305: Old copies of feeds reverted the list](bug-305-old-copies.md)
+- [Bug 306: A file cut at a line end removed entries silently](bug-306-cut-at-line-end.md)
+- [Bug 307: `allow` succeeded and left a URL listed](bug-307-allow-leaves-url-listed.md)
+- [Bug 308: misread lines](bug-308-misread-lines.md)
+- [Bug 309: Temporary files became feeds](bug-309-temporary-file-becomes-feed.md)
+- [Bug 310: `load` and `replay` changed a real list](bug-310-load-changes-real-list.md)
+- [Bug 311: One faulty feed stopped the others](bug-311-one-feed-stops-others.md)
+- [Bug 312: Good files stayed `truncated`](bug-312-good-files-stay-truncated.md)
+- [Bug 313: a reload and `init seed` ignored `popular_sites_file`](bug-313-popular-sites-file.md)
+- [Bug 314: withdrawals that were missed, and hosts that were skipped](bug-314-withdrawals-and-skipped-hosts.md)
+- [Bug 315: Safe Browsing's type names, and headers in other languages](bug-315-type-names-and-headers.md)
+- [Bug 401: a key that one generation had revoked published in the other](bug-401-revoked-key-in-other-generation.md)
+- [Bug 402: clients took a prefilter that no operator had saved](bug-402-prefilter-without-receipts.md)
+- [Bug 403: a stored key statement marked a device](bug-403-statement-marks-device.md)
+- [Bug 404: a revocation appeared applied and was not](bug-404-revocation-not-applied.md)
+- [Bug 405: demand delayed an agent's requests](bug-405-demand-delays-requests.md)
+- [Bug 406: a failed frontend doubled an agent's traffic](bug-406-frontend-failure-doubles-traffic.md)
+- [Bug 407: a change of network was missed or invented](bug-407-network-change-missed.md)
+- [Bug 408: a configured proxy was bypassed](bug-408-proxy-bypassed.md)
+- [Bug 409: traffic varied under faults](bug-409-traffic-under-faults.md)
+- [Bug 410: the manual lists exceptions to constant traffic](bug-410-exceptions-to-constant-traffic.md)
+- [Bug 411: sessions and history outlived their keys](bug-411-sessions-outlive-keys.md)
+- [Bug 412: a client doubles its rate, and a directory aims clients at a third party](bug-412-client-and-directory-abuse.md)
+- [Bug 501: A client on streams never recovered from an outage of three ticks](bug-501-stream-agent-never-recovers.md)
+- [Bug 502: The documented web server could not read the prefilter files](bug-502-web-server-cannot-read-filters.md)
+- [Bug 503: One delayed worker of a pool took every slot of a fixed share of the clients](bug-503-delayed-pool-worker.md)
+- [Bug 504: The download budget turned protection off for days](bug-504-download-budget.md)
+- [Bug 504: a version that was signed with a wrong clock left new clients without a prefilter](bug-504-issue-time-beyond-delegation.md)
+- [Bug 505: A frontend with endpoints replied from another address of its host](bug-505-reply-address.md)
+- [Bug 506: A thread died or stalled while its process looked healthy](bug-506-dead-and-stalled-threads.md)
+- [Bug 507: temporary disk faults stopped a store for good, and full stores never pruned](bug-507-temporary-faults.md)
+- [Bug 508: a restarted store waits for a dead one if a standby is configured (open)](bug-508-dead-store-beside-standby.md)
+- [Bug 509: A client never left a group that responded but refused](bug-509-refusing-group.md)
+- [Bug 510: A client whose first request of each session was dropped never recovered](bug-510-first-request-dropped.md)
+- [Bug 511: Clients that joined together took long to recover, and took the slots of admitted ones](bug-511-recovery-in-bursts.md)
+- [Bug 512: `blindlist_update_config` deadlocked when it cancelled a move](bug-512-update-config-deadlock.md)
+- [Bug 513: Draining a cell and reversing a generation move refused checks](bug-513-refusals-during-moves.md)
+- [Bug 514: Accepted checks timed out when several callers used an agent](bug-514-accepted-checks-time-out.md)
+- [Bug 515: streams ignored a working HTTP proxy](bug-515-stream-proxy-settings.md)
+- [Bug 516: Reordered requests lost slots without any packet loss](bug-516-reordered-requests.md)
+- [Bug 517: After a change of filter source, the old connection deleted the new one's snapshot](bug-517-shared-store-loses-snapshot.md)
+- [Bug 518: an earlier publisher fenced the later standby](bug-518-earlier-publisher-fences-standby.md)
+- [Bug 519: Four faults fired no alert, or a late one](bug-519-missing-alerts.md)
+- [Bug 520: A reload reported success and silently ignored changed settings](bug-520-reload-ignores-settings.md)
+- [Bug 521: A client stayed on streams although UDP worked](bug-521-streams-stay-open.md)
+- [Bug 522: Cancellation missed checks from before a move, and a client without links forgot `Retry-After`](bug-522-cancellation-and-retry-after.md)
+- [Bug 601: Simulator seeds 401548 and 7300480 violated constant traffic](bug-601-two-traffic-seeds.md)
+- [Bug 602: Checks that were loosened after a failure](bug-602-loosened-checks.md)
+- [Bug 603: Exemptions in the simulator's checkers and in `audit`](bug-603-checker-exemptions.md)
+- [Bug 604: Faults that no test could produce](bug-604-untested-faults.md)
+- [Bug 605: The seeded mutations missed three of four planted bugs](bug-605-mutations-miss-bugs.md)
+- [Bug 606: The docs contradicted each other](bug-606-contradictions.md)
+- [Bug 607: With a short freshness bound, a check of four slots timed out without any fault](bug-607-hold-ends-early.md)
+- [Bug 701: A flipped bit made a confirmed removal have no effect](bug-701-damaged-record-hides-removal.md)
+- [Bug 702: A damaged file in `filter_directory` left every new client `off`](bug-702-damaged-prefilter-file.md)
+- [Bug 703: a store without replication links made frontends forget versions in use](bug-703-lagging-store-evicts-live-versions.md)
+- [Bug 704: a lagging store kept an empty one from fetching the retained versions](bug-704-lagging-sibling-blocks-backfill.md)
+- [Bug 705: a store with a losing proposal did not catch up](bug-705-losing-proposal-stalls-store.md)
+- [Bug 706: one flipped bit in an erasure-coded cell refused half of all slots](bug-706-coded-worker-bit-flip.md)
+- [Bug 707: one forward step of the publisher's clock removed the prefilter deltas](bug-707-clock-step-removes-deltas.md)
+- [Bug 708: a publisher on a read-only disk grew without bound](bug-708-read-only-publisher-disk.md)
+- [Bug 721: Safe Browsing never reported a suspected URL that followed a refused one](bug-721-refusal-hides-suspected-url.md)
+- [Bug 722: Closing the browser during a check left a listed download on disk](bug-722-browser-exit-keeps-download.md)
+- [Bug 723: A prerendered link that redirected was not checked](bug-723-prerendered-redirect.md)
+- [Bug 724: A suspected page in a popup window was not covered](bug-724-popup-not-covered.md)
+- [Bug 725: A client without links returned to an older prefilter at a takeover](bug-725-takeover-without-links.md)
+- [Bug 726: A listed download in a new tab gave no warning](bug-726-download-in-new-tab.md)
+- [Bug 727: A listed URL that redirected to a site without HTTPS gave no warning](bug-727-https-fallback-drops-verdict.md)
+- [Bug 728: A listed download stayed on disk after an upgrade to HTTPS](bug-728-https-upgrade-keeps-download.md)
+- [Bug 729: "Go back" on the neutral tab uncovered the listed page](bug-729-go-back-uncovers-page.md)
+- [Bug 730: A listed download stayed on disk if the service worker was late](bug-730-late-service-worker.md)
+- [Bug 731: After its stored snapshot was deleted, a running client stored no later prefilter](bug-731-deleted-snapshot.md)
+- [Bug 732: a running `check -` never reconnected](bug-732-check-reconnects.md)
+- [Bug 733: One unusual value failed a whole Safe Browsing v4 request](bug-733-safe-browsing-v4-values.md)
+- [Bug 734: A page's flood of navigations let listed URLs open in other tabs](bug-734-sandboxed-page-starves-tabs.md)
+- [Bug 735: "Proceed" could not open a listed site without HTTPS](bug-735-proceed-without-https.md)
+- [Bug 736: a canary's metric depends on the agent's other callers](bug-736-canary-metric.md)
+- [Bug 741: a replaced publisher stopped all lookups](bug-741-replaced-publisher-stops-lookups.md)
+- [Bug 742: a stolen key that awaited its delegation was signed](bug-742-stolen-pending-key.md)
+- [Bug 743: a renewal left restarted nodes down](bug-743-renewal-leaves-nodes-down.md)
+- [Bug 744: a URL that was defanged only in its path was not listed](bug-744-defanged-path.md)
+- [Bug 745: A record with a reserved hash blocked later publications](bug-745-reserved-hash.md)
+- [Bug 746: A gzip file cut between its members removed almost a whole feed](bug-746-gzip-cut-between-members.md)
+- [Bug 747: A feed's saved modification time moved backwards](bug-747-saved-time-moves-backwards.md)
+- [Bug 748: `init seed` joined an export and a feed state of different versions](bug-748-export-and-feed-state-differ.md)
+- [Bug 749: a second run of "Add a cell" or "Drain a cell" left `site.toml` invalid](bug-749-second-run-breaks-site-file.md)
+- [Bug 751: the keys of a replaced machine stayed valid](bug-751-replaced-machine-keys.md)
+- [Bug 752: A publisher deleted another generation's prefilter files](bug-752-shared-filter-directory.md)
+- [Bug 753: a restart undid a revocation](bug-753-restart-undoes-revocation.md)
+- [Bug 754: the keys of a retired generation stayed valid](bug-754-retired-generation-keys.md)
+- [Bug 761: On streams, every change of group refused checks](bug-761-group-change-on-streams.md)
+- [Bug 762: The repair of a damaged prefilter installed an older one](bug-762-repair-installs-older-prefilter.md)
+- [Bug 763: A URL with five or more entries timed out while versions were frequent](bug-763-many-matches-time-out.md)
+- [Bug 764: Clients left groups that answered every slot](bug-764-clients-leave-serving-group.md)
+- [Bug 765: the previous connection answers from an older version](bug-765-previous-connection-answers-older-version.md)
+- [Bug 781: a restore from the first seed file reuses numbers (open)](bug-781-restore-from-first-seed.md)
+- [Bug 782: a restored site could neither sign nor push](bug-782-restored-site-blocked.md)
+- [Bug 783: a restore from copied disks reused a number although frontends survived](bug-783-copied-disks-reuse-number.md)
+- [Bug 784: a restore waits for all six stores (open)](bug-784-restore-needs-all-stores.md)
+- [Bug 785: four old disks made the nodes of the restored history exit](bug-785-old-quorums-displace-restored-history.md)
+- [Bug 801: a next generation that could not save blocked all commands](bug-801-next-generation-blocks-commands.md)
+- [Bug 802: an older file removed a held file's entries](bug-802-older-file-undoes-held-file.md)
+- [Bug 803: an overlapping file hid a cut in `publish`](bug-803-overlapping-file-hides-cut.md)
+- [Bug 804: a repeated `feeds accept` removed the feed from the next generation](bug-804-forwarded-accept-removes-feed.md)
+- [Bug 805: the next generation undoes a rollback at its next poll](bug-805-next-generation-undoes-rollback.md)
+- [Bug 806: a numeric `updated_by` column was read as a time](bug-806-user-id-read-as-time.md)
+- [Bug 821: a listed page causes the deletion of another tab's download](bug-821-unrelated-download-is-deleted.md)
+- [Bug 822: after "Proceed", a `blob:` download of that page is deleted](bug-822-proceed-deletes-blob-download.md)
+- [Bug 823: an unlisted PDF with a false prefilter match keeps a warning](bug-823-false-match-pdf.md)
+- [Bug 824: a listed page's download stays if it starts in a new tab or a frame](bug-824-indirect-download-is-kept.md)
+- [Bug 825: an unlisted page that calls `replaceState` is replaced by a warning](bug-825-replace-state-replaces-page.md)

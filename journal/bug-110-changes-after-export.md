@@ -13,5 +13,5 @@ repeats changes as soon as the next site is configured.
 
 **Test.** `change_after_the_export_is_confirmed_only_once_both_generations_have_it`.
 
-**Cost.** While two generations are configured, manual changes are saved one at a time, and a large one is in memory twice. A change that is sent to
+**Cost.** While two generations are configured, a large manual change is in memory twice. A change that is sent to
 the new generation does not reach the old one.

@@ -283,4 +283,5 @@ SCENARIOS = {
 }
 
 # Variants that only hold other faults, and faults that look like one of `SCENARIOS` from outside the process.
-OTHER_FAULTS = {"Hosts", "Attack", "CrashInJob", "Suspend", "Backup"}
+# A disk or mirror from before a restore is an old copy, like `Backup`; scenarios/ has them on real processes.
+OTHER_FAULTS = {"Hosts", "Attack", "CrashInJob", "Suspend", "Backup", "Abandoned", "AbandonedMirror"}

@@ -16,6 +16,8 @@ if $is_control; then set_filter_directory www-2; else set_filter_directory www; 
 status_timeout=20 run_sections "Seed the generation" "Start the servers"
 is_party_ready publisher && publish_url second.example >/dev/null
 site=g1 run_sections "Start an agent"
+# A signal before the subshell has become the agent would run this script's exit trap there.
+wait_until 30 test -S user/agent.sock || fail_harness "the agent has not started"
 stop_node user/run/agent
 sed -i 's|^filter_source = .*|filter_source = "../www"|' user/agent.toml
 start_process user/run/agent agent --config user/agent.toml

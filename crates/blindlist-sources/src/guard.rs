@@ -147,6 +147,9 @@ impl Sources<'_> {
         let former_ends = self.catalog.last_replacement.as_deref().unwrap_or_default();
         let lacks_end =
             |has_end: &dyn Fn(&[Hash]) -> bool| former_ends.is_empty() || !former_ends.iter().all(|end| has_end(end));
+        // Of several files, one may have the entries with which another ended.
+        let is_large_subset =
+            !adds_entries && counts.removed > (previous_count / SUBSET_FALL_DIVISOR).max(MAX_PREFIX_FALL);
         let comparison = Comparison {
             previous_count,
             entry_count,
@@ -155,11 +158,8 @@ impl Sources<'_> {
             has_trailer: holds_for_all(|file| file.has_trailer),
             is_rolling_window: options.is_rolling_window,
             adds_entries,
-            ends_early: if options.files.is_empty() {
-                !adds_entries && counts.removed > (previous_count / SUBSET_FALL_DIVISOR).max(MAX_PREFIX_FALL)
-            } else {
-                lacks_end(&|end| end.iter().any(is_named))
-            },
+            ends_early: options.files.len() != 1 && is_large_subset
+                || !options.files.is_empty() && lacks_end(&|end| end.iter().any(is_named)),
             ..Comparison::default()
         };
         let may_be_prefix = !comparison.adds_entries

@@ -124,6 +124,7 @@ impl FeedState {
         let later_count = history.count_later_files(file);
         // The last accepted contents are superseded only by a newer file that is held.
         let is_superseded = later_count.is_some_and(|count| count > 0 || is_older_than(self.file.modification_time));
+        let is_older_than_held_file = self.describe_hold().is_some() && is_older_than(self.file.modification_time);
         if settings.digest != history.settings.digest
             && file.is_earlier(settings.modification_time, history.settings.modification_time)
         {
@@ -132,7 +133,7 @@ impl FeedState {
             Some("the file is a copy of a removed feed")
         } else if file.version.content_digest == self.file.content_digest {
             None
-        } else if later_count != Some(0) && is_older_than(history.accepted_time) {
+        } else if later_count != Some(0) && (is_older_than(history.accepted_time) || is_older_than_held_file) {
             Some("the file is older than the published one")
         } else if is_superseded && difference.changed_count + difference.missing_count > FEW_ENTRIES {
             Some("the file has exactly the entries of an earlier one, as a restored backup has")

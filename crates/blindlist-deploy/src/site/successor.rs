@@ -10,7 +10,7 @@ use blindlist_runtime::FileDisk;
 use blindlist_server::{SEED_FILE_NAME, list_version_files};
 
 use super::Site;
-use crate::config::NodeFile;
+use crate::config::{NodeFile, PublisherSection};
 use crate::durable_file::{PUBLIC_MODE, replace_file};
 
 /// The same node in the next generation that is configured on this host.
@@ -48,15 +48,15 @@ impl Successor {
         replace_file(&path, &[], PUBLIC_MODE).map_err(wrap_file_error("write", &path))
     }
 
-    /// Returns the socket of the successor's publisher, unless its list is yet to be exported or seeded.
-    pub fn find_socket(&self) -> Result<Option<PathBuf>, ApiError> {
+    /// Returns the settings of the successor's publisher, unless its list is yet to be exported or seeded.
+    pub fn find_publisher(&self) -> Result<Option<PublisherSection>, ApiError> {
         let file = NodeFile::read(&self.config_path)?;
         // Only the host of the first publisher sees the export.
         let has_list = self.config_path != self.site.get_config_path(NodeId::new_publisher(0))
             || self.get_export_marker().exists()
             || file.data_directory.exists()
                 && has_first_version(&file.data_directory).map_err(wrap_file_error("list", &file.data_directory))?;
-        Ok(file.publisher.filter(|_| has_list).map(|section| section.api_socket))
+        Ok(file.publisher.filter(|_| has_list))
     }
 
     fn get_export_marker(&self) -> PathBuf {

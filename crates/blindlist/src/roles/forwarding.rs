@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use blindlist_api::ApiError;
-use blindlist_api::publisher_api::{PublishOptions, Request, send_command, send_publication};
+use blindlist_api::publisher_api::{Command, PublishOptions, Request, send_command, send_publication};
+use blindlist_deploy::config::PublisherSection;
 use blindlist_deploy::site::Successor;
 use blindlist_sources::{Failure, RollbackState};
 use serde_json::{Value, json};
@@ -11,8 +12,6 @@ use serde_json::{Value, json};
 pub(super) struct RequestForwarder {
     pub config_path: PathBuf,
     pub generation: u32,
-    /// Gives both generations the same order of changes.
-    pub order_lock: std::sync::Mutex<()>,
 }
 
 impl RequestForwarder {
@@ -30,11 +29,11 @@ impl RequestForwarder {
         let Some(successor) = successor.map_err(|error| Failure::Unavailable(error.to_string()))?.flatten() else {
             return apply_request(request);
         };
-        let _guard = blindlist_runtime::lock(&self.order_lock);
         let result = apply_request(request.clone())?;
         // An export that starts after this test has the change.
-        let forwarded =
-            successor.find_socket().and_then(|socket| socket.map_or(Ok(()), |socket| send_request(socket, &request)));
+        let forwarded = successor
+            .find_publisher()
+            .and_then(|section| section.map_or(Ok(()), |section| send_request(section, &request)));
         forwarded.map(|()| result).map_err(|error| {
             Failure::Unavailable(format!(
                 "generation {} has saved the change, but the next one has not ({error}); repeat it with --config {}",
@@ -45,9 +44,13 @@ impl RequestForwarder {
     }
 }
 
-fn send_request(socket: PathBuf, request: &Request) -> Result<(), ApiError> {
-    let timeout = PublishOptions::default().timeout;
+fn send_request(section: PublisherSection, request: &Request) -> Result<(), ApiError> {
+    let (socket, timeout) = (section.api_socket, PublishOptions::default().timeout);
     match request {
+        // A publisher that sees no file would remove the feed.
+        Request::Command(Command::AcceptFeed { .. }) if section.feed_directory.is_none() => {
+            Err(ApiError::InvalidRequest("its publisher has no feed_directory".into()))
+        }
         Request::Publish(header, changes, state) => {
             let state = state.as_ref().map(RollbackState::encode).unwrap_or_default();
             send_publication(&socket, header, changes, &state, timeout).map(drop)

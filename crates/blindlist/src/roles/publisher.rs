@@ -1,6 +1,6 @@
 //! The publisher process: its node, its local API and its watched directory.
 
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -9,7 +9,7 @@ use blindlist_deploy::config::NodeFile;
 use blindlist_deploy::reports::RoleReport;
 use blindlist_feed::{ImportMode, ImportOptions};
 use blindlist_protocol::{FileId, NodeConfig, NodeSecret, Role};
-use blindlist_runtime::{FileDisk, Now, Priority, ThreadExecutor, lower_thread_priority, read_clock};
+use blindlist_runtime::{FileDisk, Now, Priority, ThreadExecutor, lock, lower_thread_priority, read_clock};
 use blindlist_server::{KeyStatus, Publisher, PublisherStatus};
 use blindlist_sources::{FeedDirectory, FeedWatcher, ListEditor, list_exempt_hashes};
 
@@ -26,8 +26,13 @@ const MAX_CONNECTIONS: usize = 64;
 const MAX_UPLOADS: usize = 4;
 
 pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
-    let (site_sender, reloaded_sites) = mpsc::channel();
-    let reload_sites = move |file: &NodeFile| Ok(site_sender.send(load_popular_sites(file)?)?);
+    let reloaded_sites = Arc::new(Mutex::new(None));
+    let new_sites = Arc::clone(&reloaded_sites);
+    let reload_sites = move |file: &NodeFile| {
+        let sites = load_popular_sites(file)?;
+        *lock(&new_sites) = Some(sites);
+        Ok(())
+    };
     let (process, resources) = NodeProcess::open_with_reload_hook(arguments, Role::Publisher, Arc::new(reload_sites))?;
     let section = process.loaded.file.publisher.clone().context("the configuration lacks the [publisher] section")?;
     let mut publisher = Publisher::new(&process.loaded.config, process.loaded.secret.clone(), resources, read_clock())?
@@ -50,7 +55,7 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     spawn_thread("list-editor", write_versions)?;
     let reloaded_editor = editor.clone();
     let between_steps = move |publisher: &mut Publisher| {
-        if let Ok((hosts, sites)) = reloaded_sites.try_recv() {
+        if let Some((hosts, sites)) = reloaded_sites.try_lock().ok().and_then(|mut sites| sites.take()) {
             reloaded_editor.set_popular_hosts(hosts);
             publisher.set_popular_sites(sites);
         }
@@ -73,11 +78,7 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     // An update may delete every record and add as many.
     let max_change_count = 2 * generation.max_records;
     let uploads = UploadLimit::new(MAX_UPLOADS);
-    let forwarder = RequestForwarder {
-        config_path: process.config_path.clone(),
-        generation: generation.number,
-        order_lock: Default::default(),
-    };
+    let forwarder = RequestForwarder { config_path: process.config_path.clone(), generation: generation.number };
     let handler = RequestHandler {
         uploads,
         forwarder,

@@ -221,7 +221,9 @@ pub(super) fn is_time_column(name: &str) -> bool {
     let keyword = Keyword::new(name);
     let name = keyword.as_str().trim_start_matches("last");
     matches!(name, "date" | "time" | "datetime" | "timestamp" | "actiontime" | "actiondate")
-        || ["updated", "modified", "changed"].iter().any(|prefix| name.starts_with(prefix))
+        || ["updated", "modified", "changed"].iter().filter_map(|prefix| name.strip_prefix(prefix)).any(|suffix| {
+            matches!(suffix.trim_end_matches("utc"), "" | "at" | "on" | "date" | "time" | "datetime" | "timestamp")
+        })
 }
 
 /// Returns a key that orders the times of one notation: Unix time, or ISO 8601 in UTC or without a zone.
