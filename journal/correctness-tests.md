@@ -9,8 +9,8 @@ Each tester ran the real programs as separate processes. The finds have their ow
 | The operator's tools | a0def54 | 741 to 756 | 774 confirmed writes through 72 faults; 3,000 mutated requests to the publisher's socket; the package, with an emulated unit |
 | Fixes of the client and of recovery | 652ffff | 761 to 765 | About 45,000 checks under the history checker; constant requests of 23 agents at the 30 s tick |
 | Fixes of restores, tools and revocation | 22f563f | 781 to 785 | 18 restores under load; 6 rolling upgrades from a0def54. Of 18 returns of old disks, 6 stalled without loss. |
-| Fixes of the list | b6797e7 and the parser fixes | From 801 | |
-| Fixes of the extension | 8da6d4b | From 821 | |
+| Fixes of the list | b6797e7 and the parser fixes | 801 to 806 | 3,060 answers over 81 random steps matched a model; ten feeds upgraded from each of the earlier releases that it tried |
+| Fixes of the extension | 8da6d4b | 821 to 825 | Not recorded |
 
 No new tester has tried the fixes of 402, 403, 405 to 411, 507, 510 to 512, 515, 517, 518, 521 and 522, nor most fixes of the finds from 761 on.
 
