@@ -112,12 +112,14 @@ impl RequestChecker {
         batch.into_results()
     }
 
-    /// Returns the guard that keeps `caller` active, or `None` if [`MAX_ACTIVE_CALLERS`] others are.
+    /// Returns the guard that keeps `caller` active, or `None` if too many others are.
     fn activate_caller(&self, caller: CallerId) -> Option<Arc<()>> {
+        // Each caller may queue one check beyond its share, so more callers would take all slots of a short queue.
+        let max_caller_count = self.checker.get_status(read_clock()).queue_capacity.div_ceil(2).min(MAX_ACTIVE_CALLERS);
         let mut callers = lock(&self.active_callers);
         callers.retain(|_, guard| guard.strong_count() > 0);
         let guard = callers.get(&caller).and_then(Weak::upgrade);
-        let guard = guard.or_else(|| (callers.len() < MAX_ACTIVE_CALLERS).then(Arc::default))?;
+        let guard = guard.or_else(|| (callers.len() < max_caller_count).then(Arc::default))?;
         callers.insert(caller, Arc::downgrade(&guard));
         Some(guard)
     }
