@@ -9,8 +9,8 @@
 **Fix.** Each new download is attached to the checks of its hops and of the page that started it, and is deleted when one of them is listed, whichever comes first. A cancellation that loses the race with the completion is
 followed by a deletion. The refused check of a download is repeated every minute, for up to a day.
 
-The browser names no tab for a download. Its request identifies one. A `blob:` download is attached to the running pages of its origin, and a `data:` download without a referrer to all running pages.
+The browser names no tab for a download. Its request identifies one. [Bug 821](bug-821-unrelated-download-is-deleted.md) has the rule for downloads without a request.
 
 **Tests.** `plain_download_races_verdict.py`, `listed_download_is_kept.py`, `download_kept_after_second_check.py` in `scenarios/connectors/`, and the suite "extension with hostile pages".
 
-**Cost.** Another tab's `blob:` or `data:` download can be deleted too, if it starts while a listed page runs or within 2 s afterwards.
+**Cost.** The first rule for such downloads caused bugs 821 and 822.

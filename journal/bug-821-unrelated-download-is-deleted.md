@@ -1,12 +1,18 @@
-# Bug 821: a listed page causes the deletion of another tab's download
+# Bug 821: a listed page caused the deletion of another tab's download
 
 **Found by.** An independent tester of the extension's fixes.
 
 **How it showed.** An unlisted page's `blob:` or `data:` download was deleted while a listed page was open in another tab.
 
-**Cause.** Since the fix of bug 205, `findSourceChecks` attributes a download without a request to every running page of its origin, or to all if it
-has none.
+**Cause.** Chromium names no tab for a download. The fix of bug 205 attributed one without a request to every running page of its origin, or to all if it had none.
 
-**Fix.** Open, not attempted. The fix of bug 205 stays, because without it a listed page's file remains on disk in plain use.
+**Fix.** A content script reports each download link through the Navigation API's `navigate` event, and `onBeforeNavigate` reports the navigations of all frames.
+A download belongs to the page that reported its URL.
 
-**Test.** The scenario `unrelated_download_is_deleted` is expected to fail.
+Sandboxed documents and initial empty documents get no such event, and neither does "Save image as". There the content script reports clicks on links in the document.
+For a download that stays unreported, the candidates are the pages with a frame, an opaque origin, a context menu or no content script, narrowed by the download's origin.
+A verdict deletes the file only if it applies to all of them. [Bug 827](bug-827-ambiguous-download-is-kept.md) is the remainder.
+
+**Test.** The scenario `unrelated_download_is_deleted`, and the suite "extension with downloads in several tabs", with eight kinds of download.
+
+**Cost.** A content script runs in every frame, so the service worker now checks the sender of each message.

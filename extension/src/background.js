@@ -1,6 +1,7 @@
 // The service worker: follows the browser's events, so that every top-level URL and every download is checked.
 
 import { BROWSER_CALLER, fetchStatus, statusListeners } from "./agent.js";
+import { addReport, retainPage, takeDownloadSources } from "./download-source.js";
 import { loadPendingDownloads } from "./downloads.js";
 import { describeProtection } from "./protection.js";
 import { RedirectChain, findChain, isCheckable, isSameUrl } from "./redirect-chain.js";
@@ -12,14 +13,10 @@ import { WARNING_URL, longUrls } from "./warning-url.js";
 const PAGE_TRANSITIONS = ["link", "form_submit", "reload"];
 /** A navigation with one of these qualifiers may be a page's, although it has the type of the user's earlier one. */
 const PAGE_QUALIFIERS = ["forward_back", "client_redirect"];
-/** A download can start this long after its page was paused or left. */
-const DOWNLOAD_START_MARGIN_MS = 2000;
 const WEB_URLS = ["http://*/*", "https://*/*"];
 
 /** @type {Map<number, Tab>} If the service worker stops, the user is only asked again. */
 const tabs = new Map();
-/** @type {Set<UrlCheck[]>} The `pageChecks` of the documents that were left within `DOWNLOAD_START_MARGIN_MS`. */
-const recentPages = new Set();
 
 /** @param {number} tabId */
 function getTab(tabId) {
@@ -56,12 +53,6 @@ function takeNavigation(tab, url) {
   return chain;
 }
 
-/** Keeps the checks of the current document of `tab` for the downloads that it has started. @param {Tab} tab */
-function retainPage({ pageChecks }) {
-  recentPages.add(pageChecks);
-  setTimeout(() => recentPages.delete(pageChecks), DOWNLOAD_START_MARGIN_MS);
-}
-
 /** Checks the URL that the current document of `tab` has taken. @param {Tab} tab @param {string} url @param {string} [caller] */
 function checkDocumentUrl(tab, url, caller) {
   if (!isCheckable(url) || isSameUrl(tab.pageChecks.at(-1)?.url, url)) return;
@@ -75,17 +66,9 @@ function checkDocumentUrl(tab, url, caller) {
   if (!tab.activeWarning) tab.committedUrl = url;
 }
 
-/**
- * Returns the checks of the documents that can have started a download without a request, as of a `blob:` URL.
- * @param {chrome.downloads.DownloadItem} download
- */
-function findSourceChecks({ url, referrer }) {
-  const origin = [url, referrer].filter(isCheckable).map(getOrigin)[0];
-  const runningTabs = [...tabs.values()].filter(
-    (tab) => Date.now() < tab.pagePause.startTime + DOWNLOAD_START_MARGIN_MS,
-  );
-  const pages = [...runningTabs.map((tab) => tab.pageChecks), ...recentPages];
-  return pages.filter((checks) => checks.some((check) => !origin || getOrigin(check.url) === origin)).flat();
+/** Records that the page of `tab` has no content script. @param {Tab} tab @param {string} url */
+function addUnobservedPage(tab, url) {
+  tab.unreportedOrigins.add(getOrigin(url)).add("null");
 }
 
 /** A separate warning outlasts its page, since a tab that was opened for a download closes by itself. @param {number} tabId */
@@ -100,10 +83,13 @@ function removeTab(tabId) {
 
 /** Checks the pages that were opened before the extension started or was enabled. */
 async function checkOpenTabs() {
-  if ((await chrome.storage.session.get("hasStarted")).hasStarted) return;
+  const { hasStarted } = await chrome.storage.session.get("hasStarted");
   await chrome.storage.session.set({ hasStarted: true });
   for (const { id, url } of await chrome.tabs.query({ url: WEB_URLS, discarded: false })) {
-    if (id !== undefined && url && !getTab(id).latestCheck) checkDocumentUrl(getTab(id), url, BROWSER_CALLER);
+    if (id === undefined || !url || getTab(id).latestCheck) continue;
+    // A restart of the service worker also loses what the content scripts have reported.
+    addUnobservedPage(getTab(id), url);
+    if (!hasStarted) checkDocumentUrl(getTab(id), url, BROWSER_CALLER);
   }
 }
 
@@ -122,11 +108,28 @@ statusListeners.add(({ protection }) => {
   void chrome.action.setTitle({ title: `Blindlist: ${describeProtection(protection).title}` });
 });
 
+chrome.webNavigation.onCreatedNavigationTarget.addListener(({ tabId, sourceTabId }) => {
+  const tab = getTab(tabId);
+  tab.openerChecks = getTab(sourceTabId).getDownloadSource().checks;
+  // The tab's first request can precede this event.
+  tab.navigation?.sourceChecks.push(...tab.openerChecks);
+  tab.addEmptyDocument();
+});
+
+// Only content scripts connect.
+chrome.runtime.onConnect.addListener(({ name: url, sender: { tab, origin = "null" } = {} }) => {
+  if (tab?.id === undefined) return;
+  if (url) addReport(getTab(tab.id), url);
+  else getTab(tab.id).unreportedOrigins.add(origin);
+});
+
 // This event lacks the initiator, so the check waits for the request, or else for the end of the navigation.
 chrome.webNavigation.onBeforeNavigate.addListener(({ tabId, frameId, url }) => {
-  if (frameId !== 0 || url.startsWith(WARNING_URL)) return;
-  WarningTab.releaseTab(tabId);
+  if (url.startsWith(WARNING_URL)) return;
   const tab = getTab(tabId);
+  addReport(tab, url);
+  if (frameId !== 0) return tab.addEmptyDocument();
+  WarningTab.releaseTab(tabId);
   tab.leaveWarning();
   const { navigation } = tab;
   const chain = navigation?.hasUrl(url) && !navigation.hasStartEvent ? navigation : startNavigation(tab, url);
@@ -174,9 +177,13 @@ chrome.webRequest.onBeforeRedirect.addListener(
 
 // Also covers pages that arrive without a request: from the back/forward cache, a service worker, a blob or a prerender.
 chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url, transitionType, transitionQualifiers }) => {
-  if (frameId !== 0) return;
   const tab = getTab(tabId);
+  if (frameId !== 0) return void (isCheckable(url) && tab.unreportedOrigins.add(getOrigin(url)));
   retainPage(tab);
+  tab.unreportedOrigins = new Set();
+  if (/^(file|data|chrome-extension):/.test(url) && !url.startsWith(location.origin)) addUnobservedPage(tab, url);
+  // The opener has written such a document.
+  if (!/^(about|blob):/.test(url)) tab.openerChecks = [];
   if (tab.activeWarning) {
     tab.navigation?.checkUrls();
     return tab.handleWarningCommit(tab.activeWarning, url);
@@ -189,6 +196,8 @@ chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url, transitionT
   }
   chain.addUrl(url);
   chain.checkUrls();
+  // If the user saves this page, the previous one has not started that download.
+  chain.sourceChecks = [];
   const mayBeByPage =
     transitionType === "reload" || transitionQualifiers.some((name) => PAGE_QUALIFIERS.includes(name));
   const isByUser = chain.requestId ? chain.caller === BROWSER_CALLER : !PAGE_TRANSITIONS.includes(transitionType);
@@ -215,12 +224,18 @@ chrome.downloads.onCreated.addListener((download) => {
   // The browser also reports the downloads of earlier sessions as it loads its history.
   if (download.state !== "in_progress") return;
   const knownChain = findChain((chain) => isSameUrl(chain.urls[0], download.url));
-  const chain = knownChain ?? new RedirectChain(new Tab(chrome.tabs.TAB_ID_NONE), download.url);
+  const sources = takeDownloadSources(download, [...tabs.values()]);
+  const isOwner = (/** @type {DownloadSource} */ { tab }) =>
+    sources.length === 1 || tab.isAccepted(download.url, { status: "listed" });
+  const tab = sources.find(isOwner)?.tab ?? new Tab(chrome.tabs.TAB_ID_NONE);
+  const chain = knownChain ?? new RedirectChain(tab, download.url);
   chain.addUrl(download.finalUrl);
   chain.checkUrls();
   // The page that the user leaves by typing an address has not started the download.
   const isByUser = chain.caller === BROWSER_CALLER;
-  const sourceChecks = isByUser ? [] : (knownChain?.sourceChecks ?? findSourceChecks(download));
+  // A verdict deletes the file only if it applies to every page that can have started the download.
+  const commonChecks = sources[0]?.checks.filter((check) => sources.every(({ checks }) => checks.includes(check)));
+  const sourceChecks = isByUser || download.byExtensionId ? [] : (knownChain?.sourceChecks ?? commonChecks ?? []);
   for (const check of new Set([...chain.checks, ...sourceChecks])) check.tab.addDownload(check, download.id);
 });
 
@@ -234,8 +249,9 @@ chrome.windows.onFocusChanged.addListener(async (windowId) => {
 chrome.tabs.onRemoved.addListener(removeTab);
 chrome.tabs.onReplaced.addListener((_, removedTabId) => removeTab(removedTabId));
 
-// Only the extension's own pages can send messages: it has no content script and no external listener.
 chrome.runtime.onMessage.addListener((/** @type {PageMessage} */ message, sender, sendResponse) => {
+  // A compromised renderer can send messages in the name of its content script.
+  if (sender.origin !== location.origin) return false;
   if (message.type === "check") {
     void Tab.repeatCheck(message.url, message.caller).then(sendResponse);
     return true;
@@ -261,5 +277,7 @@ chrome.runtime.onMessage.addListener((/** @type {PageMessage} */ message, sender
   return false;
 });
 
+// Content scripts need no access to the stored URLs. Older versions of Chromium cannot deny it.
+chrome.storage.local.setAccessLevel({ accessLevel: "TRUSTED_CONTEXTS" }).catch(() => {});
 void checkOpenTabs();
 void checkPendingDownloads();

@@ -46,7 +46,7 @@ export class RedirectChain {
     this.startUrl = url;
     this.earlierCheckCount = tab.checkCount;
     /** The checks of the page that was open when the chain started. */
-    this.sourceChecks = [...tab.pageChecks];
+    this.sourceChecks = tab.getDownloadSource().checks;
     this.addUrl(url);
   }
 

@@ -35,6 +35,10 @@ export class Tab {
   #openChecks = new Set();
   /** @type {UrlCheck[]} The checks of the URLs that led to the current document. That of its URL is last. */
   pageChecks = [];
+  /** @type {UrlCheck[]} The checks of the page that opened this tab, until the tab has a page of its own. */
+  openerChecks = [];
+  /** @type {Set<string>} The origins from which the page can start a download that no event or content script reports. */
+  unreportedOrigins = new Set();
   /** @type {import("./redirect-chain.js").RedirectChain | undefined} The latest navigation, until it commits. */
   navigation;
   /** @type {Tab["navigation"]} */
@@ -72,6 +76,7 @@ export class Tab {
     const severity = getSeverity(verdict);
     this.acceptedSeverities.set(origin, Math.max(severity, this.acceptedSeverities.get(origin) ?? Severity.NONE));
     this.warningTab.removeWarnings((warning) => warning.url === url || this.isAccepted(warning.url, warning.verdict));
+    refusedChecks.forEach((check) => check.tab === this && this.#updateDownloads(check));
   }
 
   /** @param {string} url @param {Verdict} verdict */
@@ -119,6 +124,17 @@ export class Tab {
       this.#openChecks.delete(check);
   }
 
+  /** @returns {DownloadSource} */
+  getDownloadSource() {
+    return { tab: this, checks: [...this.openerChecks, ...this.pageChecks], unreportedOrigins: this.unreportedOrigins };
+  }
+
+  /** Records a new frame or window. Its initial empty document has its creator's origin, and no content script. */
+  addEmptyDocument() {
+    const check = this.pageChecks.at(-1) ?? this.openerChecks.at(-1);
+    if (check) this.unreportedOrigins.add(getOrigin(check.url));
+  }
+
   /** Makes the download `id` depend on the verdict of `check`, whichever came first. @param {UrlCheck} check @param {number} id */
   addDownload(check, id) {
     check.downloadIds.push(id);
@@ -130,9 +146,11 @@ export class Tab {
   #updateDownloads(check) {
     const { url, verdict, downloadIds } = check;
     if (downloadIds.length === 0) return;
-    setDownloadsPending(check, verdict?.status !== "listed" && verdict?.status !== "not_listed");
+    // A check after a restart has no tab, and so would ignore the acceptance.
+    const isAccepted = this.isAccepted(url, { status: "listed" });
+    setDownloadsPending(check, !isAccepted && verdict?.status !== "listed" && verdict?.status !== "not_listed");
     if (!verdict) return;
-    if (verdict.status === "listed" && !this.isAccepted(url, verdict)) downloadIds.forEach(removeDownload);
+    if (verdict.status === "listed" && !isAccepted) downloadIds.forEach(removeDownload);
     if (verdict.status !== "refused") refusedChecks.delete(check);
     else if (!refusedChecks.has(check)) void retryCheck(check);
   }

@@ -59,6 +59,24 @@ interface UrlCheck extends CheckedNavigation {
   downloadIds: number[];
 }
 
+/** A page, with its frames, as the possible initiator of a download. */
+interface DownloadSource {
+  tab: import("./tab.js").Tab;
+  /** A listed verdict of any of them deletes the page's downloads. */
+  checks: UrlCheck[];
+  /** See the field of `Tab`. */
+  unreportedOrigins: Set<string>;
+}
+
+/** The used part of the Navigation API. */
+declare const navigation: {
+  currentEntry: { index: number } | null;
+  addEventListener(
+    type: "navigate",
+    listener: (event: Event & { downloadRequest: string | null; destination: { url: string } }) => void,
+  ): void;
+};
+
 /** A warning that replaces a tab's page. */
 interface ActiveWarning {
   /** The URL of the latest attempt. */

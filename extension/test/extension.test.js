@@ -740,6 +740,97 @@ describe("extension with hostile pages", () => {
   }
 });
 
+describe("extension with downloads in several tabs", () => {
+  setUpSuite([]);
+  afterEach(async () => {
+    for (const tab of browser.pages().slice(1)) await tab.close();
+    await worker.evaluate(() => chrome.downloads.erase({}));
+    // A closed page remains a possible source for 2 s.
+    await sleep(2500);
+  });
+
+  /** Returns scripts that each start one download, whose MIME type ends in `label`. @param {string} label */
+  function createDownloadScripts(label) {
+    const blobUrl = `URL.createObjectURL(new Blob(['1'], { type: 'application/${label}' }))`;
+    const dataUrl = `'data:application/${label},' + Math.random()`;
+    const createLink = (/** @type {string} */ url, owner = "document") =>
+      `Object.assign(${owner}.createElement('a'), { href: ${url}, download: 'a', rel: 'noreferrer' })`;
+    const createFrame = (/** @type {object} */ attributes) =>
+      `document.body.appendChild(Object.assign(document.createElement('iframe'), ${JSON.stringify(attributes)}))`;
+    const body = `<body><script>document.body.appendChild(${createLink(blobUrl)}).click()</script>`;
+    return {
+      blob: `${createLink(blobUrl)}.click()`,
+      data: `${createLink(dataUrl)}.click()`,
+      longData: `${createLink(`${dataUrl} + 'x'.repeat(3e6)`)}.click()`,
+      dataInNewTab: `open(${dataUrl})`,
+      dataAsFrame: `${createFrame({})}.src = ${dataUrl}`,
+      crossOriginFrame: createFrame({ src: createUrl("cdn.test", `/?body=${encodeURIComponent(body)}`) }),
+      sandboxedFrame: createFrame({ sandbox: "allow-scripts allow-downloads", srcdoc: body }),
+      unreported: `${createLink(dataUrl, `${createFrame({})}.contentDocument`)}.click()`,
+    };
+  }
+
+  /** Returns the label of each complete download whose file exists. */
+  async function listFiles() {
+    const downloads = await worker.evaluate(() => chrome.downloads.search({ state: "complete" }));
+    return downloads.filter(({ filename }) => existsSync(filename)).map(({ mime }) => mime.split("/")[1]);
+  }
+
+  /** @param {import("playwright-core").Page} tab @param {string[]} scripts */
+  async function runDownloads(tab, scripts) {
+    for (const script of scripts) {
+      const fileCount = (await listFiles()).length;
+      await tab.evaluate(`void (${script})`);
+      await waitUntil(`${script} has saved a file`, async () => (await listFiles()).length > fileCount);
+    }
+  }
+
+  /** Runs the scripts in two pages of one origin, before the verdict. @param {string[]} listedScripts @param {string[]} unlistedScripts */
+  async function expectOnlyUnlistedFiles(listedScripts, unlistedScripts) {
+    await openUnlistedPage(createUrl("shared-host.test"));
+    const unlistedPage = page;
+    page = await browser.newPage();
+    await cluster.pauseNodesDuring("agent", async () => {
+      await page.goto(createUrl("shared-host.test", "/downloads/"));
+      await runDownloads(page, listedScripts);
+      await runDownloads(unlistedPage, unlistedScripts);
+    });
+    await waitForWarning("listed", "distributes malware");
+    await waitUntil("the listed page's files are deleted", async () => !(await listFiles()).includes("listed"));
+    await sleep(1000);
+    assert.deepEqual(await listFiles(), Array(unlistedScripts.length).fill("unlisted"));
+  }
+
+  it("deletes the downloads of a listed page, its frames and its new tabs, and none of another tab", async () => {
+    const listedScripts = createDownloadScripts("listed");
+    await expectOnlyUnlistedFiles(
+      Object.values(listedScripts).filter((script) => script !== listedScripts.unreported),
+      Object.values(createDownloadScripts("unlisted")),
+    );
+  });
+
+  it("deletes an unreported download that only a listed page can have started", async () => {
+    const { blob, data } = createDownloadScripts("unlisted");
+    await expectOnlyUnlistedFiles([createDownloadScripts("listed").unreported], [blob, data]);
+  });
+
+  it("keeps the downloads of a page that the user has accepted, and stores no check for them", async () => {
+    await openUrl(createUrl("toolbar.test"));
+    await waitForWarning("listed", "unwanted software");
+    await page.click("#proceed");
+    await waitForPage(createUrl("toolbar.test"), "!", "This site distributes unwanted software");
+    const scripts = createDownloadScripts("accepted");
+    await runDownloads(page, Object.values(scripts));
+    await cluster.pauseNodesDuring("agent", async () => {
+      await runDownloads(page, [scripts.blob]);
+      assert.doesNotMatch(JSON.stringify(await worker.evaluate(() => chrome.storage.local.get())), /toolbar/);
+    });
+    await sleep(1000);
+    assert.equal((await listFiles()).length, Object.keys(scripts).length + 1);
+    assert.equal(page.url(), createUrl("toolbar.test"));
+  });
+});
+
 /** Returns an unlisted host whose hash starts with the same 16 bits as that of `listedHost`. @param {string} listedHost */
 function findCollidingHost(listedHost) {
   return `collision-${findCollidingIndex(`${listedHost}/`, (index) => `collision-${index}.test/`)}.test`;

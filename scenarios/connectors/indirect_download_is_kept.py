@@ -1,4 +1,3 @@
-# expected-failure: 824
 """CLI18 ("its downloads are deleted"): without a prefilter, a listed page's download stays if it starts in a new tab or a cross-origin frame.
 
 --control: the link has no target, and the frame has the page's origin.

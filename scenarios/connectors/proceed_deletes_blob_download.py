@@ -1,4 +1,3 @@
-# expected-failure: 822
 """CLI18: after "Proceed", a blob: download of the same origin in the same tab is deleted, and causes another warning.
 
 --control: the download has an http: URL.

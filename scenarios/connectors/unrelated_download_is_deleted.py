@@ -1,4 +1,3 @@
-# expected-failure: 821
 """CLI18, B1: a listed page in one tab deletes the completed download of an unlisted page in another tab.
 
 Cases: a data: URL on an unrelated site; a blob: URL on a host with one listed path. --control: the other tab's page is unlisted.

@@ -1,0 +1,26 @@
+// Runs in every document before its own scripts, and reports the downloads that it starts: the browser names no tab for
+// those without a request. A report is the name of a port, which arrives in order with the browser's own events.
+
+/** Above the length that `download-source.js` compares. */
+const MAX_REPORT_LENGTH = 1024;
+
+/** @param {string} url Empty if the document can start a download without a further report. */
+function reportDownload(url) {
+  // The ID is unset once the extension has been disabled or updated.
+  if (chrome.runtime?.id) chrome.runtime.connect({ name: url.slice(0, MAX_REPORT_LENGTH) }).disconnect();
+}
+
+navigation.addEventListener("navigate", ({ isTrusted, downloadRequest, destination }) => {
+  if (isTrusted && downloadRequest !== null) reportDownload(destination.url);
+});
+// A document with an opaque origin and an initial `about:blank` get no `navigate` event.
+if (!navigation.currentEntry) {
+  reportDownload("");
+  const reportLink = (/** @type {Event} */ event) => {
+    const link = event.composedPath().find((target) => target instanceof HTMLAnchorElement);
+    if (link?.hasAttribute("download")) reportDownload(link.href);
+  };
+  addEventListener("click", reportLink, { capture: true });
+}
+// Neither does "Save image as" cause one.
+addEventListener("contextmenu", () => reportDownload(""), { capture: true });

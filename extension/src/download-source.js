@@ -1,0 +1,44 @@
+// Finds the page that started a download without a request of a tab, as of a `blob:` or `data:` URL.
+
+/** A download can start this long after its page was paused or left. */
+const DOWNLOAD_START_MARGIN_MS = 2000;
+/** The browser truncates the `data:` URL of a complete download to 1,024 characters. */
+const COMPARED_URL_LENGTH = 1000;
+const MAX_REPORT_COUNT = 1024;
+
+/** @type {{ key: string, source: DownloadSource }[]} The URLs that may become downloads, oldest first. */
+const reports = [];
+/** @type {Set<DownloadSource>} The pages that were left within `DOWNLOAD_START_MARGIN_MS`. */
+const recentPages = new Set();
+
+/** @param {string} url */
+function getReportKey(url) {
+  return url.slice(0, COMPARED_URL_LENGTH).split("#", 1)[0];
+}
+
+/** Records that a download of `url` would come from the current page of `tab`. @param {import("./tab.js").Tab} tab @param {string} url */
+export function addReport(tab, url) {
+  if (reports.push({ key: getReportKey(url), source: tab.getDownloadSource() }) > MAX_REPORT_COUNT) reports.shift();
+}
+
+/** Keeps the current page of `tab` for the downloads that it has started. @param {import("./tab.js").Tab} tab */
+export function retainPage(tab) {
+  const source = tab.getDownloadSource();
+  recentPages.add(source);
+  setTimeout(() => recentPages.delete(source), DOWNLOAD_START_MARGIN_MS);
+}
+
+/**
+ * Consumes the report of `download` and returns its page. Without one, returns every page that can have started it.
+ * @param {chrome.downloads.DownloadItem} download @param {import("./tab.js").Tab[]} tabs
+ */
+export function takeDownloadSources({ url, referrer }, tabs) {
+  const reportKey = getReportKey(url);
+  const reportIndex = reports.findLastIndex(({ key }) => key === reportKey);
+  if (reportIndex >= 0) return reports.splice(reportIndex, 1).map(({ source }) => source);
+  const origin = (url.startsWith("data:") ? referrer : url).match(/null|[\w-]+:\/\/[^/]*/)?.[0];
+  const runningTabs = tabs.filter((tab) => Date.now() < tab.pagePause.startTime + DOWNLOAD_START_MARGIN_MS);
+  return [...runningTabs.map((tab) => tab.getDownloadSource()), ...recentPages].filter(({ unreportedOrigins }) =>
+    origin ? unreportedOrigins.has(origin) : unreportedOrigins.size > 0,
+  );
+}
