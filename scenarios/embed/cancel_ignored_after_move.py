@@ -14,7 +14,7 @@ CHECK_COUNT = 12
 def test_cancel(directory):
     old = Cluster(f"{directory}/g1", tick_ms=2000)
     new = Cluster(f"{directory}/g2", "--set generation.number=2", base_port=15000, tick_ms=2000)
-    new.publish_update(["only-in-generation-2.test"])
+    new_version = new.publish_update(["only-in-generation-2.test"])
     client = Client(
         old.client_file, [f"{directory}/g{{generation}}/filters"], f"{directory}/state", check_timeout_ms=60000
     )
@@ -23,7 +23,7 @@ def test_cancel(directory):
         client.submit_check(index, f"listed-{index}.example")
     if not IS_CONTROL:
         client.update_config(new.client_file)
-        assert wait_until(lambda: client.check_url("only-in-generation-2.test")["verdict"] == "listed", 20)
+        assert wait_until(lambda: client.check_url("unlisted.test")["version"] >= new_version, 20)
     pending_ids = set(range(CHECK_COUNT))
     while event := client.receive_event(0):
         if event["verdict"] != "suspected":

@@ -1,4 +1,3 @@
-# expected-failure: 765
 """ANS4: after a change of filter_source, the previous connection answers its queued checks from its own version, although the new
 one has answered from a newer version. A URL is `not_listed` in N + 1, and then `listed` in N. --control keeps the first mirror current."""
 

@@ -42,10 +42,11 @@ impl Checker {
         Self { target: Target::Active(active, nodes) }
     }
 
-    /// Makes `shared` the node of the handles that follow `active`, and of their subscriptions.
-    pub(crate) fn set_active(active: &RwLock<Arc<Shared>>, shared: &Arc<Shared>) {
+    /// Makes `shared` the node of the handles that follow `active`, of their subscriptions and of their unfinished checks.
+    pub(crate) fn set_active(now: Now, active: &RwLock<Arc<Shared>>, shared: &Arc<Shared>) {
         let mut active = active.write().unwrap_or_else(PoisonError::into_inner);
         lock(&active.state).protection.move_sinks(&mut lock(&shared.state).protection);
+        active.move_checks(now, shared);
         *active = Arc::clone(shared);
     }
 

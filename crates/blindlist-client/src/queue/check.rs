@@ -88,6 +88,11 @@ impl Check {
         &self.hashes
     }
 
+    /// Prepares the check for another queue. If it was admitted, no lookup may overtake it there.
+    pub fn reset_queue_position(&mut self) {
+        (self.serial, self.overtake_limit) = (None, if self.is_admitted { 0 } else { u64::MAX });
+    }
+
     pub fn set_filter_age(&mut self, time: Time, age: Duration) {
         self.filter_age = Some(FilterAge { time, age });
     }

@@ -3,7 +3,7 @@
 mod filter_work;
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
 use blindlist_protocol::{Directory, Generation, KeyStatement, Operator, Signed, Trust};
@@ -32,7 +32,7 @@ pub(crate) struct Shared {
     /// A configuration with the same trust anchors, whose directories the link thread has not taken.
     pub new_config: Mutex<Option<Box<VerifiedConfig>>>,
     /// The locations and the fetcher of the loader's thread.
-    pub filter_sources: OnceLock<(Vec<String>, std::sync::Weak<dyn crate::Fetcher>)>,
+    pub filter_sources: OnceLock<(Vec<String>, Weak<dyn crate::Fetcher>)>,
     pub store: Arc<dyn ClientStore>,
     pub filters: SharedFilters,
     /// Whether the program has reported a change of network that the link thread has not handled.
@@ -74,6 +74,8 @@ pub(crate) struct QueueState {
     pub faults: Faults,
     pub unsaved_directories: Vec<(Operator, Signed<Directory>)>,
     pub unsaved_statements: Vec<Signed<KeyStatement>>,
+    /// The node that has taken over, and gets the checks that still arrive here.
+    pub successor: Weak<Shared>,
 }
 
 impl Shared {
@@ -92,6 +94,7 @@ impl Shared {
             faults: Faults::default(),
             unsaved_directories: Vec::new(),
             unsaved_statements: Vec::new(),
+            successor: Weak::new(),
         };
         Self {
             trust,
@@ -158,6 +161,10 @@ impl Shared {
                 CheckPlan::Wait => None,
             };
             let mut state = lock(&self.state);
+            if let Some(successor) = state.successor.upgrade() {
+                drop(state);
+                return successor.adopt_check(now, check);
+            }
             if lock(&self.view).get_revision() == view.get_revision() {
                 let previous_deadline = state.queue.get_next_deadline();
                 state.queue.submit_check(now.time, check, targets);
@@ -167,6 +174,27 @@ impl Shared {
                 return;
             }
         }
+    }
+
+    /// Ends the answers of this node, and restarts its unfinished checks at `successor`.
+    pub fn move_checks(&self, now: Now, successor: &Arc<Self>) {
+        successor.set_successor(None);
+        self.set_successor(Some(successor));
+        let checks = lock(&self.state).queue.take_all_checks();
+        checks.into_iter().for_each(|check| successor.adopt_check(now, check));
+    }
+
+    fn set_successor(&self, successor: Option<&Arc<Self>>) {
+        let mut state = lock(&self.state);
+        state.successor = successor.map_or_else(Weak::new, Arc::downgrade);
+        state.queue.answered_version.set_replaced(successor.is_some());
+    }
+
+    /// Restarts the `check` of another node, whose timeout may be longer.
+    fn adopt_check(&self, now: Now, mut check: Check) {
+        check.reset_queue_position();
+        check.deadline = check.deadline.min(now.time + self.timeout);
+        self.start_check(now, check);
     }
 
     pub fn set_faults(&self, update: impl FnOnce(&mut Faults)) {

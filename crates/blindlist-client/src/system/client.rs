@@ -133,7 +133,7 @@ struct Connections {
     active: Connection,
     /// Takes over once it can answer.
     candidate: Option<Connection>,
-    /// Each finishes its checks until the given time.
+    /// Each answers nothing, and stays until the given time in case the move is reversed.
     previous: Vec<(Connection, Time)>,
     /// The change thread joins their threads, which may wait for the program's fetcher.
     stopped: Vec<Connection>,
@@ -241,10 +241,9 @@ impl Connections {
         };
         if let Some(candidate) = self.candidate.take_if(can_take_over) {
             tracing::info!("answering from generation {}", candidate.shared.trust.generation().number);
-            Checker::set_active(&self.checker_target, &candidate.shared);
+            Checker::set_active(read_clock(), &self.checker_target, &candidate.shared);
             self.options.filter_sources.clone_from(&candidate.filter_sources);
             let previous = std::mem::replace(&mut self.active, candidate);
-            // A fixed time, because stopping after the last check would show when that was.
             let stop_time = now + 2 * previous.shared.timeout;
             self.previous.push((previous, stop_time));
             self.newest_version = None;
