@@ -19,6 +19,8 @@ import tempfile
 import threading
 import time
 import traceback
+import urllib.error
+import urllib.request
 
 BINARY_DIRECTORY = os.path.abspath(os.environ["BLINDLIST_BIN"])
 BINARY = os.path.join(BINARY_DIRECTORY, "blindlist")
@@ -330,6 +332,17 @@ class Agent:
 
     def check_url(self, url):
         return self.send_request({"id": 1, "url": url}, "result")
+
+
+def find_threat_matches(port: int, urls: list[str], timeout_seconds: int) -> dict:
+    """Returns the body of the response to a Safe Browsing v4 request, also if that is an error."""
+    body = json.dumps({"threatInfo": {"threatEntries": [{"url": url} for url in urls]}}).encode()
+    headers = {"Content-Type": "application/json", "X-Server-Timeout": str(timeout_seconds)}
+    request = urllib.request.Request(f"http://127.0.0.1:{port}/v4/threatMatches:find", body, headers)
+    try:
+        return json.load(urllib.request.urlopen(request, timeout=timeout_seconds + 10))
+    except urllib.error.HTTPError as error:
+        return json.load(error)
 
 
 def define_structure(**fields):

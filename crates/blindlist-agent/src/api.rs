@@ -151,7 +151,7 @@ fn read_requests<'a>(
             RequestLine::Discarded(RequestId { id }) => {
                 lock(&pending.0).insert(check_id, PendingCheck { id, url: String::new(), reservation, guard });
                 let update = CheckUpdate::Final(CheckResult::Refused { reason: Refusal::QueueFull, suspected: false });
-                events.send_event(CheckEvent { check_id, time: read_clock().time, update });
+                events.send_event(CheckEvent { check_id, time: read_clock().time, valid_until: None, update });
             }
         }
     }

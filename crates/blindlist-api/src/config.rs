@@ -30,7 +30,7 @@ pub struct AgentFile {
     pub safe_browsing_timeout_ms: Option<u32>,
     /// The UDP socket of the client links. The default is a free port on all interfaces.
     pub bind_address: Option<SocketAddr>,
-    /// The HTTP proxy for the streams that replace blocked UDP. The default is the system's.
+    /// The HTTP proxy for prefilter downloads and for the streams that replace blocked UDP. The default is the system's.
     pub proxy: Option<String>,
     /// The management HTTP endpoint. The default is a free loopback port.
     pub management_address: Option<SocketAddr>,

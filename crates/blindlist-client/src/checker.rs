@@ -9,7 +9,7 @@ use blindlist_protocol::Generation;
 use blindlist_runtime::{Now, lock};
 use blindlist_url::{CheckTarget, MAX_URL_BYTES};
 
-use crate::queue::Check;
+use crate::queue::{Check, CheckMode};
 use crate::shared::Shared;
 use crate::{CallerId, ClientStatus, EventSink, ProtectionSink, Refusal, VerifiedFilterFile};
 
@@ -71,6 +71,18 @@ impl Checker {
         url: &[u8],
         events: &(impl EventSink + Clone),
     ) {
+        self.submit_with_mode(now, caller, check_id, CheckMode::Cancellable, url, events);
+    }
+
+    pub(crate) fn submit_with_mode(
+        &self,
+        now: Now,
+        caller: CallerId,
+        check_id: u64,
+        mode: CheckMode,
+        url: &[u8],
+        events: &(impl EventSink + Clone),
+    ) {
         let shared = self.get_shared();
         // The start of a URL that is too long proves nothing, but it can match the prefilter.
         let target = CheckTarget::parse(&url[..url.len().min(MAX_URL_BYTES)]).unwrap_or_default();
@@ -80,6 +92,7 @@ impl Checker {
             _ => None,
         };
         let mut check = Check::new(check_id, caller, target, now.time + shared.timeout, events.clone());
+        check.mode = mode;
         if let Some(reason) = refusal {
             let view = lock(&shared.view).clone();
             view.plan_check(now, &mut check);
@@ -92,6 +105,8 @@ impl Checker {
 
     /// Withdraws the unsent lookups of a check. Its one final update is then [`Refusal::Cancelled`], unless the check
     /// has finished, or is moving to another version or generation at this moment and finishes there.
+    ///
+    /// It applies only to checks of [`submit_check`](Self::submit_check), and to the oldest if several have `check_id`.
     pub fn cancel_check(&self, now: Now, caller: CallerId, check_id: u64) {
         for shared in self.list_nodes() {
             lock(&shared.state).queue.cancel_check(now.time, caller, check_id);

@@ -164,6 +164,8 @@ pub struct CheckEvent {
     pub check_id: u64,
     /// When the update was determined.
     pub time: Time,
+    /// For a final update that rests on a version, until when that version is known to be fresh.
+    pub valid_until: Option<Time>,
     /// The update.
     pub update: CheckUpdate,
 }

@@ -189,7 +189,8 @@ typedef struct {
   // Opens no link, for a device that cannot send in every tick. Every check then ends with
   // `BLINDLIST_REFUSAL_LINKS_DISABLED`, and `is_suspected` is its only result. See `blindlist_update_prefilter`.
   bool disable_links;
-  // `http://[USER:PASSWORD@]HOST:PORT`, for the streams that replace blocked UDP. The default is the system's proxy.
+  // `http://[USER:PASSWORD@]HOST:PORT`, for the streams that replace blocked UDP and, without a `fetcher`, for
+  // prefilter downloads. The default is the system's proxy.
   const char *proxy;
 } BlindlistOptions;
 
@@ -329,7 +330,8 @@ BlindlistCode blindlist_check_url(const BlindlistClient *client,
 
 // Checks `urls`, paced to the client's slots, and blocks until all have a final event.
 //
-// The event of `urls[i]` is stored in `events[i]`, with `i` as its `check_id`.
+// The event of `urls[i]` is stored in `events[i]`, with `i` as its `check_id`. An answer that expires before the last
+// one arrives is replaced by a fresh local one, or else by `BLINDLIST_REFUSAL_TIMEOUT`.
 //
 // # Safety
 //
@@ -354,6 +356,8 @@ BlindlistCode blindlist_submit_check(const BlindlistClient *client,
                                      size_t url_size);
 
 // Withdraws a submitted check. Its final event still follows, with `BLINDLIST_REFUSAL_CANCELLED` unless it finishes first.
+//
+// It applies only to checks of `blindlist_submit_check`, and to the oldest if several have `check_id`.
 //
 // # Safety
 //

@@ -172,7 +172,8 @@ pub unsafe extern "C" fn blindlist_check_url(
 
 /// Checks `urls`, paced to the client's slots, and blocks until all have a final event.
 ///
-/// The event of `urls[i]` is stored in `events[i]`, with `i` as its `check_id`.
+/// The event of `urls[i]` is stored in `events[i]`, with `i` as its `check_id`. An answer that expires before the last
+/// one arrives is replaced by a fresh local one, or else by `BLINDLIST_REFUSAL_TIMEOUT`.
 ///
 /// # Safety
 ///
@@ -230,6 +231,8 @@ pub unsafe extern "C" fn blindlist_submit_check(
 }
 
 /// Withdraws a submitted check. Its final event still follows, with `BLINDLIST_REFUSAL_CANCELLED` unless it finishes first.
+///
+/// It applies only to checks of `blindlist_submit_check`, and to the oldest if several have `check_id`.
 ///
 /// # Safety
 ///

@@ -31,7 +31,8 @@ pub struct BlindlistOptions {
     /// Opens no link, for a device that cannot send in every tick. Every check then ends with
     /// `BLINDLIST_REFUSAL_LINKS_DISABLED`, and `is_suspected` is its only result. See `blindlist_update_prefilter`.
     pub disable_links: bool,
-    /// `http://[USER:PASSWORD@]HOST:PORT`, for the streams that replace blocked UDP. The default is the system's proxy.
+    /// `http://[USER:PASSWORD@]HOST:PORT`, for the streams that replace blocked UDP and, without a `fetcher`, for
+    /// prefilter downloads. The default is the system's proxy.
     pub proxy: *const c_char,
 }
 

@@ -89,8 +89,11 @@ impl RequestChecker {
     async fn collect_results(&self, caller: CallerId, urls: &[Vec<u8>], timeout: Duration) -> Vec<CheckResult> {
         let (sender, mut events) = mpsc::unbounded_channel();
         let sink = RequestSink { sender, caller_guard: self.activate_caller(caller) };
-        let deadline = Instant::now() + if sink.caller_guard.is_some() { timeout } else { Duration::ZERO };
+        let deadline = Instant::now() + timeout;
         let mut batch = CheckBatch::new(&self.checker, caller, urls);
+        if sink.caller_guard.is_none() {
+            batch.disable_lookups();
+        }
         while !batch.is_complete() && Instant::now() < deadline {
             if events.is_empty() && batch.can_submit_check() {
                 batch.submit_check(&sink);
@@ -105,9 +108,6 @@ impl RequestChecker {
         while batch.submit_check(&sink) {}
         while let Ok(event) = events.try_recv() {
             batch.handle_event(event);
-        }
-        if sink.caller_guard.is_none() && !batch.is_complete() {
-            (0..urls.len() as u64).for_each(|check_id| self.checker.cancel_check(read_clock(), caller, check_id));
         }
         batch.into_results()
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use blindlist_runtime::Time;
 use blindlist_url::{CanonicalUrl, CheckTarget, UrlDefect, hash_expression};
 
-use super::{Answer, Hash, LookupTarget};
+use super::{Answer, FreshVersion, Hash, LookupTarget};
 use crate::versions::RUN_SLOT_COUNT;
 use crate::{CallerId, CheckEvent, CheckResult, CheckUpdate, EventSink, Match, Refusal};
 
@@ -19,10 +19,22 @@ struct FilterAge {
     age: Duration,
 }
 
+/// How a check was submitted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CheckMode {
+    /// The program has chosen its ID, and may cancel it.
+    Cancellable,
+    /// The library has chosen its ID, which may equal one of the program's.
+    Internal,
+    /// Like `Internal`, and refused with [`Refusal::Timeout`] unless the prefilter or the cache answers it.
+    Local,
+}
+
 /// A URL and its progress.
 pub(crate) struct Check {
     pub(super) id: u64,
     pub(super) caller: CallerId,
+    pub mode: CheckMode,
     events: Box<dyn EventSink>,
     defect: Option<UrlDefect>,
     /// `None` for text without a host, which has no expressions.
@@ -64,6 +76,7 @@ impl Check {
         Self {
             id,
             caller,
+            mode: CheckMode::Cancellable,
             events: Box::new(events),
             defect,
             hashes: expressions.map(|expression| hash_expression(&expression)).collect(),
@@ -148,7 +161,7 @@ impl Check {
         }
     }
 
-    pub fn send_answer(mut self, now: Time, version: u64) {
+    pub fn send_answer(mut self, now: Time, FreshVersion { number: version, valid_until }: FreshVersion) {
         self.matches.sort_by_key(|&(index, _)| index);
         let matches: Vec<_> = self.matches.drain(..).map(|(_, found)| found).collect();
         let result = match self.defect {
@@ -156,10 +169,11 @@ impl Check {
             Some(defect) => CheckResult::Refused { reason: Refusal::InvalidUrl(defect), suspected: self.is_suspected },
             None => CheckResult::NotListed { version },
         };
-        self.send_update(now, CheckUpdate::Final(result));
+        let update = CheckUpdate::Final(result);
+        self.events.send_event(CheckEvent { check_id: self.id, time: now, valid_until: Some(valid_until), update });
     }
 
     fn send_update(&self, time: Time, update: CheckUpdate) {
-        self.events.send_event(CheckEvent { check_id: self.id, time, update });
+        self.events.send_event(CheckEvent { check_id: self.id, time, valid_until: None, update });
     }
 }

@@ -111,7 +111,7 @@ impl CheckQueue {
 
     fn deliver_outcome(&mut self, now: Time, SlotOutcome { lookup, result, expiry }: SlotOutcome) {
         let result = if now < expiry { result } else { Err(Refusal::NoFreshVersion { filter_age: None }) };
-        self.complete_lookup(now, lookup, result);
+        self.complete_lookup(now, lookup, result, expiry);
     }
 
     fn refuse_due_checks(&mut self, now: Time) {

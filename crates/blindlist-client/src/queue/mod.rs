@@ -14,7 +14,7 @@ use blindlist_runtime::Time;
 
 pub(crate) use self::caller::{Answer, Hash, LookupTarget};
 use self::caller::{Caller, Waiter};
-pub(crate) use self::check::Check;
+pub(crate) use self::check::{Check, CheckMode};
 use self::deferred::DeferredWork;
 pub(crate) use self::deferred::SlotOutcome;
 pub(crate) use self::slot_rate::SlotRate;
@@ -112,7 +112,7 @@ impl CheckQueue {
         }
         check.report_suspected(now);
         if targets.take_if(|targets| targets.is_empty()).is_some() && self.answered_version.record_answer(version) {
-            return check.send_answer(now, version);
+            return check.send_answer(now, self.version);
         }
         if let Some(targets) = &mut targets {
             check.defer_excess_targets(targets, self.capacity);
@@ -191,8 +191,8 @@ impl CheckQueue {
         Some(Lookup { caller, version, target: self.callers.get_mut(&caller)?.queue.pop_front()? })
     }
 
-    /// Delivers the verified answer of a slot, or queues the lookup again.
-    pub fn complete_lookup(&mut self, now: Time, lookup: Lookup, outcome: Result<Answer, Refusal>) {
+    /// Delivers the verified answer of a slot whose version is fresh until `expiry`, or queues the lookup again.
+    pub fn complete_lookup(&mut self, now: Time, lookup: Lookup, outcome: Result<Answer, Refusal>, expiry: Time) {
         let Some(caller) = self.callers.get_mut(&lookup.caller) else { return };
         let Some(mut waiters) = caller.waiters.remove(&(lookup.version, lookup.target)) else { return };
         waiters.retain(|waiter| is_waiting(&self.checks, waiter));
@@ -202,7 +202,7 @@ impl CheckQueue {
                 if is_current {
                     caller.cache_answer(lookup.target, answer.clone(), self.cache_capacity);
                 }
-                waiters.into_iter().for_each(|waiter| self.deliver_answer(now, waiter, &lookup, &answer));
+                waiters.into_iter().for_each(|waiter| self.deliver_answer(now, waiter, &lookup, &answer, expiry));
             }
             Err(reason) => {
                 for waiter in &waiters {
@@ -244,7 +244,8 @@ impl CheckQueue {
 
     /// Refuses the oldest check of `caller` with `check_id`, if there is one, and withdraws its unsent lookups.
     pub fn cancel_check(&mut self, now: Time, caller: CallerId, check_id: u64) {
-        let entry = self.checks.iter().find(|(_, check)| check.caller == caller && check.id == check_id);
+        let mut cancellable = self.checks.iter().filter(|(_, check)| check.mode == CheckMode::Cancellable);
+        let entry = cancellable.find(|(_, check)| check.caller == caller && check.id == check_id);
         if let Some(check) = entry.map(|(&serial, _)| serial).and_then(|serial| self.remove_check(serial)) {
             check.send_refusal(now, Refusal::Cancelled);
             self.prune_waiters();
@@ -266,6 +267,9 @@ impl CheckQueue {
         }
         if targets.len() > self.capacity {
             return Err(Refusal::TooManyLookups { lookup_count: targets.len(), capacity: self.capacity });
+        }
+        if check.mode == CheckMode::Local {
+            return Err(Refusal::Timeout);
         }
         if check.is_admitted {
             return Ok(());
@@ -299,7 +303,7 @@ impl CheckQueue {
         Ok(())
     }
 
-    fn deliver_answer(&mut self, now: Time, waiter: Waiter, lookup: &Lookup, answer: &Answer) {
+    fn deliver_answer(&mut self, now: Time, waiter: Waiter, lookup: &Lookup, answer: &Answer, expiry: Time) {
         let Some(check) = self.checks.get_mut(&waiter.check_serial) else { return };
         check.record_answer(&lookup.target.hash, answer);
         check.remaining_count -= 1;
@@ -310,7 +314,7 @@ impl CheckQueue {
         {
             self.unplanned.push(waiter);
         } else if let Some(check) = self.remove_check(waiter.check_serial) {
-            check.send_answer(now, lookup.version);
+            check.send_answer(now, FreshVersion { number: lookup.version, valid_until: expiry });
         }
     }
 

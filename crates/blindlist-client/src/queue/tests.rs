@@ -63,6 +63,7 @@ impl Fixture {
                 self.now,
                 lookup,
                 Ok(is_listed(lookup.version, &lookup.target.hash).then_some(record)),
+                Time::MAX,
             );
         }
     }
@@ -189,7 +190,7 @@ fn expiry_reports_the_last_failure_and_frees_the_queue() {
     let mut fixture = Fixture::new(10);
     fixture.submit(1, 0, "a.test");
     let lookup = fixture.take_lookups(1)[0];
-    fixture.queue.complete_lookup(fixture.now, lookup, Err(Refusal::VerificationFailed));
+    fixture.queue.complete_lookup(fixture.now, lookup, Err(Refusal::VerificationFailed), Time::MAX);
     assert_eq!(fixture.queue.count_queued_lookups(), 1);
     fixture.queue.expire_checks(fixture.now + TIMEOUT);
     assert_eq!(fixture.take_outcomes(), [(1, Err(Refusal::VerificationFailed))]);
@@ -246,7 +247,7 @@ fn random_operations_give_each_check_one_result_that_is_exact_for_its_version() 
                 40..97 if !in_flight.is_empty() => {
                     let lookup = in_flight.swap_remove(random.next_below(in_flight.len() as u64) as usize);
                     match random.next_below(8) {
-                        0 => fixture.queue.complete_lookup(fixture.now, lookup, Err(Refusal::NoResponse)),
+                        0 => fixture.queue.complete_lookup(fixture.now, lookup, Err(Refusal::NoResponse), Time::MAX),
                         _ => fixture.answer(&[lookup]),
                     }
                 }
@@ -308,7 +309,7 @@ fn prefilter_matches_beyond_the_capacity_are_looked_up_until_one_is_listed() {
         while let Some(lookup) = fixture.queue.take_lookup(fixture.now) {
             let record = Box::new(Record::new(lookup.target.hash, ThreatType::Malware, "").unwrap());
             let answer = listed_hashes.contains(&lookup.target.hash).then_some(record);
-            fixture.queue.complete_lookup(fixture.now, lookup, Ok(answer));
+            fixture.queue.complete_lookup(fixture.now, lookup, Ok(answer), Time::MAX);
             fixture.set_version(1);
         }
         let actual = match &fixture.take_results()[..] {

@@ -153,7 +153,7 @@ impl Shared {
         loop {
             let view = lock(&self.view).clone();
             let targets = match view.plan_check(now, &mut check) {
-                CheckPlan::NotListed { version } if view.answered_version.record_answer(version) => {
+                CheckPlan::NotListed { version } if view.answered_version.record_answer(version.number) => {
                     return check.send_answer(now.time, version);
                 }
                 CheckPlan::NotListed { .. } => continue,

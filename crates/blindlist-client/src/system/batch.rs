@@ -3,20 +3,24 @@
 use std::collections::VecDeque;
 use std::sync::mpsc;
 
-use blindlist_runtime::read_clock;
+use blindlist_runtime::{Time, read_clock};
 
+use crate::queue::CheckMode;
 use crate::{CallerId, CheckEvent, CheckResult, CheckUpdate, Checker, EventSink, Refusal};
 
 /// A batch fills the queue to its capacity divided by this: enough to use every slot, and short enough for the checks
 /// to finish in time when other callers take most of the slots.
 const QUEUE_DIVISOR: usize = 4;
 
-/// Paces the checks of many URLs to a client's slots, without blocking. The ID of each check is its URL's index.
+/// Paces the checks of many URLs to a client's slots, without blocking. The ID of each event is its URL's index.
 pub struct CheckBatch<'a, Url> {
     checker: &'a Checker,
     caller: CallerId,
     urls: &'a [Url],
     results: Vec<CheckResult>,
+    /// The [`CheckEvent::valid_until`] of each result.
+    expiries: Vec<Option<Time>>,
+    mode: CheckMode,
     unsent_indices: VecDeque<usize>,
     pending_count: usize,
     is_queue_full: bool,
@@ -26,8 +30,13 @@ impl<'a, Url: AsRef<[u8]>> CheckBatch<'a, Url> {
     /// Returns a batch that has submitted nothing.
     pub fn new(checker: &'a Checker, caller: CallerId, urls: &'a [Url]) -> Self {
         let results = vec![CheckResult::Refused { reason: Refusal::Timeout, suspected: false }; urls.len()];
-        let unsent_indices = (0..urls.len()).collect();
-        Self { checker, caller, urls, results, unsent_indices, pending_count: 0, is_queue_full: false }
+        let (expiries, mode, unsent_indices) = (vec![None; urls.len()], CheckMode::Internal, (0..urls.len()).collect());
+        Self { checker, caller, urls, results, expiries, mode, unsent_indices, pending_count: 0, is_queue_full: false }
+    }
+
+    /// Makes each later check end with [`Refusal::Timeout`] at once if it needs a slot.
+    pub fn disable_lookups(&mut self) {
+        self.mode = CheckMode::Local;
     }
 
     /// Returns whether to submit another check rather than wait for an event.
@@ -44,7 +53,8 @@ impl<'a, Url: AsRef<[u8]>> CheckBatch<'a, Url> {
     /// Submits the next URL, or returns `false` if none is left.
     pub fn submit_check(&mut self, events: &(impl EventSink + Clone)) -> bool {
         let Some(index) = self.unsent_indices.pop_front() else { return false };
-        self.checker.submit_check(read_clock(), self.caller, index as u64, self.urls[index].as_ref(), events);
+        let url = self.urls[index].as_ref();
+        self.checker.submit_with_mode(read_clock(), self.caller, index as u64, self.mode, url, events);
         self.pending_count += 1;
         true
     }
@@ -64,7 +74,7 @@ impl<'a, Url: AsRef<[u8]>> CheckBatch<'a, Url> {
             self.unsent_indices.push_front(index);
             return None;
         }
-        self.results[index] = result;
+        (self.results[index], self.expiries[index]) = (result, event.valid_until);
         Some(&self.results[index])
     }
 
@@ -74,12 +84,40 @@ impl<'a, Url: AsRef<[u8]>> CheckBatch<'a, Url> {
     }
 
     /// Returns the results in input order. That of an unfinished check is [`Refusal::Timeout`].
-    pub fn into_results(self) -> Vec<CheckResult> {
+    ///
+    /// So is an answer that has expired during the batch, unless the prefilter or the cache has a fresh one.
+    pub fn into_results(mut self) -> Vec<CheckResult> {
+        for index in 0..self.results.len() {
+            if self.expiries[index].is_some_and(|expiry| read_clock().time >= expiry) {
+                self.replace_expired_result(index);
+            }
+        }
         self.results
+    }
+
+    /// Waits for no slot, because other answers would expire meanwhile.
+    fn replace_expired_result(&mut self, index: usize) {
+        let mut result = self.checker.wait_for_result(self.caller, CheckMode::Local, self.urls[index].as_ref());
+        if let CheckResult::Refused { suspected, .. } = &mut result {
+            *suspected |= matches!(self.results[index], CheckResult::Listed { .. });
+        }
+        self.results[index] = result;
     }
 }
 
 impl Checker {
+    /// Checks `url` and blocks until the final result.
+    pub(super) fn wait_for_result(&self, caller: CallerId, mode: CheckMode, url: &[u8]) -> CheckResult {
+        let (sender, receiver) = mpsc::channel();
+        self.submit_with_mode(read_clock(), caller, 0, mode, url, &sender);
+        drop(sender);
+        let result = receiver.iter().find_map(|event| match event.update {
+            CheckUpdate::Final(result) => Some(result),
+            CheckUpdate::Suspected | CheckUpdate::FirstMatch { .. } => None,
+        });
+        result.unwrap_or(CheckResult::Refused { reason: Refusal::Stopped, suspected: false })
+    }
+
     /// Checks `urls`, paced to the client's slots, and blocks until all have a result. The results are in input order.
     pub fn check_urls(&self, caller: CallerId, urls: &[impl AsRef<[u8]>]) -> Vec<CheckResult> {
         let (mut batch, (sender, events)) = (CheckBatch::new(self, caller, urls), mpsc::channel());

@@ -4,7 +4,7 @@
 //! starts, takes over and stops depends on the clock, on the configuration and on received messages, never on a check.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, RwLock, Weak, mpsc};
+use std::sync::{Arc, Mutex, RwLock, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -15,8 +15,9 @@ use super::StartError;
 use super::connection::{Connection, DaemonState};
 use super::state_directory::StateDirectory;
 use crate::checker::NodeList;
+use crate::queue::CheckMode;
 use crate::shared::Shared;
-use crate::{CallerId, CheckResult, CheckUpdate, Checker, ClientOptions, Refusal};
+use crate::{CallerId, CheckResult, Checker, ClientOptions};
 
 /// A change of configuration advances this often, or eight times in a tick if that is less often.
 const MIN_CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -85,14 +86,7 @@ impl Client {
 
     /// Checks `url` and blocks until the final result.
     pub fn check_url(&self, caller: CallerId, url: impl AsRef<[u8]>) -> CheckResult {
-        let (sender, receiver) = mpsc::channel();
-        self.checker.submit_check(read_clock(), caller, 0, url.as_ref(), &sender);
-        drop(sender);
-        let result = receiver.iter().find_map(|event| match event.update {
-            CheckUpdate::Final(result) => Some(result),
-            CheckUpdate::Suspected | CheckUpdate::FirstMatch { .. } => None,
-        });
-        result.unwrap_or(CheckResult::Refused { reason: Refusal::Stopped, suspected: false })
+        self.checker.wait_for_result(caller, CheckMode::Internal, url.as_ref())
     }
 
     /// Moves to `config`, such as that of a new generation, without a gap in the answers. It does not block.

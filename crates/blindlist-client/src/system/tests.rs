@@ -399,6 +399,20 @@ fn cancelling_a_move_does_not_wait_for_its_blocked_fetcher() {
 }
 
 #[test]
+fn cancellation_skips_the_check_of_a_batch_with_the_same_id() {
+    let fixture = Fixture::new(1);
+    let (executor, random) = (Arc::new(InlineExecutor), Box::new(SeededRandom::new(0)));
+    let (_node, checker) =
+        ClientNode::new(&fixture.config, ClientOptions::default(), executor, random, read_clock()).unwrap();
+    let [(batch_sender, batch_events), (sender, events)] = [(); 2].map(|()| mpsc::channel());
+    CheckBatch::new(&checker, CallerId(0), &["batch.test"]).submit_check(&batch_sender);
+    checker.submit_check(read_clock(), CallerId(0), 0, b"single.test", &sender);
+    checker.cancel_check(read_clock(), CallerId(0), 0);
+    let expected = CheckUpdate::Final(CheckResult::Refused { reason: Refusal::Cancelled, suspected: false });
+    assert_eq!([batch_events, events].map(|events| Some(events.try_recv().ok()?.update)), [None, Some(expected)]);
+}
+
+#[test]
 fn loader_starts_again_after_a_panic() {
     struct PanickingFetcher(AtomicBool, DiskFetcher);
     impl Fetcher for PanickingFetcher {

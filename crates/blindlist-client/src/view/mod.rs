@@ -14,7 +14,7 @@ use crate::queue::{Check, FreshVersion, Hash, LookupTarget};
 /// What a check needs under one revision of the [`ListView`].
 pub(crate) enum CheckPlan {
     /// Nothing: no expression is listed in `version`.
-    NotListed { version: u64 },
+    NotListed { version: FreshVersion },
     /// These lookups in the view's version.
     Lookups(Vec<LookupTarget>),
     /// A fresh version that is new enough, or the prefilter that is being computed for it.
@@ -154,7 +154,9 @@ impl ListView {
             && matches.is_empty()
             && !self.answered_version.is_above(version)
         {
-            return CheckPlan::NotListed { version };
+            return CheckPlan::NotListed {
+                version: FreshVersion { number: version, valid_until: self.filter_valid_until },
+            };
         }
         if now.time >= self.version.valid_until
             || self.is_filter_expected(now.time) && !self.is_filter_current()
@@ -169,11 +171,7 @@ impl ListView {
         for (hash, location) in matches.into_iter().chain(unmatched) {
             self.add_targets(&mut targets, hash, location);
         }
-        if targets.is_empty() {
-            CheckPlan::NotListed { version: self.version.number }
-        } else {
-            CheckPlan::Lookups(targets)
-        }
+        if targets.is_empty() { CheckPlan::NotListed { version: self.version } } else { CheckPlan::Lookups(targets) }
     }
 
     /// Adds the lookups that decide whether `hash`, which the prefilter has at `location`, is listed.

@@ -65,7 +65,7 @@ fn plan_checks(view: &ListView, time: Time) -> [Outcome; 2] {
         let updates: Vec<_> = events.try_iter().map(|event| event.update).collect();
         assert_eq!(updates, Vec::from_iter(is_listed.then_some(CheckUpdate::Suspected)), "{url}");
         match plan {
-            CheckPlan::NotListed { version } => Outcome::NotListed(version),
+            CheckPlan::NotListed { version } => Outcome::NotListed(version.number),
             CheckPlan::Lookups(targets) => Outcome::LookupCount(targets.len()),
             CheckPlan::Wait => Outcome::Wait,
         }
