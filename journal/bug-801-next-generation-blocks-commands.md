@@ -10,4 +10,4 @@
 
 **Test.** The scenario `next_generation_outage_blocks_allow`.
 
-**Cost.** Two concurrent commands about one entry may take effect in different orders in the two generations.
+**Cost.** Two concurrent commands could take effect in different orders in the two generations, until the fix of [bug 805](bug-805-next-generation-undoes-rollback.md).

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# expected-failure: 805
 # COM5, PUB14 (bug 110): a rollback that both generations have confirmed overrides the feed in both.
 # Trigger: the rollback is sent after generation 1 has imported a bad file and before generation 2's next poll.
 # Control: it is sent after both have imported the file.
@@ -32,10 +31,12 @@ good_version=$(site=g1 get_saved_version publisher-0)
 site=g1 restart_nodes publisher
 wait_until 20 has_record_count g1 5100 || fail_harness "generation 1 has not imported the file"
 ! $is_control || wait_until 45 has_record_count g2 5100 || fail_harness "generation 2 has not imported the file"
-site=g1 run_publisher_command rollback --to "$good_version" --store-directory "$work_directory/a/data/g1/a-store-0/data" || fail_harness "rollback failed"
 $is_control || ! has_import_count g2 2 || fail_harness "generation 2 polled before the rollback"
+site=g1 run_publisher_command rollback --to "$good_version" --store-directory "$work_directory/a/data/g1/a-store-0/data" || fail_harness "rollback failed"
 run_sections "Start an agent"
 wait_until 45 has_import_count g2 2 || fail_harness "generation 2 has not polled"
+restart_nodes publisher && wait_until 20 run_publisher_command feeds status &>>commands.log ||
+    fail_harness "generation 2 has not polled after the rollback"
 sleep 2
 has_record_count g1 5000 || fail_harness "generation 1 lacks the rollback"
 has_record_count g2 5000 && report_pass "both generations have the rollback"

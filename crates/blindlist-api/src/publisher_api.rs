@@ -7,7 +7,7 @@ use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use blindlist_sources::{BlockedEntries, EntryCounts, FeedsReport, FileEnding, RollbackState};
+use blindlist_sources::{BlockedEntries, EntryCounts, Exclusion, FeedsReport, FileEnding, RollbackState};
 pub use blindlist_sources::{PublishReport, SizeOverrides};
 use blindlist_table::{Change, Record, ThreatType};
 use serde::de::DeserializeOwned;
@@ -95,6 +95,11 @@ pub enum Command {
     Allow { urls: Vec<String>, dry_run: bool },
     /// Lets the feeds list URLs again.
     Disallow { urls: Vec<String>, dry_run: bool },
+    /// Adopts the result of a [`Command::Disallow`] of the previous generation. Completes with a [`PublishReport`] and
+    /// whether a decision has ended.
+    LimitExclusions { limits: Vec<Exclusion>, dry_run: bool },
+    /// Imports the changed feeds now. Completes with the [`FeedDigests`](blindlist_sources::FeedDigests).
+    PollFeeds,
     /// Accepts the present file of a feed, or its absence.
     AcceptFeed { feed: String, dry_run: bool },
     /// Lists a held entry.

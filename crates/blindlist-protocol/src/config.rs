@@ -11,6 +11,9 @@ use crate::{
     Trust, TrustAnchors,
 };
 
+/// The most publishers of one generation, standbys included.
+pub const MAX_PUBLISHERS: usize = 4;
+
 /// Everything that a client needs. All of it is public.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -135,7 +138,7 @@ impl NodeConfig {
             check_range("lane_bytes", replication.lane_bytes, 256..=1 << 26)?;
             check_range("publisher_lane_bytes", replication.publisher_lane_bytes, 0..=1 << 26)?;
             check_range("datagram_size", replication.datagram_size, 1200..=MAX_DATAGRAM_SIZE)?;
-            check_range("the number of publishers", replication.publishers.len(), 1..=4)?;
+            check_range("the number of publishers", replication.publishers.len(), 1..=MAX_PUBLISHERS)?;
         }
         self.get_addresses().map(drop)
     }

@@ -27,7 +27,7 @@ mod version;
 mod version_number;
 
 pub use assignment::WorkerAssignment;
-pub use config::{ClientConfig, NodeConfig, Replication};
+pub use config::{ClientConfig, MAX_PUBLISHERS, NodeConfig, Replication};
 pub use delegation::{Delegation, NodeSecret};
 pub use deployment::{Deployment, SocketPurpose, create_topology};
 pub use directory::{Directory, DirectoryEndpoints, DirectoryGroup, DirectoryId};

@@ -4,10 +4,23 @@ use std::collections::BTreeSet;
 
 use blindlist_table::Metadata;
 use blindlist_url::{CanonicalUrl, hash_expression};
+use serde::{Deserialize, Serialize};
 
 use crate::catalog::Catalog;
 use crate::rewrite::{Effect, Resolver, Scope, list_expressions};
 use crate::{Hash, HeldEntry, HoldCause, SourceError, Sources, Update, parse_argument};
+
+/// The decisions against one entry that [`Sources::disallow_urls`] ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Exclusion {
+    /// The entry's expression.
+    pub expression: String,
+    /// Whether it is on the allowlist.
+    pub is_allowlisted: bool,
+    /// Whether it has a manual or temporary delete.
+    pub is_deleted: bool,
+}
 
 /// Returns the other entries that a person takes for `expression`: with `www.`, and with or without a closing slash.
 fn list_variants(expression: &str) -> [String; 3] {
@@ -92,31 +105,58 @@ impl Sources<'_> {
 
     /// Undoes [`allow_urls`](Self::allow_urls). For a URL that is not allowlisted, ends its manual or temporary delete.
     pub fn disallow_urls(&self, urls: &[String]) -> Result<Update, SourceError> {
-        let mut catalog = self.catalog.clone();
-        let mut hashes: Vec<_> = catalog.held.keys().copied().collect();
-        let mut deleted_hashes = BTreeSet::new();
+        let mut limits = Vec::new();
         for url in urls {
             // The allowlist may have expressions that are not valid arguments.
             let is_verbatim = self.catalog.allowlist.contains_key(&hash_expression(url));
             let expression = if is_verbatim { url.clone() } else { parse_entry(url)?.get_entry_expression() };
-            let hash = hash_expression(&expression);
-            if self.catalog.allowlist.contains_key(&hash) {
-                catalog.allowlist.remove(&hash);
-                catalog.requested_expressions.remove(&hash);
-            } else if self.find_entry(&hash)?.statements.remove_deletes() {
-                deleted_hashes.insert(hash);
-            } else {
+            let Exclusion { expression, is_allowlisted, is_deleted } = self.find_exclusion(expression)?;
+            if !is_allowlisted && !is_deleted {
                 return Err(SourceError::NotAllowlisted { expression });
             }
-            hashes.push(hash);
+            limits.push(Exclusion { expression, is_allowlisted: false, is_deleted: is_allowlisted });
         }
+        Ok(self.limit_exclusions(&limits)?.0)
+    }
+
+    fn find_exclusion(&self, expression: String) -> Result<Exclusion, SourceError> {
+        let hash = hash_expression(&expression);
+        let is_deleted = self.find_entry(&hash)?.statements.remove_deletes();
+        Ok(Exclusion { expression, is_allowlisted: self.catalog.allowlist.contains_key(&hash), is_deleted })
+    }
+
+    /// Returns the state of each entry that [`disallow_urls`](Self::disallow_urls) may change for `urls`.
+    pub fn list_exclusions(&self, urls: &[String]) -> Result<Vec<Exclusion>, SourceError> {
+        let parsed = urls.iter().flat_map(|url| parse_entry(url)).map(|url| url.get_entry_expression());
+        let expressions: BTreeSet<_> = parsed.chain(urls.iter().cloned()).collect();
+        expressions.into_iter().map(|expression| self.find_exclusion(expression)).collect()
+    }
+
+    /// Ends each decision that is `false` in `limits`, and also returns whether there was one.
+    pub fn limit_exclusions(&self, limits: &[Exclusion]) -> Result<(Update, bool), SourceError> {
+        let mut catalog = self.catalog.clone();
+        let (mut hashes, mut deleted_hashes) = (Vec::new(), BTreeSet::new());
+        for limit in limits {
+            let hash = hash_expression(&limit.expression);
+            if !limit.is_allowlisted && catalog.allowlist.remove(&hash).is_some() {
+                catalog.requested_expressions.remove(&hash);
+                hashes.push(hash);
+            }
+            if !limit.is_deleted && self.find_entry(&hash)?.statements.remove_deletes() {
+                deleted_hashes.insert(hash);
+                hashes.push(hash);
+            }
+        }
+        let has_effect = !hashes.is_empty();
+        hashes.extend(catalog.held.keys());
         hashes.sort_unstable();
-        self.rewrite_entries(&catalog, &hashes, Scope::Items, |hash, _, entry| {
+        let update = self.rewrite_entries(&catalog, &hashes, Scope::Items, |hash, _, entry| {
             if deleted_hashes.contains(hash) {
                 entry.statements.remove_deletes();
             }
             Effect::Changed
-        })
+        })?;
+        Ok((update, has_effect))
     }
 
     /// Lists the held entry `url`, for as long as a feed lists it.

@@ -15,6 +15,9 @@ pub enum Failure {
     /// The list is unchanged.
     #[error("{0}")]
     Refused(String),
+    /// The list is unchanged, and may have the request's effect already.
+    #[error("{0}")]
+    NothingToChange(String),
     /// The request may be repeated.
     #[error("{0}")]
     Unavailable(String),
@@ -22,7 +25,12 @@ pub enum Failure {
 
 impl From<SourceError> for Failure {
     fn from(error: SourceError) -> Self {
-        Self::Refused(error.to_string())
+        match error {
+            SourceError::NotAllowlisted { .. } | SourceError::NotHeld { .. } => {
+                Self::NothingToChange(error.to_string())
+            }
+            _ => Self::Refused(error.to_string()),
+        }
     }
 }
 

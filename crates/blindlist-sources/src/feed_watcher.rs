@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::FeedState;
 use crate::feed_files::{FeedFile, may_be_temporary};
 use crate::{
-    EditContext, Failure, FeedAction, FeedBatch, FeedDirectory, FeedRefusal, HeldEntry, ListEditor, PublishReport,
-    SizeOverrides, parse_argument,
+    EditContext, Failure, FeedAction, FeedBatch, FeedDigests, FeedDirectory, FeedRefusal, HeldEntry, ListEditor,
+    PublishReport, SizeOverrides, parse_argument,
 };
 
 /// The name under which [`FeedsReport::feeds`] has the feed directory itself.
@@ -107,6 +107,12 @@ impl FeedWatcher {
         if let Err(failure) = self.refresh_report() {
             tracing::warn!("cannot read the state of the feeds: {failure}");
         }
+    }
+
+    /// Polls the directory, and returns what the feeds list afterwards.
+    pub fn poll_feed_digests(&self) -> Result<FeedDigests, Failure> {
+        self.poll_directory();
+        self.editor.query_list(|sources| sources.compute_feed_digests())
     }
 
     fn publish_changed_files(&self) -> Result<(), Failure> {
@@ -212,7 +218,10 @@ impl FeedWatcher {
                 batch.add_feed(name.to_owned(), FeedAction::Accept(version), &changes);
             }
             None if feeds.contains_key(name) => batch.add_feed(name.to_owned(), FeedAction::Remove, &[]),
-            None => return Err(refuse(format!("no such feed; the feeds are {:?}", Vec::from_iter(feeds.keys())))),
+            None => {
+                let names = Vec::from_iter(feeds.keys());
+                return Err(Failure::NothingToChange(format!("feed {name}: no such feed; the feeds are {names:?}")));
+            }
         }
         let (report, mut refusals) = self.publish_batch(batch, context.clone())?;
         refusals.remove(name).map_or(Ok(()), |cause| Err(refuse(cause.to_string())))?;

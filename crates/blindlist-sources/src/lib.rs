@@ -28,7 +28,7 @@ mod state;
 
 use blindlist_feed::{Location, SkipReason, parse_location};
 
-pub use allowlist::list_exempt_hashes;
+pub use allowlist::{Exclusion, list_exempt_hashes};
 pub use catalog::{HeldEntry, HoldCause};
 pub use editor::{EditContext, Failure, ListEditor, Planner, PublishReport, Query, VersionWriter};
 pub use entry::Override;
@@ -39,7 +39,7 @@ pub use guard::check_first_list;
 pub use input::{FileEnding, LastLine, ManualMode, ManualOptions, ParsedFile, SizeOverrides};
 pub use manual::BlockedEntries;
 pub use popular_sites::PopularHosts;
-pub use provenance::{EntryCounts, EntrySources, FeedIndex, FeedListing, UrlSources};
+pub use provenance::{EntryCounts, EntrySources, FeedDigests, FeedIndex, FeedListing, UrlSources};
 pub use rollback::RollbackState;
 pub use state::{Sources, Update};
 

@@ -1,5 +1,7 @@
 //! Reports on where entries come from.
 
+use std::collections::BTreeMap;
+
 use blindlist_table::{METADATA_SHARD_COUNT, Metadata, ThreatType};
 use blindlist_url::hash_expression;
 use rayon::prelude::*;
@@ -8,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{Catalog, is_reserved_key};
 use crate::entry::{Entry, Origin};
 use crate::{Hash, HoldCause, Override, SourceError, Sources, parse_argument};
+
+/// By feed name, a digest of the records that the feed has, whether or not they are listed.
+pub type FeedDigests = BTreeMap<String, u64>;
 
 /// One feed's record for an entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,6 +130,29 @@ impl Sources<'_> {
             }
         }
         Ok(UrlSources { url: url.to_owned(), entries })
+    }
+
+    /// Returns the digest of each feed that has an entry. It reads the state of every entry.
+    pub(crate) fn compute_feed_digests(&self) -> Result<FeedDigests, SourceError> {
+        let digest_shard = |index| {
+            let mut digests = BTreeMap::<u32, u64>::new();
+            for (hash, value) in self.metadata.iter_shard(index).filter(|(key, _)| !is_reserved_key(key)) {
+                for listing in self.decode_entry(hash, value)?.listings {
+                    let mut hasher = blake3::Hasher::new();
+                    hasher.update(hash).update(&[listing.threat_type as u8]).update(listing.detail.as_bytes());
+                    let prefix = *hasher.finalize().as_bytes().first_chunk().expect("a digest has 32 bytes");
+                    *digests.entry(listing.feed_id).or_default() ^= u64::from_le_bytes(prefix);
+                }
+            }
+            Ok(digests)
+        };
+        let shards =
+            (0..METADATA_SHARD_COUNT).into_par_iter().map(digest_shard).collect::<Result<Vec<_>, SourceError>>()?;
+        let digests = self.catalog.feeds.iter().filter_map(|(name, feed)| {
+            let parts = shards.iter().filter_map(|digests| digests.get(&feed.id).copied());
+            Some((name.clone(), parts.reduce(|left, right| left ^ right)?))
+        });
+        Ok(digests.collect())
     }
 
     /// Counts the entries by source. It reads the state of every entry.

@@ -1,17 +1,25 @@
 //! Repeats each change in the next generation, so that clients lose none when they move there.
 
 use std::path::PathBuf;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
 
 use blindlist_api::ApiError;
 use blindlist_api::publisher_api::{Command, PublishOptions, Request, send_command, send_publication};
 use blindlist_deploy::config::PublisherSection;
 use blindlist_deploy::site::Successor;
-use blindlist_sources::{Failure, RollbackState};
+use blindlist_runtime::lock;
+use blindlist_sources::{Failure, FeedDigests, FeedWatcher, ListEditor, RollbackState};
 use serde_json::{Value, json};
 
 pub(super) struct RequestForwarder {
     pub config_path: PathBuf,
     pub generation: u32,
+    pub editor: ListEditor,
+    pub watcher: Arc<FeedWatcher>,
+    /// Set once the last applied request has been forwarded. Locked while this generation applies a request,
+    /// but never while the next one does.
+    pub last_request: Mutex<Option<Arc<OnceLock<()>>>>,
 }
 
 impl RequestForwarder {
@@ -21,31 +29,93 @@ impl RequestForwarder {
         request: Request,
         apply_request: impl FnOnce(Request) -> Result<Value, Failure>,
     ) -> Result<Value, Failure> {
-        let is_write = match &request {
-            Request::Publish(header, ..) => !header.dry_run,
-            Request::Command(command) => json!(command)["dry_run"] == false,
+        let (is_write, depends_on_feeds) = match &request {
+            Request::Publish(header, ..) => (!header.dry_run, header.replace),
+            Request::Command(command) => (json!(command)["dry_run"] == false, false),
         };
         let successor = is_write.then(|| Successor::find(&self.config_path, self.generation)).transpose();
         let Some(successor) = successor.map_err(|error| Failure::Unavailable(error.to_string()))?.flatten() else {
             return apply_request(request);
         };
-        let result = apply_request(request.clone())?;
+        // A rollback or replacement overrides only the reports that its publisher has imported.
+        let digests = depends_on_feeds.then(|| self.watcher.poll_feed_digests()).transpose()?;
+
+        let mut last_request = lock(&self.last_request);
+        let result = match apply_request(request.clone()) {
+            // An earlier attempt may have reached only this generation.
+            result @ (Ok(_) | Err(Failure::NothingToChange(_))) => result,
+            Err(failure) => return Err(failure),
+        };
+        let request = self.convert_request(request)?;
+        let completion = Arc::new(OnceLock::new());
+        let previous_request = last_request.replace(Arc::clone(&completion));
+        let deadline = Instant::now() + PublishOptions::default().timeout;
+        drop(last_request);
+
+        // That request has an earlier deadline.
+        if let Some(previous_request) = previous_request {
+            previous_request.wait();
+        }
         // An export that starts after this test has the change.
-        let forwarded = successor
-            .find_publisher()
-            .and_then(|section| section.map_or(Ok(()), |section| send_request(section, &request)));
-        forwarded.map(|()| result).map_err(|error| {
-            Failure::Unavailable(format!(
-                "generation {} has saved the change, but the next one has not ({error}); repeat it with --config {}",
-                self.generation,
-                successor.config_path.display()
-            ))
-        })
+        let outcome = successor.find_publisher().and_then(|section| {
+            section.map_or(Ok(Outcome::Unchanged), |section| send_request(section, &request, digests, deadline))
+        });
+        completion.get_or_init(|| ());
+        let generation = self.generation;
+        match (result, outcome) {
+            (result, Ok(Outcome::Saved(report))) => result.or(Ok(report)),
+            (result, Ok(Outcome::Unchanged)) | (result @ Err(_), Err(ApiError::Refused(_))) => result,
+            (_, Ok(Outcome::DifferentFeed(name))) => Err(Failure::Unavailable(format!(
+                "generation {generation} and the next one have saved the change, but had imported different entries of \
+                 the feed {name:?}, so their lists may differ; resolve any fault in `feeds status` of either, and \
+                 repeat the command"
+            ))),
+            (result, Err(error)) => Err(Failure::Unavailable(format!(
+                "generation {generation} has {}, but the next one has not confirmed it ({error}); repeat the command \
+                 once its publisher runs on this host and can accept it",
+                result.map_or_else(|failure| format!("nothing to change ({failure})"), |_| "saved the change".into())
+            ))),
+        }
+    }
+
+    /// Returns the request that gives the next generation the state that `request` has left in this one.
+    fn convert_request(&self, request: Request) -> Result<Request, Failure> {
+        // A second `allow --remove` has another effect than the first.
+        let Request::Command(Command::Disallow { urls, dry_run }) = request else { return Ok(request) };
+        let limits = self.editor.query_list(move |sources| sources.list_exclusions(&urls))?;
+        Ok(Request::Command(Command::LimitExclusions { limits, dry_run }))
     }
 }
 
-fn send_request(section: PublisherSection, request: &Request) -> Result<(), ApiError> {
-    let (socket, timeout) = (section.api_socket, PublishOptions::default().timeout);
+/// What the next generation has done with a request.
+enum Outcome {
+    /// The request has had its whole effect, with this report.
+    Saved(Value),
+    /// The result of this generation stands for both.
+    Unchanged,
+    /// It is saved, but the feed of this name had other entries than in this generation.
+    DifferentFeed(String),
+}
+
+fn get_timeout(deadline: Instant) -> Duration {
+    // A socket accepts no timeout of 0.
+    deadline.saturating_duration_since(Instant::now()).max(Duration::from_millis(1))
+}
+
+/// `digests` are those of this generation before it applied a `request` that depends on them.
+fn send_request(
+    section: PublisherSection,
+    request: &Request,
+    digests: Option<FeedDigests>,
+    deadline: Instant,
+) -> Result<Outcome, ApiError> {
+    let socket = section.api_socket;
+    let poll_feeds = || send_command::<FeedDigests>(&socket, &Command::PollFeeds, get_timeout(deadline));
+    let find_different_feed = || -> Result<_, ApiError> {
+        let Some(expected) = &digests else { return Ok(None) };
+        let actual = poll_feeds()?;
+        Ok(expected.keys().chain(actual.keys()).find(|&name| expected.get(name) != actual.get(name)).cloned())
+    };
     match request {
         // A publisher that sees no file would remove the feed.
         Request::Command(Command::AcceptFeed { .. }) if section.feed_directory.is_none() => {
@@ -53,8 +123,23 @@ fn send_request(section: PublisherSection, request: &Request) -> Result<(), ApiE
         }
         Request::Publish(header, changes, state) => {
             let state = state.as_ref().map(RollbackState::encode).unwrap_or_default();
-            send_publication(&socket, header, changes, &state, timeout).map(drop)
+            let different_feed = find_different_feed()?;
+            let result = send_publication(&socket, header, changes, &state, get_timeout(deadline))?;
+            // A periodic poll may have come between the two requests.
+            let different_feed = different_feed.or(find_different_feed()?);
+            Ok(different_feed.map_or(Outcome::Saved(json!(result)), Outcome::DifferentFeed))
         }
-        Request::Command(command) => send_command::<Value>(&socket, command, timeout).map(drop),
+        Request::Command(command @ Command::LimitExclusions { limits, .. }) => {
+            let (report, has_effect): (Value, bool) = send_command(&socket, command, get_timeout(deadline))?;
+            let is_complete = has_effect && limits.iter().all(|limit| !limit.is_allowlisted && !limit.is_deleted);
+            Ok(if is_complete { Outcome::Saved(report) } else { Outcome::Unchanged })
+        }
+        Request::Command(command) => {
+            if let Command::AcceptEntry { .. } = command {
+                // An entry is held only once its feed is imported.
+                poll_feeds()?;
+            }
+            send_command(&socket, command, get_timeout(deadline)).map(Outcome::Saved)
+        }
     }
 }

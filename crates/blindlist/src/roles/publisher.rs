@@ -78,7 +78,13 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     // An update may delete every record and add as many.
     let max_change_count = 2 * generation.max_records;
     let uploads = UploadLimit::new(MAX_UPLOADS);
-    let forwarder = RequestForwarder { config_path: process.config_path.clone(), generation: generation.number };
+    let forwarder = RequestForwarder {
+        config_path: process.config_path.clone(),
+        generation: generation.number,
+        editor: editor.clone(),
+        watcher: Arc::clone(&watcher),
+        last_request: Mutex::default(),
+    };
     let handler = RequestHandler {
         uploads,
         forwarder,

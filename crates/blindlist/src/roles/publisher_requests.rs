@@ -53,7 +53,7 @@ impl RequestHandler {
         };
         let response = match result {
             Ok(value) => Response::Completed(value),
-            Err(Failure::Refused(reason)) => Response::Refused(reason),
+            Err(Failure::Refused(reason) | Failure::NothingToChange(reason)) => Response::Refused(reason),
             Err(Failure::Unavailable(reason)) => Response::Unavailable(reason),
         };
         write_message(&mut stream, &response)
@@ -101,6 +101,13 @@ impl RequestHandler {
             Command::Disallow { urls, dry_run } => {
                 json!(self.edit_list(create_context(dry_run), move |sources| sources.disallow_urls(&urls))?)
             }
+            Command::LimitExclusions { limits, dry_run } => {
+                let result =
+                    self.editor.edit_list(create_context(dry_run), move |sources| sources.limit_exclusions(&limits))?;
+                self.watcher.refresh_held_entries();
+                json!(result)
+            }
+            Command::PollFeeds => json!(self.watcher.poll_feed_digests()?),
             Command::AcceptEntry { url, dry_run } => {
                 json!(self.edit_list(create_context(dry_run), move |sources| sources.accept_entry(&url))?)
             }

@@ -1,6 +1,7 @@
 //! Runs `docs/operations.md` and checks `docs/metrics.md`, with real processes on loopback.
 
 mod deployment;
+mod generations;
 #[allow(dead_code, reason = "the command line tests use the rest")]
 #[path = "../cli/harness.rs"]
 mod harness;

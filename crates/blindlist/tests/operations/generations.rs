@@ -1,0 +1,151 @@
+//! While two generations run, a confirmed command has the same effect in both.
+
+use crate::harness::{Outcome, wait_until};
+use crate::rehearsal::{Rehearsal, SMALL_PLAN, get_commands};
+
+/// A publisher polls its feeds at its start, and then not for the duration of a test.
+const FUNCTIONS: &str = r#"
+run_command() { blindlist "${@:2}" --config "publisher/$1/nodes/${publisher:-publisher-0}/config.toml"; }
+write_feed() { { printf '%s\n' "$@"; print_list; } >download && mv download feeds/a.txt; }
+poll_feeds() {
+    site=$1 restart_nodes publisher publisher-0
+    for _ in {1..300}; do [[ $(run_command $1 feeds status) ]] && return; sleep 0.1; done
+    return 1
+}
+"#;
+const SET_FEED_DIRECTORY: &str = r#"
+sed -i "1i publisher.feed_directory = \"$PWD/feeds\"" publisher/$site/site.toml
+blindlist init push --dir publisher/$site
+"#;
+const ADD_STANDBY: &str = "sed -i 's/\"publisher-0\"/\"publisher-*\"/' plan/placement.toml\n";
+
+fn run_script(rehearsal: &Rehearsal, script: &str) -> Outcome {
+    rehearsal.run_script(&[FUNCTIONS, script].concat())
+}
+
+/// Starts both generations with the feed `a.txt`. Each has the number of publishers in `publisher_counts`.
+fn start_generations(publisher_counts: [u8; 2]) -> Rehearsal {
+    let rehearsal = Rehearsal::new("");
+    run_script(&rehearsal, "mkdir feeds; write_feed first.example").expect_exit_code(0);
+    let start_servers = get_commands("Start the servers")
+        .replace("publisher a b; do start_nodes $party; done", "a b; do start_nodes $party; done; poll_feeds $site")
+        .replace("in publisher a b", "in a b");
+    let steps = [("", "Sign the first version"), (get_commands("Raise `max_records`"), "Seed the generation")];
+    for ((variables, seed_heading), count) in steps.into_iter().zip(publisher_counts) {
+        let options = format!("SPEC_OPTIONS='--set publisher_count={count}'\n");
+        let sites = [variables, &options, SMALL_PLAN, ADD_STANDBY, get_commands("Create the sites")].concat();
+        run_script(&rehearsal, &[&sites, SET_FEED_DIRECTORY, get_commands(seed_heading), &start_servers].concat())
+            .expect_exit_code(0);
+    }
+    rehearsal
+}
+
+#[track_caller]
+fn expect_equal_lists(rehearsal: &Rehearsal, expected_count: usize) {
+    let [old, new] = ["g1", "g2"].map(|site| {
+        let script = format!("poll_feeds {site}; run_command {site} export");
+        run_script(rehearsal, &script).expect_exit_code(0).stdout
+    });
+    assert_eq!([old.lines().count(), new.lines().count()], [expected_count; 2]);
+    assert!(old == new, "the generations have different records");
+}
+
+#[test]
+fn rollback_and_replacement_outlast_the_next_poll_whichever_generation_has_polled_first() {
+    let rehearsal = start_generations([1, 1]);
+    let version = rehearsal.get_reports("publisher/g1")["publisher-0"].health.version.unwrap();
+    let rollback = format!("run_command g1 rollback --to {version} --store-directory a/data/g1/a-store-0/data");
+    for (site, hosts, command) in [
+        ("g2", "first.example wrong-1.example", rollback.as_str()),
+        ("g1", "wrong-{1,2}.example", &rollback),
+        ("g1", "wrong-{1,2,3}.example", "run_command g1 publish <(echo first.example; print_list)"),
+    ] {
+        run_script(&rehearsal, &format!("write_feed {hosts}; poll_feeds {site}; {command}")).expect_exit_code(0);
+        expect_equal_lists(&rehearsal, 5001);
+    }
+    // Generation 2 can no longer import the reports that the rollback rejects in generation 1.
+    let script = format!("write_feed wrong-4.example; poll_feeds g1; rm feeds/a.txt; {rollback}");
+    run_script(&rehearsal, &script).expect_error("different entries of the feed \"a.txt\"");
+    run_script(&rehearsal, &format!("write_feed wrong-4.example; {rollback}")).expect_exit_code(0);
+    expect_equal_lists(&rehearsal, 5001);
+}
+
+#[test]
+fn repeated_command_reaches_the_generation_that_missed_it() {
+    let rehearsal = start_generations([1, 1]);
+    let script = "write_feed bit.ly; echo other.example >feeds/b.txt; poll_feeds g1; poll_feeds g2; rm feeds/b.txt
+        run_command g1 publish --update <(printf 'op,url\ndelete,listed-2.example\n')
+        run_command g1 allow listed-{1,2}.example
+        site=g2 stop_nodes publisher";
+    run_script(&rehearsal, script).expect_exit_code(0);
+    let commands = [
+        "allow --remove listed-1.example",
+        "allow --remove listed-2.example",
+        "feeds accept-entry bit.ly",
+        "feeds accept b.txt",
+    ];
+    let run_command = |command: &str| run_script(&rehearsal, &format!("run_command g1 {command}"));
+    for command in commands {
+        run_command(command).expect_error("but the next one has not");
+    }
+    run_script(&rehearsal, "site=g2 start_nodes publisher").expect_exit_code(0);
+    wait_until("generation 2 has a publisher", || {
+        rehearsal.get_reports("publisher/g2").values().any(|report| report.health.is_ready)
+    });
+    for command in commands {
+        run_command(command).expect_exit_code(0);
+        run_command(command).expect_error("the publisher has refused the request");
+    }
+    expect_equal_lists(&rehearsal, 5001);
+}
+
+#[test]
+fn change_reaches_the_next_generation_after_a_failover_of_either() {
+    let rehearsal = start_generations([3, 2]);
+    for (index, (site, standby, publisher)) in
+        [("g2", "publisher-1", "publisher-0"), ("g1", "publisher-2", "publisher-2")].into_iter().enumerate()
+    {
+        run_script(&rehearsal, &format!("site={site}; stop_nodes publisher; start_nodes publisher {standby}"))
+            .expect_exit_code(0);
+        wait_until("the standby leads", || {
+            rehearsal.get_reports(&format!("publisher/{site}")).values().any(|report| report.health.is_ready)
+        });
+        let script = format!(
+            "publisher={publisher} run_command g1 allow listed-{index}.example >&2
+            publisher=publisher-1 run_command g2 export"
+        );
+        assert_eq!(run_script(&rehearsal, &script).expect_exit_code(0).stdout.lines().count(), 5000 - index);
+    }
+}
+
+#[test]
+fn change_during_a_replacement_follows_it_in_both_generations() {
+    let rehearsal = start_generations([1, 1]);
+    // The pause queues the second request before the first one has passed its poll in generation 2.
+    let script = r#"pid=$(<publisher/run/g2/publisher-0.pid)
+        trap 'kill -CONT $pid' EXIT
+        wait_for_count() { for _ in {1..300}; do (($(run_command g1 export | wc -l) == $1)) && return; sleep 0.1; done; return 1; }
+        kill -STOP $pid
+        run_command g1 publish <(print_list) & first_pid=$!
+        wait_for_count 5000
+        run_command g1 publish --update <(echo later.example) & second_pid=$!
+        wait_for_count 5001
+        kill -CONT $pid
+        wait $first_pid
+        wait $second_pid"#;
+    run_script(&rehearsal, script).expect_exit_code(0);
+    expect_equal_lists(&rehearsal, 5001);
+}
+
+#[test]
+fn export_is_refused_if_the_host_of_a_standby_lacks_the_next_generation() {
+    let rehearsal = Rehearsal::new("--set publisher_count=2");
+    let add_host = "echo 'hosts.publisher-1 = { address = \"127.0.3.2\", processes = [\"publisher-1\"] }' \
+                    >>plan/placement.toml\n";
+    let configure = [get_commands("Raise `max_records`"), "SPEC_OPTIONS=\n", SMALL_PLAN].concat();
+    for plan in [[SMALL_PLAN, add_host].concat(), configure] {
+        rehearsal.run_script(&[&plan, get_commands("Create the sites")].concat()).expect_exit_code(0);
+    }
+    run_script(&rehearsal, "run_command g1 export --version 1 --feed-state feed-state")
+        .expect_error("no publisher at 127.0.3.2");
+}
