@@ -65,7 +65,9 @@ pub struct Trust {
     signature_cache: Option<Arc<SignatureCache>>,
     /// Indexed by party. The lock is held only to compare and to copy pointers.
     statements: Arc<RwLock<[Option<Arc<VerifiedStatement>>; 3]>>,
-    /// Whether revoked keys and retired roots are accepted.
+    /// Statements with roots that `statements` lack, which may have signed saved versions.
+    replaced_statements: Arc<Mutex<Vec<Signed<KeyStatement>>>>,
+    /// Whether revoked keys and retired or replaced roots are accepted.
     is_historical: bool,
 }
 
@@ -86,6 +88,7 @@ impl Trust {
             geometry,
             signature_cache: None,
             statements,
+            replaced_statements: Arc::default(),
             is_historical: false,
         })
     }
@@ -129,6 +132,24 @@ impl Trust {
         let present = &mut self.statements.write().unwrap_or_else(PoisonError::into_inner)[statement.party as usize];
         // Another thread may have added a statement meanwhile.
         Ok(is_newer(present)?.then(|| *present = Some(Arc::new(verified))).is_some())
+    }
+
+    /// Makes [historical](Self::to_historical) views accept the roots of `signed`, which conflicts with the present statement.
+    pub fn add_replaced_statement(&self, signed: &Signed<KeyStatement>) -> Result<(), TrustError> {
+        let statement = self.verify_key_statement(signed)?;
+        let (present, mut replaced) = (self.get_key_statement(statement.party), lock(&self.replaced_statements));
+        let has_roots = |other: &Signed<KeyStatement>| {
+            other.value.party == statement.party && other.value.rotations.starts_with(&statement.rotations)
+        };
+        if !present.iter().chain(&*replaced).any(has_roots) {
+            replaced.push(signed.clone());
+        }
+        Ok(())
+    }
+
+    /// Returns the statements of [`add_replaced_statement`](Self::add_replaced_statement).
+    pub fn list_replaced_statements(&self) -> Vec<Signed<KeyStatement>> {
+        lock(&self.replaced_statements).clone()
     }
 
     /// Replaces the statement of `party` by that of `source`, which must have the same roots, even if it is older.
@@ -183,7 +204,12 @@ impl Trust {
             return self.verify_signature(signed, self.roots.get_key(party));
         };
         let statement = &verified.signed.value;
-        let root = statement.iter_roots().find(|root| self.verify_signature(signed, root).is_ok());
+        let find_signer =
+            |statement: &KeyStatement| statement.iter_roots().find(|root| self.verify_signature(signed, root).is_ok());
+        let root = find_signer(statement).or_else(|| {
+            let replaced = self.list_replaced_statements().into_iter().map(|replaced| replaced.value);
+            replaced.filter(|replaced| replaced.party == party).find_map(|replaced| find_signer(&replaced))
+        });
         let root = root.ok_or(TrustError::BadSignature { context: T::CONTEXT })?;
         if !self.is_historical && statement.iter_valid_roots().all(|valid| valid != root) {
             return Err(TrustError::RetiredRoot { party, root });

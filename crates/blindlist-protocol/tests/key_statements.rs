@@ -133,3 +133,24 @@ fn merged_statement_replaces_both_forks_and_keeps_their_revocations() {
         }
     }
 }
+
+#[test]
+fn replaced_root_verifies_only_history() {
+    let (deployment, trust, first) = generate_deployment();
+    let (random, node) = (&mut SeededRandom::new(2), NodeId::new(Operator::A, Role::Store, 0));
+    let [current, replaced, foreign] = [0, 0, 1].map(|party_index| {
+        let (mut statement, successor) = (first.clone(), SecretKey::generate(random));
+        statement.rotate_root(&deployment.root_secrets[party_index], successor.derive_verifying_key());
+        (Signed::sign(statement, &successor), NodeSecret::generate(node, &successor, 1, None, random).delegation)
+    });
+    trust.add_key_statement(&current.0).unwrap();
+    assert!(trust.to_historical().verify_delegation(&replaced.1, 1).is_err());
+    for (signed, _) in [&current, &replaced, &replaced] {
+        trust.add_replaced_statement(signed).unwrap();
+    }
+    assert!(trust.add_replaced_statement(&foreign.0).is_err());
+    assert_eq!(trust.list_replaced_statements(), [replaced.0]);
+    assert!(trust.to_historical().verify_delegation(&replaced.1, 1).is_ok());
+    assert!(trust.verify_delegation(&replaced.1, 1).is_err() && trust.is_revoked(&replaced.1));
+    assert!(trust.to_historical().verify_delegation(&foreign.1, 1).is_err());
+}

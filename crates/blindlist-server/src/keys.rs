@@ -18,7 +18,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::Resources;
 use crate::peer_errors::MalformedFrame;
 
-/// The file with the encoded statements. Their signatures detect any damage.
+/// The file with the encoded statements, the current before the replaced ones. Their signatures detect any damage.
 const FILE_NAME: &str = "key-statements";
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -83,6 +83,7 @@ impl NodeKeys {
                 trust.copy_key_statement(statement.party, &stored);
             }
         }
+        load_key_statements(&*resources.disk, &trust);
         config.validate(&trust, role, secret, now.unix_seconds)?;
         let mut keys = Self {
             trust: Arc::new(trust),
@@ -203,7 +204,8 @@ impl NodeKeys {
             self.write_time = now + WRITE_RETRY_INTERVAL;
         }
         if self.write.is_none() && now >= self.write_time {
-            let (disk, bytes) = (Arc::clone(&self.disk), encode(&self.trust.list_key_statements()));
+            let statements = [self.trust.list_key_statements(), self.trust.list_replaced_statements()].concat();
+            let (disk, bytes) = (Arc::clone(&self.disk), encode(&statements));
             self.write = Some(Task::spawn(&*self.disk_executor, move || disk.save_file(FILE_NAME, &[&bytes])));
             self.write_time = Time::MAX;
         }
@@ -212,7 +214,12 @@ impl NodeKeys {
 
 /// Adds the statements in a node's data directory to `trust`, which then knows the roots of the versions beside them.
 pub fn load_key_statements(disk: &dyn Disk, trust: &Trust) {
-    add_statements(trust, &disk.read_file(FILE_NAME).unwrap_or_default());
+    for statement in read_stored_statements(disk) {
+        let result = trust.add_key_statement(&statement).map(drop);
+        if let Err(error) = result.or_else(|_| trust.add_replaced_statement(&statement)) {
+            tracing::debug!("ignored a stored key statement: {error}");
+        }
+    }
 }
 
 /// Returns the statements in a node's data directory, without verifying them.
