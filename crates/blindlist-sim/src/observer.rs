@@ -103,13 +103,11 @@ pub(crate) struct ObservedFrontend {
     pub frontend: Frontend,
     node: NodeId,
     log: PublicLog,
-    /// The datagrams that failed authentication. They are overwritten too.
-    unauthenticated_count: u64,
 }
 
 impl ObservedFrontend {
     pub fn new(frontend: Frontend, node: NodeId, log: PublicLog, now: Now) -> Self {
-        let observed = Self { frontend, node, log, unauthenticated_count: 0 };
+        let observed = Self { frontend, node, log };
         observed.record_event(now, PublicEvent::Start);
         observed
     }
@@ -126,16 +124,17 @@ impl Node for ObservedFrontend {
             return self.frontend.handle_datagram(now, socket, source, datagram);
         }
         let header = CleartextHeader::read(datagram);
+        // A datagram that fails authentication is overwritten too.
+        let unauthenticated_count = self.frontend.get_status(now).client_links.unauthenticated;
         let frames = observe_frames(datagram, |datagram| self.frontend.handle_datagram(now, socket, source, datagram));
         if !header.is_sealed() || header.is_probe() {
             self.record_event(now, PublicEvent::Hello(source));
         }
-        if let Some(frames) = frames.filter(|_| header.is_sealed()) {
-            let count = self.frontend.get_status(now).client_links.unauthenticated;
-            if std::mem::replace(&mut self.unauthenticated_count, count) == count {
-                let request = PublicRequest { source, header, request_header: find_message(frames) };
-                self.record_event(now, PublicEvent::Request(request));
-            }
+        if let Some(frames) = frames.filter(|_| header.is_sealed())
+            && self.frontend.get_status(now).client_links.unauthenticated == unauthenticated_count
+        {
+            let request = PublicRequest { source, header, request_header: find_message(frames) };
+            self.record_event(now, PublicEvent::Request(request));
         }
     }
 

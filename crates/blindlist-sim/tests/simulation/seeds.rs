@@ -89,6 +89,12 @@ fn new_links_start_after_the_last_copy_of_a_request() {
     run_seed(7_300_480).unwrap();
 }
 
+/// A delayed request moves its session's responses, just after a misbehaving session's datagram has failed to authenticate.
+#[test]
+fn request_after_an_unauthenticated_datagram_is_observed() {
+    run_seed(10_002_729).unwrap();
+}
+
 /// With a freshness bound of 11 ticks, a client adopts a version that has been superseded for two, and a check needs four slots.
 #[test]
 fn short_freshness_bound_leaves_room_for_four_slots_on_a_superseded_version() {
