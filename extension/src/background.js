@@ -56,12 +56,8 @@ function takeNavigation(tab, url) {
 /** Checks the URL that the current document of `tab` has taken. @param {Tab} tab @param {string} url @param {string} [caller] */
 function checkDocumentUrl(tab, url, caller) {
   if (!isCheckable(url) || isSameUrl(tab.pageChecks.at(-1)?.url, url)) return;
-  const check = tab.checkNavigation({
-    url,
-    caller: caller ?? tab.opaqueCaller,
-    isRedirect: false,
-    isSubmission: false,
-  });
+  const navigation = { url, caller: caller ?? tab.opaqueCaller, isRedirect: false, isSubmission: false };
+  const check = tab.checkNavigation(navigation, true);
   tab.setPageChecks([...tab.pageChecks.filter(({ verdict }) => verdict?.status !== "not_listed"), check]);
   if (!tab.activeWarning) tab.committedUrl = url;
 }
@@ -175,6 +171,17 @@ chrome.webRequest.onBeforeRedirect.addListener(
   { urls: WEB_URLS },
 );
 
+chrome.webRequest.onResponseStarted.addListener(
+  ({ requestId, responseHeaders = [] }) => {
+    const chain = findChain((chain) => chain.requestId === requestId);
+    const types = responseHeaders.filter(({ name }) => name.toLowerCase() === "content-type").map(({ value }) => value);
+    // Of several types, the browser may choose another.
+    if (chain) chain.isPdf = /^application\/pdf *(;[^,]*)?$/i.test(types.join());
+  },
+  { urls: WEB_URLS, types: ["main_frame"] },
+  ["responseHeaders"],
+);
+
 // Also covers pages that arrive without a request: from the back/forward cache, a service worker, a blob or a prerender.
 chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url, transitionType, transitionQualifiers }) => {
   const tab = getTab(tabId);
@@ -204,6 +211,7 @@ chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url, transitionT
   const isLast = (/** @type {UrlCheck} */ check) => Number(isSameUrl(check.url, url));
   if (startedChain && isByUser && !mayBeByPage) tab.startEpoch(chain.earlierCheckCount);
   if (/^https?:/.test(url) && !chain.isSubmission) tab.committedUrl = url;
+  tab.isPdf = chain.isPdf;
   tab.setPageChecks(isCheckable(url) ? chain.checks.toSorted((a, b) => isLast(a) - isLast(b)) : []);
 });
 

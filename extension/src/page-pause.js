@@ -88,7 +88,7 @@ export class PagePause {
 function pauseTarget(session, hasDocuments) {
   /** @param {string} method @param {Record<string, unknown>} [parameters] */
   const sendCommand = (method, parameters) => chrome.debugger.sendCommand(session, method, parameters);
-  const filter = [{ type: "iframe" }, { type: "worker" }];
+  const filter = [{ type: "iframe" }, { type: "worker" }, { type: "service_worker" }];
   return Promise.all([
     hasDocuments && sendCommand("Fetch.enable"),
     hasDocuments && sendCommand("Page.enable"),

@@ -37,6 +37,8 @@ export class RedirectChain {
   /** Whether a hop had a method other than GET. */
   isSubmission = false;
   isPrerender = false;
+  /** Whether the final response is a PDF document. */
+  isPdf = false;
   /** Whether `webNavigation` has reported the start, which in a new tab can follow the request. */
   hasStartEvent = false;
 

@@ -3,6 +3,7 @@
 import { BROWSER_CALLER, checkUrl, createRefusal } from "./agent.js";
 import { removeDownload, setDownloadsPending } from "./downloads.js";
 import { PagePause } from "./page-pause.js";
+import { isSameUrl } from "./redirect-chain.js";
 import { Severity, describeVerdict, getSeverity } from "./verdict.js";
 import { WarningTab, findTab, ignoreClosedTab } from "./warning-tab.js";
 import { BLANK_URL, MAX_STORED_URL_LENGTH, WARNING_URL, createWarningUrl } from "./warning-url.js";
@@ -18,6 +19,8 @@ const MAX_WARNING_COUNT = 32;
 /** The refused check of a download is repeated this often, up to `MAX_RETRY_COUNT` times. */
 const RETRY_INTERVAL_MS = 60_000;
 const MAX_RETRY_COUNT = 24 * 60;
+/** A tab's deferred checks are limited to this number, and their URLs to this total length. */
+const MAX_DEFERRED_CHECKS = { count: 256, length: 8 * 1024 * 1024 };
 const NOTIFICATION_ID = "refusal";
 const BADGES = [
   { text: "", color: "#1e7a46" },
@@ -33,6 +36,8 @@ let hasNotified = false;
 export class Tab {
   /** @type {Set<UrlCheck>} The checks that can still warn. Only the user ends them early, so a page hides nothing. */
   #openChecks = new Set();
+  /** @type {UrlCheck[]} The checks of same-document navigations that the agent has not received yet, oldest first. */
+  #deferredChecks = [];
   /** @type {UrlCheck[]} The checks of the URLs that led to the current document. That of its URL is last. */
   pageChecks = [];
   /** @type {UrlCheck[]} The checks of the page that opened this tab, until the tab has a page of its own. */
@@ -53,6 +58,12 @@ export class Tab {
   /** @type {ActiveWarning | undefined} The warning that replaces the page, until the user leaves it. */
   activeWarning;
   #isReplaced = false;
+  /** Whether the current document is the browser's PDF viewer. */
+  isPdf = false;
+  /** @type {string | undefined} The URL of the latest page that was replaced because it could not be paused. */
+  #unpausedUrl;
+  /** @type {string | undefined} That URL, from its verdict `not_listed` until that of the return to it. */
+  #restoredUrl;
   /** The caller of navigations whose initiator is opaque or unknown. It changes with the page's origin. */
   opaqueCaller = `#${crypto.randomUUID()}`;
 
@@ -87,7 +98,7 @@ export class Tab {
   }
 
   /** Starts a check, whose verdict arrives later. @param {CheckedNavigation} navigation */
-  checkNavigation(navigation) {
+  checkNavigation(navigation, isSameDocument = false) {
     const previousUrl = this.committedUrl === navigation.url ? undefined : this.committedUrl;
     /** @type {UrlCheck} */
     const check = {
@@ -99,14 +110,45 @@ export class Tab {
       downloadIds: [],
     };
     this.#openChecks.add((this.latestCheck = check));
+    if (isSameDocument) this.#deferCheck(check);
+    else this.#submitCheck(check);
+    return check;
+  }
+
+  /** A map or an editor changes its URL faster than the slots carry lookups, and would fill its queue share. @param {UrlCheck} check */
+  #deferCheck(check) {
+    const checks = this.#deferredChecks;
+    checks.push(check);
+    const getTotalLength = () => checks.reduce((length, { url }) => length + url.length, 0);
+    while (checks.length > MAX_DEFERRED_CHECKS.count || getTotalLength() > MAX_DEFERRED_CHECKS.length) {
+      const [oldest] = checks.splice(0, 1);
+      // No warning: the page has left this URL, and gains nothing that it would not by never taking it.
+      oldest.verdict = createRefusal("queue_full", "the page changes its URL faster than it can be checked");
+      this.#openChecks.delete(oldest);
+      this.pageChecks = this.pageChecks.filter((other) => other !== oldest);
+      this.#updateDownloads(oldest);
+    }
+    this.#submitDeferredCheck();
+  }
+
+  /** Submits the newest one, unless the page waits for the first verdict of a submitted check. */
+  #submitDeferredCheck() {
+    const deferredChecks = new Set(this.#deferredChecks);
+    if (this.pageChecks.some((check) => !check.verdict && !deferredChecks.has(check))) return;
+    const check = this.#deferredChecks.pop();
+    if (check) this.#submitCheck(Object.assign(check, { startTime: Date.now() }));
+  }
+
+  /** @param {UrlCheck} check */
+  #submitCheck(check) {
     const setVerdict = (/** @type {Verdict} */ verdict) => this.#setVerdict(check, verdict);
     void checkUrl(check.url, check.caller, setVerdict).then(setVerdict);
-    return check;
   }
 
   /** @param {UrlCheck} check @param {Verdict} verdict */
   async #setVerdict(check, verdict) {
     check.verdict = verdict;
+    this.#submitDeferredCheck();
     this.updateBadge();
     this.#updateDownloads(check);
     if (getSeverity(verdict) !== Severity.UNCHECKED) {
@@ -168,12 +210,18 @@ export class Tab {
   /** @param {UrlCheck} check @param {Verdict} verdict */
   #warnUser(check, verdict) {
     const { url, caller, isSubmission, startTime, previousUrl } = check;
+    if (isSameUrl(this.#restoredUrl, url)) {
+      // The return can have another caller, whose cache lacks the answer.
+      if (verdict.status === "suspected") return;
+      this.#restoredUrl = undefined;
+    }
     if (!this.#openChecks.has(check)) return;
     const warning = { url, caller, verdict, isSubmission, startTime, previousUrl };
     if (this.activeWarning) {
       const shown = this.activeWarning.warning;
       const isUpgrade = verdict.status === "listed" && shown.verdict.status !== "listed" && !shown.isLeaving;
       if (isUpgrade && !this.isClosed && !this.isAccepted(url, verdict)) this.openWarning(warning);
+      else if (shown.verdict.code === "page_not_paused") this.#restoreUnpausedPage(warning);
     } else if (this.isAccepted(url, verdict)) {
       this.warningTab.removeWarnings((warning) => warning.url === url);
     } else if (this.#needsWarningTab(check, verdict)) {
@@ -203,9 +251,18 @@ export class Tab {
   /** Stopping a suspected page takes precedence over keeping its response. An earlier page in the tab may run. */
   #replaceUnpausedPage() {
     const warning = this.#findPageWarning();
-    if (!warning || this.activeWarning || this.isClosed) return;
+    // No debugger attaches to the PDF viewer, but a covered PDF can neither send a request nor get input.
+    if (!warning || this.activeWarning || this.isClosed || this.isPdf) return;
+    this.#unpausedUrl = this.pageChecks.at(-1)?.url;
     const refusal = createRefusal("page_not_paused", "the browser cannot pause this page during its lookup", true);
     this.openWarning({ ...warning, verdict: warning.verdict.status === "suspected" ? refusal : warning.verdict });
+  }
+
+  /** Returns to the page of `#replaceUnpausedPage` if all its matches were false. @param {Warning} warning Of the latest verdict. */
+  #restoreUnpausedPage(warning) {
+    if (this.isClosed || [...this.#openChecks].some(({ verdict }) => verdict?.status !== "not_listed")) return;
+    this.#restoredUrl = this.#unpausedUrl;
+    this.openWarning(warning);
   }
 
   /** Replaces the page. A covered page stays covered until the warning has committed. @param {Warning} warning */

@@ -50,6 +50,8 @@ getElement("back").addEventListener("click", async () => {
   if (!isClosing) leaveWarning(previousUrl);
 });
 if (warning.isLeaving) leaveWarning(previousUrl);
+// The page that could not be paused precedes the extension's entries. The history uses the cache, and repeats no submission.
+if (warning.verdict.status === "not_listed") history.go(-1 - (navigation.currentEntry?.index ?? 0));
 
 renderVerdict(warning.verdict, warning.url);
 if (isSubmission && tabId === undefined) getElement("proceed").textContent = "Allow this site and return to the form";

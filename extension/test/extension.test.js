@@ -89,6 +89,15 @@ async function waitForNewTab(action) {
   return (await Promise.all([browser.waitForEvent("page"), action()]))[0];
 }
 
+/** Makes every attachment fail until the service worker's `restoreDebugger` is called. */
+async function disableDebugger() {
+  await worker.evaluate(() => {
+    const { attach } = chrome.debugger;
+    Object.assign(globalThis, { restoreDebugger: () => Object.assign(chrome.debugger, { attach }) });
+    Object.assign(chrome.debugger, { attach: () => Promise.reject(new Error("disabled by policy")) });
+  });
+}
+
 function openPopup() {
   const url = new URL("popup.html", worker.url()).href;
   return waitForNewTab(() => worker.evaluate((url) => chrome.tabs.create({ url, active: false }), url));
@@ -378,6 +387,14 @@ describe("extension with a short queue", () => {
     await page.getByText("queue_full:").waitFor();
   });
 
+  it("finds a listed URL among more same-document URLs than the queue holds", async () => {
+    await openUnlistedPage(createUrl("a.b.c.shared-host.test"));
+    await page.evaluate(() => {
+      for (const name of ["a", "b", "downloads", "c"]) history.replaceState(null, "", `/${name}/1/2?query`);
+    });
+    await waitForWarning("listed", "distributes malware");
+  });
+
   it("warns about a URL whose encoded dot segments need more lookups than the queue holds", async () => {
     await openUrl(createUrl("a.b.c.d.phishing.test", "/1/2/3/..%2F..%2F..%2F4/5/6/7?query"));
     await waitForWarning("refused", "could not be checked");
@@ -426,6 +443,19 @@ describe("extension with slow lookups", () => {
     page = await browser.newPage();
     await openUnlistedPage(createUrl(host, "/cached"));
     assert.equal(newTabCount, 1);
+  });
+
+  it("returns to a page that it could not pause after a false match, and repeats no request", async () => {
+    const url = createUrl(findCollidingHost("markup.test"), "/pay");
+    await disableDebugger();
+    try {
+      await submitForm(url);
+      await waitForWarning("refused", "probably dangerous");
+      await waitForPage(url, "", "Not listed");
+      assert.deepEqual(pages.requests, [`POST ${url} amount=5`]);
+    } finally {
+      await worker.evaluate("void restoreDebugger()");
+    }
   });
 
   it("covers a listed page after a false match on its origin", async () => {
@@ -652,11 +682,7 @@ describe("extension with hostile pages", () => {
   });
 
   it("replaces a suspected page that it cannot pause", async () => {
-    await worker.evaluate(() => {
-      const { attach } = chrome.debugger;
-      Object.assign(globalThis, { restoreDebugger: () => Object.assign(chrome.debugger, { attach }) });
-      Object.assign(chrome.debugger, { attach: () => Promise.reject(new Error("disabled by policy")) });
-    });
+    await disableDebugger();
     await openUnlistedPage(createUrl("shared-host.test"));
     await cluster
       .pauseNodesDuring("b-frontend", async () => {
@@ -664,6 +690,36 @@ describe("extension with hostile pages", () => {
         await waitForWarning("refused", "probably dangerous");
       })
       .finally(() => worker.evaluate("void restoreDebugger()"));
+  });
+
+  it("pauses the service worker of a suspected page, and resumes it after a false match", async () => {
+    await openUnlistedPage(createUrl("paused.localhost"));
+    const script = `onmessage = (event) => { event.waitUntil(new Promise(() => {})); ${createBeaconScript("service")} }`;
+    await page.evaluate(
+      async (url) => {
+        await navigator.serviceWorker.register(url);
+        (await navigator.serviceWorker.ready).active?.postMessage("start");
+      },
+      createPageUrl("paused.localhost", script, "/w.js"),
+    );
+    await waitUntil("the service worker runs", async () => countBeacons() > 0);
+    const index = findCollidingIndex("phishing.test/", (index) => `paused.localhost/${index}`);
+    const warningTab = await runWithoutRecords(
+      () => runScript(`history.pushState(null, "", "/${index}")`),
+      () =>
+        waitUntil("no request arrives for 2 s", async () => {
+          pages.requests.length = 0;
+          await sleep(2000);
+          return pages.requests.length === 0;
+        }),
+    );
+    await warningTab.click("#retry").catch(() => {});
+    await waitUntil("the service worker runs again", async () => countBeacons() >= 3);
+    const session = await browser.newCDPSession(page);
+    await session.send("Storage.clearDataForOrigin", {
+      origin: createUrl("paused.localhost", ""),
+      storageTypes: "all",
+    });
   });
 
   for (const [name, script] of Object.entries({

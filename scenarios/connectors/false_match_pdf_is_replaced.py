@@ -1,4 +1,3 @@
-# expected-failure: 823
 """CLI19: an unlisted PDF, or a page that embeds one, with a false prefilter match is replaced by a permanent "probably dangerous" warning.
 
 --control: the documents are HTML.

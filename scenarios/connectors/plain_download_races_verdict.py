@@ -1,8 +1,10 @@
+# seconds: 200
 """CLI18: a plain link to a listed file leaves the file on disk if the download starts just after the verdict.
 
 The server's delay sweeps the time in which verdicts arrive. --control: the server responds 2 s later, long after the verdict.
 """
 
+import os
 import time
 
 from common import IS_CONTROL, Browser, Cluster, PageServer, create_standard_response, run_isolated, wait_until
@@ -12,6 +14,10 @@ def create_response(host, path):
     if path.startswith("/bad/"):
         time.sleep(2 if IS_CONTROL else int(path.split("/")[2]) / 1000)
     return create_standard_response(host, path)
+
+
+def is_only_temporary(file_names):
+    return bool(file_names) and all(name.startswith(".org.chromium.") for name in file_names)
 
 
 def run_test(directory):
@@ -27,6 +33,8 @@ def run_test(directory):
         browser.click_link("http://clean.test/", url)
         assert wait_until(lambda: browser.has_warning("listed"), 10), f"{url} caused no warning"
         time.sleep(1)
+        # Chromium removes the temporary file of a cancelled download in the background. One that remains counts.
+        wait_until(lambda: not is_only_temporary(os.listdir(browser.download_directory)), 10)
         downloads = browser.take_downloads()
         print(f"{url}: downloads {downloads}")
         failure_count += bool(downloads)

@@ -1,4 +1,3 @@
-# expected-failure: 825
 """CLI20, AVA2: without a prefilter, a warning replaces an unlisted page that updates its URL with replaceState, as a map or an editor does.
 
 The page makes 60 updates, --interval-ms apart. --tick-ms sets the tick. --control: the page changes only the fragment.
