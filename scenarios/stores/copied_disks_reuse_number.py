@@ -1,3 +1,4 @@
+# seconds: 120
 """B1, docs/versions.md "Numbers": a number names one list if a frontend or worker survives a restore.
 
 All stores and the publisher restart from file-system copies, while every frontend and worker keeps running.
