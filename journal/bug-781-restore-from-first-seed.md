@@ -1,11 +1,18 @@
-# Bug 781: a restore from the first seed file reuses numbers (open)
+# Bug 781: a restore from the first seed file reused numbers
 
 **Found by.** An independent tester of the restores.
 
-**How it showed.** After "Restore" with the output of `init seed`, version 3 was confirmed twice.
+**How it showed.** After "Restore" with the output of `init seed`, version 3 was confirmed twice. A second `init seed` after a loss of all data reused
+number 1 too.
 
-**Cause.** With every node erased, that is exactly a first start, which counts from 1.
+**Cause.** With every node erased, the nodes saw exactly a first start, which counts from 1.
 
-**Fix.** None. A jump after every first seed would end it, and with it the small numbers of generation 1.
+**Fix.** A first start needs evidence, and everything else jumps ([bug 104](bug-104-reused-version-numbers.md)). The first publisher's host writes the file
+`new-generation` if it creates its keys before `trust.toml` exists, when no version can. `init seed` exchanges it for `first-start` in the data
+directory, and the publisher removes that with the seed file. A record of "this site has pushed a seed" was rejected: it is lost with the site.
 
-**Test.** The scenario `first_seed_restore_reuses_numbers`, an expected failure.
+**Test.** `first_seed_file_counts_from_1_only_at_the_first_start`, `second_first_version_of_a_generation_is_numbered_above_the_lost_versions` and the
+scenario `first_seed_restore_reuses_numbers`.
+
+**Cost.** A new generation has 13-digit numbers if `init seed` was repeated, if a standby leads first, or if the publisher's keys were created after
+`trust.toml` or by an earlier release.

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# expected-failure: 781
 # B1, OPS8, docs/versions.md "Numbers": a number names one list, also after a restore.
 # Trigger: "Restore" runs with first.seed, the only seed file of a deployment that has not exported one.
 # --control: it runs with an exported seed file of the same list.

@@ -62,6 +62,9 @@ impl Site {
     /// Writes the node's key request, and returns its Ed25519 key. Keys that await their delegation are kept,
     /// unless they are revoked and `mode` rotates.
     pub fn request_delegation(&self, node: NodeId, mode: KeyMode) -> Result<PublicKey, ApiError> {
+        if node == NodeId::new_publisher(0) {
+            self.mark_new_generation()?;
+        }
         let [pending, installed] = self.get_key_files(node);
         if mode == KeyMode::Rotate && pending.exists() && self.get_root_file(node.party).exists() {
             let request = read_secret_toml::<NodeKeys>(&pending)?.create_request();

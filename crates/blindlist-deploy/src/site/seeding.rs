@@ -1,4 +1,4 @@
-//! Which nodes of a host take the seed file of `init push --seed`.
+//! Which nodes of a host take the seed file of `init push --seed`, and whether a generation has had one.
 
 use std::fs::OpenOptions;
 use std::io::{self, Read};
@@ -14,10 +14,12 @@ use serde::{Deserialize, Serialize};
 
 use super::Site;
 use crate::config::NodeFile;
-use crate::durable_file::{link_file, replace_file_with};
+use crate::durable_file::{PUBLIC_MODE, link_file, replace_file, replace_file_with};
 
 /// Other users must not read the allowlist and the feeds' state.
 const SEED_FILE_MODE: u32 = 0o640;
+/// The empty file in the site of the first publisher's host that shows that no seed file has been signed.
+const NEW_GENERATION_FILE_NAME: &str = "new-generation";
 
 /// What a host did with the seed file for one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
@@ -59,6 +61,29 @@ fn select_outcome(files: &[(ShortVersionId, bool)], seed: ShortVersionId, is_run
 }
 
 impl Site {
+    /// Records that the generation has no version if the site lacks `trust.toml`, without which none can be signed.
+    ///
+    /// A host that replaces another receives that file before it creates its keys.
+    pub(super) fn mark_new_generation(&self) -> Result<(), ApiError> {
+        if self.has_trust_file() {
+            return Ok(());
+        }
+        let path = self.directory.join(NEW_GENERATION_FILE_NAME);
+        replace_file(&path, &[], PUBLIC_MODE).map_err(wrap_file_error("write", &path))
+    }
+
+    /// Returns whether the generation is known to have had no seed file.
+    pub fn is_new_generation(&self) -> bool {
+        self.directory.join(NEW_GENERATION_FILE_NAME).exists()
+    }
+
+    /// Durably ends [`is_new_generation`](Self::is_new_generation). Fails if that is false already.
+    pub fn remove_new_generation_marker(&self) -> Result<(), ApiError> {
+        FileDisk::open_unlocked(&self.directory)
+            .and_then(|disk| disk.remove_file(NEW_GENERATION_FILE_NAME).and_then(|()| disk.sync_directory()))
+            .map_err(wrap_file_error("remove a file from", &self.directory))
+    }
+
     /// Gives the seed file of `version` to each of `nodes` that is stopped and has no saved version.
     ///
     /// Returns an outcome for each store and publisher. A worker without the file downloads its table.

@@ -8,7 +8,7 @@ use blindlist_deploy::config::NodeFile;
 use blindlist_deploy::durable_file::{PUBLIC_MODE, link_file, replace_file};
 use blindlist_protocol::{NodeId, Role, Trust};
 use blindlist_runtime::SeededRandom;
-use blindlist_server::{SEED_FILE_NAME, create_seed_file};
+use blindlist_server::{FIRST_START_FILE_NAME, SEED_FILE_NAME, create_seed_file};
 use blindlist_table::Change;
 
 use super::LocalCluster;
@@ -21,7 +21,8 @@ impl LocalCluster {
     pub(super) fn write_seed_file(&self, changes: Vec<Change>, path: &Path) -> Result<(), ClusterError> {
         let publisher = NodeFile::load(&self.get_config_path(NodeId::new_publisher(0)))?;
         let (trust, time) = (Trust::new(&publisher.config.trust)?, self.file.creation_time);
-        let bytes = create_seed_file(&trust, &publisher.secret, changes, &mut SeededRandom::new(time), time)
+        let number = trust.generation().get_first_version_number();
+        let bytes = create_seed_file(&trust, &publisher.secret, number, changes, &mut SeededRandom::new(time), time)
             .map_err(|error| ApiError::Refused(error.to_string()))?;
         replace_file(path, &bytes, PUBLIC_MODE).map_err(wrap_file_error("write", path))
     }
@@ -53,6 +54,10 @@ impl LocalCluster {
             // Without the file, which a copy of the directory may omit, the node catches up over its links.
             if source.exists() {
                 link_file(&source, &path).map_err(wrap_file_error("write", &path))?;
+                if name.has_role(Role::Publisher) {
+                    let path = path.with_file_name(FIRST_START_FILE_NAME);
+                    replace_file(&path, &[], PUBLIC_MODE).map_err(wrap_file_error("write", &path))?;
+                }
                 if let Ok(file) = NodeFile::read(&self.get_config_path(name)) {
                     file.remove_new_list_marker()?;
                 }

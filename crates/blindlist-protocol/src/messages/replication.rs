@@ -96,11 +96,23 @@ impl Message for Rejection {
     const MAX_SIZE: usize = 42;
 }
 
+/// A node's evidence that no lost version follows its newest one, from the weakest to the strongest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Continuity {
+    /// The store has lost data, or the publisher does not lead.
+    #[default]
+    Unknown,
+    /// The store's disk records no loss of data, but may be an old copy.
+    Stored,
+    /// The store's process has started to vouch, or the publisher leads. No copy of a disk carries this over.
+    Live,
+}
+
 /// What a store or publisher adds to each [`ReplicaReport`]. It takes the room of a [`Rejection`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaSummary {
-    /// Whether the store's history has no loss of data after it, so that no lost version can follow its newest one.
-    pub is_continuous: bool,
+    /// Why no lost version follows the sender's newest one.
+    pub continuity: Continuity,
     /// The highest saved number that the store has heard of from a frontend, a worker or a node of another history.
     pub highest_number: u64,
     /// The sender's wall clock.
@@ -187,7 +199,7 @@ mod tests {
         assert_eq!(encode(&ages).len(), CreationAges::MAX_SIZE);
         assert_eq!(encode(&Rejection { version }).len(), Rejection::MAX_SIZE);
         let summary = ReplicaSummary {
-            is_continuous: true,
+            continuity: Continuity::Live,
             highest_number: u64::MAX,
             unix_seconds: u64::MAX,
             aged_number: u64::MAX,

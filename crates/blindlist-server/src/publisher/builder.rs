@@ -37,20 +37,21 @@ pub(super) struct VersionBuilder {
     pub list_exempt_hashes: fn(&Metadata) -> Vec<[u8; 32]>,
 }
 
-/// Returns a seed file with a signed first version that has `contents`, such as a `Vec` of changes.
+/// Returns a seed file with a signed first version that has `number` and `contents`, such as a `Vec` of changes.
 ///
 /// Stores and publishers import it from [`SEED_FILE_NAME`](crate::SEED_FILE_NAME) in their data directories. The
 /// version is saved once a running publisher has proposed it and the stores have signed their receipts.
 pub fn create_seed_file(
     trust: &Trust,
     secret: &NodeSecret,
+    number: u64,
     contents: impl Into<Edit>,
     random: &mut dyn Random,
     unix_seconds: u64,
 ) -> Result<Vec<u8>, PublishError> {
     let (trust, secret, random) = (Arc::new(trust.clone()), secret.clone(), random.fork());
     let mut builder = VersionBuilder {
-        number: trust.generation().get_first_version_number(),
+        number,
         trust,
         secret,
         random,

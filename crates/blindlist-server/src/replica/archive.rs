@@ -11,7 +11,7 @@ use super::files::{FileKind, FileName, HistoryError, encode_certificate_file};
 use super::history::{Coverage, History};
 use super::jobs::{DurableWrite, Jobs};
 use super::save_times::SaveTimes;
-use super::seed::SEED_FILE_NAME;
+use super::seed::{FIRST_START_FILE_NAME, SEED_FILE_NAME};
 use super::transfer::ReadFailure;
 
 /// The pause between two files of a scrub, which leaves the disk to new versions.
@@ -192,7 +192,10 @@ impl Archive {
 fn remove_unused_files(disk: &dyn Disk, first_kept: u64, keys: &BTreeMap<u64, VersionKey>) -> io::Result<()> {
     let is_unused = |name: &String| match FileName::parse(name) {
         Some(file) => file.number < first_kept || keys.get(&file.number).is_some_and(|&key| key != file.key),
-        None => name == SEED_FILE_NAME || name.strip_suffix(".tmp").and_then(FileName::parse).is_some(),
+        None => {
+            [SEED_FILE_NAME, FIRST_START_FILE_NAME].contains(&name.as_str())
+                || name.strip_suffix(".tmp").and_then(FileName::parse).is_some()
+        }
     };
     // One file that cannot be removed must not keep the others, which a publisher may hold in memory.
     let results: Vec<_> =

@@ -53,7 +53,7 @@ use self::peers::Peers;
 use self::pipeline::{Pipeline, Staging, StagingError};
 use self::plan::DownloadPlanner;
 use self::quota::{LargeObjectQuota, classify_large_object};
-pub use self::seed::{SEED_FILE_NAME, list_version_files, verify_seed_file};
+pub use self::seed::{FIRST_START_FILE_NAME, SEED_FILE_NAME, list_version_files, verify_seed_file};
 use self::startup::Loaded;
 pub use self::status::{PeerStatus, ReplicaStatus};
 use self::transfer::{ReadFailure, Transfer, VerifiedObject, build_object};

@@ -10,7 +10,7 @@ use super::list::{List, ListSummary, RECENT_VERSION_COUNT};
 use super::load::Loader;
 use super::peers::get_proposal;
 use super::save_times::SaveTimes;
-use super::seed::{SEED_FILE_NAME, SeedProof, unpack_seed_file};
+use super::seed::{FIRST_START_FILE_NAME, SEED_FILE_NAME, SeedProof, unpack_seed_file};
 use super::transfer::ReadFailure;
 
 /// What the data directory holds.
@@ -21,6 +21,7 @@ pub(crate) struct Loaded {
     pub summary: ListSummary,
     pub damaged_files: Vec<ReadFailure>,
     pub save_times: SaveTimes,
+    pub has_first_start_marker: bool,
 }
 
 /// Rebuilds the newest saved version in `output`, and stages the version of `ballot` if its file is usable.
@@ -100,5 +101,6 @@ fn load_files(
         summary,
         damaged_files: loader.damaged_files,
         save_times: SaveTimes::read(disk),
+        has_first_start_marker: disk.read_file(FIRST_START_FILE_NAME).is_ok(),
     })
 }

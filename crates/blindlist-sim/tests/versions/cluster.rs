@@ -256,6 +256,12 @@ impl Cluster {
         versions.iter().find(|version| version.id().number == number).unwrap().manifest().clone()
     }
 
+    /// Returns the parent's number of the saved version `number`, whose own number may have jumped.
+    pub fn get_parent_number(&self, number: u64) -> u64 {
+        let host = STORES.into_iter().find(|&host| self.list_numbers(host).contains(&number));
+        self.get_manifest(host.unwrap(), number).parent.number
+    }
+
     pub fn list_file_names(&self, host: HostId, suffix: &str) -> Vec<String> {
         self.world.get_disk(host).list_files().unwrap().into_iter().filter(|name| name.ends_with(suffix)).collect()
     }

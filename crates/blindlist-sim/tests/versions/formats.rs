@@ -100,7 +100,7 @@ fn write_fixture() {
     let mut cluster = Cluster::new(&create_fixture_spec(), DEPLOYMENT_SEED);
     let [first, second, staged] = list_fixture_changes();
     let secret = cluster.deployment.borrow().secrets[&NodeId::new_publisher(0)].clone();
-    let seed = create_seed_file(&cluster.trust, &secret, first, &mut SeededRandom::new(0), 1_800_000_000).unwrap();
+    let seed = create_seed_file(&cluster.trust, &secret, 1, first, &mut SeededRandom::new(0), 1_800_000_000).unwrap();
     cluster.world.get_disk(PUBLISHER).save_file(SEED_FILE_NAME, &[&seed]).unwrap();
     *cluster.popular_sites.borrow_mut() = Some(PopularSites::new([compute_hash(9)]).unwrap());
     (0..=PUBLISHER).for_each(|host| cluster.world.start_host(host));

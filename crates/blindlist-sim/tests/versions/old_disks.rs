@@ -132,11 +132,13 @@ fn restart_of_every_process_vouches_again_within_seconds() {
     assert_eq!(get_quorum_validity_ms(&cluster, frontend, cluster.get_newest_number()), FRESHNESS_MS);
 }
 
-/// This is outside the assumption of P3: no process has seen version 2, so a new publication reuses its number.
+/// This is outside the assumption of P3: no process has seen version 2, so it is lost. Its number must not return.
 #[test]
-#[should_panic(expected = "two saved versions have one number")]
-fn three_old_disks_and_a_restored_publisher_fork_the_history() {
-    let (mut cluster, _) = start_with_frontend(8);
-    roll_back_hosts(&mut cluster, &[0, 1, 2, 3, 4, 5, PUBLISHER], |cluster| _ = cluster.publish_versions(1));
-    cluster.publish(Vec::new());
+fn old_copies_of_every_disk_reuse_no_number() {
+    let mut cluster = Cluster::start(&create_spec(), 8);
+    for _ in 0..3 {
+        roll_back_hosts(&mut cluster, &[0, 1, 2, 3, 4, 5, PUBLISHER], |cluster| _ = cluster.publish_versions(1));
+        let lost_number = cluster.get_newest_number();
+        assert!(cluster.publish(Vec::new()).version > lost_number);
+    }
 }

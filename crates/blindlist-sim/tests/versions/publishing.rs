@@ -33,7 +33,7 @@ fn seed_file_becomes_version_1_without_a_transfer() {
     let changes = create_upserts(0..2000, &"x".repeat(200));
     let secret = cluster.deployment.borrow().secrets[&NodeId::new_publisher(0)].clone();
     let seed =
-        create_seed_file(&cluster.trust, &secret, changes.clone(), &mut SeededRandom::new(0), START_UNIX_SECONDS);
+        create_seed_file(&cluster.trust, &secret, 1, changes.clone(), &mut SeededRandom::new(0), START_UNIX_SECONDS);
     let seed = seed.unwrap();
     (0..=PUBLISHER).for_each(|host| cluster.world.get_disk(host).save_file(SEED_FILE_NAME, &[&seed]).unwrap());
     cluster.start_hosts(&STORES);

@@ -1,9 +1,9 @@
 //! Restores from a seed file, and the disks that return afterwards.
 
-use blindlist_protocol::{DeploymentSpec, MIN_RESTORE_DISTANCE};
-use blindlist_runtime::Disk;
-use blindlist_runtime::simulation::{DiskImage, HostId};
-use blindlist_server::{SEED_FILE_NAME, export_seed_file};
+use blindlist_protocol::{DeploymentSpec, MIN_RESTORE_DISTANCE, NodeId};
+use blindlist_runtime::{Disk, SeededRandom};
+use blindlist_runtime::simulation::{DiskImage, HostId, START_UNIX_SECONDS};
+use blindlist_server::{FIRST_START_FILE_NAME, SEED_FILE_NAME, create_seed_file, export_seed_file};
 
 use crate::cluster::*;
 use crate::history::publish_large_versions;
@@ -89,7 +89,7 @@ fn repeated_restores_continue_above_the_lost_numbers_whatever_the_publishers_clo
 }
 
 #[test]
-fn restore_skips_the_lost_numbers_once_although_every_node_restarts_before_and_after() {
+fn numbers_jump_after_a_restart_of_every_node_but_not_while_one_operator_keeps_running() {
     let mut cluster = start_cluster(3600, 4);
     let backup = cluster.export_backup();
     let lost_number = cluster.publish_versions(3);
@@ -106,8 +106,40 @@ fn restore_skips_the_lost_numbers_once_although_every_node_restarts_before_and_a
     let number = cluster.publish_versions(1);
     assert!(number >= lost_number + MIN_RESTORE_DISTANCE);
     cluster.run_for(SECOND);
-    cluster.restart_hosts(&REPLICAS);
+    cluster.restart_hosts(&[A[0], A[1], A[2], B[0], PUBLISHER]);
     assert_eq!(cluster.publish_versions(1), number + 1);
+    cluster.restart_hosts(&REPLICAS);
+    let next_number = cluster.publish_versions(1);
+    assert!(next_number >= number + MIN_RESTORE_DISTANCE);
+    assert_eq!(cluster.get_parent_number(next_number), number + 1);
+}
+
+/// Starts twice from the file of `init seed`. The first start has the marker, and the second if `has_marker_again`.
+fn restore_first_seed_file(has_marker_again: bool) {
+    let mut cluster = Cluster::new(&create_spec(), 31);
+    let (secret, changes) = (cluster.deployment.borrow().secrets[&NodeId::new_publisher(0)].clone(), create_upserts(0..5, "first"));
+    let seed_file = create_seed_file(&cluster.trust, &secret, 1, changes, &mut SeededRandom::new(0), START_UNIX_SECONDS);
+    let backup = Backup { number: 1, seed_file: seed_file.unwrap(), records: Records::new() };
+    let numbers = [true, has_marker_again].map(|has_marker| {
+        cluster.erase_deployment(&backup, &REPLICAS);
+        if has_marker {
+            cluster.world.get_disk(PUBLISHER).save_file(FIRST_START_FILE_NAME, &[]).unwrap();
+        }
+        cluster.start_hosts(&REPLICAS);
+        cluster.publish_versions(1)
+    });
+    assert!(numbers[0] == 2 && numbers[1] > MIN_RESTORE_DISTANCE, "{numbers:?}");
+}
+
+#[test]
+fn first_seed_file_counts_from_1_only_at_the_first_start() {
+    restore_first_seed_file(false);
+}
+
+#[test]
+#[should_panic(expected = "two saved versions have one number")]
+fn known_issue_104_copies_from_before_the_first_start_reuse_no_number() {
+    restore_first_seed_file(true);
 }
 
 #[test]

@@ -33,6 +33,21 @@ fn empty_nodes_start_no_list_and_take_the_backup_beside_other_files() {
 }
 
 #[test]
+fn second_first_version_of_a_generation_is_numbered_above_the_lost_versions() {
+    let rehearsal = Rehearsal::start("");
+    let publish_version = || {
+        let script = format!("blindlist publish {PUBLISHER} --update <(echo new.example)");
+        let report: serde_json::Value = rehearsal.run_script(&script).expect_exit_code(0).parse_lines().remove(0);
+        report["version"].as_u64().unwrap()
+    };
+    let lost_number = publish_version();
+    rehearsal.run_script(ERASE_DATA).expect_exit_code(0);
+    let outcome = rehearsal.run_sections(&["Sign the first version", "Start the servers"]);
+    assert!(!outcome.stderr.contains("signed version 1 "), "{outcome:?}");
+    assert!(lost_number < 10 && publish_version() > 1 << 32, "lost_number={lost_number}");
+}
+
+#[test]
 fn push_refuses_a_damaged_backup_and_nodes_that_have_other_versions() {
     let rehearsal = Rehearsal::start("");
     let script = format!("stop_nodes a a-store-0; blindlist publish {PUBLISHER} --update <(echo new.example)");

@@ -1,6 +1,6 @@
 //! What the peers' reports, summaries and certificates show about restores and other histories.
 
-use blindlist_protocol::messages::replication::{Recovery, ReplicaReport, ReplicaSummary};
+use blindlist_protocol::messages::replication::{Continuity, Recovery, ReplicaReport, ReplicaSummary};
 use blindlist_protocol::{CertifiedManifest, Operator, Role, STORE_QUORUM, get_restore_prefix};
 use blindlist_runtime::{Now, Time};
 
@@ -10,8 +10,8 @@ use crate::replica::lineage::Lineage;
 
 impl Peer {
     /// A store that sends no summary knows nothing of restores.
-    fn is_continuous(&self) -> bool {
-        self.process.summary.is_none_or(|(_, summary)| summary.is_continuous)
+    fn has_continuity(&self, minimum: Continuity) -> bool {
+        self.process.summary.is_none_or(|(_, summary)| summary.continuity >= minimum)
     }
 
     /// Returns the epoch that the peer has promised, and for how long the publisher of that epoch has run at `now`.
@@ -70,7 +70,8 @@ impl Peers {
             peer.node.role == Role::Publisher
                 && peer.report.as_ref().is_some_and(|report| report.recovery == Recovery::CaughtUp)
         });
-        count_quorums(conflicting.filter(|peer| peer.is_continuous())) + usize::from(has_leader) >= Operator::BOTH.len()
+        count_quorums(conflicting.filter(|peer| peer.has_continuity(Continuity::Stored))) + usize::from(has_leader)
+            >= Operator::BOTH.len()
     }
 
     pub fn count_conflicting_own_stores(&self) -> usize {
@@ -88,10 +89,10 @@ impl Peers {
         })
     }
 
-    /// Returns whether a quorum of one operator holds this history without a loss of data after it.
-    pub fn has_continuous_quorum(&self) -> bool {
+    /// Returns whether a quorum of one operator holds this history with the continuity `minimum`, or a stronger one.
+    pub fn has_continuous_quorum(&self, minimum: Continuity) -> bool {
         let holders = self.iter_reports().filter(|(_, _, report)| report.saved > 0 || report.staged.is_some());
-        count_quorums(holders.map(|(index, ..)| &self.peers[index]).filter(|peer| peer.is_continuous())) > 0
+        count_quorums(holders.map(|(index, ..)| &self.peers[index]).filter(|peer| peer.has_continuity(minimum))) > 0
     }
 
     /// Returns whether a quorum of each operator has run for the silence timeout.

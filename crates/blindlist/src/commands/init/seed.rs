@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use blindlist_api::local_socket::read_message;
 use blindlist_deploy::config::{NodeFile, read_secret_toml};
-use blindlist_deploy::durable_file::{PUBLIC_MODE, create_file};
+use blindlist_deploy::durable_file::{PUBLIC_MODE, create_file, replace_file};
 use blindlist_deploy::site::{Site, has_first_version};
 use blindlist_protocol::{NodeId, NodeSecret};
 use blindlist_runtime::{FileDisk, OsRandom, read_clock};
-use blindlist_server::{Edit, SEED_FILE_NAME, create_seed_file, verify_seed_file};
+use blindlist_server::{Edit, FIRST_START_FILE_NAME, SEED_FILE_NAME, create_seed_file, verify_seed_file};
 use blindlist_table::{Change, Record};
 use tempfile::NamedTempFile;
 
@@ -70,22 +70,35 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
         contents.metadata_changes =
             read_feed_state(path, summary).with_context(|| format!("cannot use {}", path.display()))?;
     }
-    let bytes = create_seed_file(&trust, &secret, contents, &mut OsRandom, now)?;
+    // Versions may have followed an earlier seed file, and their numbers must not name this list.
+    let (generation, is_first_seed) = (trust.generation(), site.is_new_generation());
+    let number = if is_first_seed { generation.get_first_version_number() } else { generation.get_clock_number(now) };
+    let bytes = create_seed_file(&trust, &secret, number, contents, &mut OsRandom, now)?;
     let manifest = verify_seed_file(&trust, &bytes, now)?;
     print_progress(format_args!("signed version {} with {} records", manifest.number, manifest.record_count));
     let write_file = |path: &Path| {
         create_file(path, &bytes, PUBLIC_MODE).with_context(|| format!("cannot create {}", path.display()))
     };
+    let directory = NodeFile::read(&site.get_config_path(NodeId::new_publisher(0)))?.data_directory;
+    let mark_first_start = || -> Result<()> {
+        if is_first_seed {
+            site.remove_new_generation_marker()?;
+            let path = directory.join(FIRST_START_FILE_NAME);
+            replace_file(&path, &[], PUBLIC_MODE).with_context(|| format!("cannot create {}", path.display()))?;
+        }
+        Ok(())
+    };
     if let Some(path) = &arguments.output {
         write_file(path)?;
+        mark_first_start()?;
         return print_line(format_args!("wrote {}", path.display()));
     }
-    let directory = NodeFile::read(&site.get_config_path(NodeId::new_publisher(0)))?.data_directory;
     // A running publisher would not read the file.
     let _lock = FileDisk::open(&directory).context("cannot open the publisher's data directory")?;
     let is_empty = !has_first_version(&directory)?;
     ensure!(is_empty, "{} already has a seed file or data; a generation has one first version", directory.display());
     print_bytes(&bytes)?;
+    mark_first_start()?;
     write_file(&directory.join(SEED_FILE_NAME))
 }
 
