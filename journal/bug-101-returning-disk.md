@@ -20,7 +20,9 @@ vouch for.
 
 **Cost.** A disk that is older than the backup, or that missed a restore for longer than the retention, must be erased too. One case stays
 undecidable: an earlier release made the restore, its publisher's clock was behind the lost one's, the linking certificates are pruned, and the disk
-returns while no store vouches.
+returns while no store vouches. The returning snapshot then has the higher number and epoch and no known parent, exactly like that of
+the one current disk among old ones, which the others must take
+(`known_issue_101_unlinked_disk_from_before_a_restore_without_a_jump_moves_no_other_node`).
 
 **Failed attempts.** The first version counted a late download of older, unlinked certificates as a conflict, so that an empty node could exit while
 it refilled. `seed_file_or_empty_disk_refills_one_store_across_a_restore_without_another_jump` found that before it was merged.

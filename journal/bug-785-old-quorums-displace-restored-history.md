@@ -10,9 +10,15 @@ erased.
 **Fix.** Peers whose numbers precede the node's own restore do not count. A live history with wrongly low numbers still wins, because it jumps above
 the returning one.
 
-**Test.** The scenario `old_quorums_displace_publisher`.
+That left an outage: two old disks of an operator stopped versions and lookups until somebody erased them. Without a leader they did not even exit. Now
+a node also yields to higher numbers at two parties that include a quorum or the leader, unless a node of its own history has vouched or leads. A store
+then exits with a temporary failure, and its next start moves the files into a subdirectory and refills.
 
-**Cost.** Publishing stops until the four old disks are erased.
+**Test.** The scenarios `old_quorums_displace_publisher` and `old_quorum_refills`, and
+`quorums_of_abandoned_disks_refill_and_keep_their_files_with_and_without_a_leader`.
+
+**Cost.** The subdirectory takes space until it is removed. Old disks must still be erased if they form a quorum and wrong clocks gave them the higher
+numbers, or if they form both quorums and no publisher leads. The nodes of a restored history can see the same reports, and must not yield.
 
 **Related.** The same tester saw stores that had caught up with the restored history stay ignored, which stopped all versions. They still reported
 their receipt of a lost version. A store now omits a receipt that is not in its history

@@ -1,4 +1,3 @@
-# expected-failure: 784
 """OPS8, AVA2: a restore finishes while one of the six stores is down. With --control all six start."""
 
 import shutil

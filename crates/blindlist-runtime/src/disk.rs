@@ -28,6 +28,12 @@ pub trait Disk: Send + Sync {
     /// Renames `from` to `to`, replacing it.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
 
+    /// Durably moves the files `names` into `subdirectory`, which it creates and the other methods ignore.
+    fn move_files(&self, names: &[String], subdirectory: &str) -> io::Result<()> {
+        names.iter().try_for_each(|name| self.rename_file(name, &format!("{subdirectory}/{name}")))?;
+        self.sync_directory()
+    }
+
     /// Removes the file `name`.
     fn remove_file(&self, name: &str) -> io::Result<()>;
 

@@ -149,6 +149,15 @@ impl Disk for FileDisk {
         self.access_file(from, |source| fs::rename(source, destination))
     }
 
+    fn move_files(&self, names: &[String], subdirectory: &str) -> io::Result<()> {
+        let destination = self.access_file(subdirectory, |path| Self::open(path))?;
+        for name in names {
+            self.access_file(name, |source| fs::rename(source, destination.path.join(name)))?;
+        }
+        destination.sync_directory()?;
+        self.sync_directory()
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         self.access_file(name, |path| fs::remove_file(path))
     }

@@ -19,7 +19,7 @@ use crate::Resources;
 use crate::peer_errors::MalformedFrame;
 
 /// The file with the encoded statements, the current before the replaced ones. Their signatures detect any damage.
-const FILE_NAME: &str = "key-statements";
+pub(crate) const FILE_NAME: &str = "key-statements";
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The state of a node's keys.

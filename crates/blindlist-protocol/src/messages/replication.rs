@@ -102,6 +102,8 @@ pub enum Continuity {
     /// The store has lost data, or the publisher does not lead.
     #[default]
     Unknown,
+    /// The store has lost data, and has been given a seed file.
+    Seeded,
     /// The store's disk records no loss of data, but may be an old copy.
     Stored,
     /// The store's process has started to vouch, or the publisher leads. No copy of a disk carries this over.

@@ -193,7 +193,7 @@ impl SimulatedDisk {
 
 impl Disk for SimulatedDisk {
     fn list_files(&self) -> io::Result<Vec<String>> {
-        Ok(self.begin_read()?.directory.keys().cloned().collect())
+        Ok(self.begin_read()?.directory.keys().filter(|name| !name.contains('/')).cloned().collect())
     }
 
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {

@@ -192,10 +192,9 @@ impl Archive {
 fn remove_unused_files(disk: &dyn Disk, first_kept: u64, keys: &BTreeMap<u64, VersionKey>) -> io::Result<()> {
     let is_unused = |name: &String| match FileName::parse(name) {
         Some(file) => file.number < first_kept || keys.get(&file.number).is_some_and(|&key| key != file.key),
-        None => {
-            [SEED_FILE_NAME, FIRST_START_FILE_NAME].contains(&name.as_str())
-                || name.strip_suffix(".tmp").and_then(FileName::parse).is_some()
-        }
+        // Until its version has a successor, the file shows a restarted store that it is part of a restore.
+        None if name == SEED_FILE_NAME => keys.len() > 1,
+        None => name == FIRST_START_FILE_NAME || name.strip_suffix(".tmp").and_then(FileName::parse).is_some(),
     };
     // One file that cannot be removed must not keep the others, which a publisher may hold in memory.
     let results: Vec<_> =

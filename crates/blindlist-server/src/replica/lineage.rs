@@ -2,13 +2,14 @@
 //!
 //! A restore abandons the versions after its backup, and a disk that holds them may return. Its certificates are valid,
 //! so only the parent links tell the two histories apart. Nodes of different histories ignore each other's reports, and
-//! the one that a quorum of both operators contradicts exits.
+//! the one that the other parties contradict leaves its history.
 
-use blindlist_protocol::messages::replication::ReplicaReport;
+use blindlist_protocol::messages::replication::{Continuity, ReplicaReport};
 use blindlist_protocol::{CertifiedManifest, STORE_COUNT};
-use blindlist_runtime::{ExitReason, Now};
+use blindlist_runtime::{Now, Task};
 
 use super::Replica;
+use super::abandonment::abandon_history;
 use super::history::History;
 
 /// Without the certificates in between, versions this far apart belong to different histories. One history needs ten
@@ -57,17 +58,20 @@ impl Replica {
         }
         self.peers.classify_peers(|report| classify_report(&self.archive.history, report));
         let saved = self.pipeline.saved;
-        let is_contradicted = self.peers.has_conflicting_quorums(saved, now);
+        let is_contradicted = self.peers.has_conflicting_quorums(saved, now)
+            || self.reported_continuity != Continuity::Live && self.peers.has_later_history(saved, now);
         if self.history().get_newest_number() > saved {
             // Certificates whose versions the node has not saved bind it to nothing.
             if (is_contradicted || self.peers.count_conflicting_own_stores() == STORE_COUNT - 1) && self.is_idle() {
                 self.archive.history.remove_after(saved);
             }
         } else if is_contradicted || self.peers.has_vouching_quorums_below(self.loaded_version.unwrap_or(0), now) {
-            self.pipeline.exit_reason = Some(ExitReason::Permanent(format!(
-                "the data directory holds version {saved} of a history that a restore has abandoned: the stores of both \
-                 operators hold another; export what you need, then erase the directory"
-            )));
+            let (role, version) = (self.config.node.role, self.history().get_id(saved).unwrap_or_default());
+            self.abandonment_task
+                .get_or_insert_with(|| self.jobs.spawn_disk(move |disk| abandon_history(disk, role, version)));
+        }
+        if let Some(reason) = Task::take_finished(&mut self.abandonment_task) {
+            self.pipeline.exit_reason = Some(reason);
         }
     }
 

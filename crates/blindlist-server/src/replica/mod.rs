@@ -1,5 +1,6 @@
 //! The copy of the version history that every store and publisher keeps, and its replication.
 
+pub(crate) mod abandonment;
 pub(crate) mod agreement;
 mod archive;
 mod downloads;
@@ -30,7 +31,7 @@ use std::time::Duration;
 
 use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::replication::{
-    Ballot, CreationAges, HistoryObject, Rejection, ReplicaReport, ReplicaSummary,
+    Ballot, Continuity, CreationAges, HistoryObject, Rejection, ReplicaReport, ReplicaSummary,
 };
 use blindlist_protocol::{
     CertifiedManifest, ConfigError, Delegated, Manifest, NodeConfig, NodeId, NodeSecret, Operator, Receipt,
@@ -84,6 +85,11 @@ pub(crate) struct Replica {
     /// The staged version of the last report. Its file is served even after the list has moved to a conflicting one.
     reported_staged: Option<VersionId>,
     loaded_version: Option<u64>,
+    /// Whether the data directory had a seed file at the start.
+    pub is_seeded: bool,
+    /// The continuity of the last summary.
+    reported_continuity: Continuity,
+    abandonment_task: Option<Task<ExitReason>>,
     wake_time: Time,
 }
 
@@ -110,6 +116,9 @@ impl Replica {
             quotas: Default::default(),
             reported_staged: None,
             loaded_version: None,
+            is_seeded: false,
+            reported_continuity: Continuity::Unknown,
+            abandonment_task: None,
             wake_time: now.time,
             peers,
             keys,
@@ -140,7 +149,7 @@ impl Replica {
         let (staged, ballot) = loaded.staged.unzip();
         (self.pipeline.saved, self.pipeline.staged, self.pipeline.summary) = (loaded.saved, staged, loaded.summary);
         (self.archive.history, self.archive.save_times) = (loaded.history, loaded.save_times);
-        self.loaded_version = Some(loaded.saved);
+        (self.loaded_version, self.is_seeded) = (Some(loaded.saved), loaded.has_seed_file);
         ballot
     }
 
@@ -271,6 +280,7 @@ impl Replica {
         let (mut report, summary) = create_report(self).unzip();
         let (unix_seconds, aged_number) = (now.unix_seconds, self.archive.save_times.aged_number);
         let summary = ReplicaSummary { unix_seconds, aged_number, ..summary.unwrap_or_default() };
+        self.reported_continuity = summary.continuity;
         // A rejection and the summary share their room.
         let rejected = self.pipeline.rejected.filter(|_| ages.is_none() && sequence % 2 == 0);
         if let Some(report) = &mut report {

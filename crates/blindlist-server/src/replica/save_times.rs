@@ -7,7 +7,7 @@ use super::files::{open_file, seal_file};
 use super::jobs::{DurableWrite, Jobs};
 
 /// The name of the file with the samples, and of its format.
-const FILE_NAME: &str = "save-times";
+pub(crate) const FILE_NAME: &str = "save-times";
 /// A version outlasts its retention by at most the interval between two samples.
 const SAMPLES_PER_RETENTION: u64 = 128;
 

@@ -21,6 +21,7 @@ pub(crate) struct Loaded {
     pub summary: ListSummary,
     pub damaged_files: Vec<ReadFailure>,
     pub save_times: SaveTimes,
+    pub has_seed_file: bool,
     pub has_first_start_marker: bool,
 }
 
@@ -101,6 +102,7 @@ fn load_files(
         summary,
         damaged_files: loader.damaged_files,
         save_times: SaveTimes::read(disk),
+        has_seed_file: disk.list_files()?.iter().any(|name| name == SEED_FILE_NAME),
         has_first_start_marker: disk.read_file(FIRST_START_FILE_NAME).is_ok(),
     })
 }

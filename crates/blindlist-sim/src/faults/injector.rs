@@ -37,7 +37,7 @@ pub(crate) struct Injector {
     /// The disks and the prefilter files from before the last restore.
     abandoned_disks: BTreeMap<HostId, DiskImage>,
     abandoned_mirror: DiskImage,
-    /// The hosts that have an abandoned disk. An operator erases it once the process has refused it.
+    /// The publishers that have an abandoned disk. An operator erases it once the process has refused it.
     returned_hosts: BTreeSet<HostId>,
     /// For each host, the version files that were durable and intact until a fault destroyed them.
     destroyed_copies: BTreeMap<HostId, BTreeSet<String>>,
@@ -221,7 +221,7 @@ impl Injector {
             DiskFault::Current => return,
             DiskFault::Backup => disk.restore_image(&self.backups[&host]),
             DiskFault::Abandoned => {
-                self.returned_hosts.insert(host);
+                self.returned_hosts.extend(cluster.list_role(Role::Publisher).contains(&host).then_some(host));
                 disk.restore_image(&self.abandoned_disks[&host]);
             }
             DiskFault::Empty => disk.wipe(),

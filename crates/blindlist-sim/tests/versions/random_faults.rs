@@ -157,7 +157,7 @@ fn run_seed(seed: u64) -> usize {
             table.get_record(&compute_hash(record_index)).is_some()
         };
         let parent_number = cluster.get_parent_number(version);
-assert_eq!([parent_number, version, newest].map(has_record), [false, true, true], "version {version}");
+        assert_eq!([parent_number, version, newest].map(has_record), [false, true, true], "version {version}");
     }
     outcomes.len()
 }

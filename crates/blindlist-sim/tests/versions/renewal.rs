@@ -112,6 +112,9 @@ fn expired_version_stays_expired_when_restarted_stores_save_its_successor() {
     cluster.restart_hosts(&[0, 1, 2, 3, 4, 5, PUBLISHER]);
     cluster.run_for(3 * SECOND);
     let newest_number = cluster.get_newest_number();
-assert_eq!(cluster.get_parent_number(newest_number), 1);
-assert_eq!([1, newest_number].map(|number| list_validities_ms(&cluster, frontend, number)), [[0; 3], [FRESHNESS_MS; 3]]);
+    assert_eq!(cluster.get_parent_number(newest_number), 1);
+    assert_eq!(
+        [1, newest_number].map(|number| list_validities_ms(&cluster, frontend, number)),
+        [[0; 3], [FRESHNESS_MS; 3]]
+    );
 }

@@ -1,9 +1,9 @@
 //! Restores from a seed file, and the disks that return afterwards.
 
 use blindlist_protocol::{DeploymentSpec, MIN_RESTORE_DISTANCE, NodeId};
+use blindlist_runtime::simulation::{DiskImage, HostId, START_UNIX_SECONDS, SimulatedDisk};
 use blindlist_runtime::{Disk, SeededRandom};
-use blindlist_runtime::simulation::{DiskImage, HostId, START_UNIX_SECONDS};
-use blindlist_server::{FIRST_START_FILE_NAME, SEED_FILE_NAME, create_seed_file, export_seed_file};
+use blindlist_server::{FIRST_START_FILE_NAME, SEED_FILE_NAME, create_seed_file, export_seed_file, read_saved_version};
 
 use crate::cluster::*;
 use crate::history::publish_large_versions;
@@ -117,8 +117,10 @@ fn numbers_jump_after_a_restart_of_every_node_but_not_while_one_operator_keeps_r
 /// Starts twice from the file of `init seed`. The first start has the marker, and the second if `has_marker_again`.
 fn restore_first_seed_file(has_marker_again: bool) {
     let mut cluster = Cluster::new(&create_spec(), 31);
-    let (secret, changes) = (cluster.deployment.borrow().secrets[&NodeId::new_publisher(0)].clone(), create_upserts(0..5, "first"));
-    let seed_file = create_seed_file(&cluster.trust, &secret, 1, changes, &mut SeededRandom::new(0), START_UNIX_SECONDS);
+    let (secret, changes) =
+        (cluster.deployment.borrow().secrets[&NodeId::new_publisher(0)].clone(), create_upserts(0..5, "first"));
+    let seed_file =
+        create_seed_file(&cluster.trust, &secret, 1, changes, &mut SeededRandom::new(0), START_UNIX_SECONDS);
     let backup = Backup { number: 1, seed_file: seed_file.unwrap(), records: Records::new() };
     let numbers = [true, has_marker_again].map(|has_marker| {
         cluster.erase_deployment(&backup, &REPLICAS);
@@ -203,16 +205,85 @@ fn three_abandoned_disks_of_one_operator_exit_and_refill_once_erased() {
     assert_eq!(cluster.publish_versions(1), number + 1);
 }
 
-/// Old copies of every disk leave no sign of the restore, so the numbers repeat, as after a restore by release 0.2.0.
+/// Restarts each store that has exited, as its unit does, until a publication has an outcome.
+fn publish_with_supervisor(cluster: &mut Cluster, description: &str) -> u64 {
+    cluster.submit_changes(PUBLISHER, Vec::new());
+    let mut result = None;
+    cluster.wait_until(description, |cluster| {
+        cluster.start_hosts(&STORES);
+        result = cluster.poll_outcome(PUBLISHER);
+        result.is_some()
+    });
+    result.unwrap().unwrap().version
+}
+
+#[test]
+fn quorums_of_abandoned_disks_refill_and_keep_their_files_with_and_without_a_leader() {
+    let cases = [
+        (&A[..2], true),
+        (&A[..2], false),
+        (&A, false),
+        (&[A[0], A[1], B[0]], false),
+        (&[A[0], A[1], B[0], B[1]], true),
+    ];
+    for (seed, (hosts, has_leader)) in (40..).zip(cases) {
+        let mut cluster = start_cluster(3600, seed);
+        let backup = cluster.export_backup();
+        let (lost_number, lost_records) = (cluster.publish_versions(3), cluster.records.clone());
+        let images = Vec::from_iter(hosts.iter().map(|&host| cluster.copy_current_disk(host)));
+        let restored_number = cluster.restore_backup(&backup, &REPLICAS);
+        cluster.run_for(SECOND);
+        hosts.iter().zip(&images).for_each(|(&host, image)| cluster.start_with_disk(host, image));
+        if !has_leader {
+            cluster.restart_hosts(&REPLICAS);
+        }
+        let number = publish_with_supervisor(&mut cluster, &format!("a version is saved with seed={seed}"));
+        assert_eq!(cluster.get_parent_number(number), restored_number);
+        cluster.wait_until("every store has refilled", |cluster| {
+            cluster.start_hosts(&STORES);
+            hosts
+                .iter()
+                .all(|&host| cluster.get_status(host).is_some_and(|status| status.saved_version >= Some(number)))
+        });
+        cluster.run_for(SECOND);
+        for &host in hosts {
+            assert!(cluster.export_records(host, number).unwrap() == cluster.records, "seed={seed}");
+            let (disk, image) = (SimulatedDisk::default(), cluster.world.get_disk(host).get_durable_image());
+            let moved_files =
+                image.into_iter().filter_map(|(name, bytes)| Some((name.split_once('/')?.1.into(), bytes)));
+            disk.restore_image(&moved_files.collect());
+            let (_, table) = read_saved_version(&disk, &cluster.trust, Some(lost_number)).unwrap();
+            assert!(Records::from_iter(table.iter_records().map(|record| (record.hash(), record))) == lost_records);
+        }
+    }
+}
+
+#[test]
+fn restore_continues_without_one_store_only_if_the_other_five_have_the_seed_file() {
+    for seeded_hosts in [&REPLICAS[..], &REPLICAS[1..]] {
+        let mut cluster = start_cluster(3600, 50);
+        let backup = cluster.export_backup();
+        let lost_number = cluster.publish_versions(1);
+        cluster.erase_deployment(&backup, seeded_hosts);
+        for _ in 0..2 {
+            cluster.restart_hosts(&[A[0], A[1], A[2], B[0], B[1], PUBLISHER]);
+            assert!(!cluster.run_until(5 * SECOND, |cluster| cluster.is_caught_up(A[0])));
+        }
+        let is_restored = cluster.run_until(TIMEOUT, |cluster| cluster.get_newest_number() > lost_number);
+        assert_eq!(is_restored, seeded_hosts == REPLICAS);
+    }
+}
+
+/// The numbers repeat, as after a restore by release 0.2.0.
 #[test]
 fn abandoned_history_that_shares_its_numbers_moves_no_other_node() {
     for (seed, (retention_seconds, restored_count)) in (20..).zip([(3600, 1), (1, 1), (3600, 40)]) {
-        let mut cluster = start_cluster(retention_seconds, seed);
-        let (images, records) = (REPLICAS.map(|host| cluster.copy_current_disk(host)), cluster.records.clone());
-        publish_large_versions(&mut cluster, 30);
-        let lost_image = cluster.copy_current_disk(A[2]);
-        REPLICAS.into_iter().zip(&images).for_each(|(host, image)| cluster.start_with_disk(host, image));
-        (cluster.records, cluster.allows_repeated_numbers) = (records, true);
+        let [mut lost, mut cluster] = [(); 2].map(|()| start_cluster(retention_seconds, seed));
+        publish_large_versions(&mut lost, 30);
+        let lost_image = lost.copy_current_disk(A[2]);
+        cluster.run_for(lost.world.get_time() - cluster.world.get_time());
+        cluster.restart_hosts(&[PUBLISHER]);
+        cluster.allows_repeated_numbers = true;
         (0..restored_count).for_each(|_| _ = cluster.publish(create_upserts(200..201, "restored")));
 
         cluster.start_with_disk(A[2], &lost_image);
@@ -222,6 +293,22 @@ fn abandoned_history_that_shares_its_numbers_moves_no_other_node() {
         cluster.wait_for_stores(&B, number);
         assert!(cluster.export_records(B[0], number).unwrap() == cluster.records, "seed={seed}");
     }
+}
+
+/// Both clusters have the same keys and first version. The lost one has the higher numbers and epoch.
+#[test]
+#[should_panic(expected = "the lost history has replaced the restored one")]
+fn known_issue_101_unlinked_disk_from_before_a_restore_without_a_jump_moves_no_other_node() {
+    let [mut lost, mut cluster] = [(); 2].map(|()| start_cluster(1, 23));
+    lost.restart_hosts(&[PUBLISHER]);
+    publish_large_versions(&mut lost, 30);
+    cluster.publish(create_upserts(200..201, "restored"));
+    cluster.start_with_disk(A[2], &lost.copy_current_disk(A[2]));
+    cluster.restart_hosts(&REPLICAS);
+    let number = cluster.publish(Vec::new()).version;
+    cluster.wait_for_stores(&B, number);
+    let records = cluster.export_records(B[0], number).unwrap();
+    assert!(records == cluster.records, "the lost history has replaced the restored one");
 }
 
 #[test]

@@ -8,7 +8,8 @@
 //! |---|---|
 //! | Both other stores of its operator, with complete disks | The loss of one disk, and a restart of all stores |
 //! | Two stores of the other operator with complete disks, plus one store of its own or the leading publisher. The two must have caught up, unless the third or the only publisher has answered too | One dead store plus one restart, and the loss of all three disks |
-//! | All five other stores | The first start, which therefore needs all six stores once |
+//! | All five other stores | The first start, and a restore |
+//! | Four other stores, if all five have a seed file and the sixth stays silent. The store then votes too | The same with one dead store. Both operators have then lost more than one disk |
 //!
 //! It also waits while a quorum of the other operator reports a newer saved version.
 
@@ -67,6 +68,12 @@ impl View {
                 && is_other_current
                 && (own_count > 0 || self.covers_leader(store)))
             || own_count + other_count == 2 * STORE_COUNT - 1
+    }
+
+    /// Returns whether exactly one store has no report, and `store` covers those of the others.
+    pub fn allows_restore_without_one_store(&self, store: StoreId) -> bool {
+        let mut reports = self.stores.iter().flatten().flatten();
+        reports.clone().count() == 2 * STORE_COUNT - 1 && reports.all(|report| self.is_covered(store, report))
     }
 
     /// Returns whether `store`, which has caught up, holds everything that it may have voted for or promised.

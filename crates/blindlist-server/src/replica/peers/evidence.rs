@@ -1,5 +1,7 @@
 //! What the peers' reports, summaries and certificates show about restores and other histories.
 
+use std::time::Duration;
+
 use blindlist_protocol::messages::replication::{Continuity, Recovery, ReplicaReport, ReplicaSummary};
 use blindlist_protocol::{CertifiedManifest, Operator, Role, STORE_QUORUM, get_restore_prefix};
 use blindlist_runtime::{Now, Time};
@@ -12,6 +14,11 @@ impl Peer {
     /// A store that sends no summary knows nothing of restores.
     fn has_continuity(&self, minimum: Continuity) -> bool {
         self.process.summary.is_none_or(|(_, summary)| summary.continuity >= minimum)
+    }
+
+    fn is_leader(&self) -> bool {
+        self.node.role == Role::Publisher
+            && self.report.as_ref().is_some_and(|report| report.recovery == Recovery::CaughtUp)
     }
 
     /// Returns the epoch that the peer has promised, and for how long the publisher of that epoch has run at `now`.
@@ -62,16 +69,42 @@ impl Peers {
     /// A leading publisher stands for one of them, since it has led both. Peers from before the restore that led to the
     /// version `saved` do not count: if theirs is the live history, it first jumps above that number.
     pub fn has_conflicting_quorums(&self, saved: u64, now: Now) -> bool {
-        let conflicting = self.iter_responsive_peers(now).filter(|peer| peer.process.lineage == Lineage::Conflicting);
-        let conflicting = conflicting.filter(|peer| {
-            peer.report.as_ref().is_some_and(|report| get_restore_prefix(report.saved) >= get_restore_prefix(saved))
-        });
-        let has_leader = conflicting.clone().any(|peer| {
-            peer.node.role == Role::Publisher
-                && peer.report.as_ref().is_some_and(|report| report.recovery == Recovery::CaughtUp)
-        });
+        let conflicting = self.iter_conflicting_peers(get_restore_prefix(saved), now);
+        let has_leader = conflicting.clone().any(Peer::is_leader);
         count_quorums(conflicting.filter(|peer| peer.has_continuity(Continuity::Stored))) + usize::from(has_leader)
             >= Operator::BOTH.len()
+    }
+
+    /// Returns whether peers of two parties have a history that was restored after the version `saved`, while no peer
+    /// that shares this one is live.
+    ///
+    /// They must include a quorum or the leader, so that this history cannot continue. Otherwise wrong clocks may have
+    /// given them their numbers, and this history jumps above those.
+    pub fn has_later_history(&self, saved: u64, now: Now) -> bool {
+        let later = self.iter_conflicting_peers(get_restore_prefix(saved) + 1, now);
+        let later = later.filter(|peer| peer.node.role == Role::Publisher || peer.has_continuity(Continuity::Stored));
+        let mut shared = self.iter_responsive_peers(now).filter(|peer| peer.process.lineage == Lineage::Shared);
+        (count_quorums(later.clone()) > 0 || later.clone().any(Peer::is_leader))
+            && later.clone().any(|peer| later.clone().any(|other| other.node.party != peer.node.party))
+            && !shared.any(|peer| peer.has_continuity(Continuity::Live))
+    }
+
+    /// Returns the responsive peers of other histories whose numbers have at least the restore prefix `min_prefix`.
+    fn iter_conflicting_peers(&self, min_prefix: u64, now: Now) -> impl Iterator<Item = &Peer> + Clone {
+        self.iter_responsive_peers(now).filter(move |peer| {
+            peer.process.lineage == Lineage::Conflicting
+                && peer.report.as_ref().is_some_and(|report| get_restore_prefix(report.saved) >= min_prefix)
+        })
+    }
+
+    /// Returns whether every other store has been given a seed file, or has been silent for `timeout`.
+    pub fn has_only_seeded_stores(&self, timeout: Duration, now: Now) -> bool {
+        let mut stores = self.peers.iter().enumerate().filter(|(_, peer)| peer.node.role == Role::Store);
+        stores.all(|(index, peer)| {
+            let is_seeded = peer.process.summary.is_some_and(|(_, summary)| summary.continuity == Continuity::Seeded);
+            is_seeded && peer.process.lineage == Lineage::Shared && self.is_responsive(index, now)
+                || self.links.get_silence(index, now) >= timeout
+        })
     }
 
     pub fn count_conflicting_own_stores(&self) -> usize {
