@@ -1,4 +1,3 @@
-# expected-failure: 736
 """PRI12: on an agent with a canary, the unauthenticated metric canary_listed_checks depends on the checks of other callers.
 
 Seventy callers check listed URLs, and the canary's checks are refused meanwhile. --control: they check unlisted URLs.

@@ -1,17 +1,27 @@
 //! Checks of URLs with known results, at a constant rate. They have nothing to do with any user's activity.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use blindlist_api::agent_report::CanaryReport;
 use blindlist_api::config::CanarySection;
-use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate, Checker};
+use blindlist_client::{CallerId, CheckEvent, CheckResult, CheckUpdate, Checker, ClientOptions};
 use blindlist_runtime::{OsRandom, Random, lock, lower_thread_priority, read_clock};
 use blindlist_service::spawn_thread;
 use blindlist_url::CanonicalUrl;
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Returns the options of the canary's own client. Results that shared the agent's queue would show its other callers.
+pub fn create_client_options(agent_options: &ClientOptions) -> ClientOptions {
+    ClientOptions {
+        state_directory: agent_options.state_directory.as_ref().map(|path| path.join("blindlist-canary")),
+        bind_address: agent_options.bind_address.map(|address| SocketAddr::new(address.ip(), 0)),
+        ..agent_options.clone()
+    }
+}
 
 /// A running canary.
 #[derive(Clone, Default)]

@@ -56,15 +56,22 @@ pub fn run_agent(arguments: Arguments) -> Result<()> {
         proxy: file.proxy.clone(),
         ..ClientOptions::default()
     };
-    let (counters, partition) = service.get_driver_state();
-    let client = Client::start_in_daemon(&config, options, counters, partition)?;
+    let start_client = |options| {
+        let (counters, partition) = service.get_driver_state();
+        Client::start_in_daemon(&config, options, counters, partition)
+    };
+    let canary_options = file.canary.is_some().then(|| canary::create_client_options(&options));
+    let client = start_client(options)?;
+    let canary_client = canary_options.map(start_client).transpose()?;
+    let clients = Vec::from_iter([&client].into_iter().chain(&canary_client));
     let checker = client.checker();
     api::serve_checks(&file.api_socket, checker.clone())?;
     if let Some(listener) = listener {
         let timeout = file.safe_browsing_timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into()));
         safe_browsing::serve_safe_browsing(listener, timeout, checker.clone())?;
     }
-    let canary = file.canary.map(|section| Canary::start(section, checker.clone())).transpose()?;
+    let canary = file.canary.zip(canary_client.as_ref());
+    let canary = canary.map(|(section, client)| Canary::start(section, client.checker().clone())).transpose()?;
     let status_checker = checker.clone();
     let create_report = Box::new(move || status::create_report(&status_checker, canary.as_ref()));
     let source = StatusSource { create_report, add_metrics: status::add_agent_metrics };
@@ -77,16 +84,16 @@ pub fn run_agent(arguments: Arguments) -> Result<()> {
         let reload_interval = MIN_RELOAD_INTERVAL.max(checker.get_generation().request_interval());
         std::thread::park_timeout(reload_interval.min(update_time - read_clock().time));
         if read_clock().time >= update_time {
-            checker.update_prefilter();
+            clients.iter().for_each(|client| client.checker().update_prefilter());
             update_time = read_clock().time + update_interval;
         }
         if stop_flag.load(Ordering::Relaxed) {
             tracing::info!("agent stopped");
             return Ok(());
         }
-        ensure!(client.is_running(), "a thread of the client has ended");
+        ensure!(clients.iter().all(|client| client.is_running()), "a thread of the client has ended");
         let is_requested = reload_flag.swap(false, Ordering::Relaxed);
-        let error = match reload_config(&client, &arguments.config, &initial_file) {
+        let error = match reload_config(&clients, &arguments.config, &initial_file) {
             Ok(keys) => format_restart_warning(&keys),
             Err(error) => Some(format!("kept the previous configuration: {error:#}")),
         };
@@ -108,10 +115,11 @@ fn read_client_config(file: &AgentFile) -> Result<ClientConfig> {
 }
 
 /// Returns the keys that differ from `initial_file` and need a restart.
-fn reload_config(client: &Client, config_path: &Path, initial_file: &AgentFile) -> Result<Vec<String>> {
+fn reload_config(clients: &[&Client], config_path: &Path, initial_file: &AgentFile) -> Result<Vec<String>> {
     let file = AgentFile::read(config_path)?;
     let config = read_client_config(&file)?;
     let changed_keys = list_changed_keys(initial_file, &file, &["client_file", "filter_source", "filter_mirrors"]);
-    client.update_config(&config, Some(file.filter_source.into_iter().chain(file.filter_mirrors).collect()))?;
+    let sources = Vec::from_iter(file.filter_source.into_iter().chain(file.filter_mirrors));
+    clients.iter().try_for_each(|client| client.update_config(&config, Some(sources.clone())))?;
     Ok(changed_keys)
 }
