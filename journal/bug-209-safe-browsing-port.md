@@ -7,10 +7,10 @@
 **Cause.** The agent bound the port itself, and runs without the privilege to bind one below 1024.
 
 **Fix.** The agent takes its listener from systemd's socket activation. The package has `blindlist-agent@.socket` with port 983, which systemd holds across restarts of the agent,
-and which no unprivileged user can bind even when that unit is stopped. `safe_browsing_address` remains for local clusters and machines with one user, and its port can still be taken.
-If it is, the agent now logs an error and serves its Unix socket.
+and which no unprivileged user can bind even when that unit is stopped. `safe_browsing_address` must have a port below 1024 too,
+since Google's clients cannot authenticate a server on plain HTTP. With another port, or one that it cannot bind, the agent logs an error and serves only its Unix socket.
 
-**Test.** `scenarios/publisher/known_safe_browsing_port_taken.py`. The original used the port of a local cluster. It now holds the unit's port and passes it as systemd does,
+**Test.** `free_port_that_any_user_can_bind_is_not_served`, and the scenario `plain_safe_browsing_port_taken` for a local cluster. `known_safe_browsing_port_taken` holds the unit's port and passes it as systemd does,
 and then releases even that before the other process tries to bind it. No test runs the unit under a real systemd; `systemd-analyze verify` checks it.
 
-**Cost.** Enabling the unit needs root.
+**Cost.** Enabling the unit needs root. `safe_browsing_address` needs root or `CAP_NET_BIND_SERVICE`, so the local cluster of another user has no Safe Browsing API.

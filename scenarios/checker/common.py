@@ -574,7 +574,7 @@ class Agent:
         }
         open(f"{name}/agent.toml", "w").write(
             f'client_file = "../client.toml"\napi_socket = "api.sock"\nstate_directory = "state"\n'
-            f'management_address = "{self.ip}:9000"\nsafe_browsing_address = "127.0.0.1:9001"\n'
+            f'management_address = "{self.ip}:9000"\nsafe_browsing_address = "127.0.0.1:983"\n'
             + (
                 ""
                 if "filter_source" in extra_config
@@ -719,7 +719,7 @@ class Agent:
                 search = {"agent": self.name, "url": self.choose_url(True), "start": time.time()}
                 with (
                     contextlib.suppress(OSError, http.client.HTTPException),
-                    contextlib.closing(http.client.HTTPConnection("127.0.0.1:9001", timeout=70)) as connection,
+                    contextlib.closing(http.client.HTTPConnection("127.0.0.1:983", timeout=70)) as connection,
                 ):
                     connection.request("GET", "/v5/urls:search?urls=" + search["url"])
                     response = connection.getresponse()

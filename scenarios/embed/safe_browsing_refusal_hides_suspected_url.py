@@ -38,11 +38,11 @@ def test_refusal(directory):
             [cluster.filter_directory],
             f'safe_browsing_address = "127.0.0.1:{port}"\n{setting}',
         )
-        for port, setting in [(8001, ""), (8002, "disable_links = true")]
+        for port, setting in [(983, ""), (984, "disable_links = true")]
     }
-    assert wait_until(agents[8001].is_protected, 30)
+    assert wait_until(agents[983].is_protected, 30)
     urls = ["http://unlisted.test/", "http://listed-1.example/"][:: -1 if IS_CONTROL else 1]
-    assert "listed-1.example" in send_request(8001, 4, urls)[1]
+    assert "listed-1.example" in send_request(983, 4, urls)[1]
     for node in cluster.list_nodes("frontend"):
         os.kill(node["pid"], signal.SIGSTOP)
     time.sleep(24)

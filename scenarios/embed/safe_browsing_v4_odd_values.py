@@ -16,7 +16,7 @@ def test_values(directory):
         f"{directory}/agent",
         cluster.client_file,
         [cluster.filter_directory],
-        'safe_browsing_address = "127.0.0.1:8001"',
+        'safe_browsing_address = "127.0.0.1:983"',
     )
     assert wait_until(agent.is_protected, 30)
     entries, failure_count = [{"url": "http://listed-1.example/"}], 0
@@ -29,7 +29,7 @@ def test_values(directory):
         try:
             response = urllib.request.urlopen(
                 urllib.request.Request(
-                    "http://127.0.0.1:8001/v4/threatMatches:find", body, {"Content-Type": "application/json"}
+                    "http://127.0.0.1:983/v4/threatMatches:find", body, {"Content-Type": "application/json"}
                 )
             )
         except urllib.error.HTTPError as error:

@@ -1,4 +1,3 @@
-# expected-failure: 209
 """CLI17, B1, B6: while the agent is stopped, another process can bind its Safe Browsing port, and so sees URLs and answers.
 
 The other process is a mock server without capabilities. Control: it tries to bind while the agent runs.

@@ -16,11 +16,11 @@ use blindlist_table::Change;
 use crate::ClusterError;
 use crate::error::wrap_file_error;
 use crate::layout::{ClusterFile, ClusterLayout, FORMAT_VERSION, ProcessEntry};
-use crate::ports::find_free_ports;
+use crate::ports::{find_free_ports, find_privileged_port};
 
 const KEY_VALIDITY_SECONDS: u64 = 10 * 365 * 24 * 3600;
-/// One for the UDP socket and the management endpoint, and one for the Safe Browsing API.
-const AGENT_PORT_COUNT: usize = 2;
+/// The UDP socket and the management endpoint share a number.
+const AGENT_PORT_COUNT: usize = 1;
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
 /// The first version of a cluster.
@@ -199,7 +199,7 @@ fn write_agent_file(
     let file = AgentFile {
         client_file: paths.get_public_file("client"),
         api_socket: paths.get_run_file(name, "sock"),
-        safe_browsing_address: Some(SocketAddr::new(LOOPBACK, port + 1)),
+        safe_browsing_address: find_privileged_port(port).map(|port| SocketAddr::new(LOOPBACK, port)),
         bind_address: Some(SocketAddr::new(placement.hosts[host].bind_ip.unwrap_or(ip), port)),
         management_address: Some(management_address),
         filter_source: spec.generation.prefilter_bits.map(|_| paths.get_filter_directory().display().to_string()),

@@ -39,6 +39,15 @@ pub fn find_free_ports(port_count: usize) -> Result<u16, ClusterError> {
     Err(ClusterError::InvalidRequest(format!("no {port_count} consecutive ports are free in {PORT_RANGE:?}")))
 }
 
+/// Returns a free port below 1024, or `None` without the privilege to bind one.
+///
+/// The search starts according to `agent_port`, so that clusters that have not bound their ports get different ones.
+pub(crate) fn find_privileged_port(agent_port: u16) -> Option<u16> {
+    // 283 ports, a prime number. Browsers block none of them, and the packaged socket unit has 983.
+    let ports = 700..983;
+    ports.clone().cycle().skip(agent_port.into()).take(ports.len()).find(|&port| is_port_free(port))
+}
+
 fn is_port_free(port: u16) -> bool {
     let address = (Ipv4Addr::LOCALHOST, port);
     UdpSocket::bind(address).is_ok() && TcpListener::bind(address).is_ok()

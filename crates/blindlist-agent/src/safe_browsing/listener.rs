@@ -1,10 +1,12 @@
-//! The endpoint's listening socket. One that the service manager holds outlives the agent, so nobody can take its port.
+//! The endpoint's listening socket. Callers cannot authenticate the agent, so no other user may be able to take its port.
 
-use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
 
 use anyhow::{Context, Result, ensure};
 use listenfd::ListenFd;
+
+/// Any user can bind a port from this one.
+const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
 
 /// Returns the socket that the service manager has passed, or else one at `address`.
 ///
@@ -19,12 +21,29 @@ pub(crate) fn open_listener(address: Option<SocketAddr>) -> Result<Option<TcpLis
     }
     let Some(address) = address else { return Ok(None) };
     ensure!(address.ip().is_loopback(), "safe_browsing_address is {address}; expected a loopback address");
-    match TcpListener::bind(address) {
-        // Otherwise whoever holds the port would also stop the checks of the Unix socket.
-        Err(error) if error.kind() == ErrorKind::AddrInUse => {
-            tracing::error!("the Safe Browsing API is off: another process holds safe_browsing_address {address}");
-            Ok(None)
+    // A failure must not stop the checks of the Unix socket.
+    let log_error =
+        |error: &_| tracing::error!("the Safe Browsing API is off: safe_browsing_address {address}: {error}");
+    Ok(bind_privileged_port(address).inspect_err(log_error).ok())
+}
+
+fn bind_privileged_port(address: SocketAddr) -> Result<TcpListener> {
+    ensure!(
+        address.port() < FIRST_UNPRIVILEGED_PORT && address.port() > 0,
+        "another user could take this port; use blindlist-agent@.socket, or a port below {FIRST_UNPRIVILEGED_PORT}"
+    );
+    Ok(TcpListener::bind(address)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn free_port_that_any_user_can_bind_is_not_served() {
+        let free_address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        for port in [0, free_address.port()] {
+            assert!(open_listener(Some(SocketAddr::new(free_address.ip(), port))).unwrap().is_none(), "port={port}");
         }
-        result => result.map(Some).with_context(|| format!("cannot bind safe_browsing_address {address}")),
     }
 }
