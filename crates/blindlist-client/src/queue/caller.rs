@@ -37,6 +37,8 @@ pub(crate) struct Caller {
     pub waiters: HashMap<(u64, LookupTarget), Vec<Waiter>>,
     /// The total weight of the caller's unfinished checks.
     pub check_weight: usize,
+    /// The most lookups that a new version can make one of its queued checks repeat.
+    pub repeat_count: usize,
     pub last_used: Time,
     /// Answers of the current version. When the first map is full it replaces the second.
     cache: AnswerCache,

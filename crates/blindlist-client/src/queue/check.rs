@@ -101,9 +101,9 @@ impl Check {
         &self.hashes
     }
 
-    /// Prepares the check for another queue. If it was admitted, no lookup may overtake it there.
+    /// Prepares the check for another queue.
     pub fn reset_queue_position(&mut self) {
-        (self.serial, self.overtake_limit) = (None, if self.is_admitted { 0 } else { u64::MAX });
+        self.serial = None;
     }
 
     pub fn set_filter_age(&mut self, time: Time, age: Duration) {

@@ -128,6 +128,8 @@ impl CheckQueue {
         let caller = self.callers.entry(check.caller).or_default();
         if let Some(targets) = targets {
             (check.remaining_count, check.is_admitted) = (targets.len(), true);
+            let queued_repeat_count = if caller.queue.is_empty() { 0 } else { caller.repeat_count };
+            caller.repeat_count = queued_repeat_count.max(targets.len().saturating_sub(1));
             targets.into_iter().for_each(|target| caller.add_waiter(version, target, waiter));
         } else {
             self.unplanned.push(waiter);
@@ -184,7 +186,10 @@ impl CheckQueue {
         let first_serials =
             self.callers.iter().filter_map(|(&id, caller)| Some((caller.get_first_serial(version)?, id)));
         let oldest = first_serials.min().map_or(next, |(_, id)| id);
-        let may_overtake = self.overtake_limits.first().is_none_or(|&(limit, _)| self.overtake_count < limit);
+        let waiting_callers = self.callers.values().filter(|caller| !caller.queue.is_empty());
+        let reserved_count = waiting_callers.map(|caller| caller.repeat_count as u64).sum::<u64>();
+        let may_overtake =
+            self.overtake_limits.first().is_none_or(|&(limit, _)| self.overtake_count + reserved_count < limit);
         let caller = if may_overtake { next } else { oldest };
         self.overtake_count += u64::from(caller != oldest);
         self.last_served = caller;
@@ -272,6 +277,8 @@ impl CheckQueue {
             return Err(Refusal::Timeout);
         }
         if check.is_admitted {
+            // Its repeated lookups use the spare slots.
+            check.overtake_limit = 0;
             return Ok(());
         }
         let caller = self.callers.get(&check.caller);

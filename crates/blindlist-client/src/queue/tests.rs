@@ -157,6 +157,43 @@ fn check_of_a_new_caller_is_refused_beyond_the_slots_of_its_timeout_or_the_calle
     }
 }
 
+/// Returns the IDs of the checks that time out in a queue like that of `fleet`, if a version follows slot `change_index`.
+///
+/// Check 0 has four lookups. Each of `later_count` further callers checks one URL at a time.
+fn list_timeouts(later_count: u64, change_index: u32) -> Vec<u64> {
+    let (mut fixture, tick, mut timeout_ids) = (Fixture::new(5), TIMEOUT / 10, Vec::new());
+    fixture.queue.slot_rate = SlotRate { request_interval: tick, slots_per_request: 1, deadline: tick / 10 };
+    fixture.submit(0, 0, "a.b.test/c");
+    (1..=later_count).for_each(|caller| fixture.submit(caller, caller, "first.test"));
+    for slot_index in 0..20 {
+        fixture.now += tick;
+        fixture.queue.expire_checks(fixture.now);
+        let lookups = fixture.take_lookups(1);
+        fixture.answer(&lookups);
+        fixture.set_version(1 + u64::from(slot_index >= change_index));
+        for (id, outcome) in fixture.take_outcomes() {
+            timeout_ids.extend((outcome == Err(Refusal::Timeout)).then_some(id));
+            if id > 0 {
+                fixture.submit(id, id, &format!("host{slot_index}.test"));
+            }
+        }
+    }
+    timeout_ids
+}
+
+#[test]
+fn later_callers_leave_the_slots_that_a_new_version_repeats() {
+    for change_index in 0..10 {
+        assert_eq!(list_timeouts(2, change_index), [0; 0], "change_index={change_index}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an accepted check has timed out")]
+fn known_issue_843_checks_of_a_full_queue_finish_despite_a_new_version() {
+    assert_eq!(list_timeouts(5, 2), [0; 0], "an accepted check has timed out");
+}
+
 #[test]
 fn version_switch_restarts_only_checks_with_unsent_lookups() {
     let mut fixture = Fixture::new(10);
