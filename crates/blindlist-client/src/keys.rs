@@ -3,8 +3,8 @@
 //! An operator could sign a statement for one client, and later recognize the device by the keys that it accepts. So a
 //! statement that its own operator supplies lasts only as long as the links, and one that the other operator holds is kept.
 //!
-//! Even a kept statement shows when the device was last online. So new links start from the configured statements of the
-//! operators, and fetch the newer ones again. The kept ones decide only what no operator can see: whether slots carry
+//! Even a kept statement shows when the device was last online. So new links start from the configured statements of all
+//! parties, and fetch the newer ones again. The kept ones decide only what no operator can see: whether slots carry
 //! real lookups, and which listings make an answer fresh.
 
 use std::sync::Arc;
@@ -69,8 +69,8 @@ impl KeyTracker {
     pub fn restart(&mut self, now: Time) {
         for party in Operator::BOTH.map(Party::from) {
             self.trust.copy_key_statement(party, &self.confirmed);
-            self.link_trust.copy_key_statement(party, &self.configured);
         }
+        Party::ALL.into_iter().for_each(|party| self.link_trust.copy_key_statement(party, &self.configured));
         (self.fetchers, self.fetched_serials) = Default::default();
         self.start_time = now;
     }
@@ -163,10 +163,8 @@ impl KeyTracker {
             for (party, serial) in Party::ALL.into_iter().zip(announcement.serials) {
                 let is_needed = if party == peer {
                     may_fetch_peer && has_peer_tag == Some(false)
-                } else if party == own {
-                    serial > self.link_trust.get_key_serial(party)
                 } else {
-                    serial > self.trust.get_key_serial(party) && tag_key.is_some()
+                    serial > self.link_trust.get_key_serial(party) && (party == own || tag_key.is_some())
                 };
                 if is_needed && serial != self.fetched_serials[source.index()][party as usize] {
                     serials[party as usize] = serial.max(serials[party as usize]);

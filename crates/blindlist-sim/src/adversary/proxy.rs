@@ -10,9 +10,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindlist_link::{ClientLink, Frames, Listener, ListenerLimits, SessionId, Shape};
+use blindlist_link::{ClientLink, FRAME_LANE_REQUEST, Frames, Listener, ListenerLimits, SessionId, Shape};
+use blindlist_protocol::messages::ObjectName;
 use blindlist_protocol::messages::client::SlotHeader;
-use blindlist_protocol::{CLIENT_DATAGRAM_SIZE, ConfigError, NodeConfig, NodeId, NodeSecret, Operator, Trust};
+use blindlist_protocol::{
+    CLIENT_DATAGRAM_SIZE, ConfigError, NodeConfig, NodeId, NodeSecret, Operator, Trust, decode_prefix,
+};
 use blindlist_runtime::{Node, Now, Random, SocketIndex, Time, Transmit};
 
 use super::attack::{Attack, Attacker, Frame};
@@ -42,6 +45,8 @@ pub(crate) struct Interception {
     pub frames: Vec<ObservedFrame>,
     /// The slots that each operator has received.
     pub slot_counts: [usize; 2],
+    /// The lane requests for each party's key statement.
+    pub statement_request_counts: [usize; 3],
     /// Frames that an attack changed.
     pub rewritten_frame_count: u64,
 }
@@ -156,6 +161,11 @@ impl Node for ProxiedFrontend {
             let (operator, shared) = (self.operator, &mut *self.shared.borrow_mut());
             let observe = |(kind, body): Frame| ObservedFrame { operator, client_address: source, kind, body };
             shared.slot_counts[operator.index()] += frames.iter().filter(|(kind, _)| *kind == SlotHeader::KIND).count();
+            for (_, body) in frames.iter().filter(|(kind, _)| *kind == FRAME_LANE_REQUEST) {
+                if let Some(Ok((ObjectName::KeyStatement(party, _), _))) = body.get(1..).map(decode_prefix) {
+                    shared.statement_request_counts[party as usize] += 1;
+                }
+            }
             shared.frames.extend(frames.iter().cloned().map(observe));
             let attack = shared.attacks[operator.index()];
             shared.rewritten_frame_count += self.attacker.rewrite_request(attack, session, &mut frames);

@@ -111,6 +111,11 @@ impl Simulation {
         self.cluster.environment.interception.borrow().slot_counts[operator.index()]
     }
 
+    /// Returns the lane requests for the key statement of `party` that the proxies have read.
+    pub fn count_statement_requests(&self, party: Party) -> usize {
+        self.cluster.environment.interception.borrow().statement_request_counts[party as usize]
+    }
+
     fn get_key_statement(&self, party: Party) -> KeyStatement {
         let deployment = self.deployment();
         let first = KeyStatement::new(party, *deployment.trust.roots.get_key(party));

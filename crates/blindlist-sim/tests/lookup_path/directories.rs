@@ -69,6 +69,17 @@ fn new_links_start_from_the_directory_that_the_other_operator_has() {
 }
 
 #[test]
+#[should_panic(expected = "the first request shows which directory the device has")]
+fn known_issue_905_new_links_are_alike_with_and_without_a_kept_directory() {
+    let [first, second] = [0, 400].map(|online_seconds| {
+        let mut cluster = start_cluster([(2, 2); 2]);
+        cluster.world.run_for(online_seconds * SECOND);
+        change_network(&mut cluster)
+    });
+    assert_eq!(first, second, "the first request shows which directory the device has");
+}
+
+#[test]
 fn client_whose_file_lists_no_running_frontend_of_one_operator_learns_them_from_the_other() {
     let mut cluster = start_cluster([(2, 1); 2]);
     (0..2)

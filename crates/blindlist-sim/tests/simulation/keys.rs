@@ -406,6 +406,25 @@ fn new_links_treat_a_revoked_frontend_alike_with_and_without_a_kept_statement() 
 }
 
 #[test]
+fn new_links_fetch_the_publishers_statement_with_and_without_a_kept_one() -> TestResult {
+    for has_statement in [false, true] {
+        let mut simulation = Simulation::start(15, Parameters { is_intercepted: true, ..Parameters::default() })?;
+        let clients = simulation.cluster().list_clients();
+        let serial = simulation.rotate_root(Party::Publisher);
+        simulation.reload_servers(Party::Publisher, |_| has_statement);
+        wait_for_statement(&mut simulation, if has_statement { &clients } else { &[] }, Party::Publisher, serial)?;
+        simulation.start_fault(Fault::Hosts(clients, HostFault::Suspend));
+        simulation.reload_servers(Party::Publisher, |_| true);
+        simulation.run_for(2 * BEYOND_FRESHNESS)?;
+        let request_count = simulation.count_statement_requests(Party::Publisher);
+        simulation.end_all_faults();
+        simulation.run_for(5 * SECOND)?;
+        assert!(simulation.count_statement_requests(Party::Publisher) > request_count, "has_statement={has_statement}");
+    }
+    Ok(())
+}
+
+#[test]
 fn kept_statement_lets_no_revoked_frontend_answer_on_new_links() -> TestResult {
     for parameters in [Parameters::default(), create_pool_parameters()] {
         let mut simulation = Simulation::start(16, Parameters { is_intercepted: true, ..parameters })?;
