@@ -1,5 +1,8 @@
+# variant: --while-stopped
 """CLI6: an agent without links whose wall clock is 61 minutes ahead takes no update from a current mirror, and reports success.
---control sets the clock 30 minutes ahead."""
+--control sets the clock 30 minutes ahead. With --while-stopped the agent first runs with a correct clock."""
+
+import sys
 
 from common import IS_CONTROL, Agent, Cluster, run_test, wait_until
 
@@ -7,14 +10,19 @@ from common import IS_CONTROL, Agent, Cluster, run_test, wait_until
 def test_updates(directory):
     cluster = Cluster(f"{directory}/cluster")
     prefix = ["env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "faketime", "-f", "+30m" if IS_CONTROL else "+61m"]
+    is_set_while_stopped = "--while-stopped" in sys.argv
     agent = Agent(
         f"{directory}/agent",
         cluster.client_file,
         [cluster.filter_directory],
         "disable_links = true\nfilter_update_interval_ms = 1000",
-        prefix,
+        [] if is_set_while_stopped else prefix,
     )
     assert wait_until(lambda: agent.check_url("listed-1.example").get("suspected"), 30), agent.read_log()
+    if is_set_while_stopped:
+        agent.stop_process()
+        agent.prefix = prefix
+        agent.start_process()
     for index in range(2):
         cluster.publish_update([f"new-{index}.test"])
     is_suspected = wait_until(lambda: agent.check_url("new-0.test").get("suspected"), 15)

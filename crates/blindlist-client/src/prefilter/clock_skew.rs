@@ -17,11 +17,15 @@ pub(crate) struct ClockSkew {
     /// Whether a later pointer has followed the first, which may have been that of a frozen mirror.
     is_confirmed: bool,
     /// The wall clock minus the monotonic clock at the previous pointer, in seconds.
-    #[serde(skip)]
     clock_offset: Option<i64>,
 }
 
 impl ClockSkew {
+    /// Call it when the monotonic clock may have restarted, which would look like a step of the wall clock.
+    pub fn clear_clock_offset(&mut self) {
+        self.clock_offset = None;
+    }
+
     /// Records a pointer with `issue_time`, and returns its age in seconds by the publisher's clock.
     pub fn estimate_age(&mut self, issue_time: u64, now: Now) -> u64 {
         let offset = now.unix_seconds as i64 - (now.time.0 / 1_000_000_000) as i64;
@@ -64,6 +68,16 @@ mod tests {
         estimate_age(&mut skew, 0, 0, 0);
         let skew = &mut decode(&encode(&skew)).unwrap();
         assert_eq!([20_000, 20_300, 20_600].map(|elapsed| estimate_age(skew, elapsed, 0, 7200)), [7200; 3]);
+    }
+
+    #[test]
+    #[should_panic(expected = "current pointers look old")]
+    fn known_issue_207_step_of_the_wall_clock_during_a_reboot_changes_no_age() {
+        let skew = &mut ClockSkew::default();
+        estimate_age(skew, 0, 0, 0);
+        skew.clear_clock_offset();
+        let [.., age] = [300, 600, 900].map(|elapsed| estimate_age(skew, elapsed, 7200, 0));
+        assert_eq!(age, 0, "current pointers look old");
     }
 
     #[test]

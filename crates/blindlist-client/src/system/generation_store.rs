@@ -255,11 +255,16 @@ impl ClientStore for GenerationStore {
     }
 
     fn save_clock_skew(&self, skew: &ClockSkew) {
-        self.log_failure(self.replace_file(CLOCK_SKEW_NAME, &encode(skew)));
+        self.log_failure(self.replace_file(CLOCK_SKEW_NAME, &encode(&(read_boot_id(), skew))));
     }
 
     fn load_clock_skew(&self) -> Option<ClockSkew> {
-        decode(&read_file(&self.path.join(CLOCK_SKEW_NAME))?).ok()
+        let (boot_id, mut skew): (Option<Vec<u8>>, ClockSkew) =
+            decode(&read_file(&self.path.join(CLOCK_SKEW_NAME))?).ok()?;
+        if boot_id.is_none() || boot_id != read_boot_id() {
+            skew.clear_clock_offset();
+        }
+        Some(skew)
     }
 
     fn save_filter(&self, filter: &VersionedFilter) -> Result<(), StorageFault> {
@@ -300,6 +305,11 @@ fn get_key_statement_name(party: Party) -> String {
 
 fn get_snapshot_name(id: u64) -> String {
     format!("filter-{id:016x}.snapshot")
+}
+
+/// Returns what identifies the origin of the monotonic clock, on Linux and Android.
+fn read_boot_id() -> Option<Vec<u8>> {
+    cfg!(unix).then(|| fs::read("/proc/sys/kernel/random/boot_id").ok())?
 }
 
 fn get_directory_name(operator: Operator) -> String {
