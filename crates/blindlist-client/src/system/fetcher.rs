@@ -33,9 +33,10 @@ impl SystemFetcher {
         Self { delegate, proxy, agent: Mutex::default() }
     }
 
-    fn get_agent(&self) -> io::Result<Agent> {
-        let proxy = find_proxy(self.proxy.as_ref())?;
-        Ok(lock(&self.agent).get_or_insert_with(|| create_agent(proxy)).clone())
+    /// Also returns the proxy of a request for `url`.
+    fn get_agent(&self, url: &str) -> io::Result<(Agent, Option<Proxy>)> {
+        let proxy = find_proxy(self.proxy.as_ref(), &url.parse().map_err(io::Error::other)?)?;
+        Ok((lock(&self.agent).get_or_insert_with(|| create_agent(proxy.clone())).clone(), proxy))
     }
 
     fn close_agent(&self) {
@@ -50,14 +51,14 @@ impl Fetcher for SystemFetcher {
         let agent = match &self.delegate {
             _ if !is_url(&request.url) => None,
             Some(delegate) => return delegate.start_fetch(request, response),
-            None => match self.get_agent() {
+            None => match self.get_agent(&request.url) {
                 Ok(agent) => Some(agent),
                 Err(error) => return response.report_failure(DownloadFault::Unreachable, error),
             },
         };
         // Without a thread the response is empty, which the loader retries.
         let _ = thread::Builder::new().name("blindlist-fetch".into()).spawn(move || match agent {
-            Some(agent) => fetch_url(&agent, &request, &response)
+            Some((agent, proxy)) => fetch_url(&agent, proxy, &request, &response)
                 .unwrap_or_else(|error| response.report_failure(get_fault(&error), error)),
             None => {
                 read_file(&request, &response).unwrap_or_else(|error| response.report_failure((&error).into(), error))
@@ -95,8 +96,14 @@ fn create_agent(proxy: Option<Proxy>) -> Agent {
     config.build().new_agent()
 }
 
-fn fetch_url(agent: &Agent, request: &FetchRequest, output: &FetchResponse) -> Result<(), ureq::Error> {
-    let partial = request.get_range_header().map(|range| agent.get(&request.url).header(header::RANGE, range).call());
+fn fetch_url(
+    agent: &Agent,
+    proxy: Option<Proxy>,
+    request: &FetchRequest,
+    output: &FetchResponse,
+) -> Result<(), ureq::Error> {
+    let create_request = || agent.get(&request.url).config().proxy(proxy.clone()).build();
+    let partial = request.get_range_header().map(|range| create_request().header(header::RANGE, range).call());
     // A server that stores the file compressed applies the range to those bytes, and names their size in
     // `Content-Range`. ureq then removes `Content-Length`, which a chunked response lacks too.
     let has_file_size = |value: &HeaderValue| {
@@ -110,7 +117,7 @@ fn fetch_url(agent: &Agent, request: &FetchRequest, output: &FetchResponse) -> R
         }
         status => status != StatusCode::RANGE_NOT_SATISFIABLE,
     });
-    let response = partial.map_or_else(|| agent.get(&request.url).call(), Ok)?;
+    let response = partial.map_or_else(|| create_request().call(), Ok)?;
     output.set_status(
         response.status().as_u16(),
         response.headers().get(header::RETRY_AFTER).and_then(parse_retry_after),
