@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use blindlist_protocol::{
-    DeltaEntry, FilterFile, FilterPointer, MAX_DELTA_SPAN, MAX_LIVE_VERSIONS, Manifest, SnapshotChunks, SnapshotEntry,
-    VersionId, get_restore_prefix,
+    DeltaEntry, FilterFile, FilterPointer, MAX_DELTA_SPAN, MAX_LIVE_VERSIONS, MIN_RESTORE_DISTANCE, Manifest,
+    SnapshotChunks, SnapshotEntry, VersionId, get_restore_prefix,
 };
 use blindlist_runtime::{Now, Time};
 use blindlist_table::PrefilterDelta;
@@ -26,6 +26,9 @@ const MIN_LARGE_ROUTE_BYTES: u64 = 1 << 20;
 pub(super) struct Need {
     /// The prefilter that the links have accepted.
     pub filter: Option<VersionedFilter>,
+    /// The version of the prefilter that checks use, unless it is above the served one. Even if it is damaged or lost,
+    /// it suspects URLs that an older one lacks.
+    pub held_number: Option<u64>,
     /// The newest version that both operators serve. Without one the target is the pointer's version.
     pub served_number: Option<u64>,
     /// A served version whose digest the client knows.
@@ -132,7 +135,9 @@ impl CatchUp {
                 && (filter.version.manifest().issue_time < pointer.get_issue_time()
                     || download.shared.trust.is_revoked(filter.version.signer()))
         };
-        if let Some(filter) = need.filter.as_ref().filter(|filter| filter.get_number() > target && !is_lost(filter)) {
+        // An old pointer must not undo the steps at another source.
+        let mut reached = self.newest.iter().filter(|_| self.is_pointer_old && !need.has_links).chain(&need.filter);
+        if let Some(filter) = reached.find(|filter| filter.get_number() > target && !is_lost(filter)) {
             return Ok(Some(StepPlan::Keep(filter.clone())));
         }
         let mut starts: Vec<_> = self.newest.iter().chain(&need.filter).collect();
@@ -160,7 +165,11 @@ impl CatchUp {
         };
         let Some((start, route)) = starts.iter().find_map(|&start| Some((start.clone(), find_route(start)?))) else {
             let is_new = starts.iter().all(|start| snapshot.version != start.version.id().into());
-            return Ok(is_new.then_some(StepPlan::Snapshot(snapshot)));
+            // Its download would leave no budget for the snapshot that the served version needs.
+            let is_useless = need.held_number.zip(need.served_number).is_some_and(|(held_number, served_number)| {
+                target < held_number || served_number.saturating_sub(target) >= MIN_RESTORE_DISTANCE
+            });
+            return Ok((is_new && !is_useless).then_some(StepPlan::Snapshot(snapshot)));
         };
         let replaced = route.iter().filter(|delta| delta.version.number <= snapshot.version.number);
         let is_large =

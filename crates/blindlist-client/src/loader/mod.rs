@@ -64,9 +64,14 @@ fn fetch_dated_pointer(
     let pointer = download.fetch_pointer(read_clock())?;
     let (store, issue_time, now) = (&download.shared.store, pointer.get_issue_time(), read_clock());
     let skew = skew.get_or_insert_with(|| store.load_clock_skew().unwrap_or_default());
-    let unix_seconds = issue_time.saturating_add(skew.estimate_age(issue_time, now));
+    let unix_seconds = issue_time.saturating_add(skew.estimate_age(download.location, issue_time, now));
     store.save_clock_skew(skew);
     Ok((pointer, Now { unix_seconds, ..now }))
+}
+
+/// See [`Need::held_number`].
+fn get_held_number(checker: &Checker, served_number: Option<u64>) -> Option<u64> {
+    checker.get_filter_number().filter(|&number| Some(number) <= served_number)
 }
 
 struct Source {
@@ -182,8 +187,7 @@ impl FilterLoader {
                 return now.time;
             }
             let now = read_clock();
-            // A damaged prefilter is not in `need`, but it still suspects URLs that an older one lacks.
-            let held_number = checker.get_filter_number().filter(|&number| Some(number) <= need.served_number);
+            let held_number = get_held_number(checker, need.served_number);
             let is_older = |filter: &VersionedFilter| Some(filter.get_number()) < held_number;
             if let Ok(StepOutcome::Complete(filter)) = &result
                 && !is_older(filter)
@@ -274,6 +278,7 @@ impl FilterLoader {
         let follows_pointer = served_number.is_none() && now.time >= self.poll_time && (is_stale || !self.has_links);
         let need = Need {
             filter: filter.cloned(),
+            held_number: get_held_number(checker, served_number),
             served_number,
             served_id,
             is_listing_expected: false,
@@ -356,8 +361,9 @@ impl FilterLoader {
             }
             first_error.get_or_insert(error);
         }
-        // A source that has failed probably has the version that is overdue at the others.
-        let is_overdue = first_error.is_some() && min_age_seconds > shared.trust.generation().freshness().as_secs();
+        // A source that has failed, or was not asked, probably has the version that is overdue at the others.
+        let is_overdue =
+            old_filters.len() < self.sources.len() && min_age_seconds > shared.trust.generation().freshness().as_secs();
         self.is_outdated = !self.has_links && (are_all_old || is_overdue);
         old_filters.into_iter().max_by_key(VersionedFilter::get_number).map(StepOutcome::Complete).ok_or_else(|| {
             first_error

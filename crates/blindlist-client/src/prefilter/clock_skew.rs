@@ -3,6 +3,9 @@
 //! To such a client, a clock that is ahead makes every pointer look old. No pointer has a negative age, so the lowest
 //! apparent age is an upper bound of the skew. A mirror that replays old pointers cannot raise it.
 
+use std::collections::BTreeMap;
+
+use blindlist_protocol::Digest;
 use blindlist_runtime::Now;
 use serde::{Deserialize, Serialize};
 
@@ -13,8 +16,9 @@ const MIN_STEP_SECONDS: i64 = 60;
 pub(crate) struct ClockSkew {
     /// The lowest apparent age of any pointer, in seconds.
     min_age: Option<i64>,
-    first_issue_time: Option<u64>,
-    /// Whether a later pointer has followed the first, which may have been that of a frozen mirror.
+    /// By the digest of the source's location, which may hold a password.
+    first_issue_times: BTreeMap<Digest, u64>,
+    /// Whether the pointer of one source has advanced. Until then all may be frozen mirrors.
     is_confirmed: bool,
     /// The wall clock minus the monotonic clock at the previous pointer, in seconds.
     clock_offset: Option<i64>,
@@ -26,15 +30,16 @@ impl ClockSkew {
         self.clock_offset = None;
     }
 
-    /// Records a pointer with `issue_time`, and returns its age in seconds by the publisher's clock.
-    pub fn estimate_age(&mut self, issue_time: u64, now: Now) -> u64 {
+    /// Records the pointer of `location` with `issue_time`, and returns its age in seconds by the publisher's clock.
+    pub fn estimate_age(&mut self, location: &str, issue_time: u64, now: Now) -> u64 {
         let offset = now.unix_seconds as i64 - (now.time.0 / 1_000_000_000) as i64;
         let step = self.clock_offset.replace(offset).map(|previous| offset - previous);
         let step = step.filter(|step| step.abs() >= MIN_STEP_SECONDS).unwrap_or(0);
         let age = now.unix_seconds.saturating_sub(issue_time) as i64;
         let min_age =
             *self.min_age.insert(self.min_age.map_or(age, |min_age| min_age.saturating_add(step).clamp(0, age)));
-        self.is_confirmed |= issue_time > *self.first_issue_time.get_or_insert(issue_time);
+        self.is_confirmed = self.is_confirmed
+            || issue_time > *self.first_issue_times.entry(Digest::compute(location.as_bytes())).or_insert(issue_time);
         (age - if self.is_confirmed { min_age } else { 0 }) as u64
     }
 }
@@ -51,7 +56,7 @@ mod tests {
     /// Returns the estimate for a pointer of `age` after `elapsed` seconds, on a clock that is `lead` seconds ahead.
     fn estimate_age(skew: &mut ClockSkew, elapsed: u64, lead: u64, age: u64) -> u64 {
         let now = Now { time: Time(elapsed * 1_000_000_000), unix_seconds: START + elapsed + lead };
-        skew.estimate_age(START + elapsed - age, now)
+        skew.estimate_age("mirror", START + elapsed - age, now)
     }
 
     #[test]

@@ -164,8 +164,9 @@ impl Connections {
             self.active.config = config.clone();
             self.replace_candidate(None);
         } else if let Some(index) = self.previous.iter().position(|(previous, _)| is_same(previous)) {
-            // A reversed move keeps its links and its prefilter.
+            // A reversed move keeps its links and its prefilter. Without links that has missed the updates.
             let (previous, _) = self.previous.remove(index);
+            Checker::new(Arc::clone(&previous.shared)).update_prefilter();
             self.replace_candidate(Some(previous));
         } else if !self.candidate.as_ref().is_some_and(is_same) {
             let trust = Trust::new(&config.trust)?;

@@ -417,12 +417,12 @@ fn stored_clock_offset_counts_only_within_its_boot() {
     const START: u64 = 1_800_000_000;
     let (fixture, mut skew) = (Fixture::new(1), crate::prefilter::ClockSkew::default());
     let store = fixture.open_store();
-    skew.estimate_age(START, Now { unix_seconds: START, ..Now::default() });
+    skew.estimate_age("mirror", START, Now { unix_seconds: START, ..Now::default() });
     store.save_clock_skew(&skew);
     let later = Now { unix_seconds: START + 7200, ..Now::default() };
-    assert_eq!(store.load_clock_skew().unwrap().estimate_age(START + 1, later), 0);
+    assert_eq!(store.load_clock_skew().unwrap().estimate_age("mirror", START + 1, later), 0);
     fs::write(store.path.join("clock.skew"), encode(&(Some(b"other boot".to_vec()), skew))).unwrap();
-    assert_eq!(store.load_clock_skew().unwrap().estimate_age(START + 1, later), 7199);
+    assert_eq!(store.load_clock_skew().unwrap().estimate_age("mirror", START + 1, later), 7199);
 }
 
 #[test]
