@@ -90,7 +90,7 @@ impl ClientNode {
         let is_complete =
             if reason == JoinReason::Start { OperatorLink::has_common_ticket } else { OperatorLink::is_connected };
         let is_joined = (self.links.iter().all(is_complete) || is_admitted && join_time >= MEMBER_JOIN_TIME)
-            && self.versions.is_current_served()
+            && (self.versions.is_current_served() || self.versions.get_dummy_version().is_some())
             && !self.keys.is_fetching();
         if !has_session && join_time >= HANDSHAKE_TIMEOUT && reason != JoinReason::Recovery {
             // The backoff counts from the last request, so that no gap after the timeout has the join pace.

@@ -73,7 +73,8 @@ impl ClientNode {
         self.version_deadline =
             (now >= version.valid_until).then(|| self.version_deadline.unwrap_or(now + VERSION_TIMEOUT));
         let (global_refusal, cause) = self.find_outage(now).unzip();
-        protection.set_link_state(cause, self.slots.counters);
+        let dummy_cause = self.versions.get_dummy_version().map(|_| ProtectionCause::LookupsFailing);
+        protection.set_link_state(cause.or(dummy_cause), self.slots.counters);
         protection.report_change(now, &view);
         drop(view);
         let has_unsaved_state = !self.unsaved_directories.is_empty() || !self.keys.unsaved_statements.is_empty();
@@ -99,12 +100,14 @@ impl ClientNode {
         *status = self.create_status();
         self.exchange_time = self.get_next_exchange_time(now, version.valid_until, status.needs_filter_file);
         let lookups = std::iter::from_fn(|| queue.take_lookup(now)).take(lookup_count).collect();
-        self.has_filter_work |= has_new_files
-            || has_unsaved_state
-            || queue.has_deferred_work(now)
-            || !is_filter_updating && queue.needs_planning(now);
+        let has_deferred_work = queue.has_deferred_work(now);
+        self.has_filter_work |=
+            has_new_files || has_unsaved_state || has_deferred_work || !is_filter_updating && queue.needs_planning(now);
         let needs_filter_file = status.needs_filter_file;
         drop(state);
+        if has_deferred_work {
+            self.shared.queue_worker.notify_thread();
+        }
         if needs_filter_file {
             self.shared.filter_loader.notify_thread();
         }

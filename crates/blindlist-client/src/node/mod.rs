@@ -254,7 +254,8 @@ impl Node for ClientNode {
                 FRAME_LANE_CHUNK => self.handle_chunk(now, operator, member_index, is_authenticated, body),
                 _ if !is_authenticated => {}
                 FragmentHeader::KIND => {
-                    let version_number = self.versions.get_current().map(|current| current.id().number);
+                    let version = self.versions.get_dummy_version().or(self.versions.get_current());
+                    let version_number = version.map(|version| version.id().number);
                     self.links[operator.index()].record_fragment(body, version_number);
                     self.slots.handle_fragment(now.time, frame_source, body);
                 }

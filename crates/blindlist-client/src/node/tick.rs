@@ -90,9 +90,9 @@ impl ClientNode {
     }
 
     pub(super) fn collect_lookups(&mut self, now: Time, cutoff: Time, send_times: SendTimes) {
-        let version = self.versions.get_nameable().filter(|_| self.mode == Mode::Querying).cloned();
-        let lookup_count =
-            if version.is_some() && self.keys.has_current_links() { self.slots.get_slot_count() } else { 0 };
+        let version = self.versions.get_slot_version().filter(|_| self.mode == Mode::Querying).cloned();
+        let may_look_up = self.versions.get_nameable().is_some() && self.keys.has_current_links();
+        let lookup_count = if version.is_some() && may_look_up { self.slots.get_slot_count() } else { 0 };
         let lookups = self.exchange_with_queue(now, lookup_count);
         self.step = if lookups.is_none() && now < cutoff {
             TickState::Collecting { retry_time: cutoff.min(now + LOCK_RETRY_INTERVAL), cutoff, send_times }

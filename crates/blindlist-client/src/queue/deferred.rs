@@ -1,5 +1,5 @@
-//! The link thread's changes of the queue. Each touches a bounded number of checks and leaves the rest to the filter
-//! worker, so that no number of waiting checks can delay a request.
+//! The link thread's changes of the queue. Each touches a bounded number of checks and leaves the rest to other
+//! threads, so that no number of waiting checks can delay a request.
 
 use std::collections::VecDeque;
 use std::mem;

@@ -39,6 +39,7 @@ pub(crate) struct Shared {
     pub has_network_change: AtomicBool,
     pub is_stopped: AtomicBool,
     pub link_thread: Notifier,
+    pub queue_worker: Notifier,
     pub filter_worker: Notifier,
     pub filter_loader: Notifier,
     /// Makes the loader of a client without links read the pointer.
@@ -110,6 +111,7 @@ impl Shared {
             has_network_change: false.into(),
             is_stopped: false.into(),
             link_thread: Notifier::default(),
+            queue_worker: Notifier::default(),
             filter_worker: Notifier::default(),
             filter_loader: Notifier::default(),
             update_request: Notifier::default(),
@@ -128,7 +130,9 @@ impl Shared {
 
     pub fn stop_threads(&self) {
         self.is_stopped.store(true, Ordering::Relaxed);
-        [&self.link_thread, &self.filter_worker, &self.filter_loader].into_iter().for_each(Notifier::notify_thread);
+        [&self.link_thread, &self.queue_worker, &self.filter_worker, &self.filter_loader]
+            .into_iter()
+            .for_each(Notifier::notify_thread);
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -169,7 +173,7 @@ impl Shared {
                 let previous_deadline = state.queue.get_next_deadline();
                 state.queue.submit_check(now.time, check, targets);
                 if state.queue.get_next_deadline() != previous_deadline {
-                    self.filter_worker.notify_thread();
+                    self.queue_worker.notify_thread();
                 }
                 return;
             }

@@ -11,7 +11,7 @@ use blindlist_runtime::{
     DriverCounters, OsRandom, PartitionSwitch, SocketDriver, Wakeup, raise_thread_priority, read_clock,
 };
 
-use super::filter_threads::{LoaderTask, WorkerExecutor, spawn_worker};
+use super::filter_threads::{LoaderTask, WorkerExecutor, spawn_queue_worker, spawn_worker};
 use super::generation_store::GenerationStore;
 use super::proxy::select_proxy;
 use super::snapshot_file::TemporaryStore;
@@ -38,7 +38,7 @@ pub(super) struct Connection {
     pub filter_sources: Vec<String>,
     pub shared: Arc<Shared>,
     pub store: Option<Arc<GenerationStore>>,
-    /// The filter worker, the loader and the link thread.
+    /// The filter worker, the queue worker, the loader and the link thread.
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -76,6 +76,7 @@ impl Connection {
         let worker = threads[0].thread().clone();
         executor.worker.register_thread(move || worker.unpark());
         let mut connection = Self { config: config.clone(), filter_sources, shared, store, threads };
+        connection.threads.push(spawn_queue_worker(&connection.shared)?);
         let has_new_network = Arc::default();
         let has_loader = connection.start_loader(fetcher, Arc::clone(&has_new_network))?;
         let link = LinkTask {

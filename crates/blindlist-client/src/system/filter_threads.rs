@@ -45,7 +45,22 @@ impl Drop for StopGuard<'_> {
     }
 }
 
-/// Starts the thread that runs `jobs`, scrubs the snapshot and refuses checks at their deadlines.
+/// Starts the thread that delivers deferred answers and refuses checks at their deadlines. It never waits for the disk.
+pub(super) fn spawn_queue_worker(shared: &Arc<Shared>) -> io::Result<JoinHandle<()>> {
+    let thread_shared = Arc::clone(shared);
+    spawn_notified_thread("blindlist-queue", &shared.queue_worker, move || {
+        let _guard = StopGuard(&thread_shared);
+        while !thread_shared.is_stopped() {
+            let mut state = lock(&thread_shared.state);
+            state.queue.run_deferred_work(read_clock().time);
+            let deadline = state.queue.get_next_deadline();
+            drop(state);
+            park_until(deadline);
+        }
+    })
+}
+
+/// Starts the thread that runs `jobs` and scrubs the snapshot.
 pub(super) fn spawn_worker(shared: &Arc<Shared>, jobs: mpsc::Receiver<Job>) -> io::Result<JoinHandle<()>> {
     let thread_shared = Arc::clone(shared);
     spawn_notified_thread("blindlist-filter", &shared.filter_worker, move || {
@@ -58,11 +73,7 @@ pub(super) fn spawn_worker(shared: &Arc<Shared>, jobs: mpsc::Receiver<Job>) -> i
             {
                 scrub_filter(&thread_shared, round);
             }
-            let mut state = lock(&thread_shared.state);
-            state.queue.expire_checks(read_clock().time);
-            let deadline = state.queue.get_next_deadline();
-            drop(state);
-            park_until(deadline.into_iter().chain(thread_shared.has_links.then(|| scrubs.get_next_deadline())).min());
+            park_until(thread_shared.has_links.then(|| scrubs.get_next_deadline()));
         }
     })
 }

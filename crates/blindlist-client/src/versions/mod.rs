@@ -132,6 +132,19 @@ impl VersionTracker {
         self.get_current().filter(|current| self.is_nameable(current.id().number))
     }
 
+    /// Returns the version that a new client would name, if only the previous links have listed the newer current one.
+    ///
+    /// Dummies name it, so that an operator cannot recognize a device by a version that it has listed to no other.
+    pub fn get_dummy_version(&self) -> Option<&Arc<SavedVersion>> {
+        let (number, current_number) = (self.get_newest_common_number()?, self.get_current_number());
+        self.manifests.get(&number).filter(|_| number < current_number && !self.is_nameable(current_number))
+    }
+
+    /// Returns the version that slots name.
+    pub fn get_slot_version(&self) -> Option<&Arc<SavedVersion>> {
+        self.get_nameable().or_else(|| self.get_dummy_version())
+    }
+
     fn is_nameable(&self, number: u64) -> bool {
         self.common_range.is_some_and(|(first, last)| (first..=last).contains(&number))
     }

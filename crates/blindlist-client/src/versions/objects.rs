@@ -33,6 +33,10 @@ impl VersionTracker {
     /// A client with nothing else to fetch asks for it before it exists, and so gets the first part with the listing.
     pub fn select_filter_update(&self) -> Option<(ObjectName, usize)> {
         let number = self.get_filter_number()?.checked_add(1)?;
+        let max_size = CertifiedManifest::MAX_SIZE + self.trust.generation().get_max_lane_delta_size() as usize;
+        if let Some(dummy) = self.get_dummy_version().filter(|dummy| dummy.id().number < number) {
+            return Some((ObjectName::FilterUpdate(dummy.id().number + 1), max_size));
+        }
         let is_next = (self.is_nameable(number - 1) || self.is_nameable(number))
             && self.find_filter_successor().is_none_or(|successor| successor == number);
         let is_in_lane = !self.manifests.contains_key(&number) || self.get_lane_delta_size().is_some();
@@ -40,7 +44,6 @@ impl VersionTracker {
             .early_files
             .iter()
             .any(|file| file.get_version_number() == number && file.can_follow(self.get_filter_id()));
-        let max_size = CertifiedManifest::MAX_SIZE + self.trust.generation().get_max_lane_delta_size() as usize;
         (is_next && is_in_lane && !is_fetched).then_some((ObjectName::FilterUpdate(number), max_size))
     }
 

@@ -3,6 +3,7 @@
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
+use blindlist_client::{ClientNode, Protection, ProtectionCause};
 use blindlist_protocol::messages::client::Intent;
 use blindlist_protocol::{Operator, Profile, Role, Signed};
 use blindlist_runtime::Time;
@@ -81,6 +82,42 @@ fn client_leaves_a_group_that_is_cut_off_from_its_workers_or_stores() {
         assert_eq!(cluster.collect_results(35 * SECOND).answer_count, 1, "{role}");
         assert_eq!(cluster.get_frontend_report(Operator::A, 2 - frontend_index).lease_count, 1);
     }
+}
+
+/// Returns a cluster whose client has new links to a group that lacks the client's version.
+fn join_lagging_group() -> Cluster {
+    let (mut cluster, frontend_index) = start_fleet_with_spare_cell(9);
+    let (host, lagging_index) = (cluster.clients[0].0, 2 - frontend_index);
+    isolate_group(&mut cluster, lagging_index, Role::Store);
+    cluster.publish_version();
+    cluster.world.run_for(90 * SECOND);
+    let has_joined = (0..20).any(|_| {
+        cluster.world.with_node(host, |node: &mut ClientNode, now| node.handle_network_change(now.time));
+        cluster.world.run_for(3 * SECOND);
+        cluster.get_frontend_report(Operator::A, lagging_index).lease_count > 0
+    });
+    assert!(has_joined);
+    cluster
+}
+
+#[test]
+fn new_links_that_lack_the_clients_version_carry_only_dummies_and_are_degraded() {
+    let mut cluster = join_lagging_group();
+    let verified_count = cluster.get_client_status(0).slots.on_time;
+    cluster.submit_check(0, 3);
+    assert_eq!(cluster.collect_results(95 * SECOND).answer_count, 0);
+    let status = cluster.get_client_status(0);
+    assert!(status.slots.on_time >= verified_count + 3, "the requests have no slots");
+    assert_eq!(status.protection, Protection::Degraded(ProtectionCause::LookupsFailing));
+}
+
+#[test]
+#[should_panic(expected = "the client stays in the group")]
+fn known_issue_842_client_leaves_a_group_that_lacks_its_version() {
+    let mut cluster = join_lagging_group();
+    cluster.world.run_for(60 * SECOND);
+    cluster.submit_check(0, 3);
+    assert_eq!(cluster.collect_results(270 * SECOND).answer_count, 1, "the client stays in the group");
 }
 
 #[test]
