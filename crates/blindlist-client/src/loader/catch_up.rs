@@ -67,13 +67,15 @@ pub(super) struct CatchUp {
     /// A prefilter to which authentic deltas did not apply.
     damaged_version: Option<VersionId>,
     /// Since when sources have answered without a needed delta.
-    missing_since: Option<Time>,
+    pub missing_since: Option<Time>,
+    /// Whether the last of those answers was a damaged file, which each retry would charge to the budget.
+    has_invalid_file: bool,
 }
 
 impl CatchUp {
-    /// Keeps only the prefilter that has been reached.
+    /// Keeps only the prefilter that has been reached, and `missing_since`.
     pub fn restart(&mut self) {
-        *self = Self { newest: self.newest.take(), ..Self::default() };
+        *self = Self { newest: self.newest.take(), missing_since: self.missing_since, ..Self::default() };
     }
 
     /// Fetches one snapshot or one batch of deltas.
@@ -172,8 +174,10 @@ impl CatchUp {
             return Ok((is_new && !is_useless).then_some(StepPlan::Snapshot(snapshot)));
         };
         let replaced = route.iter().filter(|delta| delta.version.number <= snapshot.version.number);
-        let is_large =
-            replaced.map(|delta| delta.file.size).sum::<u64>() > (snapshot.file.size / 2).max(MIN_LARGE_ROUTE_BYTES);
+        let replaced_size = replaced.map(|delta| delta.file.size).sum::<u64>();
+        let is_large = replaced_size > (snapshot.file.size / 2).max(MIN_LARGE_ROUTE_BYTES)
+            // Another failure would leave no budget for the snapshot.
+            || self.missing_since.is_some() && self.has_invalid_file && !download.budget.allows_snapshot(snapshot.file.size + replaced_size);
         let is_useful = start.get_number() < snapshot.version.number && (is_overdue || is_large);
         Ok(Some(match route[..] {
             [] => StepPlan::Keep(start),
@@ -185,6 +189,7 @@ impl CatchUp {
     fn record_failure(&mut self, error: &DownloadError, now: Now) {
         if error.is_answer() {
             self.missing_since.get_or_insert(now.time);
+            self.has_invalid_file = error.fault == DownloadFault::Invalid;
         }
     }
 }

@@ -362,9 +362,8 @@ impl FilterLoader {
             first_error.get_or_insert(error);
         }
         // A source that has failed, or was not asked, probably has the version that is overdue at the others.
-        let is_overdue =
-            old_filters.len() < self.sources.len() && min_age_seconds > shared.trust.generation().freshness().as_secs();
-        self.is_outdated = !self.has_links && (are_all_old || is_overdue);
+        let is_overdue = min_age_seconds > shared.trust.generation().freshness().as_secs();
+        self.is_outdated = !self.has_links && (are_all_old || is_overdue && old_filters.len() < self.sources.len());
         old_filters.into_iter().max_by_key(VersionedFilter::get_number).map(StepOutcome::Complete).ok_or_else(|| {
             first_error
                 .unwrap_or_else(|| DownloadError::new(DownloadFault::Deferred, "every source has sent Retry-After"))
@@ -374,6 +373,7 @@ impl FilterLoader {
     /// Discards the times and the sets of files that a mirror has chosen, by which it could recognise the device.
     fn forget_network(&mut self) {
         self.sources.iter_mut().for_each(|source| source.available_time = Time(0));
+        self.catch_up.missing_since = None;
         self.restart_catch_up();
     }
 

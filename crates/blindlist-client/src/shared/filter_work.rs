@@ -4,6 +4,7 @@
 
 use std::mem;
 
+use blindlist_protocol::SavedVersion;
 use blindlist_runtime::{Now, lock};
 
 use super::Shared;
@@ -21,6 +22,7 @@ impl Shared {
             )
         };
         let mut filter = lock(&self.view).get_filter().cloned();
+        let previous_version = filter.as_ref().map(|filter| filter.version.clone());
         let has_change = !files.is_empty();
         if has_change {
             let expected_number = files.last().map(|file| file.get_version_number());
@@ -41,11 +43,20 @@ impl Shared {
             self.filter_loader.notify_thread();
         }
         self.restart_checks(read_clock);
-        if let Some(filter) = filter.filter(|_| has_change) {
+        if let Some(filter) =
+            filter.filter(|filter| has_change && self.may_save(previous_version.as_deref(), &filter.version))
+        {
             let fault = self.store.save_filter(&filter).err();
             self.set_faults(|faults| faults.storage = fault);
         }
         statements.iter().for_each(|statement| self.store.save_key_statement(statement));
         directories.iter().for_each(|(operator, directory)| self.store.save_directory(*operator, directory));
+    }
+
+    /// Returns false if another connection has saved a newer prefilter. One may replace its own `previous` by an older one.
+    fn may_save(&self, previous: Option<&SavedVersion>, next: &SavedVersion) -> bool {
+        self.store.get_saved_version().is_none_or(|saved| {
+            previous.into_iter().chain([next]).any(|version| !saved.manifest().is_newer_than(version.manifest()))
+        })
     }
 }

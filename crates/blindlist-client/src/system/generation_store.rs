@@ -19,7 +19,8 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use blindlist_protocol::{
-    Digest, Directory, FileId, IssuedVersion, KeyStatement, Operator, Party, Signed, Trust, decode, encode,
+    Digest, Directory, FileId, IssuedVersion, KeyStatement, Operator, Party, SavedVersion, Signed, Trust, decode,
+    encode,
 };
 use blindlist_runtime::{OsRandom, Random, Time, lock, read_clock};
 use blindlist_table::SnapshotStorage;
@@ -274,6 +275,10 @@ impl ClientStore for GenerationStore {
             *log = Some(self.log_failure(self.write_log(log.take(), filter)).ok_or(StorageFault::WriteFailed)?);
         }
         Ok(())
+    }
+
+    fn get_saved_version(&self) -> Option<Arc<SavedVersion>> {
+        lock(&self.log).as_ref().map(|log| Arc::clone(&log.newest.version))
     }
 
     fn save_directory(&self, operator: Operator, directory: &Signed<Directory>) {

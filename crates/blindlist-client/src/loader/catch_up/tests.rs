@@ -1,13 +1,14 @@
-//! A client without links between the mirrors of two histories.
+//! A client without links at stale or damaged mirrors.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use blindlist_protocol::*;
-use blindlist_runtime::{FileDisk, InlineExecutor, Now, SeededRandom, lock};
+use blindlist_runtime::{FileDisk, InlineExecutor, Now, SeededRandom, Time, lock};
 use blindlist_server::FilterWriter;
 use blindlist_table::{PopularSites, PrefilterState, Table};
 
+use crate::prefilter::DownloadBudget;
 use crate::{ClientNode, ClientOptions, FilterLoader, SystemFetcher};
 
 /// Writes an empty list as the versions 1 and `number`.
@@ -36,7 +37,7 @@ fn write_mirror(deployment: &Deployment, directory: &Path, (number, epoch, issue
     };
     let second = Manifest { number, epoch, issue_time, parent: first.compute_id(), ..first.clone() };
     let mut writer = FilterWriter::new(Arc::new(FileDisk::open(directory).unwrap()), trust, secret.clone());
-    for manifest in [first, second] {
+    for manifest in [first].into_iter().chain((number > 1).then_some(second)) {
         let receipt = Receipt { version: manifest.compute_id(), incarnation: 0 };
         let sign_receipt = |node| Delegated::sign(receipt.clone(), &deployment.secrets[&node]);
         let certificate =
@@ -46,12 +47,16 @@ fn write_mirror(deployment: &Deployment, directory: &Path, (number, epoch, issue
     }
 }
 
-#[test]
-fn stale_mirror_undoes_no_restore_whatever_the_numbers_and_issue_times() {
+fn create_deployment() -> Deployment {
     let spec = DeploymentSpec::with_load(Profile::Fleet, 1000, 30_000, 1, 1).unwrap();
     let mut ports = 1000..;
     let allocate_address = |_, _| ([127, 0, 0, 1], ports.next().unwrap()).into();
-    let deployment = Deployment::generate(&spec, u64::MAX, &mut SeededRandom::new(0), allocate_address).unwrap();
+    Deployment::generate(&spec, u64::MAX, &mut SeededRandom::new(0), allocate_address).unwrap()
+}
+
+#[test]
+fn stale_mirror_undoes_no_restore_whatever_the_numbers_and_issue_times() {
+    let deployment = create_deployment();
     let create_random = || Box::new(SeededRandom::new(0));
     // In the first case the lost publisher's clock was ahead. In the second the restore has used numbers again.
     for (lost, restored) in [((6, 9, 900), (1 << 40, 2, 200)), ((6, 1, 100), (3, 2, 200))] {
@@ -70,4 +75,60 @@ fn stale_mirror_undoes_no_restore_whatever_the_numbers_and_issue_times() {
             assert_eq!(lock(&checker.get_shared().view).get_filter_number(), Some(expected), "mirror={name}");
         }
     }
+}
+
+/// Updates a client with version 1 every five minutes for `minute_count`, and returns its version.
+///
+/// The mirror has a damaged delta and an intact snapshot of version 256. The budget holds `spare_size` beyond that snapshot.
+fn update_at_damaged_mirror(spare_size: u64, minute_count: u64) -> Option<u64> {
+    let (deployment, root) = (create_deployment(), tempfile::tempdir().unwrap());
+    let (config, create_random) = (deployment.get_client_config(), || Box::new(SeededRandom::new(0)));
+    let (_node, checker) =
+        ClientNode::new(&config, ClientOptions::default(), Arc::new(InlineExecutor), create_random(), Now::default())
+            .unwrap();
+    let [mut first_loader, mut loader] = [1, 256].map(|number| {
+        let directory = root.path().join(number.to_string());
+        write_mirror(&deployment, &directory, (number, 0, 0));
+        let sources = vec![directory.display().to_string()];
+        FilterLoader {
+            has_links: false,
+            ..FilterLoader::new(sources, Arc::new(SystemFetcher::default()), create_random())
+        }
+    });
+    checker.get_shared().set_needs_filter_file(true);
+    first_loader.update_filter(&checker, Now::default);
+    let mut snapshot_size = 0;
+    for path in std::fs::read_dir(root.path().join("256")).unwrap().map(|entry| entry.unwrap().path()) {
+        let size = path.metadata().unwrap().len();
+        match path.extension().and_then(|extension| extension.to_str()) {
+            Some("delta") => std::fs::write(path, vec![0; size as usize]).unwrap(),
+            Some("snapshot") => snapshot_size = size,
+            _ => {}
+        }
+    }
+    // The smallest budget is 2 MiB.
+    loader.budget.insert(DownloadBudget::default()).charge_bytes((2 << 20) - snapshot_size - spare_size);
+    for minute in 0..minute_count {
+        checker.get_shared().set_needs_filter_file(true);
+        loader.has_new_network.store(minute % 5 == 0, std::sync::atomic::Ordering::Relaxed);
+        loader.update_filter(&checker, || Now { time: Time(minute * 60_000_000_000), unix_seconds: minute * 60 });
+        assert!(minute > 0 || checker.get_filter_number() == Some(1), "the first attempt must use the delta");
+    }
+    checker.get_filter_number()
+}
+
+#[test]
+fn frequent_updates_do_not_postpone_the_snapshot_that_replaces_a_damaged_delta() {
+    assert_eq!([9, 13].map(|minute_count| update_at_damaged_mirror(1 << 20, minute_count)), [Some(1), Some(256)]);
+}
+
+#[test]
+fn retries_of_a_damaged_delta_leave_the_budget_for_a_snapshot() {
+    assert_eq!(update_at_damaged_mirror(4000, 5), Some(256));
+}
+
+#[test]
+#[should_panic(expected = "the budget forbids the snapshot")]
+fn known_issue_867_first_failure_of_a_delta_leaves_the_budget_for_a_snapshot() {
+    assert_eq!(update_at_damaged_mirror(0, 13), Some(256), "the budget forbids the snapshot");
 }
