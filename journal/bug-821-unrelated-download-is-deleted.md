@@ -11,8 +11,9 @@ A download belongs to the page that reported its URL.
 
 Sandboxed documents and initial empty documents get no such event, and neither does "Save image as". There the content script reports clicks on links in the document.
 For a download that stays unreported, the candidates are the pages with a frame, an opaque origin, a context menu or no content script, narrowed by the download's origin.
-A verdict deletes the file only if it applies to all of them. [Bug 827](bug-827-ambiguous-download-is-kept.md) is the remainder.
+A verdict deletes the file only if it applies to all of them, and never one from the downloads API of an extension. [Bug 827](bug-827-ambiguous-download-is-kept.md) is the remainder.
 
 **Test.** The scenario `unrelated_download_is_deleted`, and the suite "extension with downloads in several tabs", with eight kinds of download.
 
 **Cost.** A content script runs in every frame, so the service worker now checks the sender of each message.
+Another extension's popup is no candidate, so its `data:` link can still be taken for that of a listed page with a frame.

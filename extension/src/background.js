@@ -228,7 +228,7 @@ chrome.webNavigation.onErrorOccurred.addListener(({ tabId, frameId, url }) => {
   else if (tab?.navigation?.hasUrl(url)) tab.navigation.checkUrls();
 });
 
-chrome.downloads.onCreated.addListener((download) => {
+chrome.downloads.onCreated.addListener(async (download) => {
   // The browser also reports the downloads of earlier sessions as it loads its history.
   if (download.state !== "in_progress") return;
   const knownChain = findChain((chain) => isSameUrl(chain.urls[0], download.url));
@@ -243,8 +243,12 @@ chrome.downloads.onCreated.addListener((download) => {
   const isByUser = chain.caller === BROWSER_CALLER;
   // A verdict deletes the file only if it applies to every page that can have started the download.
   const commonChecks = sources[0]?.checks.filter((check) => sources.every(({ checks }) => checks.includes(check)));
-  const sourceChecks = isByUser || download.byExtensionId ? [] : (knownChain?.sourceChecks ?? commonChecks ?? []);
-  for (const check of new Set([...chain.checks, ...sourceChecks])) check.tab.addDownload(check, download.id);
+  const sourceChecks = isByUser ? [] : (knownChain?.sourceChecks ?? commonChecks ?? []);
+  const addDownload = (/** @type {UrlCheck} */ check) => check.tab.addDownload(check, download.id);
+  chain.checks.forEach(addDownload);
+  // The browser sets `byExtensionId` only after this event.
+  const [item] = await chrome.downloads.search({ id: download.id });
+  if (!item?.byExtensionId) new Set(sourceChecks).forEach(addDownload);
 });
 
 chrome.tabs.onActivated.addListener(({ tabId }) => tabs.get(tabId)?.warningTab.activateTab());

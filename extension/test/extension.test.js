@@ -870,6 +870,17 @@ describe("extension with downloads in several tabs", () => {
     await expectOnlyUnlistedFiles([createDownloadScripts("listed").unreported], [blob, data]);
   });
 
+  it("keeps an extension's download while a listed page with a frame is open", async () => {
+    await cluster.pauseNodesDuring("agent", async () => {
+      await page.goto(createUrl("phishing.test", "/?body=<iframe></iframe>"));
+      await worker.evaluate(() => chrome.downloads.download({ url: "data:application/extension,1" }));
+      await waitUntil("the file is saved", async () => (await listFiles()).length > 0);
+    });
+    await waitForWarning("listed", "Deceptive site");
+    await sleep(1000);
+    assert.deepEqual(await listFiles(), ["extension"]);
+  });
+
   it("keeps the downloads of a page that the user has accepted, and stores no check for them", async () => {
     await openUrl(createUrl("toolbar.test"));
     await waitForWarning("listed", "unwanted software");
