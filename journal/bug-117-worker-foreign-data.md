@@ -11,4 +11,8 @@ beside it.
 
 **Test.** The scenario `worker_overwrites_foreign_data`. Two tests that list or corrupt a worker's files now leave `owner` out.
 
-**Cost.** One small file. A directory that only an earlier release has used has none, and is still replaced; the table is a cache.
+**Cost.** One small file.
+
+**Open.** A directory that only an earlier release has used has no such file, and its table, a cache, is still replaced. Root keys enter those files only
+as the key of the checksum, so they equal the worker's own files with a damaged checksum, which it must replace
+(`known_issue_117_worker_keeps_a_foreign_table_of_a_release_without_owner_files`).

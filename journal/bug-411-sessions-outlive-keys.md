@@ -11,9 +11,18 @@ versions a key had signed.
 **Fix.** The expiry of a delegation starts a rekey, and ends the session 16 ticks and at least 5 s later. A node with a renewed delegation rekeys at
 once.
 
-**Open.** The other two. `status` does show a revoked node as such, but the node itself would need statements outside a session. History needs the
-newest saved version in each revocation, which changes the statement's format and which the offline machine does not know. Neither was attempted.
+A server link without a session used to send zeros. It now sends the statement of the receiver's party there, 32 bytes in each tick. Statements are public
+and signed, so they need no session.
 
-**Test.** `sessions_end_with_their_delegations`; two tests named `known_issue_411_*`.
+A node ignores a certificate whose publisher key and whose receipts of one operator are revoked, until a store of that operator has
+reached its version. Two of them have staged a genuine version, and so save it first. Older versions were already bound by the parent links.
 
-**Cost.** One more handshake on each link after a renewal.
+**Open.** The rule ends when two of those stores have lost their data. A forged certificate then has the same bytes as
+one that the keys signed before their revocation, which must be accepted. Naming the newest version in each revocation would not help then, because
+only the other operator knows it. A thief with a valid store's link can also make the other stores of that operator stage a version.
+
+**Test.** `sessions_end_with_their_delegations`, `revoked_node_of_each_role_reports_its_revocation_without_a_reload` and
+`revoked_keys_forge_no_version_while_the_stores_of_their_operator_run`; two tests named `known_issue_411_*`.
+
+**Cost.** One more handshake on each link after a renewal. An observer of a server link can read key statements. An operator whose three disks return
+to old copies after those revocations must erase them.

@@ -314,7 +314,11 @@ impl ClientLink {
         let expected = ExpectedPeer { id: self.expected, authorizer: &*self.authorizer, now };
         let established = Handshake { prologue: &self.prologue, identity: None, ephemeral: &hello.ephemeral, payload }
             .read_response::<{ HELLO_SIZE - COOKIE_SIZE }>(trailer, &expected)
-            .inspect_err(|&cause| log_failed_handshake(cause, self.address))?;
+            .inspect_err(|&cause| {
+                log_failed_handshake(cause, self.address);
+                // The listener repeats its response to this hello, even after it has renewed its credential.
+                self.hello.take_if(|_| header.is_sealed && matches!(cause, DropCause::Unauthorized));
+            })?;
         let channel = match self.channel.as_ref().filter(|_| !is_new_session) {
             // An altered copy of the hello starts another session, whose response also travels inside this one.
             Some(channel) if channel.remote_id != established.remote_id => return Err(DropCause::UnknownSession),

@@ -13,7 +13,8 @@
 //!
 //! The keys are Noise's split keys. The nonce is four zero bytes and the big-endian counter. The associated data is the
 //! header followed by the trailer. A link without a session sends unsealed datagrams, with zeros in place of the
-//! counter, frames and tag. Datagrams have 350 to 65,507 bytes; only a cookie reply is shorter.
+//! counter, frames and tag, except for a notice between servers (`peer/notice.rs`).
+//! Datagrams have 350 to 65,507 bytes; only a cookie reply is shorter.
 //!
 //! | Kind | Trailer | Bytes | Contents |
 //! |---|---|---|---|

@@ -30,6 +30,14 @@ pub trait Authorizer: Send + Sync {
     fn get_expiry(&self, _credential: &[u8]) -> u64 {
         u64::MAX
     }
+
+    /// Returns at most 8 KiB of public bytes for a server `peer` without a session, such as the proof of its revocation.
+    fn get_notice(&self, _peer: PeerId) -> Vec<u8> {
+        Vec::new()
+    }
+
+    /// Processes a peer's `notice`, which the link has not authenticated. Each link calls it at most once per tick.
+    fn handle_notice(&self, _notice: &[u8]) {}
 }
 
 /// What the other end has presented in a handshake. It is checked again after a revocation.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::signed::SignatureCache;
 use crate::{
     ConfigError, Delegation, Digest, Directory, Generation, KeyStatement, Operator, Party, PublicKey, Role, Signable,
-    Signed, TrustError, decode,
+    Signed, TrustError, decode, encode,
 };
 
 /// More than the delegations that a node checks repeatedly.
@@ -313,6 +313,18 @@ impl Authorizer for Trust {
 
     fn get_expiry(&self, credential: &[u8]) -> u64 {
         decode::<Signed<Delegation>>(credential).map_or(0, |signed| signed.value.not_after)
+    }
+
+    fn get_notice(&self, peer: PeerId) -> Vec<u8> {
+        let signed = Party::from_peer_id(peer).and_then(|party| self.get_key_statement(party));
+        signed.map(|signed| encode(&signed)).unwrap_or_default()
+    }
+
+    fn handle_notice(&self, notice: &[u8]) {
+        if let Ok(signed) = decode(notice) {
+            // Anyone can send a notice, so an invalid one is not worth a report.
+            let _ = self.add_key_statement(&signed);
+        }
     }
 
     fn get_revision(&self, peer: PeerId) -> u64 {

@@ -1,5 +1,6 @@
 //! A data directory on the real file system.
 
+use std::fmt;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -80,7 +81,28 @@ fn add_permissions(path: &Path, mode_bits: u32) {
 fn add_permissions(_path: &Path, _mode_bits: u32) {}
 
 fn add_path<T>(path: &Path, result: io::Result<T>) -> io::Result<T> {
-    result.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+    result.map_err(|error| io::Error::new(error.kind(), PathError { path: path.to_owned(), error }))
+}
+
+/// An error with the path of its operation.
+#[derive(Debug)]
+struct PathError {
+    path: PathBuf,
+    error: io::Error,
+}
+
+impl fmt::Display for PathError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: {}", self.path.display(), self.error)
+    }
+}
+
+impl std::error::Error for PathError {}
+
+/// Returns the operating system's error within an `error` of a [`FileDisk`], or else `error` itself.
+pub fn get_original_error(error: &io::Error) -> &io::Error {
+    let wrapped = error.get_ref().and_then(|inner| inner.downcast_ref::<PathError>());
+    wrapped.map_or(error, |wrapped| get_original_error(&wrapped.error))
 }
 
 /// Syncs `path`, unless it is gone, unreadable or on a file system without `fsync`: no stored data then depends on it.

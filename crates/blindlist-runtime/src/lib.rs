@@ -52,7 +52,7 @@ pub use {
 #[cfg(feature = "server")]
 pub use {
     driver::Driver,
-    file_disk::FileDisk,
+    file_disk::{FileDisk, get_original_error},
     stream::{StreamLimits, StreamNode},
     thread_executor::{Priority, ThreadExecutor, abort_on_panic, count_cpus},
 };

@@ -49,6 +49,8 @@ pub(crate) struct NodeKeys {
     write: Option<Task<io::Result<()>>>,
     /// It is `Time::MAX` while the file is current.
     write_time: Time,
+    /// It is false until a store or publisher has verified that the versions in its directory are its own.
+    pub may_write: bool,
     /// Whether a publisher keeps the statements of its start to itself. They may revoke the key of every served
     /// version, which would then expire before this publisher can sign another.
     is_withholding: bool,
@@ -71,6 +73,7 @@ impl NodeKeys {
         now: Now,
     ) -> Result<Self, ConfigError> {
         let (trust, stored) = (config.create_trust()?, Trust::new(&config.trust)?);
+        check_stored_roots(&*resources.disk, config, &trust)?;
         load_key_statements(&*resources.disk, &stored);
         for signed in stored.list_key_statements() {
             let statement = signed.get_unverified();
@@ -92,6 +95,7 @@ impl NodeKeys {
             disk_executor: Arc::clone(&resources.disk_executor),
             write: None,
             write_time: Time::MAX,
+            may_write: !matches!(role, Role::Store | Role::Publisher),
             is_withholding: role == Role::Publisher,
             assemblies: BTreeMap::new(),
             serials: [0; 3],
@@ -203,13 +207,27 @@ impl NodeKeys {
             tracing::warn!("cannot write the file {FILE_NAME}: {error}");
             self.write_time = now + WRITE_RETRY_INTERVAL;
         }
-        if self.write.is_none() && now >= self.write_time {
+        if self.may_write && self.write.is_none() && now >= self.write_time {
             let statements = [self.trust.list_key_statements(), self.trust.list_replaced_statements()].concat();
             let (disk, bytes) = (Arc::clone(&self.disk), encode(&statements));
             self.write = Some(Task::spawn(&*self.disk_executor, move || disk.save_file(FILE_NAME, &[&bytes])));
             self.write_time = Time::MAX;
         }
     }
+}
+
+/// Fails if `disk` has an undamaged statement that shares no root with its party in `config` and `trust`.
+fn check_stored_roots(disk: &dyn Disk, config: &NodeConfig, trust: &Trust) -> Result<(), ConfigError> {
+    for signed in read_stored_statements(disk) {
+        let KeyStatement { party, first_root, .. } = *signed.get_unverified();
+        let is_related = signed.get_unverified().iter_roots().any(|root| root == *config.trust.roots.get_key(party))
+            || trust.get_key_statement(party).is_some_and(|own| own.get_unverified().first_root == first_root);
+        if !is_related && signed.verify_chain(&first_root).is_ok() {
+            let message = format!("the file {FILE_NAME} in data_directory belongs to other root keys of party {party}");
+            return Err(ConfigError::Invalid(message));
+        }
+    }
+    Ok(())
 }
 
 /// Adds the statements in a node's data directory to `trust`, which then knows the roots of the versions beside them.

@@ -15,8 +15,9 @@ mod small_profile;
 use std::io;
 use std::process::ExitCode;
 
+use blindlist_api::ApiError;
 use blindlist_protocol::TrustError;
-use blindlist_runtime::ExitReason;
+use blindlist_runtime::{ExitReason, get_original_error};
 use clap::Parser;
 use rustix::io::Errno;
 
@@ -62,10 +63,14 @@ fn is_temporary(error: &anyhow::Error) -> bool {
     use io::ErrorKind::{AddrInUse, AddrNotAvailable, NetworkDown, OutOfMemory, QuotaExceeded, StorageFull};
     let is_temporary_cause = |cause: &io::Error| {
         matches!(cause.kind(), AddrInUse | AddrNotAvailable | NetworkDown | OutOfMemory | QuotaExceeded | StorageFull)
-            || matches!(Errno::from_io_error(cause), Some(Errno::IO | Errno::MFILE | Errno::NFILE | Errno::NOBUFS))
+            || matches!(
+                Errno::from_io_error(get_original_error(cause)),
+                Some(Errno::IO | Errno::MFILE | Errno::NFILE | Errno::NOBUFS)
+            )
     };
     matches!(error.downcast_ref(), Some(ExitReason::Temporary(_)))
         // A renewal reloads only the nodes that run.
         || error.chain().any(|cause| matches!(cause.downcast_ref(), Some(TrustError::Expired { .. })))
         || error.chain().filter_map(|cause| cause.downcast_ref()).any(is_temporary_cause)
+|| matches!(error.downcast_ref(), Some(ApiError::File { error, .. }) if is_temporary_cause(error))
 }

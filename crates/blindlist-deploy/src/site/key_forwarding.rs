@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use blindlist_api::ApiError;
 use blindlist_api::error::wrap_file_error;
 use blindlist_protocol::{KeyStatement, NodeId, Party, Role, Signable, Signed};
-use blindlist_runtime::FileDisk;
+use blindlist_runtime::{FileDisk, read_clock};
 use blindlist_server::read_stored_statements;
 
 use super::remote::{HostRequest, HostUpdate, NodeKeyState};
@@ -55,7 +55,26 @@ impl Site {
                 ))
             })
         });
-        Vec::from_iter(results).into_iter().collect()
+        Vec::from_iter(results).into_iter().collect::<Result<(), _>>()?;
+        self.check_missing_sites(party)
+    }
+
+    /// Fails if the ledger has a valid key of a store or publisher of a generation whose site is not beside this one.
+    fn check_missing_sites(&self, party: Party) -> Result<(), ApiError> {
+        let mut generations = vec![self.read_plan()?.spec.generation.number];
+        for (other, _) in self.list_other_sites(party)? {
+            generations.push(other.read_plan()?.spec.generation.number);
+        }
+        let mut keys = self.read_valid_keys(read_clock().unix_seconds)?;
+        keys.retain(|key| is_replica(key.node) && !generations.contains(&key.generation));
+        let Some(generation) = keys.first().map(|key| key.generation) else { return Ok(()) };
+        keys.retain(|key| key.generation == generation);
+        let options = Vec::from_iter(keys.iter().map(|key| format!("--key {}", key.verifying_key))).join(" ");
+        Err(ApiError::InvalidRequest(format!(
+            "generation {generation} may still accept revoked keys: its site is not beside {}\n\
+             Move or link it there, or run `init revoke {options}` if it is retired. Then repeat this command.",
+            self.directory.display()
+        )))
     }
 
     /// On a host, fails unless `received` extends the party's statement in the site and in the data of `nodes`.

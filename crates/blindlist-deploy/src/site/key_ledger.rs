@@ -14,7 +14,7 @@ use super::{RootKey, Site, SitePlan};
 use crate::config::{create_invalid_file_error, read_toml, replace_toml};
 
 /// A key with the latest expiry of its delegations.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct DelegatedKey {
     pub verifying_key: PublicKey,
@@ -39,6 +39,23 @@ pub(super) struct KeyLedger<'a> {
     paths: [PathBuf; 2],
     file: LedgerFile,
     pub statement: KeyStatement,
+}
+
+impl Site {
+    /// Returns the keys that are valid at `unix_seconds` by the site's copy of the ledger.
+    pub(super) fn read_valid_keys(&self, unix_seconds: u64) -> Result<Vec<DelegatedKey>, ApiError> {
+        let path = self.get_file("key-ledger");
+        let file: LedgerFile = path.exists().then(|| read_toml(&path)).transpose()?.unwrap_or_default();
+        let is_valid =
+            |entry: &&DelegatedKey| unix_seconds <= entry.not_after && !file.is_revoked(&entry.verifying_key);
+        Ok(file.delegated_keys.iter().filter(is_valid).cloned().collect())
+    }
+}
+
+impl LedgerFile {
+    fn is_revoked(&self, verifying_key: &PublicKey) -> bool {
+        self.revoked_keys.iter().any(|id| verifying_key.0.starts_with(&id.0))
+    }
 }
 
 impl<'a> KeyLedger<'a> {
@@ -101,8 +118,7 @@ impl<'a> KeyLedger<'a> {
     }
 
     pub fn is_revoked(&self, verifying_key: &PublicKey) -> bool {
-        self.file.revoked_keys.iter().any(|id| verifying_key.0.starts_with(&id.0))
-            || self.statement.is_revoked(verifying_key)
+        self.file.is_revoked(verifying_key) || self.statement.is_revoked(verifying_key)
     }
 
     /// Signs the statement with `root`, unless it is empty, and writes both copies and then the site's statement.

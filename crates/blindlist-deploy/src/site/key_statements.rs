@@ -8,7 +8,7 @@ use blindlist_api::ApiError;
 use blindlist_protocol::{Delegation, Directory, KeyStatement, NodeId, Party, PublicKey, Signable, Signed};
 use serde::de::DeserializeOwned;
 
-use super::key_ledger::KeyLedger;
+use super::key_ledger::{DelegatedKey, KeyLedger};
 use super::node_keys::KeyRequest;
 use super::{RootKey, Site, SitePlan};
 use crate::config::{create_invalid_file_error, get_key_statement_file, read_toml};
@@ -58,6 +58,16 @@ impl Site {
             if path.exists() {
                 keys.insert(read_toml::<KeyRequest>(&path)?.verifying_key);
             }
+        }
+        let is_repeated = keys.iter().all(|key| ledger.is_revoked(key));
+        let is_elsewhere =
+            |entry: &&DelegatedKey| entry.generation != plan.spec.generation.number && hosts.contains(&entry.host);
+        if let Some(entry) = ledger.iter_valid_keys(unix_seconds).find(is_elsewhere).filter(|_| is_repeated) {
+            return Err(ApiError::InvalidRequest(format!(
+                "this site's keys of host {} are revoked already, and its valid keys of generation {} may be those of a \
+                 new machine; revoke them only if they are lost too, with the --dir of that generation",
+                entry.host, entry.generation
+            )));
         }
         let selected = ledger.iter_valid_keys(unix_seconds).filter(|entry| {
             entry.generation == plan.spec.generation.number && nodes.contains(&entry.node)

@@ -101,7 +101,7 @@ impl Site {
 
     /// Returns the report of each node that responds. A node whose key the site has revoked is not ready.
     ///
-    /// Its peers have ended its links, so it cannot learn of the revocation and may report itself as ready.
+    /// It may not have received the statement yet, and then reports itself as ready.
     pub fn fetch_reports(&self, plan: &SitePlan) -> BTreeMap<NodeId, StatusReport> {
         let (mut reports, trust) = (plan.fetch_reports(), self.read_trust().ok());
         for (&node, report) in &mut reports {

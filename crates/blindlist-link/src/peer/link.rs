@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use blindlist_runtime::{Now, Random, Time};
 
+use super::notice::{Notices, has_notice_part};
 use crate::channel::{PeerChannel, write_unsealed};
 use crate::counters::{DropCause, ReceiveCounts};
 use crate::datagram::{Header, PAYLOAD_SIZE, Trailer, TrailerKind, is_same_address};
@@ -100,6 +101,7 @@ pub(super) struct Link {
     pub config: PeerConfig,
     pub incarnation: Option<u64>,
     pub receive_counts: ReceiveCounts,
+    pub notices: Notices,
     index: u32,
     is_initiator: bool,
     prologue: Prologue,
@@ -131,6 +133,7 @@ impl Link {
             config,
             incarnation: None,
             receive_counts: ReceiveCounts::default(),
+            notices: Notices::default(),
             index: index as u32,
             is_initiator: endpoint.id < config.id,
             prologue: hash_prologue(&[&endpoint.prologue, &initiator, &responder]),
@@ -237,6 +240,9 @@ impl Link {
         buffer: &mut [u8],
         write: impl FnOnce(&mut FrameWriter),
     ) {
+        if let Some(notice) = self.notices.take_notice() {
+            endpoint.authorizer.handle_notice(&notice);
+        }
         self.discard_revoked_sessions(now, &*endpoint.authorizer);
         self.sessions.retain_mut(|session| session.peer.check_expiry(now));
         let now = now.time;
@@ -255,7 +261,12 @@ impl Link {
         };
         match self.sessions.front_mut() {
             Some(session) => session.channel.seal_tick(buffer, self.config.shape, trailer, write),
-            None => write_unsealed(buffer, self.config.shape.datagram_size, 0, trailer),
+            None => {
+                write_unsealed(buffer, self.config.shape.datagram_size, 0, trailer);
+                if has_notice_part(trailer.kind) {
+                    self.notices.write_part(&endpoint.authorizer.get_notice(self.config.id), buffer);
+                }
+            }
         }
     }
 

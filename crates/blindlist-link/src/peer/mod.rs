@@ -1,6 +1,7 @@
 //! Links between servers.
 
 mod link;
+mod notice;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::time::Duration;
 use blindlist_runtime::{Now, Random, SocketIndex, Transmit};
 
 use self::link::{Endpoint, INDEX_SHIFT, Link};
+use self::notice::has_notice_part;
 use crate::counters::{DropCause, ReceiveCounts};
 use crate::datagram::{Header, TrailerKind, is_same_address};
 use crate::handshake::{get_initiator_id, hash_prologue, read_array};
@@ -119,8 +121,7 @@ impl PeerLinks {
         }
         // The trailer of a peer that still uses the session of this node's previous process is needed too.
         if header.trailer_kind != TrailerKind::None {
-            let handled =
-                self.handle_trailer(now, source, header.trailer_kind, header.get_trailer(datagram), peer_index);
+            let handled = self.handle_trailer(now, source, &header, datagram, peer_index);
             self.endpoint.counters.record_drop(handled);
         }
         Some((peer_index?, Frames::new(&datagram[header.get_frame_range(datagram.len())])))
@@ -182,15 +183,19 @@ impl PeerLinks {
         &mut self,
         now: Now,
         source: SocketAddr,
-        kind: TrailerKind,
-        trailer: &[u8],
+        header: &Header,
+        datagram: &[u8],
         authenticated_index: Option<usize>,
     ) -> Result<(), DropCause> {
+        let (kind, trailer) = (header.trailer_kind, header.get_trailer(datagram));
         let index = authenticated_index.or_else(|| match kind {
             TrailerKind::Response => Some((get_initiator_id(trailer) >> INDEX_SHIFT) as usize),
             _ => self.find_peer(PeerId(u64::from_le_bytes(read_array(trailer))), source),
         });
         let link = get_link_mut(&mut self.links, index.ok_or(DropCause::UnknownSession)?)?;
+        if !header.is_sealed && has_notice_part(kind) && is_same_address(source, link.config.address) {
+            link.notices.read_part(datagram);
+        }
         link.handle_trailer(&mut self.endpoint, now, source, kind, trailer, authenticated_index.is_some())
     }
 

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{
-    ClientLink, FrameWriter, Frames, Listener, ListenerLimits, PeerId, RekeyPolicy, SessionId, Shape, get_route,
+    ClientLink, FrameWriter, Frames, Identity, Listener, ListenerLimits, PeerId, RekeyPolicy, SessionId, Shape,
+    get_route,
 };
 use blindlist_runtime::{Random, SeededRandom};
 use snow::params::CipherChoice;
@@ -359,4 +360,16 @@ fn independent_noise_client_interoperates() {
     let mut datagram = [&header, &buffer[..size]].concat();
     let (_, frames) = listener.handle_datagram(now, get_address(1), &mut datagram).unwrap();
     assert_eq!(frames.collect::<Vec<_>>(), [(FRAME_DATA, &[7, 8][..])]);
+}
+
+#[test]
+fn rekey_presents_a_credential_that_was_renewed_after_a_rejected_response() {
+    let mut connection = Connection::new(1);
+    connection.run_ticks(5);
+    connection.listener.set_identity(Identity::new([LISTENER_ID as u8; 32], create_credential(LISTENER_ID, 0)));
+    connection.run_ticks(20);
+    assert_eq!(connection.client.get_counters().handshakes_completed, 1);
+    connection.listener.set_identity(create_identity(LISTENER_ID));
+    connection.run_ticks(10);
+    assert_eq!(connection.client.get_counters().handshakes_completed, 2);
 }

@@ -5,7 +5,7 @@
 //! the one that the other parties contradict leaves its history.
 
 use blindlist_protocol::messages::replication::{Continuity, ReplicaReport};
-use blindlist_protocol::{CertifiedManifest, STORE_COUNT};
+use blindlist_protocol::{CertifiedManifest, Operator, STORE_COUNT, STORE_QUORUM};
 use blindlist_runtime::{Now, Task};
 
 use super::Replica;
@@ -75,6 +75,26 @@ impl Replica {
         }
     }
 
+    /// Returns whether the publisher's and an operator's keys in `certified` are revoked, and no store of that operator
+    /// has reached its version, although a quorum of them may have kept its data.
+    ///
+    /// A member of that quorum has staged a genuine version, and saves it first.
+    fn may_be_forged(&self, certified: &CertifiedManifest) -> bool {
+        let version = certified.manifest.get_unverified().compute_id();
+        let is_unconfirmed = |operator: Operator| {
+            let mut states = self.peers.list_store_states(operator);
+            if self.config.node.party == operator.into() {
+                states.push((self.pipeline.saved, self.reported_continuity >= Continuity::Stored));
+            }
+            certified.certificate[operator.index()].iter().all(|receipt| self.trust().is_revoked(receipt.delegation()))
+                && states.iter().all(|&(saved, _)| saved < version.number)
+                && states.iter().filter(|&&(saved, is_intact)| saved == 0 || !is_intact).count() < STORE_QUORUM
+        };
+        self.trust().is_revoked(certified.manifest.delegation())
+            && self.get_staged_id() != Some(version)
+            && Operator::BOTH.into_iter().any(is_unconfirmed)
+    }
+
     /// Returns how the verified chain `certificates` relates to this node's history.
     fn classify_certificates(&self, certificates: &[CertifiedManifest], now: Now) -> Lineage {
         let history = self.history();
@@ -85,6 +105,9 @@ impl Replica {
         let last_id = last.compute_id();
         if history.iter_ancestors(self.pipeline.saved).any(|entry| entry.manifest().parent == last_id) {
             return Lineage::Shared;
+        }
+        if certificates.last().is_some_and(|certified| self.may_be_forged(certified)) {
+            return Lineage::Unrelated;
         }
         if manifests.any(|manifest| history.excludes_manifest(manifest)) {
             return Lineage::Conflicting;

@@ -146,6 +146,7 @@ impl Replica {
                 self.jobs.spawn_disk(move |disk| file.read_or_remove(disk).is_ok());
             }
         }
+        self.keys.may_write = true;
         let (staged, ballot) = loaded.staged.unzip();
         (self.pipeline.saved, self.pipeline.staged, self.pipeline.summary) = (loaded.saved, staged, loaded.summary);
         (self.archive.history, self.archive.save_times) = (loaded.history, loaded.save_times);

@@ -158,7 +158,7 @@ fn revoked_node_loses_its_existing_links_and_returns_with_a_new_key() -> TestRes
     assert!(simulation.get_saved_version() > number + 1);
     let cluster = simulation.cluster();
     assert!(cluster.get_store_status(store).unwrap().replica.peers.iter().all(|peer| !peer.is_caught_up));
-    assert_eq!(cluster.get_worker_status(worker).unwrap().responsive_store_count, 1, "only the revoked store");
+    assert_eq!(cluster.get_worker_status(worker).unwrap().responsive_store_count, 0);
     assert_eq!(cluster.get_frontend_status(frontend).unwrap().lease_count, 0);
     simulation.reload_servers(Party::A, |node| nodes.contains(&node));
     simulation.finish()
@@ -456,14 +456,18 @@ fn sessions_end_with_their_delegations() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "the node has not learned of its revocation")]
-fn known_issue_411_revoked_node_reports_its_revocation_without_a_reload() {
-    let (mut simulation, node) =
-        (Simulation::start(18, Parameters::default()).unwrap(), NodeId::new(Operator::A, Role::Worker, 0));
-    let stolen = simulation.deployment().secrets[&node].clone();
-    revoke_key(&mut simulation, &stolen);
-    simulation.reload_servers(Party::A, |other| other.party == Party::A && other.role == Role::Store);
-    simulation.run_for(BEYOND_FRESHNESS).unwrap();
-    let status = simulation.get_key_status(find_host(&simulation, node)).unwrap();
-    assert!(status.is_revoked, "the node has not learned of its revocation");
+fn revoked_node_of_each_role_reports_its_revocation_without_a_reload() {
+    let mut simulation = Simulation::start(18, Parameters::default()).unwrap();
+    let mut nodes = [Role::Worker, Role::Frontend, Role::Store].map(|role| NodeId::new(Operator::A, role, 0)).to_vec();
+    nodes.push(NodeId::new_publisher(0));
+    for node in &nodes {
+        let stolen = simulation.deployment().secrets[node].clone();
+        revoke_key(&mut simulation, &stolen);
+        simulation.reload_servers(node.party, |other| other == NodeId::new(Operator::A, Role::Store, 1));
+    }
+    simulation.run_for(5 * SECOND).unwrap();
+    for node in nodes {
+        let status = simulation.get_key_status(find_host(&simulation, node)).unwrap();
+        assert!(status.is_revoked, "{node} has not learned of its revocation");
+    }
 }

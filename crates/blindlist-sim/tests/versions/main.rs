@@ -5,6 +5,7 @@ mod cluster;
 mod formats;
 mod freshness;
 mod history;
+mod keys;
 mod malicious;
 mod memory_faults;
 mod metadata;

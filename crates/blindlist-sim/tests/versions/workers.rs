@@ -7,6 +7,7 @@ use blindlist_runtime::simulation::HostId;
 use blindlist_scan::{SliceSpec, encode_slice, patch_encoded_slice};
 use blindlist_server::{SliceObject, decompress_part};
 use blindlist_server::{Store, create_coding, read_saved_version};
+use blindlist_sim::{ServerSetup, add_server};
 
 use crate::cluster::*;
 
@@ -207,4 +208,24 @@ fn reload_adds_and_removes_cells() {
     assert!(
         cluster.world.with_node(A[0], |store: &mut Store, now| store.reload(&config, &secret, now)).unwrap().is_err()
     );
+}
+
+#[test]
+#[should_panic(expected = "the worker has replaced the other deployment's table")]
+fn known_issue_117_worker_keeps_a_foreign_table_of_a_release_without_owner_files() {
+    let [(mut cluster, worker), (other, _)] = [20, 21].map(|seed| {
+        let (mut cluster, node) = (start_with_worker_lane(seed), NodeId::new(Operator::A, Role::Worker, 0));
+        let worker = add_server(&mut cluster.world, &cluster.deployment, node, ServerSetup::start_worker);
+        cluster.start_hosts(&[worker]);
+        cluster.wait_until("the worker has a table", |cluster| !cluster.list_file_names(worker, ".slice0").is_empty());
+        (cluster, worker)
+    });
+    let mut image = other.world.get_disk(worker).get_image();
+    image.remove("owner").unwrap();
+    cluster.crash_hosts(&[worker]);
+    cluster.world.get_disk(worker).restore_image(&image);
+    cluster.start_hosts(&[worker]);
+    cluster.run_for(TIMEOUT);
+    let [actual, expected] = [cluster, other].map(|cluster| cluster.list_file_names(worker, ".slice0"));
+    assert_eq!(actual, expected, "the worker has replaced the other deployment's table");
 }

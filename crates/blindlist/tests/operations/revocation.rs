@@ -43,6 +43,21 @@ fn push_of_one_generation_revokes_in_the_running_nodes_of_the_other() {
 }
 
 #[test]
+fn push_fails_while_a_generation_with_valid_keys_has_no_site_beside_it() {
+    let rehearsal = Rehearsal::configure("");
+    create_second_generation(&rehearsal);
+    revoke_keys(&rehearsal, "g2", "a-store-1");
+    let push_after = |script| rehearsal.run_script(&format!("{script}; blindlist init push --dir a/g2 >/dev/null"));
+    push_after("mv a/g1 moved").expect_error("generation 1 may still accept revoked keys");
+    push_after("ln -s ../moved a/g1").expect_exit_code(0);
+    assert!(read_statement(&rehearsal, "g1").is_revoked(&read_store_key(&rehearsal, "g2", 1)));
+    let options = [0, 1, 2].map(|index| format!("--key {}", read_store_key(&rehearsal, "g1", index))).join(" ");
+    push_after("rm a/g1").expect_error(&options);
+    revoke_keys(&rehearsal, "g2", &options);
+    push_after("true").expect_exit_code(0);
+}
+
+#[test]
 fn forked_statements_of_two_generations_fail_a_push_until_signing_merges_them() {
     let rehearsal = Rehearsal::configure("");
     create_second_generation(&rehearsal);
@@ -71,6 +86,17 @@ fn revocation_of_a_host_covers_installed_and_pending_keys_and_other_generations(
     assert_eq!(keys.map(|key| statement.is_revoked(&key)), [true; 3]);
     rehearsal.run_sections(&["Replace the stolen key"]);
     assert!((0..3).all(|index| !statement.is_revoked(&read_store_key(&rehearsal, "g1", index))));
+}
+
+#[test]
+fn second_revocation_of_a_host_keeps_the_new_keys_of_the_other_generation() {
+    let rehearsal = Rehearsal::configure("");
+    create_second_generation(&rehearsal);
+    rehearsal.run_sections(&["A stolen key", "Replace the stolen key"]);
+    let script = "blindlist init revoke --dir a/g2 --root-key a/offline/root.toml --host a-1";
+    rehearsal.run_script(script).expect_error("are revoked already");
+    rehearsal.run_script("sign_offline a").expect_exit_code(0);
+    assert!(!read_statement(&rehearsal, "g1").is_revoked(&read_store_key(&rehearsal, "g1", 1)));
 }
 
 #[test]

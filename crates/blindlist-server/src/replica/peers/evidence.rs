@@ -107,6 +107,12 @@ impl Peers {
         })
     }
 
+    /// Returns the saved number that each other store of `operator` has reported, and whether it has lost no data.
+    pub fn list_store_states(&self, operator: Operator) -> Vec<(u64, bool)> {
+        let reports = self.iter_reports().filter(|(_, node, _)| node.party == operator.into());
+        reports.map(|(index, _, report)| (report.saved, self.peers[index].has_continuity(Continuity::Stored))).collect()
+    }
+
     pub fn count_conflicting_own_stores(&self) -> usize {
         let own_stores = self.peers.iter().filter(|peer| peer.node.party == self.node.party);
         own_stores.filter(|peer| peer.process.lineage == Lineage::Conflicting).count()
