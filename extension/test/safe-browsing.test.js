@@ -205,6 +205,7 @@ for (const options of [[], ["--prefilter"]]) {
         createBody([], { threatEntries: [{ hash: "AAAA" }] }),
         createBody(["<http://phishing.test/>"]),
         createBody([], { threatEntrys: [{ url: "phishing.test" }] }),
+        { threatInfo: {}, threatEntries: [{ url: "phishing.test" }] },
         {},
       ];
       for (const body of [...bodies.map((body) => JSON.stringify(body)), "{", `${JSON.stringify(createBody([]))}x`]) {

@@ -85,8 +85,9 @@ impl KeyTracker {
         Operator::BOTH.into_iter().all(|operator| self.has_current_link(operator))
     }
 
+    /// `trust` takes each statement of the links that extends the kept one. The serial of another proves nothing.
     fn has_current_link(&self, operator: Operator) -> bool {
-        self.link_trust.get_key_serial(operator.into()) >= self.trust.get_key_serial(operator.into())
+        self.link_trust.get_key_digest(operator.into()) == self.trust.get_key_digest(operator.into())
     }
 
     /// Records the `status` of the member `member_index` of `link`, for the request sent at `request_time`.

@@ -8,12 +8,13 @@ use blindlist_runtime::Time;
 pub(crate) struct OperatorSilence {
     /// For each operator, when the oldest request since its last datagram times out.
     deadlines: [Option<Time>; 2],
+    has_extension: [bool; 2],
 }
 
 impl OperatorSilence {
     /// Returns the state of new links, on which both operators must send a datagram by `deadline`.
     pub fn new(deadline: Time) -> Self {
-        Self { deadlines: [Some(deadline); 2] }
+        Self { deadlines: [Some(deadline); 2], has_extension: [false; 2] }
     }
 
     /// Records a request to `operator`, which must send a datagram within `timeout`.
@@ -29,6 +30,15 @@ impl OperatorSilence {
     /// Records a datagram from any frontend of `operator`.
     pub fn record_response(&mut self, operator: Operator) {
         self.deadlines[operator.index()] = None;
+    }
+
+    /// Gives a frontend of `operator` whose root is unknown until `deadline` to prove it. An impostor gets this only once.
+    pub fn extend_deadline(&mut self, operator: Operator, deadline: Time) {
+        if let Some(current) = &mut self.deadlines[operator.index()]
+            && !std::mem::replace(&mut self.has_extension[operator.index()], true)
+        {
+            *current = deadline.max(*current);
+        }
     }
 
     /// Returns the time from which an operator is silent unless a datagram arrives.

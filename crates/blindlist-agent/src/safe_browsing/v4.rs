@@ -53,7 +53,7 @@ pub(super) struct ClientInfo {
 }
 
 #[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
 pub(super) struct FindRequest {
     pub client: Option<ClientInfo>,
     #[serde(alias = "threat_info")]

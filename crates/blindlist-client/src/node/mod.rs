@@ -245,6 +245,8 @@ impl Node for ClientNode {
         let is_authenticated = link.is_authenticated(member_index);
         if is_authenticated && (frames.is_some() || link.has_answered(member_index)) {
             self.silence.record_response(operator);
+        } else if frames.is_some() || !is_authenticated && link.has_answered(member_index) {
+            self.silence.extend_deadline(operator, now.time + VERSION_TIMEOUT);
         }
         let Some(frames) = frames else { return self.check_new_sessions(now.time) };
         let frame_source = FrameSource { operator, member_index, serving_mask: link.get_serving_mask() };

@@ -132,13 +132,15 @@ impl Check {
         self.send_update(now, CheckUpdate::Final(CheckResult::Refused { reason, suspected: self.is_suspected }));
     }
 
-    /// Keeps the first, most specific `capacity` of `targets` if the prefilter matches them all.
+    /// Keeps the first, most specific `capacity` of `targets` if the prefilter matches them all. Cached records count.
     ///
     /// One record decides the verdict. If there is none among them, the next attempt continues with the others.
     pub(super) fn defer_excess_targets(&mut self, targets: &mut Vec<LookupTarget>, capacity: usize) {
+        let has_excess = self.matches.len() + targets.len() > capacity;
         // After a restart, the lookups must fit the slots for which the client is sure to keep a version.
         let capacity =
             if self.is_admitted { capacity.min((capacity / 2).max(RUN_SLOT_COUNT as usize)) } else { capacity };
+        let capacity = if has_excess { capacity.saturating_sub(self.matches.len()) } else { capacity };
         self.has_deferred_targets =
             targets.len() > capacity && targets.iter().all(|target| self.filter_matches.contains(&target.hash));
         if self.has_deferred_targets {

@@ -111,11 +111,11 @@ impl CheckQueue {
             }
         }
         check.report_suspected(now);
-        if targets.take_if(|targets| targets.is_empty()).is_some() && self.answered_version.record_answer(version) {
-            return check.send_answer(now, self.version);
-        }
         if let Some(targets) = &mut targets {
             check.defer_excess_targets(targets, self.capacity);
+        }
+        if targets.take_if(|targets| targets.is_empty()).is_some() && self.answered_version.record_answer(version) {
+            return check.send_answer(now, self.version);
         }
         check.report_first_match(now, version);
         if let Err(reason) = self.admit_check(now, &mut check, targets.as_deref().unwrap_or_default()) {

@@ -361,6 +361,24 @@ fn prefilter_matches_beyond_the_capacity_are_looked_up_until_one_is_listed() {
 }
 
 #[test]
+fn repeated_check_with_more_matches_than_the_capacity_is_answered_from_the_cache() {
+    let mut fixture = Fixture::new(5);
+    for expected_count in [5, 0] {
+        let target = blindlist_url::CheckTarget::parse(b"http://a.test/1/2/3/page?query").unwrap();
+        let mut check = Check::new(0, CallerId(0), target, fixture.now + TIMEOUT, fixture.sender.clone());
+        check.filter_matches = check.get_hashes().to_vec();
+        fixture.plan_check(check);
+        let lookups = fixture.take_lookups(6);
+        assert_eq!(lookups.len(), expected_count);
+        for lookup in lookups {
+            let record = Box::new(Record::new(lookup.target.hash, ThreatType::Malware, "").unwrap());
+            fixture.queue.complete_lookup(fixture.now, lookup, Ok(Some(record)), Time::MAX);
+        }
+        assert_eq!(fixture.take_outcomes(), [(0, Ok(1))]);
+    }
+}
+
+#[test]
 fn link_thread_leaves_the_answers_and_refusals_of_many_checks_to_the_worker() {
     const CHECK_COUNT: u64 = 1000;
     let no_fresh_version = Refusal::NoFreshVersion { filter_age: None };

@@ -9,6 +9,7 @@ mod malicious;
 mod planted;
 mod pool;
 mod privacy;
+mod provisional_sessions;
 mod restores;
 mod seeds;
 mod version_window;

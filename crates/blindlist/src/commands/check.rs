@@ -69,14 +69,16 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 
 /// Refuses a `line` that is not listed as one URL, unless its `column` is not listed either.
 fn merge_column_report(line: CheckReport, column: CheckReport) -> CheckReport {
-    match column.status {
+    let is_dangerous = line.suspected || column.suspected || column.status == CheckStatus::Listed;
+    let report = match column.status {
         _ if line.status != CheckStatus::NotListed || column.code == Some(RefusalCode::InvalidUrl) => line,
         CheckStatus::NotListed => line,
         CheckStatus::Listed => {
             CheckReport::from_refusal(line.url, RefusalCode::InvalidUrl, LISTED_COLUMN_REASON.to_owned(), false)
         }
         CheckStatus::Refused => CheckReport { url: line.url, ..column },
-    }
+    };
+    CheckReport { suspected: is_dangerous && report.status == CheckStatus::Refused, ..report }
 }
 
 /// Returns one line for a terminal: the verdict, the URL, and the matches or the reason.

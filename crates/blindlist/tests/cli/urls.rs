@@ -73,6 +73,7 @@ fn line_whose_first_column_is_listed_is_never_not_listed() {
     let outcomes: Vec<_> =
         reports.iter().map(|report| (report["url"].as_str().unwrap(), get_outcome(report))).collect();
     assert_eq!(outcomes, cases);
+    assert_eq!(reports[0]["suspected"], true);
     assert_eq!(fixture.check_urls(cases[0].0), ["not_listed"], "an argument is exactly one URL");
 }
 
