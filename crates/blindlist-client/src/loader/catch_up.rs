@@ -26,8 +26,8 @@ const MIN_LARGE_ROUTE_BYTES: u64 = 1 << 20;
 pub(super) struct Need {
     /// The prefilter that the links have accepted.
     pub filter: Option<VersionedFilter>,
-    /// The version of the prefilter that checks use, unless it is above the served one. Even if it is damaged or lost,
-    /// it suspects URLs that an older one lacks.
+    /// With links, the version of the prefilter that checks use, unless it is above a served one. Even if it is damaged
+    /// or lost, it suspects URLs that an older one lacks.
     pub held_number: Option<u64>,
     /// The newest version that both operators serve. Without one the target is the pointer's version.
     pub served_number: Option<u64>,

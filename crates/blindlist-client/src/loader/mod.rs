@@ -70,8 +70,8 @@ fn fetch_dated_pointer(
 }
 
 /// See [`Need::held_number`].
-fn get_held_number(checker: &Checker, served_number: Option<u64>) -> Option<u64> {
-    checker.get_filter_number().filter(|&number| Some(number) <= served_number)
+fn get_held_number(checker: &Checker, served_number: Option<u64>, has_links: bool) -> Option<u64> {
+    checker.get_filter_number().filter(|&number| has_links && served_number.is_none_or(|served| number <= served))
 }
 
 struct Source {
@@ -187,7 +187,7 @@ impl FilterLoader {
                 return now.time;
             }
             let now = read_clock();
-            let held_number = get_held_number(checker, need.served_number);
+            let held_number = get_held_number(checker, need.served_number, self.has_links);
             let is_older = |filter: &VersionedFilter| Some(filter.get_number()) < held_number;
             if let Ok(StepOutcome::Complete(filter)) = &result
                 && !is_older(filter)
@@ -278,7 +278,7 @@ impl FilterLoader {
         let follows_pointer = served_number.is_none() && now.time >= self.poll_time && (is_stale || !self.has_links);
         let need = Need {
             filter: filter.cloned(),
-            held_number: get_held_number(checker, served_number),
+            held_number: get_held_number(checker, served_number, self.has_links),
             served_number,
             served_id,
             is_listing_expected: false,
