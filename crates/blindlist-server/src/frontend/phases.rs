@@ -82,6 +82,11 @@ impl PhaseTable {
         self.get_phase_count() > self.max_wait_ticks + 1
     }
 
+    /// Returns the last batch tick that meets the deadline of a request that arrives before `next_tick`.
+    pub fn get_last_timely_tick(&self, next_tick: u64) -> u64 {
+        next_tick + self.max_wait_ticks as u64
+    }
+
     /// Returns the sessions with or without a reservation whose batch is forwarded in `tick`.
     pub fn get_sessions(&self, tick: u64, is_reserved: bool) -> &[u32] {
         self.sessions.get_list(Phase { index: self.get_phase_index(tick), is_reserved }.get_list_index())

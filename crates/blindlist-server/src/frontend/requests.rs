@@ -38,6 +38,8 @@ pub(super) struct Request {
     pub sequence: u32,
     /// The batch tick from which the response may leave. It is set when the session's batch comes up.
     pub due_tick: Option<u64>,
+    /// The last batch tick from which a response meets the deadline.
+    last_batch_tick: u64,
     pub is_in_forward_queue: bool,
     /// Whether its slots have the lowest priority, so that they take only capacity that no other client needs.
     pub uses_spare_capacity: bool,
@@ -48,9 +50,17 @@ pub(super) struct Request {
 }
 
 impl Request {
-    pub fn new(sequence: u32, slot_count: usize, uses_spare_capacity: bool) -> Self {
+    pub fn new(sequence: u32, slot_count: usize, last_batch_tick: u64, uses_spare_capacity: bool) -> Self {
         let slots = std::iter::repeat_with(|| None).take(slot_count).collect();
-        Self { sequence, due_tick: None, is_in_forward_queue: false, uses_spare_capacity, slots, next_slot_index: 0 }
+        Self {
+            sequence,
+            due_tick: None,
+            last_batch_tick,
+            is_in_forward_queue: false,
+            uses_spare_capacity,
+            slots,
+            next_slot_index: 0,
+        }
     }
 }
 
@@ -160,6 +170,14 @@ impl PendingRequests {
     pub fn find_slot(&mut self, address: &SlotAddress) -> Option<&mut Slot> {
         let slots = &mut self.find_request(address.sequence.get())?.slots;
         slots.get_mut(usize::from(address.slot_index.get()))?.as_mut().filter(|slot| slot.address == *address)
+    }
+
+    /// Returns whether the oldest request that waits for a batch would be on time in that of `tick`.
+    pub fn can_wait_for_batch(&self, tick: u64) -> bool {
+        self.requests
+            .iter()
+            .find(|request| request.due_tick.is_none())
+            .is_some_and(|request| tick <= request.last_batch_tick)
     }
 
     /// Gives the oldest request that waits for a batch its `due_tick`, and returns its sequence number.

@@ -95,6 +95,14 @@ fn request_after_an_unauthenticated_datagram_is_observed() {
     run_seed(10_002_729).unwrap();
 }
 
+/// Jitter brings two requests of one session into one batch, at a tick whose responses cannot wait.
+#[test]
+fn two_requests_before_one_batch_lose_no_slot() {
+    for seed in [10_004_880, 10_006_706, 10_007_743] {
+        run_seed(seed).unwrap();
+    }
+}
+
 /// With a freshness bound of 11 ticks, a client adopts a version that has been superseded for two, and a check needs four slots.
 #[test]
 fn short_freshness_bound_leaves_room_for_four_slots_on_a_superseded_version() {

@@ -10,7 +10,7 @@ use blindlist_runtime::Time;
 
 use super::{ClientSet, QueuedRequest};
 use crate::frontend::request_rate::{RateClass, compute_priority};
-use crate::frontend::requests::{DueSlot, Request, Slot};
+use crate::frontend::requests::{DueSlot, PendingRequests, Request, Slot};
 use crate::frontend::session::ClientSession;
 use crate::frontend::workers::{SlotAnswers, SlotKeys, Workers};
 
@@ -51,7 +51,8 @@ impl ClientSet {
                 // A request that missed its batch would take the batch of this one, and so on for ever.
                 pending.requests.retain(|request| request.due_tick.is_some());
             }
-            let request = Request::new(sequence, self.slot_count, class != RateClass::Conforming);
+            let last_batch_tick = self.phases.get_last_timely_tick(self.next_tick);
+            let request = Request::new(sequence, self.slot_count, last_batch_tick, class != RateClass::Conforming);
             pending.add_request(request, max_requests);
         }
         if pending.find_request(sequence).is_none() {
@@ -120,14 +121,17 @@ impl ClientSet {
         (self.next_tick, self.last_tick_time) = (tick + 1, Some(now));
         let request_capacity = self.batch_slot_count.div_ceil(self.slot_count);
         for batch_tick in first_tick..=tick {
-            self.schedule_requests(batch_tick, true, None);
+            self.schedule_requests(batch_tick, true, None, |_| true);
         }
         for batch_tick in first_tick..=tick {
-            self.schedule_requests(batch_tick, false, Some(request_capacity * (tick - first_tick + 1) as usize));
+            let max_queue_length = request_capacity * (tick - first_tick + 1) as usize;
+            self.schedule_requests(batch_tick, false, Some(max_queue_length), |_| true);
         }
-        // A second request of a session, which drains its backlog.
+        // A second request of a session, which drains its backlog. Without slack, one response would have to carry both.
+        let (has_slack, next_batch_tick) = (self.timing.slack > 0, tick + self.timing.period);
+        let is_drained = |pending: &PendingRequests| has_slack || !pending.can_wait_for_batch(next_batch_tick);
         for is_reserved in [true, false] {
-            self.schedule_requests(tick, is_reserved, Some(request_capacity));
+            self.schedule_requests(tick, is_reserved, Some(request_capacity), is_drained);
         }
         let mut batch = Vec::with_capacity(self.batch_slot_count.min(self.forward_queue.len() * self.slot_count));
         while let Some(&QueuedRequest { session_index, sequence }) = self.forward_queue.front() {
@@ -166,12 +170,19 @@ impl ClientSet {
     /// Queues one waiting request of each reserved or unreserved session in the phase of `tick`.
     ///
     /// With a `max_queue_length`, the requests use spare capacity only.
-    fn schedule_requests(&mut self, tick: u64, is_reserved: bool, max_queue_length: Option<usize>) {
+    fn schedule_requests(
+        &mut self,
+        tick: u64,
+        is_reserved: bool,
+        max_queue_length: Option<usize>,
+        is_selected: impl Fn(&PendingRequests) -> bool,
+    ) {
         for &session_index in self.phases.get_sessions(tick, is_reserved) {
             if max_queue_length.is_some_and(|length| self.forward_queue.len() >= length) {
                 break;
             }
             if let Some(ClientSession { pending: Some(pending), .. }) = &mut self.sessions[session_index as usize]
+                && is_selected(pending)
                 && let Some(sequence) = pending.schedule_request(tick + self.timing.delay, max_queue_length.is_some())
             {
                 self.forward_queue.push_back(QueuedRequest { session_index, sequence });
