@@ -104,13 +104,9 @@ statusListeners.add(({ protection }) => {
   void chrome.action.setTitle({ title: `Blindlist: ${describeProtection(protection).title}` });
 });
 
-chrome.webNavigation.onCreatedNavigationTarget.addListener(({ tabId, sourceTabId }) => {
-  const tab = getTab(tabId);
-  tab.openerChecks = getTab(sourceTabId).getDownloadSource().checks;
-  // The tab's first request can precede this event.
-  tab.navigation?.sourceChecks.push(...tab.openerChecks);
-  tab.addEmptyDocument();
-});
+chrome.webNavigation.onCreatedNavigationTarget.addListener(({ tabId, sourceTabId }) =>
+  getTab(tabId).setOpener(getTab(sourceTabId)),
+);
 
 // Only content scripts connect.
 chrome.runtime.onConnect.addListener(({ name: url, sender: { tab, origin = "null" } = {} }) => {
@@ -147,6 +143,8 @@ chrome.webRequest.onBeforeRequest.addListener(
         ? (tab.navigation ?? startNavigation(tab, url))
         : new RedirectChain(tab, url).registerChain();
       Object.assign(chain, { requestId, isPrerender, caller: getCaller(initiator) });
+      // A page in another tab can navigate this one, as by a link with a named target.
+      if (isNavigation && initiator && !tab.hasOrigin(initiator)) chain.sourceChecks = [];
     }
     chain.isSubmission ||= method !== "GET";
     chain.addUrl(url);
@@ -189,8 +187,10 @@ chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url, transitionT
   retainPage(tab);
   tab.unreportedOrigins = new Set();
   if (/^(file|data|chrome-extension):/.test(url) && !url.startsWith(location.origin)) addUnobservedPage(tab, url);
-  // The opener has written such a document.
-  if (!/^(about|blob):/.test(url)) tab.openerChecks = [];
+  // The opener or the previous page has written such a document.
+  const isWritten = /^(about|blob):/.test(url) && !transitionQualifiers.includes("forward_back");
+  const creatorChecks = isWritten ? tab.getDownloadSource().checks : [];
+  tab.openerChecks = creatorChecks.filter(({ verdict }) => verdict?.status !== "not_listed");
   if (tab.activeWarning) {
     tab.navigation?.checkUrls();
     return tab.handleWarningCommit(tab.activeWarning, url);
@@ -241,9 +241,15 @@ chrome.downloads.onCreated.addListener(async (download) => {
   chain.checkUrls();
   // The page that the user leaves by typing an address has not started the download.
   const isByUser = chain.caller === BROWSER_CALLER;
+  // Neither has a page whose tab another one of its origin navigates. A referrer without a path identifies no page.
+  const isReferrer = (/** @type {UrlCheck} */ { url }) => isSameUrl(download.referrer, url);
+  const isByOtherTab =
+    /^https?:\/\/[^/]+\/./.test(download.referrer) &&
+    knownChain?.sourceChecks.some(isReferrer) === false &&
+    [...tabs.values()].some((other) => other !== chain.tab && other.pageChecks.some(isReferrer));
   // A verdict deletes the file only if it applies to every page that can have started the download.
   const commonChecks = sources[0]?.checks.filter((check) => sources.every(({ checks }) => checks.includes(check)));
-  const sourceChecks = isByUser ? [] : (knownChain?.sourceChecks ?? commonChecks ?? []);
+  const sourceChecks = isByUser || isByOtherTab ? [] : (knownChain?.sourceChecks ?? commonChecks ?? []);
   const addDownload = (/** @type {UrlCheck} */ check) => check.tab.addDownload(check, download.id);
   chain.checks.forEach(addDownload);
   // The browser sets `byExtensionId` only after this event.

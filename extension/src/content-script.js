@@ -24,3 +24,6 @@ if (!navigation.currentEntry) {
 }
 // Neither does "Save image as" cause one.
 addEventListener("contextmenu", () => reportDownload(""), { capture: true });
+// A page from the back/forward cache or a prerender commits after its frames, and a commit resets their reports.
+addEventListener("pageshow", ({ persisted }) => persisted && reportDownload(""), { capture: true });
+addEventListener("prerenderingchange", () => reportDownload(""), { capture: true });

@@ -7,10 +7,19 @@ const pendingChecks = new Set();
 /** @type {Set<number>} The downloads that may still complete, because their cancellation came too late. */
 const cancelledIds = new Set();
 
+/** Returns whether a later download has taken the path of the download `id`. @param {number} id */
+async function isFileReplaced(id) {
+  const [{ filename = "", endTime = "" } = {}] = await chrome.downloads.search({ id });
+  if (!filename || !endTime) return false;
+  const downloads = await chrome.downloads.search({ filename, state: "complete" });
+  return downloads.some((other) => other.filename === filename && (other.endTime ?? "") > endTime);
+}
+
 /** Cancels the download `id` and deletes its file. @param {number} id */
 export async function removeDownload(id) {
   cancelledIds.add(id);
   await chrome.downloads.cancel(id);
+  if (await isFileReplaced(id)) return;
   // It fails unless the download was complete, and the cancellation has then removed the partial file.
   await chrome.downloads.removeFile(id).catch(() => {});
 }

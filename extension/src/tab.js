@@ -40,7 +40,7 @@ export class Tab {
   #deferredChecks = [];
   /** @type {UrlCheck[]} The checks of the URLs that led to the current document. That of its URL is last. */
   pageChecks = [];
-  /** @type {UrlCheck[]} The checks of the page that opened this tab, until the tab has a page of its own. */
+  /** @type {UrlCheck[]} The checks of the page that created the current empty or `blob:` document. */
   openerChecks = [];
   /** @type {Set<string>} The origins from which the page can start a download that no event or content script reports. */
   unreportedOrigins = new Set();
@@ -108,6 +108,7 @@ export class Tab {
       startTime: Date.now(),
       previousUrl,
       downloadIds: [],
+      openedTabs: [],
     };
     this.#openChecks.add((this.latestCheck = check));
     if (isSameDocument) this.#deferCheck(check);
@@ -149,6 +150,7 @@ export class Tab {
   async #setVerdict(check, verdict) {
     check.verdict = verdict;
     this.#submitDeferredCheck();
+    check.openedTabs.forEach((tab) => tab.#checkOpenerUrl(check, verdict));
     this.updateBadge();
     this.#updateDownloads(check);
     if (getSeverity(verdict) !== Severity.UNCHECKED) {
@@ -164,6 +166,36 @@ export class Tab {
     // An answer can follow `agent_unavailable`.
     if (getSeverity(verdict) <= Severity.UNCHECKED && verdict.code !== "agent_unavailable")
       this.#openChecks.delete(check);
+  }
+
+  /** Makes this new tab a part of the page of `opener`, which can write into it until it commits a page. @param {Tab} opener */
+  setOpener(opener) {
+    this.openerChecks = opener.getDownloadSource().checks;
+    // The tab's first request can precede its creation event.
+    this.navigation?.sourceChecks.push(...this.openerChecks);
+    opener.unreportedOrigins.forEach((origin) => this.unreportedOrigins.add(origin));
+    this.addEmptyDocument();
+    for (const check of this.openerChecks) {
+      const { verdict } = check;
+      if (verdict?.status !== "listed" && verdict?.status !== "not_listed") check.openedTabs.push(this);
+      if (verdict && verdict.status !== "refused") this.#checkOpenerUrl(check, verdict);
+    }
+  }
+
+  /** Repeats the opener's `check` in this tab if its `verdict` warns. The caller's cache or lookup answers it. @param {UrlCheck} check @param {Verdict} verdict */
+  #checkOpenerUrl(check, verdict) {
+    const { url, caller, isRedirect, isSubmission } = check;
+    if (this.isClosed || !this.openerChecks.includes(check) || this.pageChecks.some((own) => own.url === url)) return;
+    if (getSeverity(verdict) <= Severity.UNCHECKED || check.tab.isAccepted(url, verdict)) return;
+    this.setPageChecks([this.checkNavigation({ url, caller, isRedirect, isSubmission }), ...this.pageChecks]);
+  }
+
+  /** Returns whether the page or one of its frames can have `origin`. @param {string} origin */
+  hasOrigin(origin) {
+    const { checks, unreportedOrigins } = this.getDownloadSource();
+    return (
+      origin === "null" || unreportedOrigins.has(origin) || checks.some(({ url }) => isSameUrl(getOrigin(url), origin))
+    );
   }
 
   /** @returns {DownloadSource} */

@@ -57,6 +57,8 @@ interface UrlCheck extends CheckedNavigation {
   previousUrl?: string;
   /** The downloads that a listed verdict deletes. */
   downloadIds: number[];
+  /** The tabs that its page has opened before the answer. */
+  openedTabs: import("./tab.js").Tab[];
 }
 
 /** A page, with its frames, as the possible initiator of a download. */
