@@ -6,8 +6,11 @@
 
 **Cause.** `downloads.removeFile` unlinks the stored path, whatever file has it.
 
-**Fix.** The file stays if a download with the same path has completed later. The API cannot tell that another program has replaced it.
+**Fix.** The file stays if a download with the same path has completed later.
 
-**Test.** The scenario `reused_file_name_is_deleted`.
+**Open.** A file that another program has put at that path is still deleted. An extension cannot read a file's identity, size or time: `exists` only tells whether the path had a file at the browser's latest check.
+Sparing every complete download would bring bug 205 back.
+
+**Test.** The scenario `reused_file_name_is_deleted`. `replaced_file_is_deleted` is expected to fail.
 
 **Cost.** None.

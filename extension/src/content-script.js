@@ -3,11 +3,19 @@
 
 /** Above the length that `download-source.js` compares. */
 const MAX_REPORT_LENGTH = 1024;
+/** Each report takes time of the browser's main thread, and a page can cause any number. */
+const MAX_REPORTS_PER_SECOND = 20;
+
+let intervalStart = 0;
+let reportCount = 0;
 
 /** @param {string} url Empty if the document can start a download without a further report. */
 function reportDownload(url) {
+  if (performance.now() > intervalStart + 1000) [intervalStart, reportCount] = [performance.now(), 0];
+  if (++reportCount > MAX_REPORTS_PER_SECOND) return;
+  const name = reportCount < MAX_REPORTS_PER_SECOND ? url.slice(0, MAX_REPORT_LENGTH) : "";
   // The ID is unset once the extension has been disabled or updated.
-  if (chrome.runtime?.id) chrome.runtime.connect({ name: url.slice(0, MAX_REPORT_LENGTH) }).disconnect();
+  if (chrome.runtime?.id) chrome.runtime.connect({ name }).disconnect();
 }
 
 navigation.addEventListener("navigate", ({ isTrusted, downloadRequest, destination }) => {

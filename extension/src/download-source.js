@@ -16,9 +16,16 @@ function getReportKey(url) {
   return url.slice(0, COMPARED_URL_LENGTH).split("#", 1)[0];
 }
 
+/** Returns the origin of a URL with a host, or of the creator of a `blob:` URL. @param {string} url */
+function findOrigin(url) {
+  return url.match(/^(?:blob:|filesystem:)?(null|[\w-]+:\/\/[^/]*)/)?.[1];
+}
+
 /** Records that a download of `url` would come from the current page of `tab`. @param {import("./tab.js").Tab} tab @param {string} url */
 export function addReport(tab, url) {
-  if (reports.push({ key: getReportKey(url), source: tab.getDownloadSource() }) > MAX_REPORT_COUNT) reports.shift();
+  if (reports.push({ key: getReportKey(url), source: tab.getDownloadSource() }) <= MAX_REPORT_COUNT) return;
+  const [{ key, source }] = reports.splice(0, 1);
+  source.unreportedOrigins.add(findOrigin(key) ?? findOrigin(source.checks.at(-1)?.url ?? "") ?? "null");
 }
 
 /** Keeps the current page of `tab` for the downloads that it has started. @param {import("./tab.js").Tab} tab */
@@ -36,7 +43,7 @@ export function takeDownloadSources({ url, referrer }, tabs) {
   const reportKey = getReportKey(url);
   const reportIndex = reports.findLastIndex(({ key }) => key === reportKey);
   if (reportIndex >= 0) return reports.splice(reportIndex, 1).map(({ source }) => source);
-  const origin = (url.startsWith("data:") ? referrer : url).match(/null|[\w-]+:\/\/[^/]*/)?.[0];
+  const origin = findOrigin(url.startsWith("data:") ? referrer : url);
   const runningTabs = tabs.filter((tab) => Date.now() < tab.pagePause.startTime + DOWNLOAD_START_MARGIN_MS);
   return [...runningTabs.map((tab) => tab.getDownloadSource()), ...recentPages].filter(({ unreportedOrigins }) =>
     origin ? unreportedOrigins.has(origin) : unreportedOrigins.size > 0,
