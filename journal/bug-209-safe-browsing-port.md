@@ -7,10 +7,12 @@
 **Cause.** The agent bound the port itself, and runs without the privilege to bind one below 1024.
 
 **Fix.** The agent takes its listener from systemd's socket activation. The package has `blindlist-agent@.socket` with port 983, which systemd holds across restarts of the agent,
-and which no unprivileged user can bind even when that unit is stopped. `safe_browsing_address` must have a port below 1024 too,
-since Google's clients cannot authenticate a server on plain HTTP. With another port, or one that it cannot bind, the agent logs an error and serves only its Unix socket.
+and which no unprivileged user can bind even when that unit is stopped. The manual and `cluster up` use a port below 1024 for `safe_browsing_address` too,
+since Google's clients cannot authenticate a server on plain HTTP. If it cannot bind that, the agent logs an error and serves only its Unix socket.
 
-**Test.** `free_port_that_any_user_can_bind_is_not_served`, and the scenario `plain_safe_browsing_port_taken` for a local cluster. `known_safe_browsing_port_taken` holds the unit's port and passes it as systemd does,
+**Test.** The scenario `plain_safe_browsing_port_taken` for a local cluster. `known_safe_browsing_port_taken` holds the unit's port and passes it as systemd does,
 and then releases even that before the other process tries to bind it. No test runs the unit under a real systemd; `systemd-analyze verify` checks it.
 
-**Cost.** Enabling the unit needs root. `safe_browsing_address` needs root or `CAP_NET_BIND_SERVICE`, so the local cluster of another user has no Safe Browsing API.
+**Cost.** Enabling the unit needs root. A low port needs root or `CAP_NET_BIND_SERVICE`, so the local cluster of another user has no Safe Browsing API until its agent's file names a port.
+
+**Failed attempt.** The agent at first refused any higher port. After an upgrade its callers would still have used that port, which any user could then take at any time.

@@ -18,7 +18,7 @@ export const BINARY_PATH = process.env.BLINDLIST ?? join(EXTENSION_DIRECTORY, ".
 
 export class Cluster {
   directory = "";
-  safeBrowsingUrl = "";
+  #startOutput = "";
   /** @type {string | undefined} */
   #agentAddress;
 
@@ -27,12 +27,16 @@ export class Cluster {
     // The quote and the space test the script that `extension register` writes.
     this.directory = await mkdtemp(join(tmpdir(), "blindlist 'test-"));
     const { stderr } = await this.runCommand(["cluster", "up", "--list", LIST_PATH, ...options]);
-    const url = stderr.match(/http:\/\/127\.0\.0\.1:\d+\/v4\/threatMatches:find/)?.[0];
-    if (!url) throw new Error(`cluster up did not print the Safe Browsing address: ${stderr}`);
-    this.safeBrowsingUrl = url;
+    this.#startOutput = stderr;
     // A change of version during a test would clear the callers' caches.
     const version = Number(stderr.match(/ready at version (\d+)/)?.[1]);
     await waitUntil(`the agent has version ${version}`, async () => (await this.getAgentStatus()).version === version);
+  }
+
+  get safeBrowsingUrl() {
+    const url = this.#startOutput.match(/http:\/\/127\.0\.0\.1:\d+\/v4\/threatMatches:find/)?.[0];
+    if (!url) throw new Error(`cluster up printed no Safe Browsing address, which needs root: ${this.#startOutput}`);
+    return url;
   }
 
   /** @param {string[]} commandArguments */

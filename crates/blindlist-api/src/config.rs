@@ -24,7 +24,7 @@ pub struct AgentFile {
     pub client_file: PathBuf,
     /// The Unix socket that takes checks.
     pub api_socket: PathBuf,
-    /// The loopback address of the Safe Browsing API, with a port below 1024. The default is none.
+    /// The loopback address of the Safe Browsing API. Any user can take a port from 1024. The default is none.
     pub safe_browsing_address: Option<SocketAddr>,
     /// How long a Safe Browsing request waits for its records, unless it names a timeout. The default is 50 s.
     pub safe_browsing_timeout_ms: Option<u32>,

@@ -21,18 +21,14 @@ pub(crate) fn open_listener(address: Option<SocketAddr>) -> Result<Option<TcpLis
     }
     let Some(address) = address else { return Ok(None) };
     ensure!(address.ip().is_loopback(), "safe_browsing_address is {address}; expected a loopback address");
+    // Callers are configured for this port, so refusing it would leave it to other users all the time.
+    if !(1..FIRST_UNPRIVILEGED_PORT).contains(&address.port()) {
+        tracing::warn!("any user can take {address} while the agent is stopped; use blindlist-agent@.socket");
+    }
     // A failure must not stop the checks of the Unix socket.
     let log_error =
         |error: &_| tracing::error!("the Safe Browsing API is off: safe_browsing_address {address}: {error}");
-    Ok(bind_privileged_port(address).inspect_err(log_error).ok())
-}
-
-fn bind_privileged_port(address: SocketAddr) -> Result<TcpListener> {
-    ensure!(
-        address.port() < FIRST_UNPRIVILEGED_PORT && address.port() > 0,
-        "another user could take this port; use blindlist-agent@.socket, or a port below {FIRST_UNPRIVILEGED_PORT}"
-    );
-    Ok(TcpListener::bind(address)?)
+    Ok(TcpListener::bind(address).inspect_err(log_error).ok())
 }
 
 #[cfg(test)]
@@ -40,10 +36,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn free_port_that_any_user_can_bind_is_not_served() {
-        let free_address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-        for port in [0, free_address.port()] {
-            assert!(open_listener(Some(SocketAddr::new(free_address.ip(), port))).unwrap().is_none(), "port={port}");
-        }
+    fn configured_unprivileged_port_is_held_and_its_loss_is_not_fatal() {
+        let listener = open_listener(Some(([127, 0, 0, 1], 0).into())).unwrap().unwrap();
+        assert!(open_listener(Some(listener.local_addr().unwrap())).unwrap().is_none());
     }
 }
