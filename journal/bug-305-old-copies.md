@@ -13,5 +13,6 @@ A copy with a new time and earlier contents is byte for byte a deliberate undo. 
 A copy with a new time whose contents were never imported cannot be recognized; only the guard limits it. The directory's identity was rejected as evidence, because a standby would then decide differently.
 
 **Tests.** `old_copies_are_outdated_with_and_without_restarts`, `copy_of_a_removed_feed_is_outdated_until_it_is_accepted`, `older_or_missing_settings_are_outdated`, and five scenarios.
+Three `known_issue_305` tests are expected to fail: the two copies that are applied, and the deliberate revert that waits. Each names a passing test that requires the opposite result for the same files.
 
 **Cost.** Up to 8 KB of state for each feed, replicated whenever a feed changes. An exact revert of over five entries, or the deletion of `feeds.toml`, needs `feeds accept`.

@@ -17,7 +17,7 @@ No rule can separate these cuts from edits, because both give the same bytes aft
 | Has only new entries, and about as many as before | A feed that replaces its entries | OpenPhish does that |
 | Occurs twice at the same size, in different exports | A real fall | Withdrawals would wait for a person |
 | Is in a list of `publish` with up to 100 entries | Any edit | Such lists are typed |
-| Keeps over a tenth of a window whose exports share almost nothing | A smaller export | A whole file would remove the same entries |
+| Is four fifths new, and over a tenth of a window whose exports keep under a tenth on average | A smaller export | A whole file would remove nearly the same entries |
 
 The real histories of [list-guard.md](list-guard.md) were replayed without `feeds accept`. Each cell has the files after which the list differs from the file, and the longest run:
 

@@ -10,8 +10,11 @@ Earlier reviews of real feeds recorded these cases. Three are fixed:
 
 Three remain, each with a `known_issue_314` test:
 
-- An exception below a listed host needs negative records. Released clients take every record as a listing.
-- A wildcard below six labels or four directories needs expressions that no released client looks up.
-- A withdrawal whose column and value are both unknown words cannot be told from any other text.
+- An exception below a listed host. The host's unnamed pages share only the expression `host/`, which the excepted page has too, and released clients take every
+  record as a listing. So no table gives both answers. Skipping the host instead would let one exception unlist all its pages.
+- A wildcard below six labels or four directories. A client looks up a URL's exact host and its last five labels, so the subdomains share no expression that their siblings
+  lack; the same holds for paths. Every table therefore lists too little or too much. Import lists the exact name, and reports the rest.
+- A withdrawal whose column and value are both unknown words. An attempt refused every table with an unknown column of two to eight unknown words. It caught
+  `Betrug` and `Fehlalarm`, but also the sample `csv-type-indicator.csv`, whose `AppA` and `AppB` must import. Only the meaning of the words separates the two, so it was undone.
 
-No format change was attempted for the first two. All tests are in `tests/import/meanings.rs` of `blindlist-feed`.
+The first two need a new kind of record or expression in every client. All tests are in `tests/import/meanings.rs` of `blindlist-feed`.

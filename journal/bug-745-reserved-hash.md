@@ -6,8 +6,8 @@
 
 **Cause.** A publisher without feeds skipped the pass that checks for reserved hashes.
 
-**Fix.** Every publication takes that pass (bug 301). A list that already has such a record is not repaired.
+**Fix.** Every publication takes that pass (bug 301). In a list that already has such a record, a delete, a replacement, a rollback or `feeds reset` removes it.
 
-**Tests.** `reserved_hash_blocks_rollback.py`.
+**Tests.** `reserved_hash_blocks_rollback.py` and `record_with_a_reserved_hash_from_an_earlier_release_is_removed_and_cannot_return`.
 
 **Cost.** None.

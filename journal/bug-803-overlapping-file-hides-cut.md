@@ -6,7 +6,9 @@
 
 **Cause.** The fix of bug 306 looked for each file's former end in the union of all files.
 
-**Fix.** For several files, the rule for a large fall without additions applies too. A cut that comes with additions can still hide behind an
-overlapping file, up to a fifth of the list.
+**Fix.** For several files, the rule for a large fall without additions applies too. A cut with additions still hid, so the state now has each file's
+count too. A file that has another end and a lower count than its predecessor lacks its former end, whatever the other files have.
 
-**Test.** The scenario `overlapping_file_hides_cut_publish`.
+**Cost.** If one of several files is reordered or appended to, and it and the list fall by over five, `publish` needs `--allow-shrink`.
+
+**Tests.** `cut_with_additions_is_refused_although_another_file_has_its_former_end`, and the scenario `overlapping_file_hides_cut_publish`.

@@ -6,7 +6,6 @@
 
 **Cause.** The fix of bug 110 repeats the command, which removes a feed whose file is absent.
 
-**Fix.** The command is not repeated for a publisher without `feed_directory`, and fails with that cause. A different directory that lacks the file is
-not detected.
+**Fix.** The command fails for a publisher without `feed_directory`. [Bug 887](bug-887-accept-without-feed-directory.md) completed that.
 
 **Test.** The scenario `forwarded_accept_removes_feed`.

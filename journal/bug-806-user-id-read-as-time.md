@@ -8,4 +8,4 @@
 
 **Fix.** Only a suffix that names a time counts.
 
-**Test.** The scenario `user_id_cancels_withdrawal`.
+**Test.** The scenario `user_id_cancels_withdrawal`, and `only_a_column_that_names_a_time_orders_rows`, which fails on `updated_by` if the fix is undone.

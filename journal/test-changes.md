@@ -223,3 +223,12 @@ A reader who had written none of the fixes made or read these further changes:
 | `entry_that_covers_a_popular_site_is_held_until_it_is_accepted` | `allow google.com` must fail and name the narrower entry that stays listed. | The earlier form asserted bug 307. The held entry must still be gone afterwards. |
 | `agent_moves_to_a_larger_generation_without_a_gap` | "Retire the old generation" runs with the variables of generation 2, as in the manual. | No assertion changed. |
 | The fuzz target `node_files` | The worker's new `owner` file is no table file. | The rule for every earlier file is unchanged. |
+
+## Second reading of `e6d778c` in `import/formats.rs`
+
+The reader did not write that commit.
+
+| Change | Verdict |
+|---|---|
+| `line_that_may_have_columns_is_one_entry_and_is_reported` has `,kit` and `;kit` instead of `,phishing` and `;phishing` | Accepted for the two pages, where it asserted bug 308; the delimiters and assertions are the same. **Narrower** in three points: no test required that `host/,phishing` is exactly one entry, or that quotes and `format = "plain"` make a labeled line one entry, and none had a defanged URL before a label. All are **restored** in `page_with_a_threat_label_is_listed`, and pass |
+| `other_spellings_list_the_same_entry` lost `http://a.test/x[.]y` | Accepted. It asserted bug 744. `defanged_path_lists_both_readings` still requires the literal entry, and the exact set of entries |

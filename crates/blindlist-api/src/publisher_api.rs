@@ -82,6 +82,9 @@ pub struct GuardInput {
     pub size_overrides: Option<SizeOverrides>,
     /// Whether the list holds only recent entries, so that its size varies.
     pub rolling_window: bool,
+    /// See [`ManualOptions::is_forwarded`](blindlist_sources::ManualOptions::is_forwarded).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_forwarded: bool,
     /// How each file of the changes ends.
     pub files: Vec<FileEnding>,
 }
@@ -101,7 +104,13 @@ pub enum Command {
     /// Imports the changed feeds now. Completes with the [`FeedDigests`](blindlist_sources::FeedDigests).
     PollFeeds,
     /// Accepts the present file of a feed, or its absence.
-    AcceptFeed { feed: String, dry_run: bool },
+    AcceptFeed {
+        feed: String,
+        dry_run: bool,
+        /// Whether the previous generation has removed the feed. The opposite effect is refused.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        is_removal: Option<bool>,
+    },
     /// Lists a held entry.
     AcceptEntry { url: String, dry_run: bool },
     /// Ends the effects of rollbacks and replacements, and removes unattributed entries.

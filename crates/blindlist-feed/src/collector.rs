@@ -27,13 +27,20 @@ const MIN_TITLED_LIST_SITES: usize = 3;
 pub(crate) struct Collector<'a> {
     pub options: &'a ImportOptions,
     entries: EntrySet,
+    covered_expressions: Vec<String>,
     skipped: Vec<SkippedEntry>,
     pub files: Vec<FileSummary>,
 }
 
 impl<'a> Collector<'a> {
     pub fn new(options: &'a ImportOptions) -> Self {
-        Self { options, entries: EntrySet::default(), skipped: Vec::new(), files: Vec::new() }
+        Self {
+            options,
+            entries: EntrySet::default(),
+            covered_expressions: Vec::new(),
+            skipped: Vec::new(),
+            files: Vec::new(),
+        }
     }
 
     /// Starts a file whose items (blocks of lines, records or elements) are parsed by the result of `create_parser`,
@@ -94,6 +101,7 @@ impl<'a> Collector<'a> {
         Ok(Import {
             duplicate_count: self.files.iter().map(|file| file.entry_count).sum::<u64>() - changes.len() as u64,
             changes,
+            covered_expressions: self.covered_expressions,
             skipped: self.skipped,
             skipped_count: self.files.iter().map(|file| file.skipped_count).sum(),
             files: self.files,
@@ -249,7 +257,10 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
             }
         }
         self.summary.last_entries = last_entries;
-        self.entries.append_entries(buffer.entries);
+        self.collector.covered_expressions.append(&mut buffer.covered_expressions);
+        if buffer.options.searched_expressions.is_empty() {
+            self.entries.append_entries(buffer.entries);
+        }
         self.exceptions.append(&mut buffer.exceptions);
         self.counts.rows += buffer.counts.rows;
         self.counts.skipped += buffer.counts.skipped;

@@ -96,6 +96,20 @@ pub(crate) struct Counts {
     pub unreadable: u64,
 }
 
+/// How a time is written. Times of different notations have no order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Notation {
+    /// Such as `20260201`, or Unix milliseconds.
+    Number {
+        digit_count: u8,
+    },
+    UnixSeconds,
+    Iso,
+}
+
+/// When a row was written, as a key that orders the times of its notation.
+pub(crate) type RowTime = (Notation, u64);
+
 /// The hashes with which Adblock exceptions and withdrawn rows cancel other entries of their file.
 #[derive(Default)]
 pub(crate) struct Exceptions {
@@ -106,9 +120,9 @@ pub(crate) struct Exceptions {
     /// The withdrawn rows.
     pub rows: Vec<([u8; 32], Position)>,
     /// The times of the withdrawn rows that state one.
-    withdrawal_times: HashMap<Position, u64>,
+    withdrawal_times: HashMap<Position, RowTime>,
     /// The listing rows that state a time.
-    pub listing_times: Vec<([u8; 32], u64)>,
+    pub listing_times: Vec<([u8; 32], RowTime)>,
 }
 
 impl Exceptions {
@@ -128,7 +142,8 @@ impl Exceptions {
             newest_times.entry(*hash).and_modify(|newest| *newest = Some(time).max(*newest));
         }
         self.rows.retain(|(hash, position)| {
-            self.withdrawal_times.get(position).is_none_or(|time| Some(time) >= newest_times[hash])
+            let times = self.withdrawal_times.get(position).zip(newest_times[hash]);
+            times.is_none_or(|(withdrawal, listing)| withdrawal.0 != listing.0 || withdrawal >= listing)
         });
     }
 
@@ -147,6 +162,7 @@ pub(crate) struct EntryBuffer {
     /// The last position that [`Counts::rows`] includes.
     counted_position: Option<Position>,
     pub entries: Vec<Entry>,
+    pub covered_expressions: Vec<String>,
     pub last_entry: Option<LastEntry>,
     /// The sites of the first [`MAX_ERROR_TEXT_LINKS`] entries of a plain list.
     pub first_sites: Vec<String>,
@@ -165,6 +181,7 @@ impl EntryBuffer {
             position: Position::default(),
             counted_position: None,
             entries: Vec::new(),
+            covered_expressions: Vec::new(),
             last_entry: None,
             first_sites: Vec::new(),
             skipped: Vec::new(),
@@ -215,7 +232,7 @@ impl EntryBuffer {
     }
 
     /// Cancels the file's entries for `location`, before or after this row, unless one is newer than `time`.
-    pub fn cancel_entries(&mut self, location: &Location, time: Option<u64>) {
+    pub fn cancel_entries(&mut self, location: &Location, time: Option<RowTime>) {
         self.exceptions.rows.extend(location.list_hashes().map(|hash| (hash, self.position)));
         self.exceptions.withdrawal_times.extend(time.map(|time| (self.position, time)));
     }
@@ -282,6 +299,11 @@ impl EntryBuffer {
             return Err(SkipReason::PublicSuffix);
         }
         self.count_row();
+        if let searched @ [_, ..] = &self.options.searched_expressions[..] {
+            let is_covered = |url: &&CanonicalUrl| url.get_expressions().iter().any(|parent| searched.contains(parent));
+            self.covered_expressions
+                .extend(location.list_urls().filter(is_covered).map(CanonicalUrl::get_entry_expression));
+        }
         for hash in location.list_hashes() {
             self.last_entry = Some(LastEntry { hash, line: self.position.line });
             self.entries.push(Entry { hash, threat_type, detail: detail.into(), has_operation, occurrence_count: 1 });

@@ -81,6 +81,8 @@ pub struct ImportOptions {
     pub max_file_bytes: u64,
     /// Maximum length of [`Import::skipped`]. Default: 1,000.
     pub max_skipped_samples: usize,
+    /// With any of these expressions, the import yields [`Import::covered_expressions`] and no changes. Default: none.
+    pub searched_expressions: Vec<String>,
 }
 
 impl ImportOptions {
@@ -94,6 +96,7 @@ impl ImportOptions {
             allow_empty: false,
             max_file_bytes: DEFAULT_MAX_FILE_BYTES,
             max_skipped_samples: 1000,
+            searched_expressions: Vec::new(),
         }
     }
 }

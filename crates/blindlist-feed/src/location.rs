@@ -110,9 +110,14 @@ pub struct Location {
 }
 
 impl Location {
+    /// Returns the URL of each reading. The last one is `url`.
+    pub fn list_urls(&self) -> impl Iterator<Item = &CanonicalUrl> {
+        self.literal_url.iter().chain([&self.url])
+    }
+
     /// Returns the hash of the entry of each reading.
     pub fn list_hashes(&self) -> impl Iterator<Item = [u8; 32]> {
-        self.literal_url.iter().chain([&self.url]).map(|url| hash_expression(url.as_entry_expression()))
+        self.list_urls().map(|url| hash_expression(url.as_entry_expression()))
     }
 }
 
@@ -204,10 +209,11 @@ fn parse_literal_location(text: &str) -> Result<Location, SkipReason> {
 }
 
 /// Returns whether `fragment` is a route with an identifier or parameter, as `/form/7` is. A single word, as in
-/// `/login`, is a view of the application itself.
+/// `/login`, is a view of the application itself, and phishing pages receive the victim's address in this place.
 fn is_item_route(fragment: &str) -> bool {
     let is_word_byte = |byte: u8| byte.is_ascii_lowercase() || matches!(byte, b'-' | b'_');
-    fragment.starts_with(['/', '!']) && !fragment.trim_matches(['/', '!']).bytes().all(is_word_byte)
+    let has_structure = !fragment.contains('@') && contains_any(fragment.trim_end_matches('='), b"/!?=");
+    (fragment.starts_with(['/', '!']) || has_structure) && !fragment.trim_matches(['/', '!']).bytes().all(is_word_byte)
 }
 
 /// Returns the registrable domain of `url`, or its host if it has none.

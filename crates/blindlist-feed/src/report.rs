@@ -45,6 +45,9 @@ pub struct Import {
     /// One change per hash, in ascending hash order. Of several entries with one hash, the highest
     /// [`get_specificity`](crate::get_specificity) wins, except that an entry with `op` overrides all earlier ones.
     pub changes: Vec<Change>,
+    /// The entries that one of [`searched_expressions`](crate::ImportOptions::searched_expressions) covers, cancelled
+    /// ones included.
+    pub covered_expressions: Vec<String>,
     /// The first skipped entries, in input order, at most `max_skipped_samples`.
     pub skipped: Vec<SkippedEntry>,
     /// Number of skipped entries, including those not in `skipped`.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use blindlist_feed::Location;
 use blindlist_table::Metadata;
 use blindlist_url::{CanonicalUrl, hash_expression};
 use serde::{Deserialize, Serialize};
@@ -39,13 +40,18 @@ pub fn list_exempt_hashes(metadata: &Metadata) -> Vec<Hash> {
         .collect()
 }
 
-/// Parses an argument that must name exactly one entry.
-fn parse_entry(url: &str) -> Result<CanonicalUrl, SourceError> {
+/// Parses an argument that must name exactly one entry in each of its readings.
+fn parse_entry(url: &str) -> Result<Location, SourceError> {
     let location = parse_argument(url)?;
     if location.has_host_wildcard || location.has_path_wildcard {
         return Err(SourceError::Wildcard { url: url.to_owned() });
     }
-    Ok(location.url)
+    Ok(location)
+}
+
+/// Returns the entry's expression for each reading of `url`.
+fn parse_expressions(url: &str) -> Result<Vec<String>, SourceError> {
+    Ok(parse_entry(url)?.list_urls().map(CanonicalUrl::get_entry_expression).collect())
 }
 
 impl Sources<'_> {
@@ -64,7 +70,8 @@ impl Sources<'_> {
     /// Unlists URLs and adds them to the allowlist. Fails if another entry would still list one of them. Also
     /// returns the expressions that are not listed anyway.
     pub fn allow_urls(&self, arguments: &[String]) -> Result<(Update, Vec<String>), SourceError> {
-        let urls = arguments.iter().map(|url| parse_entry(url)).collect::<Result<Vec<_>, _>>()?;
+        let locations = arguments.iter().map(|url| parse_entry(url)).collect::<Result<Vec<_>, _>>()?;
+        let urls: Vec<_> = locations.iter().flat_map(Location::list_urls).collect();
         let mut catalog = self.catalog.clone();
         let mut hashes: Vec<_> = urls.iter().map(|url| hash_expression(url.as_entry_expression())).collect();
         catalog.allowlist.extend(hashes.iter().copied().zip(urls.iter().map(|url| url.get_entry_expression())));
@@ -79,20 +86,20 @@ impl Sources<'_> {
             self.is_listed(&hash) && !catalog.allowlist.contains_key(&hash)
         };
         let mut not_listed = Vec::new();
-        for ((url, hash), argument) in urls.iter().zip(&hashes).zip(arguments) {
-            let expression = url.get_entry_expression();
-            if let Some(parent) = url.get_expressions().into_iter().find(stays_listed) {
+        for (location, argument) in locations.iter().zip(arguments) {
+            let expression = location.url.get_entry_expression();
+            if let Some(parent) = location.list_urls().flat_map(CanonicalUrl::get_expressions).find(stays_listed) {
                 return Err(SourceError::ListedParent { expression, parent });
             }
             if let Some(variant) = list_variants(&expression).into_iter().find(stays_listed) {
                 return Err(SourceError::ListedVariant { expression, variant });
             }
-            if self.is_listed(hash) {
+            if location.list_hashes().any(|hash| self.is_listed(&hash)) {
                 continue;
             }
             // A path may contain these delimiters, so several URLs can parse as one.
             let parts = argument.split([',', ';', '|', ' ', '\t', '\n']).filter_map(|part| parse_entry(part).ok());
-            if let Some(variant) = parts.flat_map(|part| part.get_expressions()).find(stays_listed) {
+            if let Some(variant) = parts.flat_map(|part| part.url.get_expressions()).find(stays_listed) {
                 return Err(SourceError::ListedVariant { expression, variant });
             }
             not_listed.push(expression);
@@ -109,12 +116,18 @@ impl Sources<'_> {
         for url in urls {
             // The allowlist may have expressions that are not valid arguments.
             let is_verbatim = self.catalog.allowlist.contains_key(&hash_expression(url));
-            let expression = if is_verbatim { url.clone() } else { parse_entry(url)?.get_entry_expression() };
-            let Exclusion { expression, is_allowlisted, is_deleted } = self.find_exclusion(expression)?;
-            if !is_allowlisted && !is_deleted {
-                return Err(SourceError::NotAllowlisted { expression });
+            let mut expressions = parse_expressions(url);
+            if is_verbatim && !expressions.as_ref().is_ok_and(|expressions| expressions.contains(url)) {
+                expressions = Ok(vec![url.clone()]);
             }
-            limits.push(Exclusion { expression, is_allowlisted: false, is_deleted: is_allowlisted });
+            let exclusions = expressions?.into_iter().map(|expression| self.find_exclusion(expression));
+            let mut exclusions = exclusions.collect::<Result<Vec<_>, _>>()?;
+            let is_allowlisted = exclusions.iter().any(|exclusion| exclusion.is_allowlisted);
+            if !is_allowlisted && !exclusions.iter().any(|exclusion| exclusion.is_deleted) {
+                return Err(SourceError::NotAllowlisted { expression: exclusions.swap_remove(0).expression });
+            }
+            let create_limit = |exclusion| Exclusion { is_allowlisted: false, is_deleted: is_allowlisted, ..exclusion };
+            limits.extend(exclusions.into_iter().map(create_limit));
         }
         Ok(self.limit_exclusions(&limits)?.0)
     }
@@ -127,7 +140,7 @@ impl Sources<'_> {
 
     /// Returns the state of each entry that [`disallow_urls`](Self::disallow_urls) may change for `urls`.
     pub fn list_exclusions(&self, urls: &[String]) -> Result<Vec<Exclusion>, SourceError> {
-        let parsed = urls.iter().flat_map(|url| parse_entry(url)).map(|url| url.get_entry_expression());
+        let parsed = urls.iter().flat_map(|url| parse_expressions(url)).flatten();
         let expressions: BTreeSet<_> = parsed.chain(urls.iter().cloned()).collect();
         expressions.into_iter().map(|expression| self.find_exclusion(expression)).collect()
     }
@@ -161,7 +174,7 @@ impl Sources<'_> {
 
     /// Lists the held entry `url`, for as long as a feed lists it.
     pub fn accept_entry(&self, url: &str) -> Result<Update, SourceError> {
-        let expression = parse_entry(url)?.get_entry_expression();
+        let expression = parse_entry(url)?.url.get_entry_expression();
         let hash = hash_expression(&expression);
         if !self.catalog.held.contains_key(&hash) {
             return Err(SourceError::NotHeld { expression });

@@ -125,6 +125,13 @@ impl FeedState {
     }
 }
 
+/// One file of a replacement of the whole list.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PublishedFile {
+    pub last_entries: Vec<Hash>,
+    pub entry_count: u64,
+}
+
 /// Why an entry is not listed without a person's action.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -168,8 +175,8 @@ pub(crate) struct Catalog {
     pub held: BTreeMap<Hash, HeldEntry>,
     /// For an allowlisted hash, the further expressions that its URLs have through their paths before decoding.
     pub requested_expressions: BTreeMap<Hash, BTreeSet<String>>,
-    /// The last entries of each file of the last replacement of the whole list, if there has been one.
-    pub last_replacement: Option<Vec<Vec<Hash>>>,
+    /// The files of the last replacement of the whole list, if there has been one.
+    pub last_replacement: Option<Vec<PublishedFile>>,
 }
 
 impl Catalog {

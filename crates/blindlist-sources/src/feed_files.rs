@@ -1,6 +1,6 @@
 //! The files of a watched feed directory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -9,11 +9,10 @@ use std::{fs, io};
 
 use blindlist_feed::{FeedSettings, ImportOptions, RefusalReason, import_files};
 use blindlist_table::Change;
-use blindlist_url::CanonicalUrl;
 
+use crate::ParsedFile;
 use crate::file_access::FileAccess;
 use crate::history::{FileTime, SettingsVersion};
-use crate::{ParsedFile, narrower_entries};
 
 /// The file of the directory that has the settings of each feed.
 const SETTINGS_FILE_NAME: &str = "feeds.toml";
@@ -98,6 +97,10 @@ impl FeedDirectory {
     ) -> Self {
         let format_1_state = fs::read_to_string(data_directory.join(FORMAT_1_STATE_FILE_NAME)).unwrap_or_default();
         Self { path, options, format_1_state, debounce_interval, access: FileAccess::default() }
+    }
+
+    pub(crate) fn has_path(&self) -> bool {
+        self.path.is_some()
     }
 
     fn create_settings_error(cause: &str) -> io::Error {
@@ -186,10 +189,17 @@ impl FeedDirectory {
     }
 
     /// Returns the expressions in `file` that one of `parents` covers.
-    pub(crate) fn search_file(&self, file: &FeedFile, parents: Vec<CanonicalUrl>) -> io::Result<BTreeSet<String>> {
-        self.access.run_operation(&file.path, READ_TIMEOUT, move |path, report_progress| {
-            narrower_entries::search_file(path, &parents, report_progress)
-        })?
+    pub(crate) fn search_file(&self, file: &FeedFile, parents: Vec<String>) -> io::Result<Vec<String>> {
+        let options = ImportOptions {
+            settings: file.settings.clone(),
+            allow_empty: true,
+            searched_expressions: parents,
+            ..self.options.clone()
+        };
+        let result = self.access.run_operation(&file.path, READ_TIMEOUT, move |path, report_progress| {
+            import_files(&[path.into()], &options, report_progress)
+        })?;
+        result.map(|import| import.covered_expressions).map_err(io::Error::other)
     }
 
     /// Parses `file`, unless it has changed since it was listed.

@@ -2,7 +2,7 @@
 
 use crate::catalog::{FeedEnding, FeedState, PastCount, Truncation};
 use crate::guard::{Comparison, FEW_ENTRIES, SHORT_LIST_ENTRIES};
-use crate::history::HeldFile;
+use crate::history::{HeldFile, MAX_HELD_ADDITIONS};
 use crate::{Hash, ParsedFile};
 
 /// Smaller falls of a feed are held once its count is below its peak divided by this.
@@ -15,6 +15,12 @@ const SAME_SIZE_DIVISOR: u64 = 100;
 const SAME_WINDOW_SIZE_DIVISOR: u64 = 5;
 /// A part of a feed that is below its count divided by this is negligible.
 const NEGLIGIBLE_DIVISOR: u64 = 10;
+/// A window replaces its entries if its exports keep less than this many thousandths of their predecessors on average.
+const MAX_KEPT_PERMILLE: u64 = 100;
+/// One export of such a window shares less than the smaller count divided by this with its predecessor.
+const SHARED_DIVISOR: u64 = 5;
+/// The newest export has a weight of one in this many in that average.
+const AVERAGED_FILE_COUNT: u64 = 8;
 /// A few unknown entries in place of over this many times as many are the links of an error response.
 const ERROR_RESPONSE_FACTOR: u64 = 10;
 
@@ -41,6 +47,10 @@ pub(crate) struct FeedDifference {
     pub missing_count: u64,
     /// The entries of the file that are new, or have another threat type.
     pub changed_count: u64,
+    /// The first [`MAX_HELD_ADDITIONS`] new entries in the order of their hashes, apart from that of an unterminated line.
+    pub added_hashes: Vec<Hash>,
+    /// Whether the file lacks an entry that a held file has added.
+    pub lacks_held_addition: bool,
     pub has_previous_last_entry: bool,
     /// Whether the file has any of the last entries of the last accepted one.
     pub has_previous_end: bool,
@@ -82,8 +92,16 @@ impl FeedState {
     /// Returns whether `file`, as a later export, has the size of the held file, and whether it reaches that file's
     /// end without bringing an entry back. Two truncations rarely do either.
     fn compare_with_held_file(&self, file: &ParsedFile, difference: &FeedDifference) -> (bool, bool) {
-        let is_later_export = difference.adds_entries && file.version.content_digest != self.file.content_digest;
-        let Some(held) = self.history.held_file.filter(|_| is_later_export) else { return (false, false) };
+        let is_later_export = |held: &HeldFile| {
+            let withdrawn_count = difference.missing_count.saturating_sub(held.missing_count);
+            let has_few_expired = file.is_rolling_window
+                && withdrawn_count <= FEW_ENTRIES
+                && file.ending.last_line.is_none()
+                && self.ending.truncation.is_none();
+            let is_withdrawal = withdrawn_count > 0 && (file.last_entry == held.last_entry || has_few_expired);
+            (difference.adds_entries || is_withdrawal) && file.version.content_digest != self.file.content_digest
+        };
+        let Some(held) = self.history.held_file.filter(is_later_export) else { return (false, false) };
         let (held_count, entry_count) = (self.file.entry_count, file.version.entry_count);
         let divisor = if file.is_rolling_window { SAME_WINDOW_SIZE_DIVISOR } else { SAME_SIZE_DIVISOR };
         let has_same_size = held_count.abs_diff(entry_count) <= (held_count / divisor).max(FEW_ENTRIES);
@@ -129,10 +147,10 @@ impl FeedState {
         let is_turnover =
             !is_fall && (is_rolling_window || difference.shared_count == 0 || self.history.last_entries.is_empty());
         // If a window's exports have almost nothing in common, a whole file would remove the same entries.
-        let replaces_entries = difference.shared_count < previous_count.min(entry_count) / NEGLIGIBLE_DIVISOR;
+        let replaces_entries = self.history.kept_permille.is_some_and(|permille| permille < MAX_KEPT_PERMILLE);
         let is_next_batch = is_rolling_window
             && replaces_entries
-            && self.history.replaces_entries
+            && difference.shared_count < previous_count.min(entry_count) / SHARED_DIVISOR
             && entry_count > previous_count / NEGLIGIBLE_DIVISOR;
         let is_unconfirmed =
             comparison.may_be_cut() && !is_turnover && !is_next_batch && !has_held_size && !reaches_held_end;
@@ -150,7 +168,10 @@ impl FeedState {
         if may_remove {
             let is_repeat = self.history.count_later_files(file).is_some_and(|count| count > 0);
             self.accept_file(file);
-            self.history.replaces_entries = replaces_entries;
+            if let Some(permille) = (1000 * difference.shared_count.min(previous_count)).checked_div(previous_count) {
+                let earlier_sum = (AVERAGED_FILE_COUNT - 1) * self.history.kept_permille.unwrap_or(permille);
+                self.history.kept_permille = Some((earlier_sum + permille) / AVERAGED_FILE_COUNT);
+            }
             if !reaches_held_end {
                 // A feed without final terminators has one when it is truncated at the end of a line.
                 let is_whole = previous_count == 0 || difference.has_previous_last_entry;
@@ -158,7 +179,9 @@ impl FeedState {
             }
             let repeat_notice =
                 is_repeat.then(|| "has returned to earlier contents, as a restored backup would".to_owned());
-            self.history.notice = repeat_notice.or(comparison.describe_removals(difference.has_previous_last_entry));
+            // A new batch may report the former last entry anywhere.
+            let reaches_end = difference.has_previous_last_entry && !replaces_entries;
+            self.history.notice = repeat_notice.or(comparison.describe_removals(reaches_end));
         } else {
             let held = HeldFile {
                 last_entry: file.last_entry,
@@ -166,6 +189,9 @@ impl FeedState {
                 missing_count: difference.missing_count,
             };
             (self.history.held_file, self.history.notice) = ((!is_ignored).then_some(held), None);
+            self.history.held_additions.extend(difference.added_hashes.iter().filter(|_| may_add));
+            self.history.held_additions.sort_unstable();
+            self.history.held_additions.truncate(MAX_HELD_ADDITIONS);
         }
         let line = file.ending.last_line.map(|line| line.number);
         self.ending.truncation = (is_truncated || is_line_held).then(|| Truncation::new(line, is_truncated));

@@ -8,6 +8,7 @@ use rayon::prelude::*;
 use crate::catalog::{FeedState, is_reserved_key};
 use crate::entry::{Entry, Listing};
 use crate::feed_guard::{FeedDifference, Verdict};
+use crate::history::MAX_HELD_ADDITIONS;
 use crate::rewrite::{Effect, Item, Scope};
 use crate::state::get_upsert;
 use crate::{Hash, ParsedFile, SizeOverrides, SourceError, Sources, Update};
@@ -155,17 +156,21 @@ impl Sources<'_> {
     }
 
     /// Returns how many entries of the feed `feed_id` its file has, has with another threat type, and lacks.
-    fn count_listings(&self, batch: &FeedBatch, feed_index: u32, feed_id: u32) -> [u64; 3] {
+    /// Also returns the first [`MAX_HELD_ADDITIONS`] hashes that only the file has.
+    fn count_listings(&self, batch: &FeedBatch, feed_index: u32, feed_id: u32) -> ([u64; 3], Vec<Hash>) {
         let count_shard = |index| {
             let start = batch.records.partition_point(|record| get_metadata_shard_index(&record.hash) < index);
             let records =
                 batch.records[start..].iter().take_while(|record| get_metadata_shard_index(&record.hash) == index);
             let mut records = records.filter(|record| record.feed_index == feed_index).peekable();
             let [mut shared_count, mut retyped_count, mut missing_count] = [0; 3];
+            let mut added_hashes = Vec::new();
             for (hash, value) in self.metadata.iter_shard(index).filter(|(key, _)| !is_reserved_key(key)) {
                 let listings = Entry::decode_listings(value).unwrap_or_default();
                 let Some(listing) = listings.iter().find(|listing| listing.feed_id == feed_id) else { continue };
-                while records.next_if(|record| record.hash < *hash).is_some() {}
+                while let Some(record) = records.next_if(|record| record.hash < *hash) {
+                    added_hashes.push(record.hash);
+                }
                 if let Some(record) = records.next_if(|record| record.hash == *hash) {
                     shared_count += 1;
                     retyped_count += u64::from(record.threat_type != listing.threat_type);
@@ -173,10 +178,13 @@ impl Sources<'_> {
                     missing_count += 1;
                 }
             }
-            [shared_count, retyped_count, missing_count]
+            added_hashes.extend(records.map(|record| record.hash));
+            ([shared_count, retyped_count, missing_count], added_hashes)
         };
-        let add_counts = |left: [u64; 3], right: [u64; 3]| std::array::from_fn(|index| left[index] + right[index]);
-        (0..METADATA_SHARD_COUNT).into_par_iter().map(count_shard).reduce(|| [0; 3], add_counts)
+        (0..METADATA_SHARD_COUNT).into_par_iter().map(count_shard).reduce(Default::default, |left, right| {
+            let added_hashes = left.1.into_iter().chain(right.1).take(MAX_HELD_ADDITIONS).collect();
+            (std::array::from_fn(|index| left.0[index] + right.0[index]), added_hashes)
+        })
     }
 
     fn compare_file(&self, batch: &FeedBatch, feed_index: u32, feed: &FeedState, file: &ParsedFile) -> FeedDifference {
@@ -192,13 +200,17 @@ impl Sources<'_> {
         let is_known = |hash: Hash| {
             self.find_entry(&hash).is_ok_and(|entry| entry.listings.iter().any(|listing| listing.feed_id == feed.id))
         };
-        let [shared_count, retyped_count, missing_count] = self.count_listings(batch, feed_index, feed.id);
+        let ([shared_count, retyped_count, missing_count], mut added_hashes) =
+            self.count_listings(batch, feed_index, feed.id);
+        added_hashes.retain(|hash| Some(*hash) != line_hash);
         let added_count = file.version.entry_count - shared_count;
         FeedDifference {
             adds_entries: added_count > u64::from(has_entry(line_hash) && !line_hash.is_some_and(is_known)),
             shared_count,
             missing_count,
             changed_count: added_count + retyped_count,
+            added_hashes,
+            lacks_held_addition: !feed.history.held_additions.iter().all(|hash| has_entry(Some(*hash))),
             has_previous_last_entry: has_entry(feed.ending.last_entry),
             has_previous_end: feed.history.last_entries.iter().any(|hash| has_entry(Some(*hash))),
             has_held_last_entry: has_entry(feed.history.held_file.and_then(|held| held.last_entry)),

@@ -201,8 +201,14 @@ impl FeedWatcher {
         Ok(result)
     }
 
-    /// Makes the present file of the feed `name` its contents, or removes the feed if it has no file.
-    pub fn accept_feed(&self, name: &str, context: EditContext) -> Result<PublishReport, Failure> {
+    /// Makes the present file of the feed `name` its contents, or removes the feed if it has no file. Fails if
+    /// `is_removal` states the other effect, or is `None` in a publisher without a directory.
+    pub fn accept_feed(
+        &self,
+        name: &str,
+        is_removal: Option<bool>,
+        context: EditContext,
+    ) -> Result<PublishReport, Failure> {
         let _history = lock(&self.history);
         let refuse = |cause: String| Failure::Refused(format!("feed {name}: {cause}"));
         let feeds = self.editor.query_list(|sources| Ok(sources.catalog.feeds.clone()))?;
@@ -211,6 +217,13 @@ impl FeedWatcher {
             file.filter(|file| !file.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)).transpose();
         let mut batch = FeedBatch::default();
         match file.map_err(|error| refuse(error.to_string()))? {
+            Some(_) if is_removal == Some(true) => return Err(refuse("its file is still in feed_directory".into())),
+            None if is_removal != Some(true) && !self.directory.has_path() && feeds.contains_key(name) => {
+                return Err(refuse(
+                    "this publisher runs without feed_directory; set it, and restart the publisher".into(),
+                ));
+            }
+            None if is_removal == Some(false) => return Err(refuse("its file is not in feed_directory".into())),
             Some(file) => {
                 self.directory.debounce_file(&file, Instant::now());
                 let (version, changes) =
@@ -249,8 +262,10 @@ impl FeedWatcher {
 
     /// Returns listed entries of the feeds' files that are below the hosts and directories among `urls`.
     pub fn find_narrower_entries(&self, urls: &[String]) -> Result<Vec<String>, Failure> {
-        let urls: Vec<_> = urls.iter().flat_map(|url| parse_argument(url)).map(|location| location.url).collect();
-        let parents: Vec<_> = urls.iter().filter(|url| url.covers_subpaths()).cloned().collect();
+        let locations: Vec<_> = urls.iter().flat_map(|url| parse_argument(url)).collect();
+        let urls: Vec<_> = locations.iter().flat_map(|location| location.list_urls()).collect();
+        let parents: Vec<_> =
+            urls.iter().filter(|url| url.covers_subpaths()).map(|url| url.get_entry_expression()).collect();
         if parents.is_empty() {
             return Ok(Vec::new());
         }

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use blindlist_table::Change;
 use rayon::prelude::*;
 
+use crate::catalog::PublishedFile;
 use crate::state::find_change;
 use crate::{FileEnding, Hash, LastLine, ManualMode, ManualOptions, SizeOverrides, SourceError, Sources};
 
@@ -111,6 +112,27 @@ pub fn check_first_list(files: &[FileEnding], entry_count: u64) -> Result<(), So
     suspect.map_or(Ok(()), |file| Err(file.create_error()))
 }
 
+/// Returns whether one of `files` has both another end and a lower count than its predecessor. Names and order may
+/// change, so the files are paired by their ends, and the remaining ones by their counts.
+fn has_shortened_file(former_files: &[PublishedFile], files: &[FileEnding]) -> bool {
+    let (mut former_files, mut counts) = (Vec::from_iter(former_files), Vec::new());
+    for file in files {
+        let count = file.entry_count.unwrap_or(0);
+        former_files.sort_by_key(|former| former.entry_count.abs_diff(count));
+        match former_files
+            .iter()
+            .position(|former| file.last_entries.iter().any(|hash| former.last_entries.contains(hash)))
+        {
+            Some(index) => _ = former_files.remove(index),
+            None => counts.push((count, file.is_complete)),
+        }
+    }
+    former_files.sort_by_key(|former| former.entry_count);
+    counts.sort_unstable();
+    let mut pairs = former_files.iter().rev().zip(counts.iter().rev());
+    pairs.any(|(former, &(count, is_complete))| !is_complete && former.entry_count.saturating_sub(count) > FEW_ENTRIES)
+}
+
 impl Sources<'_> {
     /// Refuses a replacement of the list, made of the effective `changes`, whose size falls or rises too far.
     pub(crate) fn guard_size(&self, changes: &[Change], overrides: SizeOverrides) -> Result<(), SourceError> {
@@ -135,8 +157,8 @@ impl Sources<'_> {
         let new_lines: Vec<_> = options.files.iter().filter(is_last_line_new).collect();
         match options.mode {
             ManualMode::Update => return new_lines.first().map_or(Ok(None), |file| Err(file.create_error())),
-            ManualMode::Rollback => return Ok(None),
-            ManualMode::Replace => {}
+            ManualMode::Replace if !options.is_forwarded => {}
+            ManualMode::Replace | ManualMode::Rollback => return Ok(None),
         }
         let (previous_count, counts) = (self.record_count, self.count_changes(changes.par_iter().filter(is_effective)));
         let entry_count = previous_count + counts.added - counts.removed;
@@ -144,10 +166,12 @@ impl Sources<'_> {
             |predicate: fn(&FileEnding) -> bool| !options.files.is_empty() && options.files.iter().all(predicate);
         let adds_entries = counts.added > new_lines.len() as u64;
         let is_named = |hash: &Hash| matches!(find_change(changes, hash), Some(Change::Upsert(_)));
-        let former_ends = self.catalog.last_replacement.as_deref().unwrap_or_default();
-        let lacks_end =
-            |has_end: &dyn Fn(&[Hash]) -> bool| former_ends.is_empty() || !former_ends.iter().all(|end| has_end(end));
+        let former_files = self.catalog.last_replacement.as_deref().unwrap_or_default();
+        let lacks_end = |has_end: &dyn Fn(&[Hash]) -> bool| {
+            former_files.is_empty() || !former_files.iter().all(|file| has_end(&file.last_entries))
+        };
         // Of several files, one may have the entries with which another ended.
+        let has_shortened_file = options.files.len() > 1 && has_shortened_file(former_files, &options.files);
         let is_large_subset =
             !adds_entries && counts.removed > (previous_count / SUBSET_FALL_DIVISOR).max(MAX_PREFIX_FALL);
         let comparison = Comparison {
@@ -158,7 +182,8 @@ impl Sources<'_> {
             has_trailer: holds_for_all(|file| file.has_trailer),
             is_rolling_window: options.is_rolling_window,
             adds_entries,
-            ends_early: options.files.len() != 1 && is_large_subset
+            ends_early: has_shortened_file
+                || options.files.len() != 1 && is_large_subset
                 || !options.files.is_empty() && lacks_end(&|end| end.iter().any(is_named)),
             ..Comparison::default()
         };
@@ -178,7 +203,8 @@ impl Sources<'_> {
             return Err(file.create_error());
         }
         comparison.check_size(options.size_overrides)?;
-        Ok(comparison
-            .describe_removals(options.files.is_empty() || !lacks_end(&|end| end.last().is_some_and(is_named))))
+        Ok(comparison.describe_removals(
+            options.files.is_empty() || !has_shortened_file && !lacks_end(&|end| end.last().is_some_and(is_named)),
+        ))
     }
 }

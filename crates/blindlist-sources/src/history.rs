@@ -9,6 +9,8 @@ use crate::{Hash, ParsedFile};
 
 /// A week of changes at the default `publish_interval_ms`.
 const MAX_PAST_DIGESTS: usize = 2016;
+/// The size of the sample in [`FeedHistory::held_additions`].
+pub(crate) const MAX_HELD_ADDITIONS: usize = 256;
 
 /// A modification time, in Unix seconds and nanoseconds.
 pub(crate) type FileTime = (i64, i64);
@@ -54,9 +56,11 @@ pub(crate) struct FeedHistory {
     pub last_nonzero_count: u64,
     /// Whether the present file had new entries when it was first imported.
     pub adds_entries: bool,
-    /// Whether the last accepted file kept almost none of its predecessor's entries.
-    pub replaces_entries: bool,
+    /// The moving average of the thousandths of its predecessor's entries that an accepted file has kept.
+    pub kept_permille: Option<u64>,
     pub held_file: Option<HeldFile>,
+    /// The lowest hashes that held files have added since the last accepted one.
+    pub held_additions: Vec<Hash>,
     /// Why the present file, although it is applied, may be damaged or old.
     pub notice: Option<String>,
 }
@@ -86,6 +90,7 @@ impl FeedHistory {
         self.digests.push(digest);
         self.digests.drain(..self.digests.len().saturating_sub(MAX_PAST_DIGESTS));
         self.accepted_time = file.select_latest_time(self.accepted_time, file.version.modification_time);
+        self.held_additions.clear();
         self.last_entries.clone_from(&file.ending.last_entries);
         (self.has_end_marker, self.cancelled_count, self.held_file) =
             (file.ending.is_complete, file.cancelled_count, None);
@@ -124,7 +129,8 @@ impl FeedState {
         let later_count = history.count_later_files(file);
         // The last accepted contents are superseded only by a newer file that is held.
         let is_superseded = later_count.is_some_and(|count| count > 0 || is_older_than(self.file.modification_time));
-        let is_older_than_held_file = self.describe_hold().is_some() && is_older_than(self.file.modification_time);
+        // An interrupted download has the time of its last write, which is later than that of the complete file.
+        let is_older_than_held_file = difference.lacks_held_addition && is_older_than(self.file.modification_time);
         if settings.digest != history.settings.digest
             && file.is_earlier(settings.modification_time, history.settings.modification_time)
         {

@@ -39,6 +39,9 @@ pub struct FileEnding {
     /// Its last distinct entries, in input order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub last_entries: Vec<Hash>,
+    /// Its valid entries, duplicates included.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub entry_count: Option<u64>,
     /// Whether it lacks the trailer of its format.
     pub lacks_trailer: bool,
     /// Present if it ends within a line.
@@ -52,6 +55,7 @@ impl From<&FileSummary> for FileEnding {
             is_complete: file.completeness == Completeness::Complete,
             has_trailer: file.has_trailer,
             last_entries: file.last_entries.clone(),
+            entry_count: Some(file.entry_count),
             lacks_trailer: file.completeness == Completeness::MissingTrailer,
             last_line: file.unterminated_line.map(|line| LastLine {
                 number: line.line,
@@ -144,6 +148,9 @@ pub struct ManualOptions {
     pub size_overrides: SizeOverrides,
     /// Whether the list holds only recent entries, so that its size varies.
     pub is_rolling_window: bool,
+    /// Whether the previous generation has applied this replacement or rollback, and has added a delete for each report
+    /// that it overrides. No guard applies, and other reports, which that generation lacks, stay listed.
+    pub is_forwarded: bool,
     /// The files that the changes come from.
     pub files: Vec<FileEnding>,
 }

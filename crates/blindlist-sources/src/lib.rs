@@ -19,7 +19,6 @@ mod guard;
 mod history;
 mod input;
 mod manual;
-mod narrower_entries;
 mod popular_sites;
 mod provenance;
 mod rewrite;

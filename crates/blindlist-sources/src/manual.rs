@@ -2,10 +2,11 @@
 
 use std::collections::HashSet;
 
-use blindlist_table::Change;
+use blindlist_table::{Change, METADATA_SHARD_COUNT};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::{PublishedFile, is_reserved_key};
 use crate::entry::{BaseStatement, Entry, Origin, RecordValue};
 use crate::rewrite::{Effect, Item, Resolver, Scope};
 use crate::state::{find_change, get_upsert};
@@ -52,16 +53,15 @@ impl Sources<'_> {
         mut changes: Vec<Change>,
         options: &ManualOptions,
     ) -> Result<(Update, BlockedEntries), SourceError> {
-        if !changes.is_sorted_by(|left, right| left.hash() < right.hash()) {
-            changes.reverse();
-            changes.par_sort_by_cached_key(Change::hash);
-            changes.dedup_by_key(|change| change.hash());
-        }
+        normalize_changes(&mut changes, options.mode)?;
         let (resolver, mut catalog) = (Resolver::new(self, &self.catalog), self.catalog.clone());
         let (mut blocked, blocked_hashes) =
             self.find_blocked_additions(&resolver, &changes, options.hold_popular_sites);
         let target = options.rollback_state.as_deref().filter(|_| options.mode == ManualMode::Rollback);
         let scope = if options.mode == ManualMode::Update { Scope::Items } else { Scope::AllEntries };
+        let overridden_hashes: Option<HashSet<_>> = options
+            .is_forwarded
+            .then(|| changes.iter().filter(|change| get_upsert(change).is_none()).map(Change::hash).collect());
         if scope == Scope::AllEntries {
             add_deletes(&mut changes, self.list_hashes());
         }
@@ -69,9 +69,12 @@ impl Sources<'_> {
             add_deletes(&mut changes, target.statements.keys().copied().collect());
             catalog.last_replacement.clone_from(&target.last_replacement);
         } else if options.mode == ManualMode::Replace {
-            catalog.last_replacement = Some(
-                options.files.iter().map(|file| file.last_entries.clone()).filter(|end| !end.is_empty()).collect(),
-            );
+            let files = options.files.iter().filter(|file| !file.last_entries.is_empty());
+            let files = files.map(|file| PublishedFile {
+                last_entries: file.last_entries.clone(),
+                entry_count: file.entry_count.unwrap_or(0),
+            });
+            catalog.last_replacement = Some(files.collect());
         }
         blocked.notice = self.guard_publication(&changes, &blocked_hashes, options)?;
         let has_feeds = options.has_feed_directory || !catalog.feeds.is_empty();
@@ -116,10 +119,22 @@ impl Sources<'_> {
                     }
                 }
             }
+            if record.is_none() && overridden_hashes.as_ref().is_some_and(|hashes| !hashes.contains(hash)) {
+                entry.statements.temporary.take_if(|value| value.is_none());
+            }
             entry.statements.is_approved |= record.is_some() && !options.hold_popular_sites;
             Effect::Changed
         })?;
         Ok((update, blocked))
+    }
+
+    /// Returns a delete for each entry that a rollback or replacement keeps unlisted. It reads the state of every entry.
+    pub fn list_temporary_deletes(&self) -> Result<Vec<Change>, SourceError> {
+        let values = (0..METADATA_SHARD_COUNT).into_par_iter().flat_map_iter(|index| self.metadata.iter_shard(index));
+        let deletes = values.filter(|(key, _)| !is_reserved_key(key)).map(|(hash, value)| {
+            Ok((self.decode_entry(hash, value)?.statements.temporary == Some(None)).then_some(Change::Delete(*hash)))
+        });
+        deletes.filter_map(Result::transpose).collect()
     }
 
     pub(crate) fn has_effect(&self, change: &Change) -> bool {
@@ -147,6 +162,20 @@ impl Sources<'_> {
         }
         (blocked, hashes)
     }
+}
+
+/// Sorts `changes`, keeps the last for each hash, and refuses a new record with a reserved hash.
+fn normalize_changes(changes: &mut Vec<Change>, mode: ManualMode) -> Result<(), SourceError> {
+    if !changes.is_sorted_by(|left, right| left.hash() < right.hash()) {
+        changes.reverse();
+        changes.par_sort_by_cached_key(Change::hash);
+        changes.dedup_by_key(|change| change.hash());
+    }
+    let mut reserved_changes = changes.iter().rev().take_while(|change| is_reserved_key(&change.hash()));
+    if mode != ManualMode::Rollback && reserved_changes.any(|change| get_upsert(change).is_some()) {
+        return Err(SourceError::ReservedHash);
+    }
+    Ok(())
 }
 
 /// Adds a delete for each of the distinct `hashes` that the sorted `changes` lack, and keeps them sorted.

@@ -1,6 +1,6 @@
 //! Reports on where entries come from.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindlist_table::{METADATA_SHARD_COUNT, Metadata, ThreatType};
 use blindlist_url::hash_expression;
@@ -90,6 +90,11 @@ impl FeedIndex {
 }
 
 impl Sources<'_> {
+    /// Returns whether the feed `name` has been imported and not removed since.
+    pub fn has_feed(&self, name: &str) -> bool {
+        self.catalog.feeds.contains_key(name)
+    }
+
     fn list_feed_listings(&self, hash: &Hash) -> Result<Vec<FeedListing>, SourceError> {
         let listings = self.find_entry(hash)?.listings;
         let feeds = self.catalog.feeds.iter().filter_map(|(name, feed)| {
@@ -106,7 +111,9 @@ impl Sources<'_> {
     /// Returns the sources of the entries that match `url`.
     pub fn find_sources(&self, url: &str) -> Result<UrlSources, SourceError> {
         let mut entries = Vec::new();
-        for expression in parse_argument(url)?.url.get_expressions() {
+        let (location, mut seen_expressions) = (parse_argument(url)?, BTreeSet::new());
+        let expressions = location.list_urls().flat_map(|url| url.get_expressions());
+        for expression in expressions.filter(|expression| seen_expressions.insert(expression.clone())) {
             let hash = hash_expression(&expression);
             let (is_listed, is_allowlisted) = (self.is_listed(&hash), self.catalog.allowlist.contains_key(&hash));
             let (feeds, statements) = (self.list_feed_listings(&hash)?, self.find_entry(&hash)?.statements);

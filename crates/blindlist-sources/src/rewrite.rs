@@ -148,9 +148,8 @@ impl Sources<'_> {
         scope: Scope,
         edit: impl Fn(&Hash, &'a [T], &mut Entry<'a>) -> Effect + Sync,
     ) -> Result<Update, SourceError> {
-        if items.last().is_some_and(|item| is_reserved_key(&item.get_hash())) {
-            return Err(SourceError::ReservedHash);
-        }
+        // Earlier releases have listed reserved hashes, which can have no state.
+        let (items, reserved_items) = items.split_at(items.partition_point(|item| !is_reserved_key(&item.get_hash())));
         let resolver = Resolver::new(self, catalog);
         let find_start = |index| items.partition_point(|item| get_metadata_shard_index(&item.get_hash()) < index);
         let shards = (0..METADATA_SHARD_COUNT)
@@ -168,6 +167,7 @@ impl Sources<'_> {
                 catalog.held.extend(held.map(|held| (hash, held)));
             }
         }
+        update.changes.extend(reserved_items.iter().map(|item| Change::Delete(item.get_hash())));
         catalog.write_changes(&mut update.metadata_changes, &self.catalog);
         Ok(update)
     }

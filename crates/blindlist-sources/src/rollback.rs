@@ -6,14 +6,14 @@ use std::fmt;
 use blindlist_table::{METADATA_SHARD_COUNT, Metadata, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Catalog, is_reserved_key};
+use crate::catalog::{Catalog, PublishedFile, is_reserved_key};
 use crate::entry::{Entry, Statements};
 use crate::{Hash, SourceError};
 
 /// What the sources other than feeds and the allowlist stated in one version.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RollbackState {
-    pub(crate) last_replacement: Option<Vec<Vec<Hash>>>,
+    pub(crate) last_replacement: Option<Vec<PublishedFile>>,
     /// The statements of the entries that have any, apart from `stateless_hashes`.
     pub(crate) statements: BTreeMap<Hash, Statements>,
     /// The records of the default origin, in ascending order.

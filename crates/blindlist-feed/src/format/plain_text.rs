@@ -104,8 +104,12 @@ fn parse_labeled_url(line: &str) -> Option<Fields<'_>> {
         let labels = || remainder.split(delimiter).map(trim_padding).filter(|label| !label.is_empty());
         // In `/a,b,phishing` the URL may be `/a,b`.
         let label = labels().next()?;
+        let is_threat = |text: &str| Role::Category.parse_verdict(text) == Some(Verdict::Threat);
+        // A space also separates the words of one remark, as in `false positive` or `not confirmed`.
+        let mut pairs = labels().zip(labels().skip(1)).map(|(first, second)| [first, second].concat());
         let is_labeled = Verdict::from_value(label) == Some(Verdict::Threat)
-            && labels().all(|label| Role::Category.parse_verdict(label) == Some(Verdict::Threat));
+            && labels().chain([remainder]).all(is_threat)
+            && pairs.all(|pair| is_threat(&pair));
         let is_page = !has_column_delimiter(url) && parse_url(url).is_ok_and(|url| !is_directory(&url));
         (is_labeled && is_page).then(|| Fields { url, threat_type: parse_threat_type(label), ..Fields::default() })
     })

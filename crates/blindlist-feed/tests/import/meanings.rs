@@ -24,21 +24,50 @@ fn route_in_a_fragment_lists_no_host_or_directory() {
 }
 
 #[test]
+fn route_without_a_leading_slash_lists_no_host_but_the_address_of_a_victim_does() {
+    let is_host_listed = |fragment| is_listed(&format!("b.test\nc.test\nhttps://a.test/#{fragment}\n"), "a.test");
+    for fragment in ["form/7", "id=7Xk2", "?id=7Xk2", "F!a1B2c3!k9Z"] {
+        assert!(!is_host_listed(fragment), "{fragment}");
+    }
+    for fragment in ["", "login", "user@mail.test", "email=user@mail.test", "dXNlckBtYWlsLnRlc3Q="] {
+        assert!(is_host_listed(fragment), "{fragment}");
+    }
+}
+
+#[test]
 fn page_with_a_threat_label_is_listed() {
     let format_feed = |line: &str| format!("b.test\nc.test\n{line}\n");
     for suffix in [",phishing", ";phishing", " Phishing", "|phishing|9", ", phishing, 2026-01-01"] {
-        for page in ["a.test/x", "a.test/x?id=1"] {
-            let line = format!("https://{page}{suffix}");
+        for (url, page) in [
+            ("https://a.test/x", "a.test/x"),
+            ("https://a.test/x?id=1", "a.test/x?id=1"),
+            ("hxxp://a[.]test/x?id=1", "a.test/x?id=1"),
+        ] {
+            let line = format!("{url}{suffix}");
             let import = import_list(format_feed(&line));
             assert!(import.changes.contains(&create_upsert(page, ThreatType::Phishing, "")), "{line}");
             assert_eq!((import.changes.len(), import.skipped_count), (4, 0), "{line}");
             assert!(!is_listed(&format_feed(&format!("\"{line}\"")), page), "{line}");
+            let quoted = import_list(format_feed(&format!("\"{line}\"")));
+            let plain = import_with_settings(format_feed(&line), "format = 'plain'").unwrap();
+            assert_eq!((plain.changes.len(), plain.skipped_count, quoted.skipped_count), (3, 0, 0), "{line}");
+            assert_eq!(plain.changes, quoted.changes, "{line}");
         }
         let feed = format_feed(&format!("https://a.test/{suffix}"));
         assert!(!is_listed(&feed, "a.test/"), "{suffix}");
+        let quoted = import_list(format_feed(&format!("\"https://a.test/{suffix}\"")));
+        assert_eq!((quoted.changes.len(), quoted.skipped_count), (3, 0), "{suffix}");
+        assert_eq!(import_list(&feed).changes, quoted.changes, "{suffix}");
         assert_eq!(get_skipped_lines(&import_list(feed)), [(3, PossibleColumns)]);
     }
-    for suffix in [",phishing,false positive", ",not phishing", ",y,phishing"] {
+    for suffix in [
+        ",phishing,false positive",
+        ",not phishing",
+        ",y,phishing",
+        " phishing false positive",
+        " phishing 2026-01-01 (false positive)",
+        " phishing not confirmed",
+    ] {
         assert!(!is_listed(&format_feed(&format!("https://a.test/x{suffix}")), "a.test/x"), "{suffix}");
     }
 }
@@ -109,6 +138,47 @@ fn newest_of_contradictory_rows_decides() {
 }
 
 #[test]
+fn withdrawal_wins_unless_the_listing_is_certainly_newer() {
+    for (block_time, unblock_time, expected) in [
+        ("2026-02-01 09:00:00", "2026-02-01", false),
+        ("2026-02-01", "2026-02-01 09:00:00", false),
+        ("2026-02-02 00:00:00", "2026-02-01", true),
+        ("2020-01-01", "1700000000", false),
+        ("1600000000000", "1700000000", false),
+    ] {
+        let feed =
+            format!("domain,action,date\nb.test,block,\na.test,block,{block_time}\na.test,unblock,{unblock_time}\n");
+        assert_eq!(is_listed(&feed, "a.test"), expected, "{feed}");
+    }
+}
+
+#[test]
+fn listing_is_newer_only_if_every_time_column_shows_it() {
+    for (block_times, unblock_times, expected) in [
+        ("2026-02-02,2026-02-03", "2026-01-01,2026-02-01", true),
+        ("2026-02-02,1770000000", "2026-01-01,1780000000", false),
+        ("2026-02-02,2026-02-02T09:00:00+01:00", "2026-01-01,2026-03-01T09:00:00+01:00", false),
+        ("2026-02-02,2026-02-02", "2026-01-01,2026-03-01 09:00", false),
+        ("05/12/2026,1700", "06/12/2026,0900", false),
+    ] {
+        let feed = format!(
+            "domain,action,date,time\nb.test,block,,\na.test,block,{block_times}\na.test,unblock,{unblock_times}\n"
+        );
+        assert_eq!(is_listed(&feed, "a.test"), expected, "{feed}");
+    }
+}
+
+#[test]
+fn only_a_column_that_names_a_time_orders_rows() {
+    for (column, expected) in [("updated_by", false), ("modified_count", false), ("last_updated_at_utc", true)] {
+        let feed = format!(
+            "domain,status,{column}\nb.test,online,5\na.test,online,900000007\na.test,false positive,100000002\n"
+        );
+        assert_eq!(is_listed(&feed, "a.test"), expected, "{feed}");
+    }
+}
+
+#[test]
 fn withdrawal_in_free_text_or_embedded_json_needs_a_row_filter() {
     let format_feed = |note: &str| format!("domain,notes\nb.test,kit\na.test,\"{}\"\n", note.replace('"', "\"\""));
     for note in [
@@ -130,6 +200,27 @@ fn machine_below_a_wildcard_suffix_is_listed() {
     let import = import_list("ec2-192-0-2-1.compute-1.amazonaws.com\neu-west-1.compute.amazonaws.com\nb.test\n");
     assert_expressions(&import, &["ec2-192-0-2-1.compute-1.amazonaws.com/", "b.test/"]);
     assert_eq!(get_skipped_lines(&import), [(2, PublicSuffix)]);
+}
+
+#[test]
+#[should_panic(expected = "the shared host is listed")]
+fn known_issue_308_route_of_one_word_on_a_shared_host() {
+    assert!(!is_listed("https://shared.test/#/login\n", "shared.test/about"), "the shared host is listed");
+}
+
+#[test]
+#[should_panic(expected = "the labeled host is not listed")]
+fn known_issue_308_host_with_a_slash_and_a_threat_label() {
+    assert!(is_listed("b.test\nc.test\nhttps://a.test/,phishing\n", "a.test"), "the labeled host is not listed");
+}
+
+#[test]
+#[should_panic(expected = "2 refusals lack the names of the header")]
+fn known_issue_315_unknown_header_that_is_a_comment_or_has_too_few_fields() {
+    let messages = ["# Adresse\tTyp\tNummer", "Adresse\tTyp"]
+        .map(|header| get_refusal(format!("{header}\nhttps://a.test/x\tBetrug\t1\nb.test\tBetrug\t2\n")).to_string());
+    let count = messages.iter().filter(|message| !message.contains(r#"["Adresse", "#)).count();
+    assert!(count == 0, "{count} refusals lack the names of the header");
 }
 
 #[test]

@@ -118,6 +118,26 @@ fn old_copies_are_outdated_with_and_without_restarts() {
 }
 
 #[test]
+fn file_that_is_older_than_a_held_one_is_outdated_only_if_it_lacks_its_additions() {
+    // An interrupted download has the time of its last write, and a complete one that of the server's file.
+    for (cuts, complete, expected) in [
+        (vec![(160, 600)], 160..1300, "ok"),
+        (vec![(0, 600)], 0..1150, "ok"),
+        (vec![(0, 600)], 1..1150, "outdated"),
+        (vec![(0, 600), (0, 300)], 149..1150, "outdated"),
+    ] {
+        let publisher = Publisher::new();
+        write_dated_file(&publisher, "feed", &format_hosts("a", 150..1150), 10);
+        for &(start, end) in &cuts {
+            write_dated_file(&publisher, "feed", &(format_hosts("a", start..end) + "a-600.exa"), 30);
+        }
+        write_dated_file(&publisher, "feed", &format_hosts("a", complete.clone()), 20);
+        assert!(publisher.get_fault("feed").starts_with(expected), "cuts={cuts:?}: {}", publisher.get_fault("feed"));
+        publisher.expect_list(format_hosts("a", if expected == "ok" { complete } else { 0..1150 }));
+    }
+}
+
+#[test]
 fn copy_of_a_removed_feed_is_outdated_until_it_is_accepted() {
     let publisher = Publisher::new();
     publisher.update_feed("feed", "a.example\n");
@@ -174,6 +194,16 @@ fn entries_of_feeds_below_an_allowed_host_are_found() {
     publisher.update_feed("d", "id,url,detail\n1,shop.example/d,kit\n");
     let entries = publisher.watcher.find_narrower_entries(&["shop.example".into()]).unwrap();
     assert_eq!(entries, ["b.shop.example/", "shop.example/a", "shop.example/c", "shop.example/d"]);
+}
+
+#[test]
+fn entries_below_an_allowed_host_are_found_in_two_columns_and_in_a_long_line() {
+    let publisher = Publisher::new();
+    publisher.update_feed("a", "host,path\nshop.example,/a\n");
+    let padding = " ".repeat(blindlist_url::MAX_URL_BYTES);
+    publisher.update_feed("b", format!(r#"["other.example",{padding}"shop.example/b"]"#));
+    let entries = publisher.watcher.find_narrower_entries(&["shop.example".into()]).unwrap();
+    assert_eq!(entries, ["shop.example/a", "shop.example/b"]);
 }
 
 #[test]

@@ -66,6 +66,7 @@ pub fn create_options(mode: ManualMode) -> ManualOptions {
         has_feed_directory: true,
         size_overrides: Default::default(),
         is_rolling_window: false,
+        is_forwarded: false,
         files: Vec::new(),
     }
 }
@@ -133,7 +134,7 @@ impl Publisher {
     }
 
     pub fn accept_feed(&self, name: &str) -> PublishReport {
-        self.watcher.accept_feed(name, EditContext::default()).unwrap()
+        self.watcher.accept_feed(name, None, EditContext::default()).unwrap()
     }
 
     /// Publishes `contents` as `publish` does, and expects a dry run to have the same result.

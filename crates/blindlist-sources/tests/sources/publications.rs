@@ -1,6 +1,8 @@
 //! Manual publications under the guard, and the arguments of `allow`.
 
-use blindlist_sources::{ManualMode, ManualOptions, SizeOverrides};
+use blindlist_feed::{ImportMode, ImportOptions, import_readers};
+use blindlist_sources::{EditContext, ManualMode, ManualOptions, SizeOverrides, Update};
+use blindlist_table::{Change, Record, ThreatType};
 
 use crate::harness::{Publisher, create_options, create_samples, format_hosts, parse_records};
 
@@ -131,4 +133,65 @@ fn allow_unlists_the_site_or_names_why_it_cannot() {
     }
     publisher.expect_list(list);
     assert_eq!(publisher.allow_urls(&["store.example", "www.store.example"]).unwrap(), ["store.example/"]);
+}
+
+#[test]
+fn allow_and_its_removal_apply_to_both_readings_of_a_defanged_path() {
+    for url in ["https://shop.example/search?q=lure[.]example", "shop.example/invoice[.]exe"] {
+        let list = format!("{url}\nother.example\n");
+        let publisher = create_publisher(&list);
+        assert_eq!(publisher.allow_urls(&[url]), Ok(Vec::new()), "url={url:?}");
+        publisher.expect_list("other.example\n");
+        assert_eq!(publisher.editor.query_list(|sources| sources.find_sources(url)).unwrap().entries.len(), 2);
+        let disallow = |sources: &blindlist_sources::Sources<'_>| Ok((sources.disallow_urls(&[url.into()])?, ()));
+        publisher.editor.edit_list(EditContext::default(), disallow).unwrap();
+        publisher.expect_list(list);
+    }
+}
+
+#[test]
+fn cut_with_additions_is_refused_although_another_file_has_its_former_end() {
+    let last_host = format_hosts("a", 2099..2100);
+    for other in [last_host.clone() + &format_hosts("b", 0..7000), format_hosts("b", 0..7000) + &last_host] {
+        for (indices, is_accepted) in [(990..1600, false), (990..995, false), (1100..2100, true), (1100..2200, true)] {
+            let publisher = Publisher::new();
+            let publish_files = |contents: String| {
+                let readers = [("a.txt", contents.as_bytes()), ("b.txt", other.as_bytes())];
+                let import =
+                    import_readers(readers, &ImportOptions::new(ImportMode::Replace, 10_000), &|_| {}).unwrap();
+                let files = import.files.iter().map(Into::into).collect();
+                let options = ManualOptions { files, ..create_options(ManualMode::Replace) };
+                publisher.editor.edit_list(EditContext::default(), move |sources| {
+                    sources.publish_manually(import.changes, &options)
+                })
+            };
+            publish_files(format_hosts("a", 1000..2100)).unwrap();
+            assert_eq!(publish_files(format_hosts("a", indices.clone())).is_ok(), is_accepted, "indices={indices:?}");
+        }
+    }
+}
+
+#[test]
+fn record_with_a_reserved_hash_from_an_earlier_release_is_removed_and_cannot_return() {
+    let upsert = Change::Upsert(Record::new([u8::MAX; 32], ThreatType::Other, "").unwrap());
+    let kept = Change::Upsert(parse_records(b"a.example\n").pop_first().unwrap());
+    for (mode, changes) in [
+        (ManualMode::Update, vec![Change::Delete(upsert.hash())]),
+        (ManualMode::Replace, vec![kept.clone()]),
+        (ManualMode::Rollback, vec![kept.clone(), upsert.clone()]),
+    ] {
+        let (publisher, update) =
+            (Publisher::new(), Update { changes: vec![kept.clone(), upsert.clone()], ..Update::default() });
+        publisher.editor.edit_list(EditContext::default(), |_| Ok((update, ()))).unwrap();
+        let publish_changes = |mode, changes| {
+            publisher.editor.edit_list(EditContext::default(), move |sources| {
+                sources.publish_manually(changes, &create_options(mode))
+            })
+        };
+        publish_changes(mode, changes).unwrap();
+        assert!(
+            publish_changes(ManualMode::Update, vec![upsert.clone()]).unwrap_err().to_string().contains("reserved")
+        );
+        publisher.expect_list("a.example\n");
+    }
 }

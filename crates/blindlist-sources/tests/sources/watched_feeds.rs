@@ -1,12 +1,13 @@
 //! The watched directory under the guard.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use blindlist_sources::{EditContext, ManualMode, SizeOverrides};
-use blindlist_table::{Metadata, Record, Table};
+use blindlist_sources::{EditContext, EntryCounts, ManualMode, ManualOptions, RollbackState, SizeOverrides};
+use blindlist_table::{Change, Metadata, Record, Table};
 use flate2::write::GzEncoder;
 use serde_json::Value;
 
@@ -285,9 +286,8 @@ fn long_detail_is_stored_once_and_survives_while_its_entry_is_unlisted() {
     publisher.expect_list(format_line("x"));
 }
 
-/// The fixtures are the output of `export --feed-state` of that release.
-#[test]
-fn state_of_release_0_2_0_keeps_its_holds_and_decisions() {
+/// The fixtures are the output of `export --feed-state` of an earlier release.
+fn open_release_state(name: &str) -> Publisher {
     let publisher = Publisher::new();
     let parse_line = |line: &str| {
         let line: Value = serde_json::from_str(line).unwrap();
@@ -295,12 +295,72 @@ fn state_of_release_0_2_0_keeps_its_holds_and_decisions() {
         Record::new(hex::FromHex::from_hex(hash).unwrap(), threat_type.parse().unwrap(), detail).unwrap()
     };
     let (export, empty_table) =
-        (String::from_utf8(read_fixture("0.2.0.jsonl")).unwrap(), publisher.get_version().table);
+        (String::from_utf8(read_fixture(&format!("{name}.jsonl"))).unwrap(), publisher.get_version().table);
     let table = Table::build(empty_table.geometry(), empty_table.seed(), export.lines().map(parse_line)).unwrap();
     let header_size = "blindlist feed state 1\n".len() + 32;
-    let metadata = Metadata::default().apply_changes(&read_fixture("0.2.0.feed-state")[header_size..]).unwrap();
+    let metadata =
+        Metadata::default().apply_changes(&read_fixture(&format!("{name}.feed-state"))[header_size..]).unwrap();
     publisher.set_version(Version { number: 1, table, metadata });
     publisher.watcher.refresh_report().unwrap();
+    publisher
+}
+
+/// `fixtures/releases/create.sh` has the commands that these releases ran.
+#[test]
+fn state_of_each_release_opens_with_no_entry_changed() {
+    for name in ["releases/302496a", "releases/a0def54"] {
+        let publisher = open_release_state(name);
+        let (expected, version) = (publisher.list_records(), publisher.get_version());
+        let expect_unchanged = |step: &str| {
+            assert_eq!(publisher.list_records(), expected, "name={name} step={step}");
+            let EntryCounts { manual, deleted, temporary, unattributed, allowlisted } =
+                publisher.editor.query_list(|sources| sources.count_entries()).unwrap();
+            assert_eq!(
+                [manual, deleted, temporary, unattributed, allowlisted],
+                [2, 1, 2, 1, 1],
+                "name={name} step={step}"
+            );
+            assert!(
+                publisher.get_fault("shrunk.txt").starts_with("shrunk: 8 entries after 20"),
+                "name={name} step={step}"
+            );
+            assert_eq!(publisher.watcher.get_report().held_entries[0].expression, "google.com/");
+        };
+        assert_eq!(expected.len(), 27);
+        expect_unchanged("open");
+        for feed in ["a.txt", "b.jsonl", "shrunk.txt"] {
+            publisher.write_file(feed, read_fixture(&format!("releases/feeds/{feed}")));
+        }
+        publisher.watcher.poll_directory();
+        expect_unchanged("poll");
+        for feed in ["a.txt", "b.jsonl"] {
+            publisher.accept_feed(feed);
+            expect_unchanged(feed);
+        }
+        // This derives every record from its state again.
+        let rollback_state = Some(RollbackState::new(&version.table, &version.metadata).unwrap().into());
+        let options = ManualOptions { rollback_state, ..create_options(ManualMode::Rollback) };
+        let changes = version.table.iter_records().map(Change::Upsert).collect();
+        publisher
+            .editor
+            .edit_list(EditContext::default(), move |sources| sources.publish_manually(changes, &options))
+            .unwrap();
+        expect_unchanged("rollback");
+
+        // Each entry still belongs to its source.
+        publisher.update_feed("a.txt", "allowed.example\ndeleted.example\nrejected.example\nshared.example\n");
+        publisher.update_feed("b.jsonl", "only-b.example/kit\n");
+        publisher.accept_feed("shrunk.txt");
+        let hosts = format_hosts("shrunk", 1..9)
+            + "shared.example\nonly-b.example/kit\nrestored.example\nunattributed.example\n";
+        let manual = parse_records(b"url,threat_type\nmanual.example,unwanted\nretyped.example,phishing\n");
+        assert_eq!(publisher.list_records(), &parse_records(hosts.as_bytes()) | &manual, "name={name}");
+    }
+}
+
+#[test]
+fn state_of_release_0_2_0_keeps_its_holds_and_decisions() {
+    let publisher = open_release_state("0.2.0");
     assert!(publisher.get_fault("cut.txt").starts_with("truncated: line 9"));
     assert!(publisher.get_fault("shrunk.txt").starts_with("shrunk: 8 entries after 20"));
     assert_eq!(publisher.watcher.get_report().held_entries[0].expression, "google.com/");
@@ -319,12 +379,46 @@ fn state_of_release_0_2_0_keeps_its_holds_and_decisions() {
 }
 
 /// `BLINDLIST_FEED_HISTORY` is a directory with the successive files of one feed, in the order of their names.
-#[test]
-#[ignore = "needs the history of a real feed"]
-fn history_of_a_rolling_feed_needs_no_person() {
+fn list_history_files() -> Vec<PathBuf> {
     let entries = fs::read_dir(std::env::var("BLINDLIST_FEED_HISTORY").unwrap()).unwrap();
     let mut paths: Vec<PathBuf> = entries.map(|entry| entry.unwrap().path()).collect();
     paths.sort();
+    paths
+}
+
+/// Cuts each file at a quarter, half and three quarters of its lines, and counts the entries that the list then loses
+/// although the whole file has them.
+#[test]
+#[ignore = "needs the history of a real feed"]
+fn cut_in_the_history_of_a_rolling_feed_is_held_or_reported() {
+    let paths = list_history_files();
+    let max_count = paths.iter().map(|path| parse_records(&fs::read(path).unwrap()).len()).max().unwrap();
+    let publisher = Publisher::with_capacity(4 * max_count as u64);
+    publisher.write_file("feeds.toml", ROLLING_SETTINGS);
+    let list_hashes = |records: BTreeSet<Record>| BTreeSet::from_iter(records.iter().map(Record::hash));
+    let (mut cut_count, mut lost_counts) = (0, Vec::new());
+    for path in paths {
+        let (contents, version) = (fs::read(&path).unwrap(), publisher.get_version());
+        let kept_hashes = &list_hashes(publisher.list_records()) & &list_hashes(parse_records(&contents));
+        let lines = Vec::from_iter(contents.split_inclusive(|&byte| byte == b'\n'));
+        for quarter_count in 1..4 {
+            publisher.update_feed("feed", lines[..lines.len() * quarter_count / 4].concat());
+            let lost_count = kept_hashes.difference(&list_hashes(publisher.list_records())).count();
+            let notice = publisher.watcher.get_report().feeds["feed"].notice.clone();
+            assert!(lost_count == 0 || notice.is_some(), "path={path:?} quarter_count={quarter_count}");
+            lost_counts.extend((lost_count > 0).then_some(lost_count));
+            cut_count += 1;
+            publisher.set_version(version.clone());
+        }
+        publisher.update_feed("feed", &contents);
+    }
+    println!("{} of {cut_count} cuts lose {} entries", lost_counts.len(), lost_counts.iter().sum::<usize>());
+}
+
+#[test]
+#[ignore = "needs the history of a real feed"]
+fn history_of_a_rolling_feed_needs_no_person() {
+    let paths = list_history_files();
     let [_, longest_run] = ["", ROLLING_SETTINGS].map(|settings| {
         let publisher = Publisher::with_capacity(1_000_000);
         publisher.write_file("feeds.toml", settings);

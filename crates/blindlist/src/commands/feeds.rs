@@ -67,7 +67,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
             results.iter().try_for_each(|sources| if json { print_json(sources) } else { print_sources(sources) })
         }
         Command::Accept { write, feed } => {
-            write.run_command(|dry_run| publisher_api::Command::AcceptFeed { feed, dry_run })
+            write.run_command(|dry_run| publisher_api::Command::AcceptFeed { feed, dry_run, is_removal: None })
         }
         Command::AcceptEntry { write, url } => {
             write.run_command(|dry_run| publisher_api::Command::AcceptEntry { url, dry_run })

@@ -131,12 +131,15 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let mut files = arguments.import.describe_endings(&import);
     if arguments.update {
         // An update replaces no former end.
-        files.iter_mut().for_each(|file| (file.last_entries, file.has_trailer) = (Vec::new(), false));
+        for file in &mut files {
+            (file.last_entries, file.entry_count, file.has_trailer) = (Vec::new(), None, false);
+        }
     }
     let guard = GuardInput {
         accept_size: false,
         size_overrides: arguments.size.get_overrides(),
         rolling_window: options.settings.rolling_window,
+        is_forwarded: false,
         files,
     };
     let mode = if arguments.update { ManualMode::Update } else { ManualMode::Replace };

@@ -80,10 +80,26 @@ impl RequestForwarder {
 
     /// Returns the request that gives the next generation the state that `request` has left in this one.
     fn convert_request(&self, request: Request) -> Result<Request, Failure> {
-        // A second `allow --remove` has another effect than the first.
-        let Request::Command(Command::Disallow { urls, dry_run }) = request else { return Ok(request) };
-        let limits = self.editor.query_list(move |sources| sources.list_exclusions(&urls))?;
-        Ok(Request::Command(Command::LimitExclusions { limits, dry_run }))
+        Ok(match request {
+            // A second `allow --remove` has another effect than the first.
+            Request::Command(Command::Disallow { urls, dry_run }) => {
+                let limits = self.editor.query_list(move |sources| sources.list_exclusions(&urls))?;
+                Request::Command(Command::LimitExclusions { limits, dry_run })
+            }
+            // A publisher that sees no file would remove the feed.
+            Request::Command(Command::AcceptFeed { feed, dry_run, .. }) => {
+                let name = feed.clone();
+                let has_feed = self.editor.query_list(move |sources| Ok(sources.has_feed(&name)))?;
+                Request::Command(Command::AcceptFeed { feed, dry_run, is_removal: Some(!has_feed) })
+            }
+            // The next generation may have feeds that exceed the `max_records` of this one.
+            Request::Publish(mut header, mut changes, state) if header.replace => {
+                changes.extend(self.editor.query_list(|sources| sources.list_temporary_deletes())?);
+                (header.change_count, header.guard.get_or_insert_default().is_forwarded) = (changes.len() as u64, true);
+                Request::Publish(header, changes, state)
+            }
+            request => request,
+        })
     }
 }
 
@@ -117,10 +133,6 @@ fn send_request(
         Ok(expected.keys().chain(actual.keys()).find(|&name| expected.get(name) != actual.get(name)).cloned())
     };
     match request {
-        // A publisher that sees no file would remove the feed.
-        Request::Command(Command::AcceptFeed { .. }) if section.feed_directory.is_none() => {
-            Err(ApiError::InvalidRequest("its publisher has no feed_directory".into()))
-        }
         Request::Publish(header, changes, state) => {
             let state = state.as_ref().map(RollbackState::encode).unwrap_or_default();
             let different_feed = find_different_feed()?;

@@ -79,6 +79,7 @@ impl RequestHandler {
             has_feed_directory: self.has_feed_directory,
             size_overrides: select_overrides(guard.accept_size, guard.size_overrides),
             is_rolling_window: guard.rolling_window,
+            is_forwarded: guard.is_forwarded,
             files: guard.files,
         };
         let context = EditContext { dry_run: header.dry_run, ..context };
@@ -111,7 +112,9 @@ impl RequestHandler {
             Command::AcceptEntry { url, dry_run } => {
                 json!(self.edit_list(create_context(dry_run), move |sources| sources.accept_entry(&url))?)
             }
-            Command::AcceptFeed { feed, dry_run } => json!(self.watcher.accept_feed(&feed, create_context(dry_run))?),
+            Command::AcceptFeed { feed, dry_run, is_removal } => {
+                json!(self.watcher.accept_feed(&feed, is_removal, create_context(dry_run))?)
+            }
             Command::Reset { dry_run, accept_size, size_overrides } => {
                 let overrides = select_overrides(accept_size == Some(true), size_overrides);
                 json!(self.watcher.reset_list(create_context(dry_run), overrides)?)

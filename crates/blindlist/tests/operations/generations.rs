@@ -71,6 +71,39 @@ fn rollback_and_replacement_outlast_the_next_poll_whichever_generation_has_polle
 }
 
 #[test]
+fn rollback_and_replacement_keep_a_feed_that_fits_only_the_next_generation() {
+    let rehearsal = start_generations([1, 1]);
+    let version = rehearsal.get_reports("publisher/g1")["publisher-0"].health.version.unwrap();
+    let rollback = format!("rollback --to {version} --store-directory a/data/g1/a-store-0/data");
+    run_script(&rehearsal, "seq -f 'large-%.0f.example' 15000 >feeds/b.txt").expect_exit_code(0);
+    for command in [&rollback, "publish <(echo first.example; print_list)"] {
+        let script = format!("run_command g1 publish --update <(echo wrong.example) >&2; run_command g1 {command}");
+        run_script(&rehearsal, &script).expect_error("different entries of the feed \"b.txt\"");
+        let counts = run_script(&rehearsal, "for site in g1 g2; do run_command $site export | wc -l; done");
+        assert_eq!(counts.expect_exit_code(0).stdout, "5001\n20001\n", "command={command}");
+    }
+}
+
+#[test]
+fn accepted_feed_stays_in_a_generation_that_does_not_see_its_file() {
+    let rehearsal = start_generations([1, 1]);
+    for (edit, site, expected) in [
+        (r#"s|/feeds"|/other"|"#, "g1", "its file is not in feed_directory"),
+        ("/^feed_directory/d", "g1", "runs without feed_directory"),
+        ("/^feed_directory/d", "g2", "runs without feed_directory"),
+    ] {
+        // Only the running process has the edit.
+        let script = format!(
+            "mkdir -p other; path=publisher/g2/nodes/publisher-0/config.toml
+            sed -i.old '{edit}' $path; poll_feeds g2; mv $path.old $path
+            run_command {site} feeds accept a.txt"
+        );
+        run_script(&rehearsal, &script).expect_error(expected);
+    }
+    expect_equal_lists(&rehearsal, 5001);
+}
+
+#[test]
 fn repeated_command_reaches_the_generation_that_missed_it() {
     let rehearsal = start_generations([1, 1]);
     let script = "write_feed bit.ly; echo other.example >feeds/b.txt; poll_feeds g1; poll_feeds g2; rm feeds/b.txt

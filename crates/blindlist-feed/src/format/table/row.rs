@@ -8,7 +8,7 @@ use blindlist_url::CanonicalUrl;
 
 use super::vocabulary::{Keyword, Verdict, is_location_type, is_url_type, parse_threat_type, parse_time};
 use super::{Cell, ColumnLayout, Role};
-use crate::entry::{EntryBuffer, Fields};
+use crate::entry::{EntryBuffer, Fields, RowTime};
 use crate::location::{contains_any, parse_location, parse_url, trim_padding};
 use crate::{FeedFormat, ImportMode, SkipReason};
 
@@ -55,8 +55,7 @@ impl<'a> Row<'a> {
 impl ColumnLayout {
     pub fn add_row(&self, cells: &[Cell<'_>], buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
         let row = self.read_row(cells).map_err(|error| error.reason)?;
-        let time_cells = self.time_columns.iter().filter_map(|column| cells.iter().find(|(name, _)| name == column));
-        let time = time_cells.filter_map(|(_, value)| parse_time(trim_padding(value))).max();
+        let time = self.read_time(cells, row.verdict > Verdict::Threat);
         if row.verdict > Verdict::Threat {
             if row.verdict > Verdict::Inactive {
                 buffer.cancel_entries(&parse_location(&row.location)?, time);
@@ -84,6 +83,19 @@ impl ColumnLayout {
         let listing_times = buffer.entries[first_index..].iter().filter_map(|entry| Some((entry.hash, time?)));
         buffer.exceptions.listing_times.extend(listing_times);
         result
+    }
+
+    /// Returns the latest time that a withdrawal may have, or the earliest of a listing, if every time column has one in
+    /// the same notation.
+    fn read_time(&self, cells: &[Cell<'_>], is_withdrawal: bool) -> Option<RowTime> {
+        let times = self.time_columns.iter().map(|column| {
+            let (_, value) = cells.iter().find(|(name, _)| name == column)?;
+            parse_time(trim_padding(value), is_withdrawal)
+        });
+        times.reduce(|left, right| {
+            let (left, right) = left.zip(right).filter(|(left, right)| left.0 == right.0)?;
+            Some(if is_withdrawal { left.max(right) } else { left.min(right) })
+        })?
     }
 
     pub(super) fn read_row<'a>(&self, cells: &'a [Cell<'_>]) -> Result<Row<'a>, RowError<'a>> {

@@ -2,6 +2,8 @@
 
 use blindlist_table::ThreatType;
 
+use crate::entry::{Notation, RowTime};
+
 /// Parts of the names of [`Role::PossibleWithdrawal`] columns.
 const WITHDRAWAL_STEMS: &str = "delet remov revo expir until whitelist allow ignor exclu benign legit unblock delist \
     cleared retired inactive falsepos";
@@ -226,17 +228,23 @@ pub(super) fn is_time_column(name: &str) -> bool {
         })
 }
 
-/// Returns a key that orders the times of one notation: Unix time, or ISO 8601 in UTC or without a zone.
-pub(super) fn parse_time(value: &str) -> Option<u64> {
+/// Parses Unix time, or ISO 8601 in UTC or without a zone. A date stands for its last second if `is_withdrawal`, and
+/// otherwise for its first.
+pub(super) fn parse_time(value: &str, is_withdrawal: bool) -> Option<RowTime> {
     let value = value.trim_end_matches(" UTC").trim_end_matches("+00:00").trim_end_matches('Z');
     let value =
         value.split_once('.').filter(|(_, fraction)| fraction.parse::<u64>().is_ok()).map_or(value, |parts| parts.0);
     let digits = || value.replace(['-', ':', 'T', ' '], "");
-    match value.as_bytes() {
-        [_, _, _, _, b'-', _, _, b'-', _, _] => (digits() + "000000").parse().ok(),
-        [_, _, _, _, b'-', _, _, b'-', _, _, _, _, _, b':', _, _, b':', _, _] => digits().parse().ok(),
-        _ => value.parse().ok(),
-    }
+    let (notation, digits) = match value.as_bytes() {
+        [_, _, _, _, b'-', _, _, b'-', _, _] => {
+            (Notation::Iso, digits() + if is_withdrawal { "235959" } else { "000000" })
+        }
+        [_, _, _, _, b'-', _, _, b'-', _, _, _, _, _, b':', _, _, b':', _, _] => (Notation::Iso, digits()),
+        _ if matches!(value.len(), 9 | 10) => (Notation::UnixSeconds, value.to_owned()),
+        _ if value.len() < "20260201".len() => return None,
+        _ => (Notation::Number { digit_count: value.len().try_into().ok()? }, value.to_owned()),
+    };
+    Some((notation, digits.parse().ok()?))
 }
 
 pub(super) fn parse_flag(value: &str) -> Option<bool> {
