@@ -3,14 +3,14 @@
 //! A delegation is valid in every generation, and a site may be an old backup. So each command with a root key first
 //! merges the site with the ledger beside that key. The site holds a second copy, in case the key comes from a backup.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use blindlist_api::ApiError;
 use blindlist_protocol::{Delegation, KeyId, KeyStatement, NodeId, Party, PublicKey, SecretKey, Signed};
 use serde::{Deserialize, Serialize};
 
-use super::{RootKey, Site, SitePlan};
+use super::{RootKey, Site, SitePlan, get_site_name};
 use crate::config::{create_invalid_file_error, read_toml, replace_toml};
 
 /// A key with the latest expiry of its delegations.
@@ -31,6 +31,9 @@ struct LedgerFile {
     revoked_keys: BTreeSet<KeyId>,
     statement: Option<Signed<KeyStatement>>,
     delegated_keys: Vec<DelegatedKey>,
+    /// The serial of the newest signed directory, by site name.
+    #[serde(default)]
+    directory_serials: BTreeMap<String, u32>,
 }
 
 pub(super) struct KeyLedger<'a> {
@@ -68,7 +71,7 @@ impl<'a> KeyLedger<'a> {
         let file = LedgerFile { revoked_keys: statement.iter_revoked().copied().collect(), ..LedgerFile::default() };
         let mut ledger = Self { site, paths, file, statement };
         for path in ledger.paths.clone().iter().filter(|path| path.exists()) {
-            let LedgerFile { revoked_keys, statement, delegated_keys } = read_toml(path)?;
+            let LedgerFile { revoked_keys, statement, delegated_keys, directory_serials } = read_toml(path)?;
             if let Some(signed) = statement {
                 let verified = signed.verify_chain(&ledger.statement.first_root);
                 let merged = verified.and_then(|stored| stored.merge_statement(&ledger.statement));
@@ -76,6 +79,10 @@ impl<'a> KeyLedger<'a> {
             }
             ledger.file.revoked_keys.extend(revoked_keys);
             delegated_keys.into_iter().for_each(|entry| ledger.add_entry(entry));
+            for (name, serial) in directory_serials {
+                let present = ledger.file.directory_serials.entry(name).or_default();
+                *present = serial.max(*present);
+            }
         }
         let (actual, expected) = (key.root_key.derive_verifying_key(), ledger.statement.get_newest_root());
         if actual != expected {
@@ -115,6 +122,21 @@ impl<'a> KeyLedger<'a> {
     pub fn iter_valid_keys(&self, unix_seconds: u64) -> impl Iterator<Item = &DelegatedKey> {
         let entries = self.file.delegated_keys.iter();
         entries.filter(move |entry| unix_seconds <= entry.not_after && !self.is_revoked(&entry.verifying_key))
+    }
+
+    /// Returns whether the node of `delegation` has received a later key in `generation` that is not revoked.
+    pub fn is_replaced(&self, generation: u32, delegation: &Delegation) -> bool {
+        let entries =
+            self.iter_valid_keys(0).filter(|entry| (entry.generation, entry.node) == (generation, delegation.node));
+        let is_other_key = |entry: &DelegatedKey| entry.verifying_key != delegation.verifying_key;
+        entries.skip_while(|entry| is_other_key(entry)).any(is_other_key)
+    }
+
+    /// Records and returns a directory serial above `site_serial` and every recorded one of the generation of `plan`.
+    pub fn allocate_directory_serial(&mut self, plan: &SitePlan, site_serial: u32) -> Option<u32> {
+        let serial = self.file.directory_serials.entry(get_site_name(&plan.spec)).or_default();
+        *serial = site_serial.max(*serial).checked_add(1)?;
+        Some(*serial)
     }
 
     pub fn is_revoked(&self, verifying_key: &PublicKey) -> bool {

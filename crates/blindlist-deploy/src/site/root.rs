@@ -106,7 +106,7 @@ impl Site {
         write_toml(&self.get_public_file("trust"), &anchors)
     }
 
-    /// Signs a directory of the cells that are not drained, with the serial after that of the present file.
+    /// Signs a directory of the cells that are not drained, with the serial after those of the present file and the ledger.
     pub fn sign_directory(&self, key: &RootKey, plan: &SitePlan, not_after: u64) -> Result<Directory, ApiError> {
         let report_invalid = |message: &str| ApiError::InvalidRequest(message.into());
         let (operator, mut topology) = plan
@@ -122,11 +122,14 @@ impl Site {
         }
         let path = self.get_directory_file(plan.file.party);
         let previous = path.exists().then(|| read_toml::<Signed<Directory>>(&path)).transpose()?;
-        let serial = previous.map_or(0, |signed| signed.get_unverified().serial).checked_add(1);
+        let mut ledger = KeyLedger::open(self, key, plan.file.party)?;
+        let serial =
+            ledger.allocate_directory_serial(plan, previous.map_or(0, |signed| signed.get_unverified().serial));
         let serial = serial.ok_or_else(|| create_invalid_file_error(&path, "no serial is higher"))?;
         let directory = topology.create_directory(plan.spec.generation.compute_digest(), serial, not_after);
         let endpoints = collect_endpoints(operator, &topology, |node| Some(plan.get_host(node)))?;
-        replace_toml(&path, &directory.clone().sign_with_endpoints(endpoints, key.get_secret(self, plan.file.party)?))?;
+        ledger.save_files(&key.root_key)?;
+        replace_toml(&path, &directory.clone().sign_with_endpoints(endpoints, &key.root_key))?;
         Ok(directory)
     }
 
@@ -149,9 +152,11 @@ impl Site {
         };
         let delegations = nodes.iter().map(read_request).collect::<Result<Vec<_>, ApiError>>()?;
         for delegation @ &Delegation { node, verifying_key, .. } in &delegations {
-            if ledger.is_revoked(&verifying_key) {
+            let is_revoked = ledger.is_revoked(&verifying_key);
+            if is_revoked || ledger.is_replaced(plan.spec.generation.number, delegation) {
+                let state = if is_revoked { "is revoked" } else { "has been replaced" };
                 let message =
-                    "its key is revoked; fetch its host's key with `init push`, or create another with --rotate";
+                    format!("its key {state}; fetch its host's key with `init push`, or create another with --rotate");
                 return Err(create_invalid_file_error(&self.get_request_file(node), message));
             }
             ledger.add_delegation(plan, delegation);

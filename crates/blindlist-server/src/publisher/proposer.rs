@@ -27,12 +27,14 @@ pub(super) struct Proposer {
     fence: Option<Delegated<Ballot>>,
     proposal: Option<Delegated<Ballot>>,
     pub is_leader: bool,
+    /// The epoch of a publisher that started earlier but drew it at the same time. It does not fence this process.
+    pub earlier_epoch: u64,
 }
 
 impl Proposer {
     pub fn new(secret: NodeSecret, generation: Digest, saved: u64, staged: Option<Proposal>) -> Self {
         let state = State { saved, staged, ..State::default() };
-        Self { secret, generation, state, fence: None, proposal: None, is_leader: false }
+        Self { secret, generation, state, fence: None, proposal: None, is_leader: false, earlier_epoch: 0 }
     }
 
     /// Adopts `secret`, and signs the current ballots with it. The epoch continues.
@@ -81,7 +83,12 @@ impl Proposer {
         match self.get_epoch() {
             None if !has_answers => return EpochChange::None,
             Some(epoch) if highest <= epoch => return EpochChange::None,
-            Some(_) if highest == promised && highest > expired_epoch && get_publisher_index(highest) != own_index => {
+            Some(_)
+                if highest == promised
+                    && highest > expired_epoch
+                    && highest != self.earlier_epoch
+                    && get_publisher_index(highest) != own_index =>
+            {
                 return EpochChange::Fenced(get_publisher_index(highest));
             }
             // A higher epoch with this index is from an earlier process at this address.

@@ -165,3 +165,21 @@ fn publisher_that_started_during_a_partition_yields_to_the_later_standby() {
     assert!(cluster.world.get_exit_reason(PUBLISHER).unwrap().contains("publisher-1 has started"));
     cluster.publish_from(standby, Vec::new());
 }
+
+#[test]
+fn later_of_two_publishers_that_started_during_an_outage_leads() {
+    for seed in 0..8 {
+        let mut cluster = start_with_two_publishers(seed);
+        cluster.crash_hosts(&[PUBLISHER]);
+        B.iter().for_each(|&host| cluster.world.pause_host(host));
+        for host in [SECOND_PUBLISHER, PUBLISHER] {
+            cluster.start_hosts(&[host]);
+            cluster.run_for(2 * SECOND);
+        }
+        B.iter().for_each(|&host| cluster.world.resume_host(host));
+        cluster.run_for(2 * SECOND);
+        let has_exited = [SECOND_PUBLISHER, PUBLISHER].map(|host| cluster.world.get_exit_reason(host).is_some());
+        assert_eq!(has_exited, [true, false], "seed={seed}");
+        cluster.publish_versions(1);
+    }
+}

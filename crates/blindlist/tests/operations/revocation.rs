@@ -133,3 +133,14 @@ fn revoked_key_gets_no_delegation_after_its_root_is_retired() {
     rehearsal.run_script("rm -r a/g1/nodes; mv backup a/g1/nodes; blindlist init push --dir a/g1").expect_exit_code(0);
     rehearsal.run_script("sign_offline a").expect_error("its key is revoked");
 }
+
+#[test]
+fn restored_site_signs_no_replaced_key_and_no_used_directory_serial() {
+    let rehearsal = Rehearsal::configure("");
+    let sign = "blindlist init sign --dir restored/g1 --root-key a/offline/root.toml";
+    let script = "copy_site a/g1 restored/g1; blindlist init push --dir a/g1 --rotate a-store-0; sign_offline a";
+    rehearsal.run_script(script).expect_exit_code(0);
+    rehearsal.run_script(sign).expect_error("its key has been replaced");
+    rehearsal.run_script(&format!("blindlist init push --dir restored/g1; {sign}")).expect_exit_code(0);
+    rehearsal.run_script("grep -x 'serial = 3' restored/g1/public/a-directory.toml").expect_exit_code(0);
+}

@@ -166,6 +166,15 @@ impl Peers {
         uptimes.find(|&(other, _)| other == epoch).map(|(_, uptime_ms)| uptime_ms)
     }
 
+    /// Returns the highest promised epoch whose publisher has run for more than `uptime_ms`, or 0.
+    pub fn find_earlier_publisher_epoch(&self, uptime_ms: u64, now: Now) -> u64 {
+        let uptimes = self
+            .iter_responsive_peers(now)
+            .filter(|peer| peer.process.lineage == Lineage::Shared)
+            .filter_map(|peer| peer.get_publisher_uptime_ms(now));
+        uptimes.filter(|&(_, other_ms)| other_ms > uptime_ms).map(|(epoch, _)| epoch).max().unwrap_or(0)
+    }
+
     /// Returns the index of another publisher that both operators follow, and that has run for less than `uptime_ms`.
     pub fn find_later_publisher(&self, uptime_ms: u64, now: Now) -> Option<u32> {
         let find_index = |peer: &Peer| {
