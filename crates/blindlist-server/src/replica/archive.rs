@@ -165,7 +165,11 @@ impl Archive {
         self.pruned_state = (saved, first_kept);
         self.history.remove_before(first_kept);
         self.coverage = self.history.compute_coverage(saved);
-        let keys = self.history.iter_entries(0..=saved).map(|entry| (entry.id.number, entry.id.get_key())).collect();
+        let keys = self
+            .history
+            .iter_entries(0..=saved)
+            .map(|entry| (entry.id.number, (entry.manifest().parent.number, entry.id.get_key())))
+            .collect();
         self.removal = Some(jobs.spawn_disk(move |disk| remove_unused_files(disk, first_kept, &keys)));
     }
 
@@ -189,9 +193,16 @@ impl Archive {
 }
 
 /// Removes the versions below `first_kept`, the proposals that conflict with the saved versions in `keys`, and leftovers of writes.
-fn remove_unused_files(disk: &dyn Disk, first_kept: u64, keys: &BTreeMap<u64, VersionKey>) -> io::Result<()> {
+///
+/// `keys` maps each saved number to that of its parent and to its key.
+fn remove_unused_files(disk: &dyn Disk, first_kept: u64, keys: &BTreeMap<u64, (u64, VersionKey)>) -> io::Result<()> {
+    let is_conflicting = |file: FileName| {
+        keys.range(file.number..).next().is_some_and(|(&number, &(parent_number, key))| {
+            parent_number < file.number && (number, key) != (file.number, file.key)
+        })
+    };
     let is_unused = |name: &String| match FileName::parse(name) {
-        Some(file) => file.number < first_kept || keys.get(&file.number).is_some_and(|&key| key != file.key),
+        Some(file) => file.number < first_kept || is_conflicting(file),
         // Until its version has a successor, the file shows a restarted store that it is part of a restore.
         None if name == SEED_FILE_NAME => keys.len() > 1,
         None => name == FIRST_START_FILE_NAME || name.strip_suffix(".tmp").and_then(FileName::parse).is_some(),

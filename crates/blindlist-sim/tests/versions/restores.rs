@@ -372,3 +372,17 @@ fn stores_that_signed_a_lost_version_without_saving_it_rejoin_the_restored_histo
     cluster.start_hosts(&[PUBLISHER]);
     assert_eq!(cluster.publish_versions(1), number + 1);
 }
+
+#[test]
+fn proposal_whose_number_a_jump_skips_is_removed() {
+    let mut cluster = start_cluster(3600, 32);
+    cluster.crash_hosts(&STORES);
+    cluster.submit_changes(PUBLISHER, Vec::new());
+    cluster.run_for(SECOND);
+    let [name]: [String; 1] = cluster.list_file_names(PUBLISHER, ".delta").try_into().unwrap();
+    cluster.restart_hosts(&REPLICAS);
+    let number = cluster.publish_versions(1);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_parent_number(number), 1);
+    assert!(!cluster.list_file_names(PUBLISHER, ".delta").contains(&name), "{name} remains");
+}
