@@ -36,7 +36,7 @@ def run_test(directory):
     browser.open_tab("http://clean.test/")
     assert wait_until(lambda: "clean.test/end" in server.requests, 120), "the page did not finish"
     time.sleep(3)
-    gap_seconds = max(end - start for start, end in zip(poll_times, [*poll_times[1:], time.time()]))
+    gap_seconds = max(end - start for start, end in zip(poll_times, [*poll_times[1:], time.time()], strict=True))
     print(f"longest interval between two requests of the other tab: {gap_seconds:.1f} s")
     return gap_seconds > MAX_GAP_SECONDS
 
