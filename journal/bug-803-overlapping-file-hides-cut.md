@@ -6,7 +6,7 @@
 
 **Cause.** The fix of bug 306 looked for each file's former end in the union of all files.
 
-**Fix.** For several files, the rule for a large fall without additions applies too. A cut with additions still hid, so the state now has each file's
+**Fix.** The first fix refused a large fall without additions. A cut with additions still hid, so the state now has each file's
 count too. A file that has another end and a lower count than its predecessor lacks its former end, whatever the other files have.
 
 **Cost.** If one of several files is reordered or appended to, and it and the list fall by over five, `publish` needs `--allow-shrink`.

@@ -113,7 +113,7 @@ pub fn check_first_list(files: &[FileEnding], entry_count: u64) -> Result<(), So
 }
 
 /// Returns whether one of `files` has both another end and a lower count than its predecessor. Names and order may
-/// change, so the files are paired by their ends, and the remaining ones by their counts.
+/// change, so the files are paired by their ends, and the remaining ones by their counts. An absent file is empty.
 fn has_shortened_file(former_files: &[PublishedFile], files: &[FileEnding]) -> bool {
     let (mut former_files, mut counts) = (Vec::from_iter(former_files), Vec::new());
     for file in files {
@@ -129,7 +129,7 @@ fn has_shortened_file(former_files: &[PublishedFile], files: &[FileEnding]) -> b
     }
     former_files.sort_by_key(|former| former.entry_count);
     counts.sort_unstable();
-    let mut pairs = former_files.iter().rev().zip(counts.iter().rev());
+    let mut pairs = former_files.iter().rev().zip(counts.iter().rev().chain(std::iter::repeat(&(0, false))));
     pairs.any(|(former, &(count, is_complete))| !is_complete && former.entry_count.saturating_sub(count) > FEW_ENTRIES)
 }
 
@@ -183,7 +183,7 @@ impl Sources<'_> {
             is_rolling_window: options.is_rolling_window,
             adds_entries,
             ends_early: has_shortened_file
-                || options.files.len() != 1 && is_large_subset
+                || options.files.is_empty() && is_large_subset
                 || !options.files.is_empty() && lacks_end(&|end| end.iter().any(is_named)),
             ..Comparison::default()
         };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use blindlist_deploy::config::NodeFile;
-use blindlist_feed::{FeedSettings, Import, ImportMode, ImportOptions, import_files, read_url_lines};
+use blindlist_feed::{FeedSettings, Import, ImportMode, ImportOptions, import_files, parse_location, read_url_lines};
 use blindlist_sources::{FileEnding, PopularHosts, check_first_list};
 use blindlist_table::{Change, PopularSites};
 use blindlist_url::{CanonicalUrl, hash_expression};
@@ -142,10 +142,26 @@ fn read_popular_sites(path: &Path, hosts: &mut PopularHosts) -> Result<PopularSi
     for (entry_number, line) in (1..).zip(read_url_lines(std::fs::File::open(path)?)?) {
         let line = line?;
         if !line.trim_ascii_start().starts_with(b"#") {
-            let url = CanonicalUrl::parse(&line).with_context(|| format!("non-blank line {entry_number}"))?;
-            hosts.add_site(&url);
-            hashes.extend(url.get_expressions().iter().map(|expression| hash_expression(expression)));
+            for url in parse_site_line(&line).with_context(|| format!("non-blank line {entry_number}"))? {
+                hosts.add_site(&url);
+                hashes.extend(url.get_expressions().iter().map(|expression| hash_expression(expression)));
+            }
         }
     }
     Ok(PopularSites::new(hashes)?)
+}
+
+/// Returns the sites of `line`, which may have a trailing comment, or further columns such as a rank.
+fn parse_site_line(line: &[u8]) -> Result<Vec<CanonicalUrl>> {
+    let text = str::from_utf8(line).unwrap_or_default().trim();
+    if text.contains(char::is_whitespace) || parse_location(text).is_err() {
+        let columns =
+            text.split_whitespace().take_while(|word| !word.starts_with('#')).flat_map(|word| word.split([',', ';']));
+        let urls: Vec<_> = columns.flat_map(parse_location).map(|location| location.url).collect();
+        if !urls.is_empty() {
+            // The whitespace may also be part of one URL.
+            return Ok(urls.into_iter().chain(parse_location(text).map(|location| location.url)).collect());
+        }
+    }
+    Ok(vec![CanonicalUrl::parse(line)?])
 }
