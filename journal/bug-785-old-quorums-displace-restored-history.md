@@ -18,7 +18,8 @@ then exits with a temporary failure, and its next start moves the files into a s
 `quorums_of_abandoned_disks_refill_and_keep_their_files_with_and_without_a_leader`.
 
 **Cost.** The subdirectory takes space until it is removed. Old disks must still be erased if they form a quorum and wrong clocks gave them the higher
-numbers, or if they form both quorums and no publisher leads. The nodes of a restored history can see the same reports, and must not yield.
+numbers, or if they form both quorums and no publisher leads. The nodes of a restored history can see the same reports, and must not yield
+(`known_issue_785_abandoned_quorums_of_both_operators_refill_without_a_leader`).
 
 **Related.** The same tester saw stores that had caught up with the restored history stay ignored, which stopped all versions. They still reported
 their receipt of a lost version. A store now omits a receipt that is not in its history

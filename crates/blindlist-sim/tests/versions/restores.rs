@@ -386,3 +386,16 @@ fn proposal_whose_number_a_jump_skips_is_removed() {
     assert_eq!(cluster.get_parent_number(number), 1);
     assert!(!cluster.list_file_names(PUBLISHER, ".delta").contains(&name), "{name} remains");
 }
+
+#[test]
+#[should_panic(expected = "timeout before a version is saved")]
+fn known_issue_785_abandoned_quorums_of_both_operators_refill_without_a_leader() {
+    let mut cluster = start_cluster(3600, 33);
+    let backup = cluster.export_backup();
+    cluster.publish_versions(3);
+    let images = [A[0], A[1], B[0], B[1]].map(|host| (host, cluster.copy_current_disk(host)));
+    cluster.restore_backup(&backup, &REPLICAS);
+    images.iter().for_each(|(host, image)| cluster.start_with_disk(*host, image));
+    cluster.restart_hosts(&REPLICAS);
+    publish_with_supervisor(&mut cluster, "a version is saved");
+}
