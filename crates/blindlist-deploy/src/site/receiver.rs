@@ -41,6 +41,11 @@ fn apply_update(
     {
         return Err(ApiError::InvalidRequest(format!("{} is outside the site directory", path.display())));
     }
+    // Concurrent pushes would share their temporary files, and pass the checks against the same previous site.
+    let _lock = fs::create_dir_all(root)
+        .and_then(|()| fs::File::open(root))
+        .and_then(|directory| directory.lock().map(|()| directory))
+        .map_err(wrap_file_error("lock", root))?;
     let site = Site::new(&root.join(&update.site_name));
     site.check_identity(update)?;
     site.check_pushed_statement(update)?;
@@ -109,5 +114,29 @@ impl Site {
         let delegation = is_delegated.then(|| self.install_delegation(node, unix_seconds)).transpose()?;
         let not_after = delegation.map(|delegation| delegation.not_after);
         Ok(NodeKeyState { request: read_toml(&self.get_request_file(node))?, not_after, seed_outcome: None })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn concurrent_pushes_to_one_directory_leave_a_whole_file() {
+        let root = tempfile::tempdir().unwrap();
+        let texts = Vec::from_iter((0..16).map(|index| index.to_string().repeat(100_000)));
+        let results = map_in_parallel(texts.clone(), |text| {
+            let update = HostUpdate {
+                site_name: "g1".into(),
+                files: [("file".into(), text)].into(),
+                nodes: Vec::new(),
+                key_mode: KeyMode::Keep,
+                seed_size: None,
+                seed_version: None,
+            };
+            apply_update(root.path(), &update, io::empty(), 0).map(drop)
+        });
+        results.into_iter().for_each(Result::unwrap);
+        assert!(texts.contains(&fs::read_to_string(root.path().join("g1/file")).unwrap()));
     }
 }

@@ -141,7 +141,6 @@ fn restored_site_signs_no_replaced_key_and_no_used_directory_serial() {
     let script = "copy_site a/g1 restored/g1; blindlist init push --dir a/g1 --rotate a-store-0; sign_offline a";
     rehearsal.run_script(script).expect_exit_code(0);
     rehearsal.run_script(sign).expect_error("its key has been replaced");
-    // The hosts of a rehearsal share one directory, so only one may receive changed files.
-    rehearsal.run_script(&format!("blindlist init push --dir restored/g1 a-store-0; {sign}")).expect_exit_code(0);
+    rehearsal.run_script(&format!("blindlist init push --dir restored/g1; {sign}")).expect_exit_code(0);
     rehearsal.run_script("grep -x 'serial = 3' restored/g1/public/a-directory.toml").expect_exit_code(0);
 }
