@@ -201,6 +201,10 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 605: The seeded mutations missed three of four planted bugs](bug-605-mutations-miss-bugs.md)
 - [Bug 606: The docs contradicted each other](bug-606-contradictions.md)
 - [Bug 607: With a short freshness bound, a check of four slots timed out without any fault](bug-607-hold-ends-early.md)
+- [Bug 608: the simulator's observer dropped an authentic request](bug-608-observer-drops-request.md)
+- [Bug 609: two requests in one batch lost slots without any fault](bug-609-two-requests-in-one-batch.md)
+- [Bug 610: a proposal whose number was skipped stayed on disk](bug-610-skipped-proposal-stays.md)
+- [Bug 611: concurrent pushes to one directory failed](bug-611-concurrent-pushes.md)
 - [Bug 701: A flipped bit made a confirmed removal have no effect](bug-701-damaged-record-hides-removal.md)
 - [Bug 702: A damaged file in `filter_directory` left every new client `off`](bug-702-damaged-prefilter-file.md)
 - [Bug 703: a store without replication links made frontends forget versions in use](bug-703-lagging-store-evicts-live-versions.md)
@@ -224,7 +228,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 733: One unusual value failed a whole Safe Browsing v4 request](bug-733-safe-browsing-v4-values.md)
 - [Bug 734: A page's flood of navigations let listed URLs open in other tabs](bug-734-sandboxed-page-starves-tabs.md)
 - [Bug 735: "Proceed" could not open a listed site without HTTPS](bug-735-proceed-without-https.md)
-- [Bug 736: a canary's metric depends on the agent's other callers](bug-736-canary-metric.md)
+- [Bug 736: a canary's metric depended on the agent's other callers](bug-736-canary-metric.md)
 - [Bug 741: a replaced publisher stopped all lookups](bug-741-replaced-publisher-stops-lookups.md)
 - [Bug 742: a stolen key that awaited its delegation was signed](bug-742-stolen-pending-key.md)
 - [Bug 743: a renewal left restarted nodes down](bug-743-renewal-leaves-nodes-down.md)
@@ -242,20 +246,71 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 762: The repair of a damaged prefilter installed an older one](bug-762-repair-installs-older-prefilter.md)
 - [Bug 763: A URL with five or more entries timed out while versions were frequent](bug-763-many-matches-time-out.md)
 - [Bug 764: Clients left groups that answered every slot](bug-764-clients-leave-serving-group.md)
-- [Bug 765: the previous connection answers from an older version](bug-765-previous-connection-answers-older-version.md)
-- [Bug 781: a restore from the first seed file reuses numbers (open)](bug-781-restore-from-first-seed.md)
+- [Bug 765: the previous connection answered from an older version](bug-765-previous-connection-answers-older-version.md)
+- [Bug 781: a restore from the first seed file reused numbers](bug-781-restore-from-first-seed.md)
 - [Bug 782: a restored site could neither sign nor push](bug-782-restored-site-blocked.md)
 - [Bug 783: a restore from copied disks reused a number although frontends survived](bug-783-copied-disks-reuse-number.md)
-- [Bug 784: a restore waits for all six stores (open)](bug-784-restore-needs-all-stores.md)
+- [Bug 784: a restore waited for all six stores](bug-784-restore-needs-all-stores.md)
 - [Bug 785: four old disks made the nodes of the restored history exit](bug-785-old-quorums-displace-restored-history.md)
 - [Bug 801: a next generation that could not save blocked all commands](bug-801-next-generation-blocks-commands.md)
 - [Bug 802: an older file removed a held file's entries](bug-802-older-file-undoes-held-file.md)
 - [Bug 803: an overlapping file hid a cut in `publish`](bug-803-overlapping-file-hides-cut.md)
 - [Bug 804: a repeated `feeds accept` removed the feed from the next generation](bug-804-forwarded-accept-removes-feed.md)
-- [Bug 805: the next generation undoes a rollback at its next poll](bug-805-next-generation-undoes-rollback.md)
+- [Bug 805: the next generation undid a rollback at its next poll](bug-805-next-generation-undoes-rollback.md)
 - [Bug 806: a numeric `updated_by` column was read as a time](bug-806-user-id-read-as-time.md)
-- [Bug 821: a listed page causes the deletion of another tab's download](bug-821-unrelated-download-is-deleted.md)
-- [Bug 822: after "Proceed", a `blob:` download of that page is deleted](bug-822-proceed-deletes-blob-download.md)
-- [Bug 823: an unlisted PDF with a false prefilter match keeps a warning](bug-823-false-match-pdf.md)
-- [Bug 824: a listed page's download stays if it starts in a new tab or a frame](bug-824-indirect-download-is-kept.md)
-- [Bug 825: an unlisted page that calls `replaceState` is replaced by a warning](bug-825-replace-state-replaces-page.md)
+- [Bug 821: a listed page caused the deletion of another tab's download](bug-821-unrelated-download-is-deleted.md)
+- [Bug 822: after "Proceed", a `blob:` download of that page was deleted](bug-822-proceed-deletes-blob-download.md)
+- [Bug 823: an unlisted PDF with a false prefilter match kept a warning](bug-823-false-match-pdf.md)
+- [Bug 824: a listed page's download stayed if it started in a new tab or a frame](bug-824-indirect-download-is-kept.md)
+- [Bug 825: an unlisted page that calls `replaceState` was replaced by a warning](bug-825-replace-state-replaces-page.md)
+- [Bug 826: Safe Browsing requests with many API keys took all slots from the agent's socket](bug-826-api-keys-fill-queue.md)
+- [Bug 827: a listed page's `data:` download from an empty frame can stay on disk](bug-827-ambiguous-download-is-kept.md)
+- [Bug 841: a second successor of one root made all saved versions unreadable](bug-841-conflicting-root-hides-history.md)
+- [Bug 842: a client stays in a group that lacks its version](bug-842-client-stays-in-lagging-group.md)
+- [Bug 843: a new version made an accepted check time out](bug-843-new-version-times-out-accepted-check.md)
+- [Bug 844: the earlier of two waiting publishers fenced the later one](bug-844-concurrent-publisher-starts.md)
+- [Bug 845: a stalled disk left checks without a result](bug-845-stalled-disk-hangs-checks.md)
+- [Bug 846: one I/O error at a start stopped a node for good](bug-846-io-error-at-start.md)
+- [Bug 847: a version that was listed to one device marked it](bug-847-withheld-version-marks-device.md)
+- [Bug 848: new links sent lookups to the thief of a retired root](bug-848-retired-root-gets-lookups.md)
+- [Bug 849: a provisional session counted as silence](bug-849-provisional-session-counts-as-silence.md)
+- [Bug 850: a rekey repeated an expired delegation after its renewal](bug-850-rekey-repeats-expired-delegation.md)
+- [Bug 851: a repair during an outage installed an older prefilter](bug-851-repair-in-outage-installs-older-prefilter.md)
+- [Bug 861: after a restore, a late mirror exhausted the download budget](bug-861-late-mirror-exhausts-budget.md)
+- [Bug 862: a frozen mirror restarted a catch-up](bug-862-frozen-mirror-restarts-catch-up.md)
+- [Bug 863: two frozen mirrors counted as a clock skew](bug-863-frozen-mirrors-count-as-clock-skew.md)
+- [Bug 864: `Retry-After` turned a failed update into a success](bug-864-retry-after-hides-frozen-mirror.md)
+- [Bug 865: a reversed move returned to an old prefilter](bug-865-reversed-move-reverts-prefilter.md)
+- [Bug 866: frequent updates postponed a snapshot for ever](bug-866-updates-postpone-snapshot.md)
+- [Bug 867: a damaged delta exhausted the download budget](bug-867-damaged-delta-exhausts-budget.md)
+- [Bug 868: the previous connection stored an older prefilter](bug-868-previous-connection-stores-older-prefilter.md)
+- [Bug 869: Safe Browsing never answered for a URL with many entries](bug-869-repeated-check-never-finishes.md)
+- [Bug 870: misplaced `threatEntries` looked safe](bug-870-misplaced-entries-look-safe.md)
+- [Bug 871: `check -` omitted `suspected` for a listed column](bug-871-check-hides-suspected-column.md)
+- [Bug 881: the complete download after an interrupted one was `outdated`](bug-881-complete-download-is-outdated.md)
+- [Bug 882: `allow` left a URL with `[.]` in its path listed](bug-882-allow-leaves-literal-url.md)
+- [Bug 883: an identifier in a fragment listed the whole host](bug-883-fragment-identifier.md)
+- [Bug 884: a rollback removed what fits only the next generation](bug-884-rollback-empties-larger-generation.md)
+- [Bug 885: an older listing cancelled a later withdrawal](bug-885-older-listing-cancels-withdrawal.md)
+- [Bug 886: `URL phishing (false positive)` listed the URL](bug-886-withdrawing-remark.md)
+- [Bug 887: `feeds accept` still removed a feed from the next generation](bug-887-accept-without-feed-directory.md)
+- [Bug 888: replacing a machine in the second generation revoked its new keys of the first](bug-888-second-replacement-revokes-new-keys.md)
+- [Bug 889: a restore from copied disks reused a number if the workers started late](bug-889-late-workers-reuse-number.md)
+- [Bug 890: a restored site signed a used directory serial](bug-890-directory-serial-reused.md)
+- [Bug 891: a restored site renewed a replaced key](bug-891-replaced-key-renewed.md)
+- [Bug 892: a ranked or commented line of `popular_sites_file` protected nothing](bug-892-popular-site-line.md)
+- [Bug 893: `publish` of several files refused a fall of 12%](bug-893-several-files-refuse-small-fall.md)
+- [Bug 901: a long batch returned stale answers](bug-901-long-batch-returns-stale-answers.md)
+- [Bug 902: a cancellation ended another check with the same ID](bug-902-cancellation-hits-blocking-check.md)
+- [Bug 903: `NO_PROXY` ignored parent domains and CIDR ranges](bug-903-no-proxy-ranges-ignored.md)
+- [Bug 904: the publisher's stored key statement marked a device](bug-904-publisher-statement-marks-device.md)
+- [Bug 905: a stored directory shows when a device was last online](bug-905-stored-directory-marks-device.md)
+- [Bug 921: a revocation missed a generation whose site was elsewhere](bug-921-revocation-misses-moved-site.md)
+- [Bug 922: a node overwrote another deployment's key statements](bug-922-foreign-key-statements.md)
+- [Bug 941: a verdict deleted an unlisted file with the name of a listed download](bug-941-reused-file-name.md)
+- [Bug 942: a listed page kept a download that it started from its `blob:` document](bug-942-blob-document-keeps-download.md)
+- [Bug 943: a listed page kept running in an `about:blank` window](bug-943-written-window-outlasts-warning.md)
+- [Bug 944: a listed page deleted the download of a page from the back/forward cache](bug-944-restored-page-download.md)
+- [Bug 945: an unlisted download was deleted because its link targeted a listed page's tab](bug-945-named-target-download.md)
+- [Bug 946: a page stalled other tabs through the content script](bug-946-download-reports-stall-browser.md)
+- [Bug 947: a listed page kept its download by evicting the report](bug-947-evicted-report-keeps-download.md)

@@ -11,15 +11,29 @@ Each tester ran the real programs as separate processes. The finds have their ow
 | Fixes of restores, tools and revocation | 22f563f | 781 to 785 | 18 restores under load; 6 rolling upgrades from a0def54. Of 18 returns of old disks, 6 stalled without loss. |
 | Fixes of the list | b6797e7 and the parser fixes | 801 to 806 | 3,060 answers over 81 random steps matched a model; ten feeds upgraded from each of the earlier releases that it tried |
 | Fixes of the extension | 8da6d4b | 821 to 825 | Not recorded |
+| The core, with a checked record of requests | 918f9d9 | 841 to 851 | No wrong or stale answer in about 369,000 checks, 271,286 of them through 73 faults at the 30 s tick; 72 of 72 rounds of store faults. One run in `small` had 43 violations of the timing rules, some at idle and busy agents at once, and was not repeated. |
+| Clients and connectors | 918f9d9 | 861 to 871 | About 5,800 answers under faults; 19,294 mutated URLs; client state of 302496a and a0def54 |
+| The operator's and the publisher's tools | 918f9d9 | 881 to 893 | 61 random operations under 46 faults matched a model; an upgrade from a0def54; 388 variants of the sample feeds, of which none was misread |
+| Fixes of the extension | 4572787 | 941 to 947 | About 20 further ways to start a download; 10 kinds of false match |
 
-No new tester has tried the fixes of 402, 403, 405 to 411, 507, 510 to 512, 515, 517, 518, 521 and 522, nor most fixes of the finds from 761 on.
+The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test.
 
 ## Leads
 
-- Confirmed: a gzip cut between members, a mismatched feed state, bug 401 with other keys, the clock step, the read-only disk and odd Safe Browsing values. The navigation flood gave bug 734.
+- Confirmed: a gzip cut between members, a mismatched feed state, bug 401 with other keys, the clock step, the read-only disk and odd Safe Browsing values. The navigation flood gave bug 734, and other leads bugs 901 to 905, 921 and 922.
 - Not reproduced: lost slots in a rolling restart (60,575 of 60,575 on time).
-- Still open: at a round trip of 900 ms the checks at an agent's start are refused. A batch of checks that outlasts the freshness bound may return a stale result.
-  A site outside its party's parent directory gets no forwarded revocation. Stored directories may show when a device was last online. One caller's lookup ends all local answers from a retired prefilter.
+- At a round trip of 900 ms the checks at an agent's start are refused, after the documented 2.8 s. One caller's lookup ends all local answers from a retired prefilter, which is the cost of bug 202.
+- Seen once or only read: a second run of "Sign the first version" empties `first.seed`; `URL,SOCIAL_ENGINEERING` in a plain list stays unlisted; one revoked key request blocks `init sign`;
+  a listed download that is resumed after a restart of the browser may stay; an agent without links is never told of a change of network.
 - Untested: the hourly rekey, an operator that forges protocol messages, and real systemd and SSH.
 
 Once, three scenarios of the stores timed out in `publish` together, on a saturated machine that was also compiling. All three ended within 4 ms of each other, which suggests a stalled disk.
+The traffic audit once missed its faults in the same way, beside four builds: no version was saved for 49 s. CI now flushes its build output before the real-time checks.
+A scenario also failed because `faketime` found the semaphore of another PID namespace, so each now has its own `/dev/shm`.
+
+## New simulator seeds
+
+| Seeds | Code | Failures |
+|---|---|---|
+| 10,000 from 10,000,000 | 918f9d9 | One of bug 608, and three of bug 609 |
+| 7,000 from 11,000,000 | 32b96ed with the fix of 609 | Two of bug 610 |

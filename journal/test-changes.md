@@ -232,3 +232,16 @@ The reader did not write that commit.
 |---|---|
 | `line_that_may_have_columns_is_one_entry_and_is_reported` has `,kit` and `;kit` instead of `,phishing` and `;phishing` | Accepted for the two pages, where it asserted bug 308; the delimiters and assertions are the same. **Narrower** in three points: no test required that `host/,phishing` is exactly one entry, or that quotes and `format = "plain"` make a labeled line one entry, and none had a defanged URL before a label. All are **restored** in `page_with_a_threat_label_is_listed`, and pass |
 | `other_spellings_list_the_same_entry` lost `http://a.test/x[.]y` | Accepted. It asserted bug 744. `defanged_path_lists_both_readings` still requires the literal entry, and the exact set of entries |
+
+Independent testers of the fixes after 918f9d9 read these changes:
+
+| Change | Verdict |
+|---|---|
+| `plain_download_races_verdict` gives Chromium's temporary files 10 s more to disappear | As strict for any file that stays |
+| The simulator's observer reads its counter for each datagram ([bug 608](bug-608-observer-drops-request.md)) | As strict |
+| Five tests of the stores assert a version's parent instead of its number, which jumps after a start of all nodes | As strict for durability. The one with random faults no longer notices a needless jump |
+| `expired_version_stays_expired_when_restarted_stores_save_its_successor` did the same | **Weaker**: it no longer reached the expiry check. It has its first assertion again, and restarts only one operator |
+| `abandoned_history_that_shares_its_numbers_moves_no_other_node` builds its fork from two clusters | As strict |
+| The simulator wipes no abandoned disk, and a revoked store must hear no peer | Stricter |
+| `cancel_ignored_after_move` detects the takeover by an unlisted URL, and three scripts use low ports | As strict |
+| `next_generation_undoes_rollback` checks its precondition before the rollback, and forces a poll after it | Stricter |
