@@ -132,7 +132,7 @@ impl Check {
         self.send_update(now, CheckUpdate::Final(CheckResult::Refused { reason, suspected: self.is_suspected }));
     }
 
-    /// Keeps the first, most specific `capacity` of `targets` if the prefilter matches them all. Cached records count.
+    /// Keeps the first, most specific `capacity` of `targets` if the prefilter matches them all. More specific cached records count.
     ///
     /// One record decides the verdict. If there is none among them, the next attempt continues with the others.
     pub(super) fn defer_excess_targets(&mut self, targets: &mut Vec<LookupTarget>, capacity: usize) {
@@ -140,7 +140,15 @@ impl Check {
         // After a restart, the lookups must fit the slots for which the client is sure to keep a version.
         let capacity =
             if self.is_admitted { capacity.min((capacity / 2).max(RUN_SLOT_COUNT as usize)) } else { capacity };
-        let capacity = if has_excess { capacity.saturating_sub(self.matches.len()) } else { capacity };
+        let capacity = if has_excess {
+            let match_indices = Vec::from_iter(self.matches.iter().map(|&(index, _)| index));
+            let is_target = |hash: &Hash| targets.iter().any(|target| target.hash == *hash);
+            let hashes = self.get_hashes().iter().enumerate();
+            let candidates = hashes.filter(|(index, hash)| is_target(hash) || match_indices.contains(index));
+            candidates.take(capacity).filter(|(_, hash)| is_target(hash)).count()
+        } else {
+            capacity
+        };
         self.has_deferred_targets =
             targets.len() > capacity && targets.iter().all(|target| self.filter_matches.contains(&target.hash));
         if self.has_deferred_targets {

@@ -278,7 +278,9 @@ impl CheckQueue {
         }
         if check.is_admitted {
             // Its repeated lookups use the spare slots.
-            check.overtake_limit = 0;
+            let required_count = self.count_queued_lookups() + targets.len();
+            let spare_count = self.slot_rate.count_slots(check.deadline - now).saturating_sub(required_count);
+            check.overtake_limit = self.overtake_count + spare_count as u64;
             return Ok(());
         }
         let caller = self.callers.get(&check.caller);

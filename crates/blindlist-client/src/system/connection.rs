@@ -19,7 +19,7 @@ use super::transport::TransportNode;
 use super::{StartError, SystemFetcher};
 use crate::prefilter::ClientStore;
 use crate::shared::{Notifier, Shared};
-use crate::{Checker, ClientNode, ClientOptions, ClientStatus};
+use crate::{Checker, ClientNode, ClientOptions, ClientStatus, ProtectionCause};
 
 /// In a filter source, stands for the number of the generation.
 const GENERATION_PLACEHOLDER: &str = "{generation}";
@@ -122,7 +122,9 @@ impl Connection {
         }
         let has_filter =
             self.shared.trust.generation().prefilter_bits.is_none() || status.filter_version == status.version;
-        status.version.is_some() && status.slots.on_time + status.slots.late > 0 && has_filter
+        // The slots of a reused connection may have been verified long ago.
+        let is_reachable = status.protection.get_cause() != Some(ProtectionCause::OperatorUnreachable);
+        status.version.is_some() && status.slots.on_time + status.slots.late > 0 && has_filter && is_reachable
     }
 
     /// Returns whether the generation has a prefilter to load.
