@@ -269,18 +269,25 @@ impl FeedWatcher {
         if parents.is_empty() {
             return Ok(Vec::new());
         }
-        let mut expressions = BTreeSet::new();
+        let (mut expressions, mut errors) = (BTreeSet::new(), Vec::new());
         for (name, file) in self.directory.list_files().unwrap_or_default() {
             match file.and_then(|file| self.directory.search_file(&file, parents.clone())) {
                 Ok(found) => expressions.extend(found),
-                Err(error) => tracing::warn!("cannot search the feed {name:?} for narrower entries: {error}"),
+                Err(error) => errors.push((name, error.to_string())),
             }
         }
         expressions.retain(|expression| urls.iter().all(|url| url.as_entry_expression() != expression));
-        self.editor.query_list(|sources| {
+        let (listed, error) = self.editor.query_list(|sources| {
             let listed = expressions.into_iter().filter(|expression| sources.is_listed(&hash_expression(expression)));
-            Ok(listed.take(MAX_NARROWER_ENTRIES).collect())
-        })
+            let error = errors.into_iter().find(|(name, _)| sources.has_feed(name));
+            Ok((Vec::from_iter(listed.take(MAX_NARROWER_ENTRIES)), error))
+        })?;
+        match error.filter(|_| listed.is_empty()) {
+            Some((name, error)) => Err(Failure::Unavailable(format!(
+                "the request has succeeded, but the feed {name:?} cannot be searched for narrower entries: {error}"
+            ))),
+            None => Ok(listed),
+        }
     }
 
     /// Returns the report for the saved version. Just after a start it waits for the first poll.

@@ -86,6 +86,7 @@ impl Sources<'_> {
             }
             let record = changes.last().and_then(get_upsert);
             let value = record.map(RecordValue::from);
+            let previous_delete = entry.statements.temporary.clone().filter(Option::is_none);
             match options.mode {
                 ManualMode::Update => {
                     // Without feeds, a list that a program maintains by updates would keep state for every past entry.
@@ -120,7 +121,8 @@ impl Sources<'_> {
                 }
             }
             if record.is_none() && overridden_hashes.as_ref().is_some_and(|hashes| !hashes.contains(hash)) {
-                entry.statements.temporary.take_if(|value| value.is_none());
+                let temporary = entry.statements.temporary.take().filter(Option::is_some);
+                entry.statements.temporary = previous_delete.or(temporary);
             }
             entry.statements.is_approved |= record.is_some() && !options.hold_popular_sites;
             Effect::Changed

@@ -65,11 +65,15 @@ impl Caller {
 
     /// Adds `waiter` to the lookup of `target`, which is queued unless it is already queued or sent.
     pub fn add_waiter(&mut self, version: u64, target: LookupTarget, waiter: Waiter) {
-        let waiters = self.waiters.entry((version, target)).or_insert_with(|| {
-            self.queue.push_back(target);
-            Vec::new()
-        });
-        waiters.push(waiter);
+        if !self.waiters.contains_key(&(version, target)) {
+            // A restarted check keeps its deadline, so it precedes the later ones.
+            let is_earlier = |&queued: &LookupTarget| {
+                let first = self.waiters.get(&(version, queued)).and_then(|waiters| waiters.first());
+                first.is_none_or(|first| first.check_serial <= waiter.check_serial)
+            };
+            self.queue.insert(self.queue.iter().rposition(is_earlier).map_or(0, |index| index + 1), target);
+        }
+        self.waiters.entry((version, target)).or_default().push(waiter);
     }
 
     /// Returns the serial of the oldest check that waits for the first queued lookup.

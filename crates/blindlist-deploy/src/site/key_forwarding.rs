@@ -66,6 +66,9 @@ impl Site {
             generations.push(other.read_plan()?.spec.generation.number);
         }
         let mut keys = self.read_valid_keys(read_clock().unix_seconds)?;
+        // A revocation in another site reaches this site's statement, but not its ledger.
+        let statement = self.read_key_statement(party)?;
+        keys.retain(|key| !statement.is_revoked(&key.verifying_key));
         keys.retain(|key| is_replica(key.node) && !generations.contains(&key.generation));
         let Some(generation) = keys.first().map(|key| key.generation) else { return Ok(()) };
         keys.retain(|key| key.generation == generation);

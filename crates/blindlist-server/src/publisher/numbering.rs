@@ -10,15 +10,17 @@ use crate::replica::agreement::SEED_EPOCH;
 impl Publisher {
     /// Decides, once the publisher leads and holds a version, whether it may follow a restore.
     ///
-    /// Every disk may be an old copy, so only stores that have kept running rule that out, or a generation's first start.
+    /// Stores that have kept their data rule that out. After the file of `init seed` they must have kept running, unless
+    /// this is the generation's first start.
     /// The decision lasts until this process has saved a version of its own, because one that it only completes may
     /// be of the lost history.
     pub(super) fn detect_restore(&mut self, epoch: u64) {
         let Some(saved) = self.replica.get_saved_manifest() else { return };
         let is_first_start = self.has_first_start_marker && saved.epoch == SEED_EPOCH;
+        let minimum = if saved.epoch == SEED_EPOCH { Continuity::Live } else { Continuity::Stored };
         let is_restoring = self
             .is_restoring
-            .get_or_insert_with(|| !is_first_start && !self.replica.peers().has_continuous_quorum(Continuity::Live));
+            .get_or_insert_with(|| !is_first_start && !self.replica.peers().has_continuous_quorum(minimum));
         *is_restoring &= saved.epoch != epoch;
     }
 

@@ -103,6 +103,13 @@ fn two_requests_before_one_batch_lose_no_slot() {
     }
 }
 
+/// A pool's worker pauses with two keys, whose repetition misses a reply timeout of seven batches.
+#[test]
+#[should_panic(expected = "2 slots were not on time")]
+fn known_issue_612_paused_pool_worker_costs_no_slot_at_a_short_deadline() {
+    run_seed(13_002_550).unwrap();
+}
+
 /// With a freshness bound of 11 ticks, a client adopts a version that has been superseded for two, and a check needs four slots.
 #[test]
 fn short_freshness_bound_leaves_room_for_four_slots_on_a_superseded_version() {

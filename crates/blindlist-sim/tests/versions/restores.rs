@@ -89,7 +89,7 @@ fn repeated_restores_continue_above_the_lost_numbers_whatever_the_publishers_clo
 }
 
 #[test]
-fn numbers_jump_after_a_restart_of_every_node_but_not_while_one_operator_keeps_running() {
+fn restore_skips_the_lost_numbers_once_although_every_node_restarts_before_and_after() {
     let mut cluster = start_cluster(3600, 4);
     let backup = cluster.export_backup();
     let lost_number = cluster.publish_versions(3);
@@ -109,9 +109,7 @@ fn numbers_jump_after_a_restart_of_every_node_but_not_while_one_operator_keeps_r
     cluster.restart_hosts(&[A[0], A[1], A[2], B[0], PUBLISHER]);
     assert_eq!(cluster.publish_versions(1), number + 1);
     cluster.restart_hosts(&REPLICAS);
-    let next_number = cluster.publish_versions(1);
-    assert!(next_number >= number + MIN_RESTORE_DISTANCE);
-    assert_eq!(cluster.get_parent_number(next_number), number + 1);
+    assert_eq!(cluster.publish_versions(1), number + 2);
 }
 
 /// Starts twice from the file of `init seed`. The first start has the marker, and the second if `has_marker_again`.

@@ -31,13 +31,15 @@ impl RequestForwarder {
     ) -> Result<Value, Failure> {
         let (is_write, depends_on_feeds) = match &request {
             Request::Publish(header, ..) => (!header.dry_run, header.replace),
-            Request::Command(command) => (json!(command)["dry_run"] == false, false),
+            Request::Command(command) => {
+                (json!(command)["dry_run"] == false, matches!(command, Command::AcceptEntry { .. }))
+            }
         };
         let successor = is_write.then(|| Successor::find(&self.config_path, self.generation)).transpose();
         let Some(successor) = successor.map_err(|error| Failure::Unavailable(error.to_string()))?.flatten() else {
             return apply_request(request);
         };
-        // A rollback or replacement overrides only the reports that its publisher has imported.
+        // A rollback, replacement or acceptance affects only the reports that its publisher has imported.
         let digests = depends_on_feeds.then(|| self.watcher.poll_feed_digests()).transpose()?;
 
         let mut last_request = lock(&self.last_request);
