@@ -28,7 +28,10 @@ def run_case(cluster, is_control):
         assert cluster.get_faults()["feed"].startswith("refused")
     result = cluster.log_command("allow", "shop.example", check=False)
     status = cluster.check_url(URL)
-    return result.returncode == 0 and status == "listed", f"allow exited with {result.returncode}, and {URL} is {status}"
+    return (
+        result.returncode == 0 and status == "listed",
+        f"allow exited with {result.returncode}, and {URL} is {status}",
+    )
 
 
 run_scenario(run_case)

@@ -36,7 +36,9 @@ def run_case(cluster, is_control):
     cluster.write_feed("feed", rows, modification_time=now - 300)
     cluster.get_faults()
     count, status = cluster.count_listed(expected), cluster.check_url("withdrawn.example")
-    return count != len(expected) or status == "listed", f"{count} of {len(expected)} are listed; withdrawn.example is {status}"
+    return count != len(
+        expected
+    ) or status == "listed", f"{count} of {len(expected)} are listed; withdrawn.example is {status}"
 
 
 run_scenario(run_case)

@@ -13,7 +13,7 @@ def run_case(cluster, is_control):
     cluster.start_cluster(has_feed_directory=False)
     remarks = ["false positive"] if is_control else REMARKS
     urls = [f"https://{host}/login" for host in create_hosts("site", len(remarks))]
-    lines = [f"{url},phishing,{remark}" for url, remark in zip(urls, remarks)]
+    lines = [f"{url},phishing,{remark}" for url, remark in zip(urls, remarks, strict=True)]
     cluster.publish_lines(create_hosts("other", 50) + lines, "--allow-shrink")
     count = sum(cluster.check_url(url) == "listed" for url in urls)
     return count > 0, f"{count} of {len(urls)} withdrawn URLs are listed"

@@ -46,7 +46,9 @@ def run_scenario(root: Path) -> str | None:
         return cluster.is_ready(FAILED_NAME)
 
     is_ready = wait_until(supervise_store, 20)
-    log_message(f"exit_count={exit_count} files={[path.name for path in cluster.get_data_directory(FAILED_NAME).iterdir()]}")
+    log_message(
+        f"exit_count={exit_count} files={[path.name for path in cluster.get_data_directory(FAILED_NAME).iterdir()]}"
+    )
     return None if is_ready else f"{FAILED_NAME} has exited {exit_count} times and is not ready"
 
 

@@ -56,7 +56,11 @@ def run_scenario(root: Path) -> str | None:
     if not is_recovered:
         return f"after 30 s no store has taken version {version} from the running publisher"
     newest = cluster.get_version("b-store-0")
-    return None if "confirmed" in cluster.export_details("b-store-0", newest) else f"version {newest} lacks 20 confirmed entries"
+    return (
+        None
+        if "confirmed" in cluster.export_details("b-store-0", newest)
+        else f"version {newest} lacks 20 confirmed entries"
+    )
 
 
 run_test(run_scenario)

@@ -156,8 +156,7 @@ fn run_seed(seed: u64) -> usize {
             let (_, table) = read_saved_version(&disk, &cluster.trust, Some(number)).unwrap();
             table.get_record(&compute_hash(record_index)).is_some()
         };
-        let parent_number = cluster.get_parent_number(version);
-        assert_eq!([parent_number, version, newest].map(has_record), [false, true, true], "version {version}");
+        assert_eq!([version - 1, version, newest].map(has_record), [false, true, true], "version {version}");
     }
     outcomes.len()
 }

@@ -378,9 +378,12 @@ fn proposal_whose_number_a_jump_skips_is_removed() {
     cluster.submit_changes(PUBLISHER, Vec::new());
     cluster.run_for(SECOND);
     let [name]: [String; 1] = cluster.list_file_names(PUBLISHER, ".delta").try_into().unwrap();
-    cluster.restart_hosts(&REPLICAS);
+    cluster.crash_hosts(&[PUBLISHER]);
+    cluster.wipe_hosts(&STORES);
+    cluster.start_hosts(&[PUBLISHER]);
     let number = cluster.publish_versions(1);
     cluster.run_for(SECOND);
+    assert!(number > MIN_RESTORE_DISTANCE);
     assert_eq!(cluster.get_parent_number(number), 1);
     assert!(!cluster.list_file_names(PUBLISHER, ".delta").contains(&name), "{name} remains");
 }
