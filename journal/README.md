@@ -205,6 +205,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 609: two requests in one batch lost slots without any fault](bug-609-two-requests-in-one-batch.md)
 - [Bug 610: a proposal whose number was skipped stayed on disk](bug-610-skipped-proposal-stays.md)
 - [Bug 611: concurrent pushes to one directory failed](bug-611-concurrent-pushes.md)
+- [Bug 612: a paused worker of a pool costs slots at a short timeout](bug-612-paused-worker-costs-slots.md)
 - [Bug 701: A flipped bit made a confirmed removal have no effect](bug-701-damaged-record-hides-removal.md)
 - [Bug 702: A damaged file in `filter_directory` left every new client `off`](bug-702-damaged-prefilter-file.md)
 - [Bug 703: a store without replication links made frontends forget versions in use](bug-703-lagging-store-evicts-live-versions.md)
@@ -295,7 +296,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 886: `URL phishing (false positive)` listed the URL](bug-886-withdrawing-remark.md)
 - [Bug 887: `feeds accept` still removed a feed from the next generation](bug-887-accept-without-feed-directory.md)
 - [Bug 888: replacing a machine in the second generation revoked its new keys of the first](bug-888-second-replacement-revokes-new-keys.md)
-- [Bug 889: a restore from copied disks reused a number if the workers started late](bug-889-late-workers-reuse-number.md)
+- [Bug 889: a restore from copied disks reuses a number if the workers start late](bug-889-late-workers-reuse-number.md)
 - [Bug 890: a restored site signed a used directory serial](bug-890-directory-serial-reused.md)
 - [Bug 891: a restored site renewed a replaced key](bug-891-replaced-key-renewed.md)
 - [Bug 892: a ranked or commented line of `popular_sites_file` protected nothing](bug-892-popular-site-line.md)
@@ -314,3 +315,14 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 945: an unlisted download was deleted because its link targeted a listed page's tab](bug-945-named-target-download.md)
 - [Bug 946: a page stalled other tabs through the content script](bug-946-download-reports-stall-browser.md)
 - [Bug 947: a listed page kept its download by evicting the report](bug-947-evicted-report-keeps-download.md)
+- [Bug 961: a restart of all nodes made the publisher's copy unusable](bug-961-cold-start-abandons-publisher.md)
+- [Bug 962: a store with an abandoned seed file restarted for ever](bug-962-abandoned-seed-restarts-store.md)
+- [Bug 963: a standby exited after a restart of all other nodes](bug-963-standby-exits-after-cold-start.md)
+- [Bug 964: a push failed after a retired generation's sites were removed](bug-964-push-fails-after-retirement.md)
+- [Bug 981: a new version suspended the turns of the callers](bug-981-new-version-suspends-round-robin.md)
+- [Bug 982: cached records hid the most specific one](bug-982-cached-records-hide-specific-record.md)
+- [Bug 983: a reversed move selected an unreachable generation](bug-983-reversed-move-to-unreachable-generation.md)
+- [Bug 984: a repeated lookup waited behind later checks](bug-984-repeated-lookup-queues-last.md)
+- [Bug 1001: `feeds accept-entry` listed an entry in one generation only](bug-1001-accept-entry-skips-old-generation.md)
+- [Bug 1002: a forwarded rollback undid an earlier one](bug-1002-forwarded-rollback-relists-entries.md)
+- [Bug 1003: `allow` missed the entries of a refused feed file](bug-1003-allow-misses-refused-feed.md)

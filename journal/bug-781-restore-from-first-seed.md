@@ -7,7 +7,7 @@ number 1 too.
 
 **Cause.** With every node erased, the nodes saw exactly a first start, which counts from 1.
 
-**Fix.** A first start needs evidence, and everything else jumps ([bug 104](bug-104-reused-version-numbers.md)). The first publisher's host writes the file
+**Fix.** A first start needs evidence, and any other start from that file jumps ([bug 104](bug-104-reused-version-numbers.md)). The first publisher's host writes the file
 `new-generation` if it creates its keys before `trust.toml` exists, when no version can. `init seed` exchanges it for `first-start` in the data
 directory, and the publisher removes that with the seed file. A record of "this site has pushed a seed" was rejected: it is lost with the site.
 

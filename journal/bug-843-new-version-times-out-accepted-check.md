@@ -6,7 +6,7 @@
 
 **Cause.** Later callers could use all spare slots of a check, and a new version repeats the lookups of a partly answered one.
 
-**Fix.** The slots that a new version could repeat are not given to later callers, and no lookup overtakes a check that has restarted.
+**Fix.** The slots that a new version could repeat are not given to later callers, and a restart computes the spare slots again ([bug 981](bug-981-new-version-suspends-round-robin.md)).
 
 **Open.** A check that is accepted with fewer spare slots than a version repeats can still time out. Its refusal is `suspected`. Reserving those slots at admission would break a caller's share:
 a timeout has nine slots, one check of five lookups can need eight, and a second caller's share is two.

@@ -6,7 +6,7 @@
 
 **Cause.** Each repetition took its records from the cache, and queued five further lookups.
 
-**Fix.** Cached records count towards the five.
+**Fix.** Cached records count towards the five, if they are among the most specific ([bug 982](bug-982-cached-records-hide-specific-record.md)).
 
 **Test.** `repeated_check_with_more_matches_than_the_capacity_is_answered_from_the_cache`.
 

@@ -15,6 +15,9 @@ Each tester ran the real programs as separate processes. The finds have their ow
 | Clients and connectors | 918f9d9 | 861 to 871 | About 5,800 answers under faults; 19,294 mutated URLs; client state of 302496a and a0def54 |
 | The operator's and the publisher's tools | 918f9d9 | 881 to 893 | 61 random operations under 46 faults matched a model; an upgrade from a0def54; 388 variants of the sample feeds, of which none was misread |
 | Fixes of the extension | 4572787 | 941 to 947 | About 20 further ways to start a download; 10 kinds of false match |
+| Fixes of restores and keys | 7a89537 | 961 to 964 | 3 partial upgrades from a0def54 |
+| Fixes of the client | 7a89537 | 981 to 984 | 1,599 results through 24 moves between generations. Two runs of the history checker, with 50,596 checks and 148 faults, failed on timeouts of accepted checks (AVA7), and one on FRE5, which was not investigated. |
+| Fixes of the list | 77993e1 | 1001 to 1007 | 62 random commands gave the same list in both generations; 43 confirmed changes through 12 faults |
 
 The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test.
 
@@ -37,3 +40,4 @@ A scenario also failed because `faketime` found the semaphore of another PID nam
 |---|---|---|
 | 10,000 from 10,000,000 | 918f9d9 | One of bug 608, and three of bug 609 |
 | 7,000 from 11,000,000 | 32b96ed with the fix of 609 | Two of bug 610 |
+| 8,000 from 13,000,000 | 3261d0c | One of bug 612 |
