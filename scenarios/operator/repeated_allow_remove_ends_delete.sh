@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# expected-failure: 1005
 # PUB14 (bug 1005): `allow --remove` of an allowlisted URL keeps its confirmed manual delete.
 # Trigger: the publisher of generation 2 is stopped, and the command is repeated as its error advises.
 # Control: that publisher runs, so the first attempt succeeds.

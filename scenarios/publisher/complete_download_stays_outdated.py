@@ -1,4 +1,3 @@
-# expected-failure: 1004
 # variant: --appended
 # variant: --earlier-hold
 # variant: --withdrawn

@@ -1,4 +1,3 @@
-# expected-failure: 1007
 """PUB7 (bug 1007): a line whose remark withdraws its URL does not list that URL.
 
 Trigger: the remark has further words. Control: it is only `false positive`.

@@ -1,4 +1,3 @@
-# expected-failure: 1006
 """PUB6, PUB7 (bug 1006): a withdrawal wins unless the listing is certainly newer.
 
 Trigger: the dates are DDMMYYYY or MMDDYYYY, or the withdrawal has the zero time of MySQL, Go or Unix.

@@ -21,6 +21,16 @@ pub struct Exclusion {
     pub is_allowlisted: bool,
     /// Whether it has a manual or temporary delete.
     pub is_deleted: bool,
+    /// Whether that delete has outlasted a removal from the allowlist, and so outlasts every repetition of it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_delete_retained: bool,
+}
+
+impl Exclusion {
+    /// Returns whether [`Sources::disallow_urls`] would end one of these decisions.
+    pub fn is_removable(&self) -> bool {
+        self.is_allowlisted || (self.is_deleted && !self.is_delete_retained)
+    }
 }
 
 /// Returns the other entries that a person takes for `expression`: with `www.`, and with or without a closing slash.
@@ -110,7 +120,8 @@ impl Sources<'_> {
         Ok((self.rewrite_entries(&catalog, &hashes, Scope::Items, |_, _, _| Effect::Changed)?, not_listed))
     }
 
-    /// Undoes [`allow_urls`](Self::allow_urls). For a URL that is not allowlisted, ends its manual or temporary delete.
+    /// Undoes [`allow_urls`](Self::allow_urls). For a URL that is not allowlisted, ends its manual or temporary delete,
+    /// unless an earlier call has kept that delete. So a repeated call has no further effect.
     pub fn disallow_urls(&self, urls: &[String]) -> Result<Update, SourceError> {
         let mut limits = Vec::new();
         for url in urls {
@@ -126,7 +137,13 @@ impl Sources<'_> {
             if !is_allowlisted && !exclusions.iter().any(|exclusion| exclusion.is_deleted) {
                 return Err(SourceError::NotAllowlisted { expression: exclusions.swap_remove(0).expression });
             }
-            let create_limit = |exclusion| Exclusion { is_allowlisted: false, is_deleted: is_allowlisted, ..exclusion };
+            if !exclusions.iter().any(Exclusion::is_removable) {
+                return Err(SourceError::RetainedDelete { expression: exclusions.swap_remove(0).expression });
+            }
+            let create_limit = |exclusion: Exclusion| {
+                let is_deleted = is_allowlisted || exclusion.is_delete_retained;
+                Exclusion { is_allowlisted: false, is_deleted, is_delete_retained: is_deleted, ..exclusion }
+            };
             limits.extend(exclusions.into_iter().map(create_limit));
         }
         Ok(self.limit_exclusions(&limits)?.0)
@@ -134,8 +151,13 @@ impl Sources<'_> {
 
     fn find_exclusion(&self, expression: String) -> Result<Exclusion, SourceError> {
         let hash = hash_expression(&expression);
-        let is_deleted = self.find_entry(&hash)?.statements.remove_deletes();
-        Ok(Exclusion { expression, is_allowlisted: self.catalog.allowlist.contains_key(&hash), is_deleted })
+        let statements = self.find_entry(&hash)?.statements;
+        Ok(Exclusion {
+            expression,
+            is_allowlisted: self.catalog.allowlist.contains_key(&hash),
+            is_deleted: statements.has_delete(),
+            is_delete_retained: statements.is_delete_retained,
+        })
     }
 
     /// Returns the state of each entry that [`disallow_urls`](Self::disallow_urls) may change for `urls`.
@@ -148,7 +170,7 @@ impl Sources<'_> {
     /// Ends each decision that is `false` in `limits`, and also returns whether there was one.
     pub fn limit_exclusions(&self, limits: &[Exclusion]) -> Result<(Update, bool), SourceError> {
         let mut catalog = self.catalog.clone();
-        let (mut hashes, mut deleted_hashes) = (Vec::new(), BTreeSet::new());
+        let (mut hashes, mut deleted_hashes, mut retained_hashes) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for limit in limits {
             let hash = hash_expression(&limit.expression);
             if !limit.is_allowlisted && catalog.allowlist.remove(&hash).is_some() {
@@ -159,14 +181,16 @@ impl Sources<'_> {
                 deleted_hashes.insert(hash);
                 hashes.push(hash);
             }
+            retained_hashes.extend(limit.is_delete_retained.then_some(hash));
         }
         let has_effect = !hashes.is_empty();
-        hashes.extend(catalog.held.keys());
+        hashes.extend(catalog.held.keys().chain(&retained_hashes));
         hashes.sort_unstable();
         let update = self.rewrite_entries(&catalog, &hashes, Scope::Items, |hash, _, entry| {
             if deleted_hashes.contains(hash) {
                 entry.statements.remove_deletes();
             }
+            entry.statements.is_delete_retained |= retained_hashes.contains(hash);
             Effect::Changed
         })?;
         Ok((update, has_effect))

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::Origin;
 use crate::history::FeedHistory;
+use crate::recent_files::RecentFile;
 use crate::{Hash, SourceError};
 
 /// An incomplete integer, and so no encoding of feeds.
@@ -28,6 +29,7 @@ enum ReservedKey {
     RequestedExpressions,
     LastReplacement,
     FeedHistories,
+    RecentFiles,
 }
 
 impl ReservedKey {
@@ -117,6 +119,9 @@ pub(crate) struct FeedState {
     /// Stored under [`ReservedKey::FeedHistories`].
     #[serde(skip)]
     pub history: FeedHistory,
+    /// The last imported files, oldest first. Stored under [`ReservedKey::RecentFiles`].
+    #[serde(skip)]
+    pub recent_files: Vec<RecentFile>,
 }
 
 impl FeedState {
@@ -185,7 +190,9 @@ impl Catalog {
         let feeds_key = if is_migrated { ReservedKey::MigratedFeeds } else { ReservedKey::Feeds };
         let mut feeds: BTreeMap<String, FeedState> = feeds_key.read_value(metadata)?;
         let mut histories: BTreeMap<String, FeedHistory> = ReservedKey::FeedHistories.read_value(metadata)?;
+        let mut recent_files: BTreeMap<String, Vec<RecentFile>> = ReservedKey::RecentFiles.read_value(metadata)?;
         for (name, feed) in &mut feeds {
+            feed.recent_files = recent_files.remove(name).unwrap_or_default();
             feed.history = histories.remove(name).unwrap_or_else(|| FeedHistory::from_earlier_state(feed));
         }
         Ok(Self {
@@ -220,6 +227,11 @@ impl Catalog {
         );
         ReservedKey::LastReplacement.write_change(output, &previous.last_replacement, &self.last_replacement);
         ReservedKey::FeedHistories.write_change(output, &previous.list_histories(), &self.list_histories());
+        ReservedKey::RecentFiles.write_change(output, &previous.list_recent_files(), &self.list_recent_files());
+    }
+
+    fn list_recent_files(&self) -> BTreeMap<&String, &Vec<RecentFile>> {
+        self.feeds.iter().map(|(name, feed)| (name, &feed.recent_files)).collect()
     }
 
     fn list_histories(&self) -> BTreeMap<&String, &FeedHistory> {

@@ -26,7 +26,7 @@ pub enum Failure {
 impl From<SourceError> for Failure {
     fn from(error: SourceError) -> Self {
         match error {
-            SourceError::NotAllowlisted { .. } | SourceError::NotHeld { .. } => {
+            SourceError::NotAllowlisted { .. } | SourceError::RetainedDelete { .. } | SourceError::NotHeld { .. } => {
                 Self::NothingToChange(error.to_string())
             }
             _ => Self::Refused(error.to_string()),

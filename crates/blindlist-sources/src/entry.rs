@@ -79,6 +79,10 @@ pub(crate) struct Statements {
     pub temporary: Option<Option<RecordValue>>,
     /// Whether the entry, while it is not listed, is exempt from the hold of popular sites.
     pub is_approved: bool,
+    /// Whether `allow --remove` has kept the entry's delete, so that a repetition of that command must keep it too.
+    /// It is a separate part of the [`Entry`], so that the encoding of the other fields stays the same.
+    #[serde(skip)]
+    pub is_delete_retained: bool,
 }
 
 impl Statements {
@@ -102,6 +106,10 @@ impl Statements {
         self.base.as_ref().is_some_and(|base| base.origin != Origin::Unattributed && base.value.is_some())
     }
 
+    pub fn has_delete(&self) -> bool {
+        self.base.as_ref().is_some_and(|base| base.value.is_none()) || self.temporary == Some(None)
+    }
+
     /// Ends a manual or temporary delete, and returns whether there was one.
     pub fn remove_deletes(&mut self) -> bool {
         self.base.take_if(|base| base.value.is_none()).is_some()
@@ -118,8 +126,8 @@ impl Statements {
 /// The state of one hash.
 ///
 /// Its metadata value has the listings and the [`Override`], then the IDs of the feeds whose detail is that of the
-/// record, and then the [`Statements`]. Trailing parts are omitted if they follow from the table, so the usual
-/// entry without a feed has no value at all.
+/// record, then the [`Statements`], and then `is_delete_retained`. Trailing parts are omitted if they follow from the
+/// table, so the usual entry without a feed has no value at all.
 #[derive(Default)]
 pub(crate) struct Entry<'a> {
     pub listings: Vec<Listing<'a>>,
@@ -146,14 +154,16 @@ impl<'a> Entry<'a> {
                 listing.detail = record.detail().to_owned().into();
             }
         }
-        let statements = take_part(&mut value)?
+        let mut statements = take_part(&mut value)?
             .unwrap_or_else(|| Statements::infer(kind, listings.is_empty().then_some(default_origin), record.as_ref()));
+        statements.is_delete_retained = take_part(&mut value)?.unwrap_or_default();
         Ok(Self { listings, statements })
     }
 
     /// Returns the value for a table in which the entry has `record`.
     pub fn encode(self, default_origin: Origin, record: Option<&Record>) -> Vec<u8> {
-        let Self { mut listings, statements } = self;
+        let Self { mut listings, mut statements } = self;
+        statements.is_delete_retained &= statements.has_delete();
         let default_origin = listings.is_empty().then_some(default_origin);
         if listings.is_empty() && statements == Statements::infer(None, default_origin, record) {
             return Vec::new();
@@ -165,7 +175,9 @@ impl<'a> Entry<'a> {
             feed_ids.push(listing.feed_id);
         }
         let kind = statements.get_override();
-        let value = if statements != Statements::infer(kind, default_origin, record) {
+        let value = if statements.is_delete_retained {
+            postcard::to_stdvec(&(listings, kind, feed_ids, statements, true))
+        } else if statements != Statements::infer(kind, default_origin, record) {
             postcard::to_stdvec(&(listings, kind, feed_ids, statements))
         } else if feed_ids.is_empty() {
             postcard::to_stdvec(&(listings, kind))

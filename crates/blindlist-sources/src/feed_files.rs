@@ -1,6 +1,6 @@
 //! The files of a watched feed directory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -13,6 +13,7 @@ use blindlist_table::Change;
 use crate::ParsedFile;
 use crate::file_access::FileAccess;
 use crate::history::{FileTime, SettingsVersion};
+use crate::recent_files::compute_prefix_digests;
 
 /// The file of the directory that has the settings of each feed.
 const SETTINGS_FILE_NAME: &str = "feeds.toml";
@@ -24,7 +25,7 @@ const METADATA_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest time for which an import may read nothing. It sorts its entries after the last read.
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 /// Raising it makes publishers parse every file again, after a change to what an import yields.
-const IMPORT_REVISION: u32 = 1;
+const IMPORT_REVISION: u32 = 2;
 const MAX_LOGGED_ENTRIES: usize = 20;
 /// The file in which release 0.1.0 names the feed files that it published last.
 const FORMAT_1_STATE_FILE_NAME: &str = "published-feeds";
@@ -202,21 +203,26 @@ impl FeedDirectory {
         result.map(|import| import.covered_expressions).map_err(io::Error::other)
     }
 
-    /// Parses `file`, unless it has changed since it was listed.
+    /// Parses `file`, unless it has changed since it was listed. Also hashes its prefixes of `prefix_sizes` bytes.
     pub(crate) fn import_file(
         &self,
         file: &FeedFile,
         allow_empty: bool,
+        prefix_sizes: BTreeSet<u64>,
     ) -> Result<(ParsedFile, Vec<Change>), FileRefusal> {
         let options = ImportOptions { settings: file.settings.clone(), allow_empty, ..self.options.clone() };
         let listed_file = file.clone();
         let result = self.access.run_operation(&file.path, READ_TIMEOUT, move |path, report_progress| {
             let result = import_files(&[path.into()], &options, report_progress);
+            let result = match result {
+                Ok(import) => Ok((import, compute_prefix_digests(path, &prefix_sizes, report_progress)?)),
+                Err(error) => Err(error),
+            };
             let file = FeedFile::inspect(path.into(), options.settings, listed_file.settings_time).ok().flatten();
             if file == Some(listed_file) { Ok(result) } else { Err(io::Error::other("the file is being written")) }
         });
         let result = result.flatten().map_err(|error| FileRefusal { cause: error.to_string(), is_permanent: false })?;
-        let import = result.map_err(|error| FileRefusal {
+        let (import, prefix_digests) = result.map_err(|error| FileRefusal {
             cause: match &error.reason {
                 reason @ RefusalReason::Empty => format!(
                     "{reason}; only if the feed is really empty, run `feeds accept` to remove all of its entries"
@@ -243,6 +249,7 @@ impl FeedDirectory {
             ending: (&import.files[0]).into(),
             last_entry: import.files[0].last_entry.map(|entry| entry.hash),
             is_rolling_window: file.settings.rolling_window,
+            prefix_digests,
             ..ParsedFile::new(&import.changes)
         };
         parsed.version.fingerprint = self.compute_fingerprint(file);

@@ -51,6 +51,10 @@ pub(crate) struct FeedDifference {
     pub added_hashes: Vec<Hash>,
     /// Whether the file lacks an entry that a held file has added.
     pub lacks_held_addition: bool,
+    /// The entries of the file that a recent file has removed from the feed's end.
+    pub restored_last_entries: Vec<Hash>,
+    /// The last entries of the last accepted file that this one lacks.
+    pub missing_last_entries: Vec<Hash>,
     pub has_previous_last_entry: bool,
     /// Whether the file has any of the last entries of the last accepted one.
     pub has_previous_end: bool,
@@ -165,6 +169,7 @@ impl FeedState {
         // The missing part may have the exceptions to the entries that look new.
         let may_add = may_remove || (!is_ignored && file.cancelled_count >= self.history.cancelled_count);
 
+        self.record_recent_file(file, if may_remove { difference.missing_last_entries.clone() } else { Vec::new() });
         if may_remove {
             let is_repeat = self.history.count_later_files(file).is_some_and(|count| count > 0);
             self.accept_file(file);

@@ -211,6 +211,18 @@ impl Sources<'_> {
             changed_count: added_count + retyped_count,
             added_hashes,
             lacks_held_addition: !feed.history.held_additions.iter().all(|hash| has_entry(Some(*hash))),
+            restored_last_entries: feed
+                .recent_files
+                .iter()
+                .flat_map(|recent| recent.removed_last_entries.iter().copied().filter(|hash| has_entry(Some(*hash))))
+                .collect(),
+            missing_last_entries: feed
+                .history
+                .last_entries
+                .iter()
+                .copied()
+                .filter(|hash| !has_entry(Some(*hash)))
+                .collect(),
             has_previous_last_entry: has_entry(feed.ending.last_entry),
             has_previous_end: feed.history.last_entries.iter().any(|hash| has_entry(Some(*hash))),
             has_held_last_entry: has_entry(feed.history.held_file.and_then(|held| held.last_entry)),
@@ -239,9 +251,18 @@ impl Sources<'_> {
                 FeedAction::Import(file) => {
                     verdict = feed.guard_file(file, difference);
                 }
-                FeedAction::Accept(file) | FeedAction::Adopt(file) => feed.accept_file(file),
+                FeedAction::Accept(file) | FeedAction::Adopt(file) => {
+                    feed.recent_files.clear();
+                    feed.accept_file(file);
+                }
                 FeedAction::Remove => removed_names.push(name),
                 FeedAction::Touch(file) => {
+                    if file.ending.last_line.is_some() {
+                        feed.record_recent_file(file, Vec::new());
+                    } else if file.version.modification_time != feed.file.modification_time {
+                        // A second download with the same entries and a line terminator confirms the feed's end.
+                        feed.recent_files.clear();
+                    }
                     (feed.file, feed.ending.last_entry) = (file.version.clone(), file.last_entry);
                     let had_end_marker = feed.history.has_end_marker;
                     feed.history.record_accepted_file(file);

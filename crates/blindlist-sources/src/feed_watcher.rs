@@ -173,7 +173,9 @@ impl FeedWatcher {
             fault
         };
         self.directory.debounce_file(file, listing_time);
-        let result = self.directory.import_file(file, feed.is_some_and(|feed| feed.get_accepted_count() == 0));
+        let prefix_sizes = feed.iter().flat_map(|feed| &feed.recent_files).map(|recent| recent.size).collect();
+        let allow_empty = feed.is_some_and(|feed| feed.get_accepted_count() == 0);
+        let result = self.directory.import_file(file, allow_empty, prefix_sizes);
         let (parsed, changes) =
             result.map_err(|refusal| reject_file(format!("refused: {}", refusal.cause), refusal.is_permanent))?;
         let is_same_content = feed.is_some_and(|feed| feed.file.content_digest == parsed.version.content_digest);
@@ -226,8 +228,10 @@ impl FeedWatcher {
             None if is_removal == Some(false) => return Err(refuse("its file is not in feed_directory".into())),
             Some(file) => {
                 self.directory.debounce_file(&file, Instant::now());
-                let (version, changes) =
-                    self.directory.import_file(&file, true).map_err(|refusal| refuse(refusal.cause))?;
+                let (version, changes) = self
+                    .directory
+                    .import_file(&file, true, BTreeSet::new())
+                    .map_err(|refusal| refuse(refusal.cause))?;
                 batch.add_feed(name.to_owned(), FeedAction::Accept(version), &changes);
             }
             None if feeds.contains_key(name) => batch.add_feed(name.to_owned(), FeedAction::Remove, &[]),

@@ -42,7 +42,7 @@ pub(crate) struct HeldFile {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FeedHistory {
     /// The latest modification time of an accepted file.
-    accepted_time: FileTime,
+    pub accepted_time: FileTime,
     /// The digests of the accepted files, oldest first.
     digests: Vec<ShortDigest>,
     settings: SettingsVersion,
@@ -107,11 +107,11 @@ impl FeedHistory {
 
 impl ParsedFile {
     /// Returns the later time. One in the future shows a wrong clock, and no order.
-    fn select_latest_time(&self, stored: FileTime, own: FileTime) -> FileTime {
+    pub(crate) fn select_latest_time(&self, stored: FileTime, own: FileTime) -> FileTime {
         [stored, own].into_iter().filter(|time| *time <= self.import_time).max().unwrap_or_default()
     }
 
-    fn is_earlier(&self, own: FileTime, stored: FileTime) -> bool {
+    pub(crate) fn is_earlier(&self, own: FileTime, stored: FileTime) -> bool {
         own < stored && stored <= self.import_time
     }
 }
@@ -131,13 +131,14 @@ impl FeedState {
         let is_superseded = later_count.is_some_and(|count| count > 0 || is_older_than(self.file.modification_time));
         // An interrupted download has the time of its last write, which is later than that of the complete file.
         let is_older_than_held_file = difference.lacks_held_addition && is_older_than(self.file.modification_time);
+        let is_completion = later_count.is_none() && self.is_completed_by(file, difference);
         if settings.digest != history.settings.digest
             && file.is_earlier(settings.modification_time, history.settings.modification_time)
         {
             Some("feeds.toml is missing or older than the published settings of this feed")
         } else if is_removed && later_count.is_some() {
             Some("the file is a copy of a removed feed")
-        } else if file.version.content_digest == self.file.content_digest {
+        } else if file.version.content_digest == self.file.content_digest || is_completion {
             None
         } else if later_count != Some(0) && (is_older_than(history.accepted_time) || is_older_than_held_file) {
             Some("the file is older than the published one")

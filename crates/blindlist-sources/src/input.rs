@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::FileVersion;
 use crate::history::{FileTime, SettingsVersion};
+use crate::recent_files::PrefixDigests;
 use crate::state::get_upsert;
 use crate::{Hash, RollbackState, SourceError};
 
@@ -91,6 +92,7 @@ pub struct ParsedFile {
     pub(crate) cancelled_count: u64,
     pub(crate) settings: SettingsVersion,
     pub(crate) import_time: FileTime,
+    pub(crate) prefix_digests: PrefixDigests,
 }
 
 impl ParsedFile {

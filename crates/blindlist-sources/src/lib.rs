@@ -21,6 +21,7 @@ mod input;
 mod manual;
 mod popular_sites;
 mod provenance;
+mod recent_files;
 mod rewrite;
 mod rollback;
 mod state;
@@ -87,6 +88,11 @@ pub enum SourceError {
     ListedVariant { expression: String, variant: String },
     #[error("{expression} is neither on the allowlist nor deleted manually")]
     NotAllowlisted { expression: String },
+    #[error(
+        "{expression} has already left the allowlist, and its delete remains; to end that too, delete it again with \
+         `publish --update`, and then run `allow --remove`"
+    )]
+    RetainedDelete { expression: String },
     #[error("{expression} is not a held entry")]
     NotHeld { expression: String },
     #[error("{expression} covers the allowlisted {allowed}; remove that from the allowlist first")]

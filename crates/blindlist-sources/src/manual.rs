@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{PublishedFile, is_reserved_key};
-use crate::entry::{BaseStatement, Entry, Origin, RecordValue};
+use crate::entry::{BaseStatement, Entry, Origin, RecordValue, Statements};
 use crate::rewrite::{Effect, Item, Resolver, Scope};
 use crate::state::{find_change, get_upsert};
 use crate::{Hash, HeldEntry, ManualMode, ManualOptions, SourceError, Sources, Update};
@@ -32,6 +32,17 @@ impl Item for Change {
 }
 
 impl Entry<'_> {
+    /// Applies a change of `publish --update`, which is a delete if `value` is `None`.
+    fn apply_update(&mut self, value: Option<RecordValue>, has_feeds: bool) {
+        // Without feeds, a list that a program maintains by updates would keep state for every past entry.
+        let is_cancelled = |base: &BaseStatement| {
+            !has_feeds && value.is_none() && base.origin == Origin::Update && base.value.is_some()
+        };
+        let is_recorded = !self.statements.base.as_ref().is_some_and(is_cancelled);
+        self.statements.base = is_recorded.then_some(BaseStatement { origin: Origin::Update, value });
+        (self.statements.temporary, self.statements.is_delete_retained) = (None, false);
+    }
+
     /// Applies a replacement of the whole list, which has `value` for this entry.
     fn apply_replacement(&mut self, value: Option<RecordValue>, is_listed: bool) {
         let statements = &mut self.statements;
@@ -88,19 +99,14 @@ impl Sources<'_> {
             let value = record.map(RecordValue::from);
             let previous_delete = entry.statements.temporary.clone().filter(Option::is_none);
             match options.mode {
-                ManualMode::Update => {
-                    // Without feeds, a list that a program maintains by updates would keep state for every past entry.
-                    let is_cancelled = |base: &BaseStatement| {
-                        !has_feeds && record.is_none() && base.origin == Origin::Update && base.value.is_some()
-                    };
-                    let is_recorded = !entry.statements.base.as_ref().is_some_and(is_cancelled);
-                    entry.statements.base = is_recorded.then_some(BaseStatement { origin: Origin::Update, value });
-                    entry.statements.temporary = None;
-                }
+                ManualMode::Update => entry.apply_update(value, has_feeds),
                 ManualMode::Replace => entry.apply_replacement(value, self.is_listed(hash)),
                 ManualMode::Rollback => {
                     if let Some(target) = target {
-                        entry.statements = target.statements.get(hash).cloned().unwrap_or_default();
+                        entry.statements = Statements {
+                            is_delete_retained: entry.statements.is_delete_retained,
+                            ..target.statements.get(hash).cloned().unwrap_or_default()
+                        };
                         if target.stateless_hashes.binary_search(hash).is_ok() {
                             let origin = catalog.get_default_origin();
                             entry.statements.base = Some(BaseStatement { origin, value: value.clone() });

@@ -1,6 +1,6 @@
 //! Lines of URL, domain, wildcard and hosts lists.
 
-use super::table::{Role, Verdict, parse_threat_type};
+use super::table::{Role, Verdict, has_withdrawing_words, parse_threat_type};
 use super::{adblock, is_comment};
 use crate::entry::{EntryBuffer, Fields};
 use crate::location::{
@@ -109,7 +109,8 @@ fn parse_labeled_url(line: &str) -> Option<Fields<'_>> {
         let mut pairs = labels().zip(labels().skip(1)).map(|(first, second)| [first, second].concat());
         let is_labeled = Verdict::from_value(label) == Some(Verdict::Threat)
             && labels().chain([remainder]).all(is_threat)
-            && pairs.all(|pair| is_threat(&pair));
+            && pairs.all(|pair| is_threat(&pair))
+            && !has_withdrawing_words(remainder);
         let is_page = !has_column_delimiter(url) && parse_url(url).is_ok_and(|url| !is_directory(&url));
         (is_labeled && is_page).then(|| Fields { url, threat_type: parse_threat_type(label), ..Fields::default() })
     })

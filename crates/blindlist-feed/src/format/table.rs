@@ -20,7 +20,7 @@ use blindlist_table::ThreatType;
 
 use self::row::{RowError, is_path};
 use self::vocabulary::{Keyword, is_location_type, is_time_column, parse_flag};
-pub(super) use self::vocabulary::{Role, Verdict, parse_threat_type};
+pub(super) use self::vocabulary::{Role, Verdict, has_withdrawing_words, parse_threat_type};
 use crate::error::{quote_name, quote_names};
 use crate::location::{has_known_suffix, parse_url};
 use crate::settings::SettingHint;

@@ -37,7 +37,15 @@ fn route_without_a_leading_slash_lists_no_host_but_the_address_of_a_victim_does(
 #[test]
 fn page_with_a_threat_label_is_listed() {
     let format_feed = |line: &str| format!("b.test\nc.test\n{line}\n");
-    for suffix in [",phishing", ";phishing", " Phishing", "|phishing|9", ", phishing, 2026-01-01"] {
+    for suffix in [
+        ",phishing",
+        ";phishing",
+        " Phishing",
+        "|phishing|9",
+        ", phishing, 2026-01-01",
+        ",phishing,Google Safe Browsing",
+        ",phishing,Nova Bank (ticket 7)",
+    ] {
         for (url, page) in [
             ("https://a.test/x", "a.test/x"),
             ("https://a.test/x?id=1", "a.test/x?id=1"),
@@ -67,6 +75,13 @@ fn page_with_a_threat_label_is_listed() {
         " phishing false positive",
         " phishing 2026-01-01 (false positive)",
         " phishing not confirmed",
+        ",phishing,false positive (ticket 7)",
+        ",phishing,status: false positive",
+        ",phishing,false positive 2026-01-01",
+        ",phishing,removed 2026-01-01",
+        ";phishing;ticket 7/marked as FalsePositive",
+        "|phishing|reviewed (not phishing)",
+        " phishing status=withdrawn",
     ] {
         assert!(!is_listed(&format_feed(&format!("https://a.test/x{suffix}")), "a.test/x"), "{suffix}");
     }
@@ -145,6 +160,20 @@ fn withdrawal_wins_unless_the_listing_is_certainly_newer() {
         ("2026-02-02 00:00:00", "2026-02-01", true),
         ("2020-01-01", "1700000000", false),
         ("1600000000000", "1700000000", false),
+        ("1700000000001", "1700000000000", true),
+        ("20260201", "20260131", true),
+        ("20260201090000", "20260131100000", true),
+        ("31012026", "01022026", false),
+        ("20122025", "20012026", false),
+        ("12312025", "01012026", false),
+        ("310120260900", "010220260900", false),
+        ("2026-01-01", "0000-00-00 00:00:00", false),
+        ("2026-01-01", "0001-01-01T00:00:00Z", false),
+        ("2026-01-01", "1970-01-01T00:00:00Z", false),
+        ("20260101", "00000000", false),
+        ("1700000000", "0000000000", false),
+        ("9999-12-31", "2026-01-01", false),
+        ("2147483647", "1700000000", false),
     ] {
         let feed =
             format!("domain,action,date\nb.test,block,\na.test,block,{block_time}\na.test,unblock,{unblock_time}\n");
@@ -183,6 +212,8 @@ fn withdrawal_in_free_text_or_embedded_json_needs_a_row_filter() {
     let format_feed = |note: &str| format!("domain,notes\nb.test,kit\na.test,\"{}\"\n", note.replace('"', "\"\""));
     for note in [
         "Reviewed on Monday. False positive, see ticket 7",
+        "false positive 2026-01-01",
+        "Removed on 01.02.2026",
         r#"{"false_positive":true}"#,
         r#"{"id":1,"status":"benign"}"#,
     ] {
@@ -192,6 +223,23 @@ fn withdrawal_in_free_text_or_embedded_json_needs_a_row_filter() {
         ["This is certainly no false positive", r#"{"id":1,"false_positive":false}"#, "Legitimate, but compromised"]
     {
         assert!(is_listed(&format_feed(note), "a.test"), "{note}");
+    }
+}
+
+#[test]
+fn category_with_a_withdrawing_clause_withdraws_its_row() {
+    for (category, expected) in [
+        ("false positive (ticket 7)", false),
+        ("status: false positive", false),
+        ("removed 2026-01-01", false),
+        ("phishing (ticket 7)", true),
+        ("Safe 2 Pay", true),
+    ] {
+        assert_eq!(
+            is_listed(&format!("domain,category\nb.test,kit\na.test,{category}\n"), "a.test"),
+            expected,
+            "{category}"
+        );
     }
 }
 

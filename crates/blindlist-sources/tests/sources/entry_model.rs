@@ -77,6 +77,7 @@ struct HostModel {
     update: Option<Option<usize>>,
     temporary: Option<Option<usize>>,
     is_allowlisted: bool,
+    is_delete_retained: bool,
 }
 
 impl HostModel {
@@ -104,6 +105,7 @@ impl HostModel {
             }
             Operation::Update(host, value) if *host == index => {
                 (self.update, self.temporary, self.replacement, self.first_list) = (Some(*value), None, None, None);
+                self.is_delete_retained = false;
             }
             Operation::Replace(contents) => {
                 let value = contents.get(&index).copied();
@@ -117,11 +119,20 @@ impl HostModel {
                 let stays_hidden = self.is_allowlisted && old.get_listed_value().is_none();
                 let temporary = if stays_hidden { old.temporary } else { Some(old.get_listed_value()) };
                 let first_list = old.first_list.filter(|_| self.feeds == [None; 2]);
-                *self = Self { feeds: self.feeds, is_allowlisted: self.is_allowlisted, temporary, first_list, ..old };
+                *self = Self {
+                    feeds: self.feeds,
+                    is_allowlisted: self.is_allowlisted,
+                    is_delete_retained: self.is_delete_retained,
+                    temporary,
+                    first_list,
+                    ..old
+                };
             }
             Operation::Allow(host) if *host == index => self.is_allowlisted = true,
-            Operation::Disallow(host) if *host == index && self.is_allowlisted => self.is_allowlisted = false,
-            Operation::Disallow(host) if *host == index => {
+            Operation::Disallow(host) if *host == index && self.is_allowlisted => {
+                (self.is_allowlisted, self.is_delete_retained) = (false, true)
+            }
+            Operation::Disallow(host) if *host == index && !self.is_delete_retained => {
                 (self.update, self.temporary) =
                     (self.update.filter(Option::is_some), self.temporary.filter(Option::is_some));
             }
@@ -131,6 +142,7 @@ impl HostModel {
             _ => {}
         }
         self.temporary = self.temporary.filter(|value| *value != self.get_permanent_value());
+        self.is_delete_retained &= self.update == Some(None) || self.temporary == Some(None);
     }
 }
 
@@ -212,6 +224,34 @@ fn entry_that_covers_only_the_requested_path_of_an_allowlisted_url_is_held() {
     publisher.allow_urls(&["https://shop.example/go/..%2Fcart"]).unwrap();
     publisher.update_feed("feed", "a.example\nshop.example/go/\n");
     publisher.expect_list("a.example\n");
+}
+
+#[test]
+fn repeated_removal_from_the_allowlist_keeps_a_delete_until_it_is_published_again() {
+    for mode in [ManualMode::Update, ManualMode::Replace] {
+        let publisher = Publisher::new();
+        publisher.update_feed("feed", "a.example\nb.example\n");
+        let delete_entry = || {
+            let changes = vec![Change::Delete(hash_expression("a.example/"))];
+            submit_edit(&publisher, |sources| {
+                Ok(sources.publish_manually(changes, &create_options(ManualMode::Update))?.0)
+            });
+        };
+        let disallow_entry = || submit_edit(&publisher, |sources| sources.disallow_urls(&["a.example".into()]));
+        if mode == ManualMode::Update {
+            delete_entry();
+        } else {
+            publisher.publish_text("b.example\n", create_options(mode)).unwrap();
+        }
+        publisher.allow_urls(&["a.example"]).unwrap();
+        for _ in 0..3 {
+            disallow_entry();
+            publisher.expect_list("b.example\n");
+        }
+        delete_entry();
+        disallow_entry();
+        publisher.expect_list("a.example\nb.example\n");
+    }
 }
 
 #[test]

@@ -138,6 +138,50 @@ fn file_that_is_older_than_a_held_one_is_outdated_only_if_it_lacks_its_additions
 }
 
 #[test]
+fn complete_download_follows_interrupted_ones_at_any_offset() {
+    let complete = format_hosts("a", 10..160);
+    for has_earlier_file in [false, true] {
+        for size in (complete.len() / 10..complete.len()).step_by(97) {
+            let mut publisher = Publisher::new();
+            if has_earlier_file {
+                write_dated_file(&publisher, "feed", &format_hosts("a", 0..120), 10);
+                write_dated_file(&publisher, "feed", &(format_hosts("b", 0..1) + &format_hosts("a", 0..50)), 15);
+            }
+            write_dated_file(&publisher, "feed", &complete[..size], 30);
+            write_dated_file(&publisher, "feed", &complete[..size * 3 / 4], 31);
+            publisher.restart_watcher();
+            write_dated_file(&publisher, "feed", &complete, 20);
+            assert_eq!(publisher.get_fault("feed"), "ok", "has_earlier_file={has_earlier_file} size={size}");
+            publisher.expect_list(&complete);
+        }
+    }
+}
+
+#[test]
+fn older_file_that_extends_the_published_one_is_outdated_if_other_files_contradict_it() {
+    for files in [
+        // It is older than the predecessor too.
+        vec![(1..100, 25), (0..100, 30)],
+        // It restores the last entries, which the published file has removed.
+        vec![(0..100, 10), (0..98, 30)],
+        vec![(0..102, 10), (0..98, 30)],
+        vec![(0..98, 5), (0..100, 10), (0..98, 30)],
+        // A second download has confirmed the end.
+        vec![(0..100, 10), (0..100, 30)],
+        // It has been imported before.
+        vec![(0..101, 20), (0..100, 30)],
+    ] {
+        let publisher = Publisher::new();
+        for (indices, day) in files.clone() {
+            write_dated_file(&publisher, "feed", &format_hosts("a", indices), day);
+        }
+        write_dated_file(&publisher, "feed", &format_hosts("a", 0..101), 20);
+        assert!(publisher.get_fault("feed").starts_with("outdated"), "files={files:?}");
+        publisher.expect_list(format_hosts("a", files.last().unwrap().0.clone()));
+    }
+}
+
+#[test]
 fn copy_of_a_removed_feed_is_outdated_until_it_is_accepted() {
     let publisher = Publisher::new();
     publisher.update_feed("feed", "a.example\n");

@@ -144,6 +144,8 @@ struct Model {
     /// Whether each entry was published or deleted.
     manual: BTreeMap<String, bool>,
     allowlist: BTreeSet<String>,
+    /// The entries that have left the allowlist since their last delete.
+    disallowed: BTreeSet<String>,
 }
 
 impl Model {
@@ -183,8 +185,10 @@ impl Model {
             Operation::Disallow(url) => {
                 let result = list.apply_operation(|sources| sources.disallow_urls(std::slice::from_ref(&url)));
                 let is_allowlisted = self.allowlist.remove(&url);
-                assert_eq!(result.is_ok(), is_allowlisted || self.manual.get(&url) == Some(&false));
-                self.manual.retain(|expression, is_listed| is_allowlisted || *is_listed || *expression != url);
+                self.disallowed.extend(is_allowlisted.then(|| url.clone()));
+                let ends_delete = self.manual.get(&url) == Some(&false) && !self.disallowed.contains(&url);
+                assert_eq!(result.is_ok(), is_allowlisted || ends_delete);
+                self.manual.retain(|expression, _| !ends_delete || *expression != url);
             }
             Operation::Upsert(url) => {
                 list.publish_manually(
@@ -195,6 +199,7 @@ impl Model {
             }
             Operation::Delete(url) => {
                 list.publish_manually(ManualMode::Update, vec![Change::Delete(hash_expression(&url))]);
+                self.disallowed.remove(&url);
                 self.manual.insert(url, false);
             }
         }

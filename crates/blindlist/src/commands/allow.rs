@@ -10,7 +10,8 @@ use crate::output::{print_json, print_line, print_progress};
 pub struct Arguments {
     #[command(flatten)]
     write: WriteArguments,
-    /// Remove the URLs from the allowlist; for other URLs, end a manual delete or a rollback's removal
+    /// Remove the URLs from the allowlist; for other URLs, end a manual delete or a rollback's removal, unless
+    /// an earlier --remove has kept it
     #[arg(long)]
     remove: bool,
     /// Print the allowlist, one expression per line

@@ -83,7 +83,7 @@ impl RequestForwarder {
     /// Returns the request that gives the next generation the state that `request` has left in this one.
     fn convert_request(&self, request: Request) -> Result<Request, Failure> {
         Ok(match request {
-            // A second `allow --remove` has another effect than the first.
+            // The effect of `allow --remove` depends on the allowlist, which may differ after a failed attempt.
             Request::Command(Command::Disallow { urls, dry_run }) => {
                 let limits = self.editor.query_list(move |sources| sources.list_exclusions(&urls))?;
                 Request::Command(Command::LimitExclusions { limits, dry_run })
@@ -145,7 +145,7 @@ fn send_request(
         }
         Request::Command(command @ Command::LimitExclusions { limits, .. }) => {
             let (report, has_effect): (Value, bool) = send_command(&socket, command, get_timeout(deadline))?;
-            let is_complete = has_effect && limits.iter().all(|limit| !limit.is_allowlisted && !limit.is_deleted);
+            let is_complete = has_effect && !limits.iter().any(|limit| limit.is_removable());
             Ok(if is_complete { Outcome::Saved(report) } else { Outcome::Unchanged })
         }
         Request::Command(command) => {

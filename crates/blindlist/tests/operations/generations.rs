@@ -107,13 +107,14 @@ fn accepted_feed_stays_in_a_generation_that_does_not_see_its_file() {
 fn repeated_command_reaches_the_generation_that_missed_it() {
     let rehearsal = start_generations([1, 1]);
     let script = "write_feed bit.ly; echo other.example >feeds/b.txt; poll_feeds g1; poll_feeds g2; rm feeds/b.txt
-        run_command g1 publish --update <(printf 'op,url\ndelete,listed-2.example\n')
+        run_command g1 publish --update <(printf 'op,url\ndelete,listed-2.example\ndelete,listed-3.example\n')
         run_command g1 allow listed-{1,2}.example
         site=g2 stop_nodes publisher";
     run_script(&rehearsal, script).expect_exit_code(0);
     let commands = [
         "allow --remove listed-1.example",
         "allow --remove listed-2.example",
+        "allow --remove listed-3.example",
         "feeds accept-entry bit.ly",
         "feeds accept b.txt",
     ];
@@ -129,6 +130,10 @@ fn repeated_command_reaches_the_generation_that_missed_it() {
         run_command(command).expect_exit_code(0);
         run_command(command).expect_error("the publisher has refused the request");
     }
+    // Only the delete of listed-2.example, which was also allowlisted, remains.
+    expect_equal_lists(&rehearsal, 5000);
+    run_command("publish --update <(printf 'op,url\ndelete,listed-2.example\n')").expect_exit_code(0);
+    run_command("allow --remove listed-2.example").expect_exit_code(0);
     expect_equal_lists(&rehearsal, 5001);
 }
 

@@ -1,5 +1,7 @@
 //! The column names and values that import understands, in any case and with any punctuation.
 
+use std::ops::Range;
+
 use blindlist_table::ThreatType;
 
 use crate::entry::{Notation, RowTime};
@@ -14,6 +16,13 @@ const MAX_VERDICT_BYTES: usize = "[false positive]".len();
 const MAX_NEGATED_VERDICT_BYTES: usize = 32;
 
 const NEGATIONS: [&str; 5] = ["not", "non", "no", "never", "isnt"];
+
+/// The years of a row's time. Others come from placeholders such as `0001-01-01` and `9999-12-31`, or from another order
+/// of the digits.
+const PLAUSIBLE_YEARS: Range<u64> = 2001..2099;
+
+/// The same for Unix time: from the first value with nine digits until 2099.
+const PLAUSIBLE_UNIX_SECONDS: Range<u64> = 100_000_000..4_070_908_800;
 
 /// The start of a name or value, in lowercase and without ASCII punctuation.
 pub(super) struct Keyword {
@@ -135,7 +144,9 @@ impl Role {
                 has_negated_threat(value).then_some(Verdict::Benign)
             }
             Self::Verdict if !matches!(value, "" | "-") => Verdict::from_value(value),
-            Self::Type | Self::ThreatType | Self::Category => Verdict::from_value(value).or(Some(Verdict::Threat)),
+            Self::Type | Self::ThreatType | Self::Category => {
+                Verdict::from_value(value).or_else(|| Some(from_flag(!has_withdrawing_clause(value))))
+            }
             Self::PositiveFlag => parse_flag(value).map(from_flag),
             Self::NegativeFlag if !is_unset() => {
                 let is_date = value.len() >= "1/1/26".len() && value.contains(|digit| matches!(digit, '1'..='9'));
@@ -207,6 +218,9 @@ fn has_negated_threat(value: &str) -> bool {
 fn has_withdrawing_clause(text: &str) -> bool {
     let clauses = text.split([',', ';', '(', '{']).flat_map(|part| part.split(". ")).flat_map(|part| part.split(" - "));
     clauses.map(|clause| (clause, clause.split_once(':'))).any(|(clause, member)| {
+        if is_dated_withdrawal(clause) {
+            return true;
+        }
         let (key, value) = member.unwrap_or((clause, ""));
         let value = value.trim_matches([' ', '"', '}', ']', ')', '.']);
         match Keyword::new(key).as_str() {
@@ -215,6 +229,27 @@ fn has_withdrawing_clause(text: &str) -> bool {
             "status" | "verdict" => Role::Verdict.parse_verdict(value) > Some(Verdict::Threat),
             _ => false,
         }
+    })
+}
+
+/// Returns whether `clause` is a withdrawal and a date, such as `removed 2026-01-01`.
+fn is_dated_withdrawal(clause: &str) -> bool {
+    let Some(index) = clause.find(|character: char| character.is_ascii_digit()) else { return false };
+    let (words, date) = clause.split_at(index);
+    words.ends_with(' ')
+        && date.bytes().take_while(|byte| byte.is_ascii_digit() || b"-/.".contains(byte)).count() >= "1/1/26".len()
+        && Verdict::from_value(words.trim().trim_end_matches(" on")) > Some(Verdict::Threat)
+}
+
+/// Returns whether any word of `remark`, or any two adjacent words, would withdraw a row.
+pub(in crate::format) fn has_withdrawing_words(remark: &str) -> bool {
+    let words: Vec<_> =
+        remark.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty()).collect();
+    words.iter().enumerate().any(|(index, word)| {
+        let pair = [word, words.get(index + 1).copied().unwrap_or_default()].concat();
+        // Safe Browsing is a source of reports.
+        !pair.eq_ignore_ascii_case("safebrowsing")
+            && [word, pair.as_str()].into_iter().any(|text| Role::Category.parse_verdict(text) != Some(Verdict::Threat))
     })
 }
 
@@ -229,7 +264,7 @@ pub(super) fn is_time_column(name: &str) -> bool {
 }
 
 /// Parses Unix time, or ISO 8601 in UTC or without a zone. A date stands for its last second if `is_withdrawal`, and
-/// otherwise for its first.
+/// otherwise for its first. Returns `None` for a placeholder, and for digits whose order may not be that of the times.
 pub(super) fn parse_time(value: &str, is_withdrawal: bool) -> Option<RowTime> {
     let value = value.trim_end_matches(" UTC").trim_end_matches("+00:00").trim_end_matches('Z');
     let value =
@@ -244,7 +279,28 @@ pub(super) fn parse_time(value: &str, is_withdrawal: bool) -> Option<RowTime> {
         _ if value.len() < "20260201".len() => return None,
         _ => (Notation::Number { digit_count: value.len().try_into().ok()? }, value.to_owned()),
     };
-    Some((notation, digits.parse().ok()?))
+    let number = digits.parse().ok().filter(|_| digits.bytes().all(|byte| byte.is_ascii_digit()))?;
+    let is_plausible = match notation {
+        Notation::Iso | Notation::Number { digit_count: 8 | 12 | 14 | 17 } => starts_with_date(&digits),
+        // Seconds, milliseconds, microseconds or nanoseconds.
+        Notation::UnixSeconds | Notation::Number { digit_count: 13 | 16 | 19 } => starts_with_unix_time(&digits),
+        Notation::Number { .. } => false,
+    };
+    is_plausible.then_some((notation, number))
+}
+
+/// Returns whether `digits` start with YYYYMMDD. DDMMYYYY and MMDDYYYY never do, since their century is no month.
+fn starts_with_date(digits: &str) -> bool {
+    [(0..4, PLAUSIBLE_YEARS), (4..6, 1..13), (6..8, 1..32)].into_iter().all(|(indices, range)| {
+        digits.get(indices).and_then(|field| field.parse().ok()).is_some_and(|field| range.contains(&field))
+    })
+}
+
+/// Returns whether the first ten `digits` are a Unix time, other than the largest one of 32 bits.
+fn starts_with_unix_time(digits: &str) -> bool {
+    let seconds = digits.get(..10).unwrap_or(digits).parse();
+    !digits.starts_with('0')
+        && seconds.is_ok_and(|seconds| PLAUSIBLE_UNIX_SECONDS.contains(&seconds) && seconds != i32::MAX as u64)
 }
 
 pub(super) fn parse_flag(value: &str) -> Option<bool> {
