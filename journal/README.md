@@ -326,3 +326,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1001: `feeds accept-entry` listed an entry in one generation only](bug-1001-accept-entry-skips-old-generation.md)
 - [Bug 1002: a forwarded rollback undid an earlier one](bug-1002-forwarded-rollback-relists-entries.md)
 - [Bug 1003: `allow` missed the entries of a refused feed file](bug-1003-allow-misses-refused-feed.md)
+- [Bug 1004: the complete download after an interrupted one stayed `outdated`](bug-1004-complete-download-stays-outdated.md)
+- [Bug 1005: a repeated `allow --remove` ended a manual delete](bug-1005-repeated-allow-remove-ends-delete.md)
+- [Bug 1006: a time without an order cancelled a withdrawal](bug-1006-unordered-time-cancels-withdrawal.md)
+- [Bug 1007: `URL,phishing,false positive (ticket 7)` listed the URL](bug-1007-longer-withdrawing-remark.md)
+- [Bug 1021: a surviving proposal hid a restore](bug-1021-completed-proposal-hides-restore.md)
