@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Loss and failing machines under 180,000 sessions](fault-runs.md)
 - [The scaling results of releases 0.1.0 and 0.2.0](scaling-runs.md)
 - [Ten million sessions](ten-million.md)
+- [What the fixes after a0def54 cost on the lookup path](cost-of-fixes.md)
 
 ## Trade-offs
 

@@ -1,0 +1,20 @@
+# What the fixes after a0def54 cost on the lookup path
+
+Release builds of a0def54 and 79d86ea ran alternately, four times each, on one otherwise idle machine with 32 AMD EPYC vCPUs.
+
+```sh
+blindlist cluster up --dir DIR --profile fleet --tick-ms 5000 --clients 5500 --synthetic 1000000 --no-agent
+blindlist load --client-config DIR/public/client.toml --filter-source DIR/filters --clients 5000 --records 1000000 --rate 200 --duration-ms 30000
+```
+
+The figures are the CPU seconds during `load`, in the order of the runs.
+
+| Processes | a0def54 | 79d86ea | Change of the median |
+|---|---|---|---|
+| Workers | 233.2, 226.4, 227.0, 224.1 | 215.1, 210.0, 228.4, 226.8 | -3% |
+| Frontends | 8.45, 8.35, 8.53, 8.43 | 8.36, 8.43, 8.71, 8.84 | +2% |
+| Clients | 22.0, 21.7, 22.7, 21.9 | 22.5, 22.3, 23.7, 23.6 | +5% |
+
+The ranges overlap in every row. No run had a wrong answer, a refusal or a missed slot. The median wait for a listed URL was 5.0 to 5.2 s before, and 5.0 to 5.1 s after.
+
+This load is far below saturation, on a sixteenth of the planned list. The capacity at 16 million records was not measured again.
