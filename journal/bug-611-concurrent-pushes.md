@@ -10,4 +10,4 @@
 
 **Test.** `concurrent_pushes_to_one_directory_leave_a_whole_file`.
 
-**Cost.** A push waits for another one to the same host, including its seed file.
+**Cost.** A push waits for another one to the same host, but [not for its seed file](bug-1064-stalled-push-blocks-revocation.md).

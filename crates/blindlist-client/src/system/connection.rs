@@ -123,8 +123,11 @@ impl Connection {
         let has_filter =
             self.shared.trust.generation().prefilter_bits.is_none() || status.filter_version == status.version;
         // The slots of a reused connection may have been verified long ago.
-        let is_reachable = status.protection.get_cause() != Some(ProtectionCause::OperatorUnreachable);
-        status.version.is_some() && status.slots.on_time + status.slots.late > 0 && has_filter && is_reachable
+        let is_failing = matches!(
+            status.protection.get_cause(),
+            Some(ProtectionCause::OperatorUnreachable | ProtectionCause::ServiceFull | ProtectionCause::LookupsFailing)
+        );
+        status.version.is_some() && status.slots.on_time + status.slots.late > 0 && has_filter && !is_failing
     }
 
     /// Returns whether the generation has a prefilter to load.

@@ -1,6 +1,6 @@
 //! The online keys of a site's nodes. They are created on the node's host and never leave it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use blindlist_api::ApiError;
 use blindlist_api::error::wrap_file_error;
@@ -36,6 +36,9 @@ pub(super) struct KeyRequest {
 struct NodeKeys {
     signing_key: SecretKey,
     link_key: SecretKey,
+    /// Whether the installed keys were revoked already when these were created. Otherwise their thief may have these too.
+    #[serde(default)]
+    follows_revocation: bool,
 }
 
 impl NodeKeys {
@@ -60,25 +63,36 @@ impl Site {
     }
 
     /// Writes the node's key request, and returns its Ed25519 key. Keys that await their delegation are kept,
-    /// unless they are revoked and `mode` rotates.
+    /// unless `mode` rotates and they are revoked, or older than the revocation of the installed ones.
     pub fn request_delegation(&self, node: NodeId, mode: KeyMode) -> Result<PublicKey, ApiError> {
         if node == NodeId::new_publisher(0) {
             self.mark_new_generation()?;
         }
         let [pending, installed] = self.get_key_files(node);
-        if mode == KeyMode::Rotate && pending.exists() && self.get_root_file(node.party).exists() {
-            let request = read_secret_toml::<NodeKeys>(&pending)?.create_request();
-            if self.read_key_statement(node.party)?.is_revoked(&request.verifying_key) {
-                std::fs::remove_file(&pending).map_err(wrap_file_error("remove", &pending))?;
-            }
+        let follows_revocation = mode == KeyMode::Rotate && self.has_revoked_keys(node, &installed)?;
+        if mode == KeyMode::Rotate
+            && pending.exists()
+            && (self.has_revoked_keys(node, &pending)?
+                || follows_revocation && !read_secret_toml::<NodeKeys>(&pending)?.follows_revocation)
+        {
+            std::fs::remove_file(&pending).map_err(wrap_file_error("remove", &pending))?;
         }
         if !pending.exists() && (mode == KeyMode::Rotate || !installed.exists()) {
             let [signing_key, link_key] = [(); 2].map(|()| SecretKey::generate(&mut OsRandom));
-            write_secret_toml(&pending, &NodeKeys { signing_key, link_key })?;
+            write_secret_toml(&pending, &NodeKeys { signing_key, link_key, follows_revocation })?;
         }
         let request =
             read_secret_toml::<NodeKeys>(if pending.exists() { &pending } else { &installed })?.create_request();
         replace_toml(&self.get_request_file(node), &request).map(|()| request.verifying_key)
+    }
+
+    /// Returns whether the secret file `path` of `node` exists, and the site's statement revokes its keys.
+    fn has_revoked_keys(&self, node: NodeId, path: &Path) -> Result<bool, ApiError> {
+        if !path.exists() || !self.get_root_file(node.party).exists() {
+            return Ok(false);
+        }
+        let request = read_secret_toml::<NodeKeys>(path)?.create_request();
+        Ok(self.read_key_statement(node.party)?.is_revoked(&request.verifying_key))
     }
 
     /// Joins the node's delegation with the pending or installed keys that it names, in the node's secret file.
@@ -94,7 +108,7 @@ impl Site {
             if delegation.node != node || keys.create_request() != expected {
                 continue;
             }
-            let (NodeKeys { signing_key, link_key }, ticket_key) = (keys, self.read_ticket_key(node)?);
+            let (NodeKeys { signing_key, link_key, .. }, ticket_key) = (keys, self.read_ticket_key(node)?);
             replace_secret_toml(&installed, &NodeSecret { signing_key, link_key, ticket_key, delegation: signed })?;
             if *source == pending {
                 std::fs::remove_file(&pending).map_err(wrap_file_error("remove", &pending))?;

@@ -42,7 +42,7 @@ fn apply_update(
         return Err(ApiError::InvalidRequest(format!("{} is outside the site directory", path.display())));
     }
     // Concurrent pushes would share their temporary files, and pass the checks against the same previous site.
-    let _lock = fs::create_dir_all(root)
+    let lock = fs::create_dir_all(root)
         .and_then(|()| fs::File::open(root))
         .and_then(|directory| directory.lock().map(|()| directory))
         .map_err(wrap_file_error("lock", root))?;
@@ -56,6 +56,8 @@ fn apply_update(
     }
     let states = update.nodes.iter().map(|&node| site.update_keys(node, update.key_mode, unix_seconds));
     let mut states = states.collect::<Result<Vec<_>, _>>()?;
+    // The transfer of `seed` may stall, and the lock of each data directory covers it.
+    drop(lock);
     if let Some(size) = update.seed_size {
         let create_error = || ApiError::InvalidRequest("--seed needs the host's release of `init push`".into());
         let outcomes =

@@ -1,0 +1,15 @@
+# Bug 1068: a revocation missed the host's requested key in another generation
+
+**Found by.** An independent tester of the operator's tools.
+
+**How it showed.** A host was copied during a rotation in generation 2, and revoked with the site of generation 1. "Replace the stolen key" then delegated to the copied key, which published.
+
+**Cause.** `init revoke` reads only its own site's requests, and `--rotate` kept a pending key that was not revoked.
+
+**Fix.** A pending key records whether the installed key was revoked already when it was created. If that is revoked later, `--rotate` replaces the pending key too.
+
+**Open.** The request itself is not revoked, so an operator who signs it without that rotation still delegates to the stolen key. The offline machine need not have the other site, and a request does not show its age.
+
+**Test.** The scenario `stolen_pending_key_of_other_generation`. `stolen_pending_key_is_signed` is expected to fail.
+
+**Cost.** One more field in `pending-secret.toml`, which earlier releases ignore.
