@@ -332,3 +332,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1006: a time without an order cancelled a withdrawal](bug-1006-unordered-time-cancels-withdrawal.md)
 - [Bug 1007: `URL,phishing,false positive (ticket 7)` listed the URL](bug-1007-longer-withdrawing-remark.md)
 - [Bug 1021: a surviving proposal hid a restore](bug-1021-completed-proposal-hides-restore.md)
+- [Bug 1022: a store that returns during the first version of a restore stops all versions](bug-1022-late-survivor-stops-restore.md)
+- [Bug 1045: a reversed move selected a generation without workers](bug-1045-reversed-move-to-failing-generation.md)
+- [Bug 1064: a stalled push blocked every later one](bug-1064-stalled-push-blocks-revocation.md)
+- [Bug 1068: a revocation missed the host's requested key in another generation](bug-1068-stolen-pending-key.md)
+- [Bug 1069: a site from before the ledger renewed a replaced key](bug-1069-restored-site-reverses-key-order.md)

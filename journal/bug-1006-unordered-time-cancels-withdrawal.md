@@ -11,4 +11,4 @@ That also excludes a listing's placeholder, such as `9999-12-31` or `2147483647`
 
 **Tests.** The scenario `unordered_time_cancels_withdrawal`, and further cases of `withdrawal_wins_unless_the_listing_is_certainly_newer`.
 
-**Cost.** A really newer listing in another notation loses, and is reported. Ten digits in the order `DDMMYYhhmm` can equal a Unix time, and are still read as one.
+**Cost.** A really newer listing in another notation loses, and is reported. Ten digits in the order `DDMMYYhhmm` can equal a Unix time, and are still read as one (`known_issue_1006_ten_digits_that_start_with_the_day`).

@@ -22,6 +22,9 @@ pub(super) struct DelegatedKey {
     pub node: NodeId,
     pub host: String,
     pub not_after: u64,
+    /// The expiry when the key was first recorded, which no renewal changes.
+    #[serde(default)]
+    first_not_after: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -96,7 +99,19 @@ impl<'a> KeyLedger<'a> {
     pub fn open_with_delegations(site: &'a Site, key: &RootKey, plan: &SitePlan) -> Result<Self, ApiError> {
         let mut ledger = Self::open(site, key, plan.file.party)?;
         for path in plan.iter_nodes().map(|(node, _)| site.get_delegation_file(node)).filter(|path| path.exists()) {
+            let known_count = ledger.file.delegated_keys.len();
             ledger.add_delegation(plan, read_toml::<Signed<Delegation>>(&path)?.get_unverified());
+            // The site may be a backup, so only its expiry orders a key that was signed without the ledger.
+            let entries = &mut ledger.file.delegated_keys;
+            let later_index = entries.get(known_count).and_then(|added| {
+                entries.iter().position(|entry| {
+                    (entry.generation, entry.node) == (added.generation, added.node)
+                        && entry.first_not_after > added.first_not_after
+                })
+            });
+            if let Some(index) = later_index {
+                entries[index..].rotate_right(1);
+            }
         }
         Ok(ledger)
     }
@@ -104,7 +119,8 @@ impl<'a> KeyLedger<'a> {
     pub fn add_delegation(&mut self, plan: &SitePlan, delegation: &Delegation) {
         let Delegation { node, verifying_key, not_after, .. } = *delegation;
         let host = plan.iter_nodes().find(|&(other, _)| other == node).map_or("", |(_, host)| host).to_owned();
-        self.add_entry(DelegatedKey { verifying_key, generation: plan.spec.generation.number, node, host, not_after });
+        let generation = plan.spec.generation.number;
+        self.add_entry(DelegatedKey { verifying_key, generation, node, host, not_after, first_not_after: not_after });
     }
 
     fn add_entry(&mut self, entry: DelegatedKey) {

@@ -288,3 +288,10 @@ fn known_issue_314_deep_wildcard() {
 fn known_issue_314_withdrawal_in_unknown_words() {
     assert!(!is_listed("domain,Befund\na.test,Fehlalarm\nb.test,Betrug\n", "a.test"), "the withdrawn row is listed");
 }
+
+#[test]
+#[should_panic(expected = "the withdrawn row is listed")]
+fn known_issue_1006_ten_digits_that_start_with_the_day() {
+    let feed = "domain,action,date\nb.test,block,\na.test,block,3101260900\na.test,unblock,1002260900\n";
+    assert!(!is_listed(feed, "a.test"), "the withdrawn row is listed");
+}

@@ -1,0 +1,111 @@
+# expected-failure: 1022
+# variant: --publisher
+# seconds: 90
+"""OPS8, AVA2, docs/versions.md "Limits": a restore continues without a silent store, and that store may return.
+
+b-store-2 keeps its disk and is down while the others are restored from a backup. The operators lose their connection
+when operator a has signed its receipts for the first new version. b-store-2 then returns, and so does the connection.
+With --publisher only the publisher follows b-store-2. With --control b-store-2 returns after the connection.
+"""
+
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from common import IS_CONTROL, STORES, Cluster, log_message, run_checked, run_test, wait_until
+
+SURVIVOR_NAME = "b-store-2"
+A_STORES, B_STORES = STORES[:3], STORES[3:5]
+RESTORED_STORES = A_STORES + B_STORES
+REPLICAS = [*STORES, "publisher-0"]
+
+
+def get_details(cluster: Cluster, name: str) -> dict:
+    return (cluster.get_status(name) or {}).get("details", {})
+
+
+def list_ports(cluster: Cluster, name: str) -> list[str]:
+    sockets = subprocess.run(["ss", "-Hulpn"], capture_output=True, text=True, check=True).stdout.splitlines()
+    return [line.split()[3].rsplit(":", 1)[1] for line in sockets if f"pid={cluster.processes[name].pid}," in line]
+
+
+def drop_datagrams(ports: dict[str, list[str]], *links: tuple[list[str], list[str]]) -> None:
+    """Replaces the firewall rules. Each of links has the names of the senders and of the receivers."""
+    rules = ""
+    for link in links:
+        sources, destinations = (",".join(port for name in names for port in ports[name]) for names in link)
+        rules += f"udp sport {{{sources}}} udp dport {{{destinations}}} drop\n"
+    text = f"flush ruleset\ntable ip faults {{\nchain input {{\ntype filter hook input priority 0;\n{rules}}}\n}}\n"
+    subprocess.run(["nft", "-f", "-"], input=text, text=True, check=True)
+
+
+def run_scenario(root: Path) -> str | None:
+    cluster = Cluster(root, ["generation.min_version_interval_ms=100"])
+    cluster.start_with_list(REPLICAS)
+    ports = {name: list_ports(cluster, name) for name in REPLICAS}
+    cluster.publish_update({"backup.example": "backup"})
+    run_checked("export", "--config", cluster.get_config("publisher-0"), "--seed-file", root / "backup")
+    last_version = cluster.publish_update({"later.example": "later"})
+    wait_until(lambda: cluster.get_version(SURVIVOR_NAME) == last_version, 20, f"{SURVIVOR_NAME} lags")
+    for name in REPLICAS:
+        cluster.stop_node(name)
+        if name != SURVIVOR_NAME:
+            cluster.erase_data(name)
+            shutil.copy(root / "backup", cluster.get_data_directory(name) / "seed")
+    cluster.start_nodes(RESTORED_STORES)
+    wait_until(
+        lambda: all(get_details(cluster, name).get("is_voter") for name in RESTORED_STORES),
+        60,
+        "the stores do not continue from the seed file",
+    )
+
+    # Operator b votes first. Operator a then sees both quorums of votes, and operator b only its own.
+    drop_datagrams(ports, (B_STORES, A_STORES))
+    cluster.start_node("publisher-0")
+    wait_until(
+        lambda: all(get_details(cluster, name)["replica"]["staged_version"] for name in RESTORED_STORES),
+        20,
+        "no version is staged",
+    )
+    time.sleep(2)
+    survivor_links = [([SURVIVOR_NAME, "publisher-0"], RESTORED_STORES)] if "--publisher" in sys.argv else []
+    drop_datagrams(ports, (A_STORES, B_STORES), *survivor_links)
+    wait_until(
+        lambda: all(get_details(cluster, name)["receipt_version"] for name in A_STORES),
+        20,
+        "operator a has signed no receipts",
+    )
+    if not IS_CONTROL:
+        cluster.start_node(SURVIVOR_NAME)
+    time.sleep(3)
+    drop_datagrams(ports, *survivor_links)
+    time.sleep(3)
+    drop_datagrams(ports)
+    if IS_CONTROL:
+        cluster.start_node(SURVIVOR_NAME)
+
+    def supervise_nodes() -> bool:
+        for name in REPLICAS:
+            if cluster.processes[name].poll() == 75:
+                cluster.start_node(name)
+        return all(map(cluster.is_ready, REPLICAS))
+
+    if wait_until(supervise_nodes, 15):
+        cluster.publish_update({"new.example": "new"})
+        return None
+    if cluster.processes["publisher-0"].poll() is not None:
+        return f"publisher-0 has exited: {cluster.read_log('publisher-0').splitlines()[-1]}"
+    for name in REPLICAS:
+        cluster.stop_node(name)
+    cluster.start_nodes(REPLICAS)
+    is_ready = wait_until(supervise_nodes, 15)
+    for name in STORES:
+        details = get_details(cluster, name)
+        log_message(f"{name}: {[(key, details[key]) for key in ('saved_version', 'receipt_version', 'is_vouching')]}")
+    exit_code = cluster.run_update({"new.example": "new"}, timeout_seconds=5).returncode
+    return f"no version is saved; after a restart of all nodes is_ready={is_ready}, and publish exits with {exit_code}"
+
+
+run_test(run_scenario)
