@@ -8,8 +8,8 @@
 
 **Fix.** No word of the remark, and no two adjacent words, may withdraw the URL.
 
-Tables had the same mistake. A withdrawing clause in a `category` or `type` now withdraws its row, and a withdrawal with a date counts as such a clause, also in an unknown column.
+Tables had the same mistake. A withdrawing clause in a `category` or `type` now [refuses the table](bug-1082-ambiguous-clause-unlists-row.md), and a withdrawal with a date counts as such a clause, also in an unknown column.
 
-**Tests.** The scenario `longer_withdrawing_remark_lists_url`, `category_with_a_withdrawing_clause_withdraws_its_row`, and further cases of `page_with_a_threat_label_is_listed`.
+**Tests.** The scenario `longer_withdrawing_remark_lists_url`, `category_with_a_withdrawing_clause_needs_a_row_filter`, and further cases of `page_with_a_threat_label_is_listed`.
 
 **Cost.** A line with such a word in another sense, as in `URL,phishing,Safe Bank`, is reported and does not list its page. A table with `removed 2026-01-01` in an unknown column needs a `row_filter`. Publishers parse every feed again once.

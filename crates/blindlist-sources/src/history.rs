@@ -131,7 +131,8 @@ impl FeedState {
         let is_superseded = later_count.is_some_and(|count| count > 0 || is_older_than(self.file.modification_time));
         // An interrupted download has the time of its last write, which is later than that of the complete file.
         let is_older_than_held_file = difference.lacks_held_addition && is_older_than(self.file.modification_time);
-        let is_completion = later_count.is_none() && self.is_completed_by(file, difference);
+        let is_completion = later_count.map_or_else(|| !self.has_recent_file(file), |count| count == 0)
+            && self.is_completed_by(file, difference);
         if settings.digest != history.settings.digest
             && file.is_earlier(settings.modification_time, history.settings.modification_time)
         {

@@ -74,6 +74,14 @@ impl FeedState {
             .fold(FileTime::default(), |latest, time| file.select_latest_time(latest, time))
     }
 
+    /// Returns whether a recent file had the bytes and the modification time of `file`.
+    pub(crate) fn has_recent_file(&self, file: &ParsedFile) -> bool {
+        self.recent_files.iter().any(|recent| {
+            recent.modification_time == file.version.modification_time
+                && file.prefix_digests.last_key_value() == Some((&recent.size, &recent.digest))
+        })
+    }
+
     /// Returns whether every imported file with a later time than `file` is a prefix of it.
     pub(crate) fn is_completed_by(&self, file: &ParsedFile, difference: &FeedDifference) -> bool {
         // An earlier release imports files without recording them.

@@ -227,19 +227,15 @@ fn withdrawal_in_free_text_or_embedded_json_needs_a_row_filter() {
 }
 
 #[test]
-fn category_with_a_withdrawing_clause_withdraws_its_row() {
-    for (category, expected) in [
-        ("false positive (ticket 7)", false),
-        ("status: false positive", false),
-        ("removed 2026-01-01", false),
-        ("phishing (ticket 7)", true),
-        ("Safe 2 Pay", true),
-    ] {
-        assert_eq!(
-            is_listed(&format!("domain,category\nb.test,kit\na.test,{category}\n"), "a.test"),
-            expected,
-            "{category}"
-        );
+fn category_with_a_withdrawing_clause_needs_a_row_filter() {
+    let format_feed = |category| format!("domain,category\nb.test,kit\na.test,{category}\n");
+    for category in
+        ["false positive (ticket 7)", "status: false positive", "removed 2026-01-01", "phishing; whitelisted: never"]
+    {
+        assert!(get_refusal(format_feed(category)).to_string().contains("row_filter"), "{category}");
+    }
+    for category in ["phishing (ticket 7)", "Safe 2 Pay"] {
+        assert!(is_listed(&format_feed(category), "a.test"), "{category}");
     }
 }
 

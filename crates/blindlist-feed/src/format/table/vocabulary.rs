@@ -145,7 +145,7 @@ impl Role {
             }
             Self::Verdict if !matches!(value, "" | "-") => Verdict::from_value(value),
             Self::Type | Self::ThreatType | Self::Category => {
-                Verdict::from_value(value).or_else(|| Some(from_flag(!has_withdrawing_clause(value))))
+                Verdict::from_value(value).or_else(|| (!has_withdrawing_clause(value)).then_some(Verdict::Threat))
             }
             Self::PositiveFlag => parse_flag(value).map(from_flag),
             Self::NegativeFlag if !is_unset() => {

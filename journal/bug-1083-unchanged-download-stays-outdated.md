@@ -1,0 +1,15 @@
+# Bug 1083: further complete downloads stayed `outdated`
+
+**Found by.** An independent tester of the fixes of bugs 1004 to 1007 and 1021.
+
+**How it showed.** The download of an unchanged feed stopped before its more specific rows, and the complete one was ignored. The same happened after a cut at the former end, and after two equal cuts.
+
+**Cause.** The fix of [bug 1004](bug-1004-complete-download-stays-outdated.md) covered only new contents. It also takes a second file with the same entries and a line terminator for a confirmed end.
+
+**Fix.** The accepted contents can complete a download too.
+
+**Open.** The other two cases have the bytes and times of a deliberately shortened feed and its old copy. They are reported as `outdated` until the next file or `feeds accept`.
+
+**Test.** The scenario `unchanged_download_stays_outdated`. `confirmed_cut_outdates_download` is expected to fail.
+
+**Cost.** None.
