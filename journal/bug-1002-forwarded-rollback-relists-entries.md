@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [bug 884](bug-884-rollback-empties-larger-generation.md) dropped every override that generation 1 had not named, including earlier ones.
 
-**Fix.** An earlier override stays.
+**Fix.** An earlier removal stays. [Bug 1066](bug-1066-forwarded-rollback-unlists-restored-entries.md) covers restored records.
 
 **Test.** The scenario `forwarded_rollback_relists_entries`.
 

@@ -6,7 +6,8 @@
 
 **Cause.** The search for narrower entries only logged a file that it could not read.
 
-**Fix.** The command is saved and fails with the name of that feed, if the feed has been imported.
+**Fix.** The command is saved and fails with the name of that feed, if the feed has been imported. Since
+[bug 1061](bug-1061-refused-feed-stops-forwarded-allow.md), the error is part of the result.
 
 **Test.** The scenario `allow_misses_entries_of_refused_feed`.
 

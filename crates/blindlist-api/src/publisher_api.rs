@@ -85,6 +85,9 @@ pub struct GuardInput {
     /// See [`ManualOptions::is_forwarded`](blindlist_sources::ManualOptions::is_forwarded).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_forwarded: bool,
+    /// See [`ManualOptions::has_different_feeds`](blindlist_sources::ManualOptions::has_different_feeds).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_different_feeds: bool,
     /// How each file of the changes ends.
     pub files: Vec<FileEnding>,
 }
@@ -169,6 +172,9 @@ pub struct AllowResult {
     /// The first entries of feeds that stay listed below an allowed host or directory.
     #[serde(default)]
     pub still_listed: Vec<String>,
+    /// Why `still_listed` may be incomplete. The change is saved nevertheless.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub search_error: Option<String>,
 }
 
 /// The publisher's answer.

@@ -106,6 +106,10 @@ impl Statements {
         self.base.as_ref().is_some_and(|base| base.origin != Origin::Unattributed && base.value.is_some())
     }
 
+    pub fn has_record(&self) -> bool {
+        self.temporary.as_ref().or(self.base.as_ref().map(|base| &base.value)).is_some_and(Option::is_some)
+    }
+
     pub fn has_delete(&self) -> bool {
         self.base.as_ref().is_some_and(|base| base.value.is_none()) || self.temporary == Some(None)
     }

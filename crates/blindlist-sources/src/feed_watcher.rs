@@ -274,7 +274,10 @@ impl FeedWatcher {
             return Ok(Vec::new());
         }
         let (mut expressions, mut errors) = (BTreeSet::new(), Vec::new());
-        for (name, file) in self.directory.list_files().unwrap_or_default() {
+        let files = self.directory.list_files();
+        let files =
+            files.map_err(|error| Failure::Unavailable(format!("feed_directory cannot be searched: {error}")))?;
+        for (name, file) in files {
             match file.and_then(|file| self.directory.search_file(&file, parents.clone())) {
                 Ok(found) => expressions.extend(found),
                 Err(error) => errors.push((name, error.to_string())),
@@ -287,9 +290,7 @@ impl FeedWatcher {
             Ok((Vec::from_iter(listed.take(MAX_NARROWER_ENTRIES)), error))
         })?;
         match error.filter(|_| listed.is_empty()) {
-            Some((name, error)) => Err(Failure::Unavailable(format!(
-                "the request has succeeded, but the feed {name:?} cannot be searched for narrower entries: {error}"
-            ))),
+            Some((name, error)) => Err(Failure::Unavailable(format!("the feed {name:?} cannot be searched: {error}"))),
             None => Ok(listed),
         }
     }

@@ -153,6 +153,9 @@ pub struct ManualOptions {
     /// Whether the previous generation has applied this replacement or rollback, and has added a delete for each report
     /// that it overrides. No guard applies, and other reports, which that generation lacks, stay listed.
     pub is_forwarded: bool,
+    /// Whether the generation that forwards the changes has imported other entries. A restored record that the
+    /// changes do not name may then be unknown to it, and stays.
+    pub has_different_feeds: bool,
     /// The files that the changes come from.
     pub files: Vec<FileEnding>,
 }

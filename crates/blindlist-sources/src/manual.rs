@@ -10,7 +10,7 @@ use crate::catalog::{PublishedFile, is_reserved_key};
 use crate::entry::{BaseStatement, Entry, Origin, RecordValue, Statements};
 use crate::rewrite::{Effect, Item, Resolver, Scope};
 use crate::state::{find_change, get_upsert};
-use crate::{Hash, HeldEntry, ManualMode, ManualOptions, SourceError, Sources, Update};
+use crate::{Hash, HeldEntry, ManualMode, ManualOptions, RollbackState, SourceError, Sources, Update};
 
 /// The additions that a manual publication leaves out, and the guard's notice.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -55,6 +55,18 @@ impl Entry<'_> {
             statements.temporary = Some(None);
         }
     }
+
+    /// Adopts the statements that `target` has for `hash`, whose record in that version is `value`.
+    fn restore_statements(&mut self, target: &RollbackState, hash: &Hash, value: &Option<RecordValue>, origin: Origin) {
+        self.statements = Statements {
+            is_delete_retained: self.statements.is_delete_retained,
+            ..target.statements.get(hash).cloned().unwrap_or_default()
+        };
+        if target.stateless_hashes.binary_search(hash).is_ok() {
+            self.statements.base = Some(BaseStatement { origin, value: value.clone() });
+        }
+        self.statements.base.take_if(|base| base.origin == Origin::Unattributed && !self.listings.is_empty());
+    }
 }
 
 impl Sources<'_> {
@@ -97,38 +109,32 @@ impl Sources<'_> {
             }
             let record = changes.last().and_then(get_upsert);
             let value = record.map(RecordValue::from);
-            let previous_delete = entry.statements.temporary.clone().filter(Option::is_none);
+            // The earlier override, which stays if this publication states nothing about the entry.
+            let mut previous =
+                entry.statements.temporary.clone().filter(|value| value.is_none() || options.has_different_feeds);
             match options.mode {
                 ManualMode::Update => entry.apply_update(value, has_feeds),
                 ManualMode::Replace => entry.apply_replacement(value, self.is_listed(hash)),
                 ManualMode::Rollback => {
                     if let Some(target) = target {
-                        entry.statements = Statements {
-                            is_delete_retained: entry.statements.is_delete_retained,
-                            ..target.statements.get(hash).cloned().unwrap_or_default()
-                        };
-                        if target.stateless_hashes.binary_search(hash).is_ok() {
-                            let origin = catalog.get_default_origin();
-                            entry.statements.base = Some(BaseStatement { origin, value: value.clone() });
-                        }
-                        entry
-                            .statements
-                            .base
-                            .take_if(|base| base.origin == Origin::Unattributed && !entry.listings.is_empty());
+                        entry.restore_statements(target, hash, &value, catalog.get_default_origin());
+                        previous.take_if(|_| entry.statements.has_record());
                     } else if self.get_record(hash).as_ref() != record {
                         entry.statements.base = None;
                     }
-                    // An override of an entry that is blocked anyway would outlast its cause.
+                    // A new override of an entry that is blocked anyway would outlast its cause.
                     let is_blocked =
                         || !self.is_listed(hash) && resolver.find_hold(hash, entry.statements.is_approved).is_some();
                     if value.is_some() || !is_blocked() {
                         entry.statements.temporary = Some(value);
+                    } else if previous == Some(None) {
+                        entry.statements.temporary = Some(None);
                     }
                 }
             }
             if record.is_none() && overridden_hashes.as_ref().is_some_and(|hashes| !hashes.contains(hash)) {
                 let temporary = entry.statements.temporary.take().filter(Option::is_some);
-                entry.statements.temporary = previous_delete.or(temporary);
+                entry.statements.temporary = previous.or(temporary);
             }
             entry.statements.is_approved |= record.is_some() && !options.hold_popular_sites;
             Effect::Changed
@@ -138,9 +144,22 @@ impl Sources<'_> {
 
     /// Returns a delete for each entry that a rollback or replacement keeps unlisted. It reads the state of every entry.
     pub fn list_temporary_deletes(&self) -> Result<Vec<Change>, SourceError> {
+        self.list_temporary_overrides(Option::is_none)
+    }
+
+    /// Returns a delete for each record that a rollback has restored. It reads the state of every entry.
+    pub fn list_temporary_records(&self) -> Result<Vec<Change>, SourceError> {
+        self.list_temporary_overrides(Option::is_some)
+    }
+
+    fn list_temporary_overrides(
+        &self,
+        is_selected: fn(&Option<RecordValue>) -> bool,
+    ) -> Result<Vec<Change>, SourceError> {
         let values = (0..METADATA_SHARD_COUNT).into_par_iter().flat_map_iter(|index| self.metadata.iter_shard(index));
         let deletes = values.filter(|(key, _)| !is_reserved_key(key)).map(|(hash, value)| {
-            Ok((self.decode_entry(hash, value)?.statements.temporary == Some(None)).then_some(Change::Delete(*hash)))
+            let temporary = self.decode_entry(hash, value)?.statements.temporary;
+            Ok(temporary.filter(is_selected).map(|_| Change::Delete(*hash)))
         });
         deletes.filter_map(Result::transpose).collect()
     }

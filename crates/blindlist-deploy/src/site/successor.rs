@@ -71,11 +71,13 @@ impl Successor {
         replace_file(&path, &[], PUBLIC_MODE).map_err(wrap_file_error("write", &path))
     }
 
-    /// Returns the settings of the successor's leading publisher, unless its list is yet to be exported or seeded.
+    /// Returns the settings of the successor's leading publisher, unless its list is known to await its export or seed.
     pub fn find_publisher(&self) -> Result<Option<PublisherSection>, ApiError> {
         let mut files = self.config_paths.iter().map(|path| NodeFile::read(path)).collect::<Result<Vec<_>, _>>()?;
         // Only the host of the first publisher sees the export.
         let mut has_list = self.is_previous_standby || self.get_export_marker().exists();
+        // A host that replaces another has neither that marker nor data.
+        has_list |= self.site.has_trust_file() && !self.site.is_new_generation();
         for directory in files.iter().map(|file| &file.data_directory).filter(|directory| directory.exists()) {
             has_list = has_list || has_first_version(directory).map_err(wrap_file_error("list", directory))?;
         }

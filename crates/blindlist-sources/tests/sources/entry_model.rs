@@ -117,8 +117,11 @@ impl HostModel {
             Operation::Rollback(target) => {
                 let old = target.get(history).0[index];
                 let stays_hidden = self.is_allowlisted && old.get_listed_value().is_none();
-                let temporary = if stays_hidden { old.temporary } else { Some(old.get_listed_value()) };
                 let first_list = old.first_list.filter(|_| self.feeds == [None; 2]);
+                // A removal lasts, unless the rollback restores a record that no feed supplies.
+                let own_value = old.temporary.or(old.update).unwrap_or(old.replacement.or(first_list));
+                let removal = self.temporary.filter(|value| value.is_none() && own_value.is_none());
+                let temporary = if stays_hidden { removal.or(old.temporary) } else { Some(old.get_listed_value()) };
                 *self = Self {
                     feeds: self.feeds,
                     is_allowlisted: self.is_allowlisted,

@@ -67,6 +67,7 @@ pub fn create_options(mode: ManualMode) -> ManualOptions {
         size_overrides: Default::default(),
         is_rolling_window: false,
         is_forwarded: false,
+        has_different_feeds: false,
         files: Vec::new(),
     }
 }

@@ -1,6 +1,6 @@
 //! `allow`: the publisher's allowlist.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use blindlist_api::publisher_api::{AllowResult, Command, send_command};
 
 use super::publisher_client::{WriteArguments, check_url_arguments};
@@ -46,5 +46,8 @@ pub fn run(Arguments { write, remove, list, urls }: Arguments) -> Result<()> {
         "narrower entries stay listed; to unlist them, pass them too: {}",
         still_listed.join(" ")
     );
+    if let Some(error) = &summary.result.search_error {
+        bail!("the request has succeeded, but narrower entries may stay listed: {error}");
+    }
     Ok(())
 }

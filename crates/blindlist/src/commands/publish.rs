@@ -140,6 +140,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         size_overrides: arguments.size.get_overrides(),
         rolling_window: options.settings.rolling_window,
         is_forwarded: false,
+        has_different_feeds: false,
         files,
     };
     let mode = if arguments.update { ManualMode::Update } else { ManualMode::Replace };

@@ -5,11 +5,13 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use blindlist_api::ApiError;
-use blindlist_api::publisher_api::{Command, PublishOptions, Request, send_command, send_publication};
+use blindlist_api::publisher_api::{AllowResult, Command, PublishOptions, Request, send_command, send_publication};
 use blindlist_deploy::config::PublisherSection;
 use blindlist_deploy::site::Successor;
 use blindlist_runtime::lock;
 use blindlist_sources::{Failure, FeedDigests, FeedWatcher, ListEditor, RollbackState};
+use blindlist_table::Change;
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 pub(super) struct RequestForwarder {
@@ -43,12 +45,19 @@ impl RequestForwarder {
         let digests = depends_on_feeds.then(|| self.watcher.poll_feed_digests()).transpose()?;
 
         let mut last_request = lock(&self.last_request);
+        // A rollback or replacement leaves no state for a restored record that it removes.
+        let previous_overrides = match &request {
+            Request::Publish(header, ..) if header.replace => {
+                self.editor.query_list(|sources| sources.list_temporary_records())?
+            }
+            _ => Vec::new(),
+        };
         let result = match apply_request(request.clone()) {
             // An earlier attempt may have reached only this generation.
             result @ (Ok(_) | Err(Failure::NothingToChange(_))) => result,
             Err(failure) => return Err(failure),
         };
-        let request = self.convert_request(request)?;
+        let request = self.convert_request(request, previous_overrides)?;
         let completion = Arc::new(OnceLock::new());
         let previous_request = last_request.replace(Arc::clone(&completion));
         let deadline = Instant::now() + PublishOptions::default().timeout;
@@ -65,7 +74,8 @@ impl RequestForwarder {
         completion.get_or_init(|| ());
         let generation = self.generation;
         match (result, outcome) {
-            (result, Ok(Outcome::Saved(report))) => result.or(Ok(report)),
+            (Ok(report), Ok(Outcome::Saved(next_report))) => Ok(merge_reports(report, &next_report)),
+            (Err(_), Ok(Outcome::Saved(report))) => Ok(report),
             (result, Ok(Outcome::Unchanged)) | (result @ Err(_), Err(ApiError::Refused(_))) => result,
             (_, Ok(Outcome::DifferentFeed(name))) => Err(Failure::Unavailable(format!(
                 "generation {generation} and the next one have saved the change, but had imported different entries of \
@@ -81,7 +91,8 @@ impl RequestForwarder {
     }
 
     /// Returns the request that gives the next generation the state that `request` has left in this one.
-    fn convert_request(&self, request: Request) -> Result<Request, Failure> {
+    /// `previous_overrides` has a delete for each record that was restored before `request`.
+    fn convert_request(&self, request: Request, previous_overrides: Vec<Change>) -> Result<Request, Failure> {
         Ok(match request {
             // The effect of `allow --remove` depends on the allowlist, which may differ after a failed attempt.
             Request::Command(Command::Disallow { urls, dry_run }) => {
@@ -96,6 +107,8 @@ impl RequestForwarder {
             }
             // The next generation may have feeds that exceed the `max_records` of this one.
             Request::Publish(mut header, mut changes, state) if header.replace => {
+                // The last change of a hash takes effect.
+                changes.splice(..0, previous_overrides);
                 changes.extend(self.editor.query_list(|sources| sources.list_temporary_deletes())?);
                 (header.change_count, header.guard.get_or_insert_default().is_forwarded) = (changes.len() as u64, true);
                 Request::Publish(header, changes, state)
@@ -113,6 +126,17 @@ enum Outcome {
     Unchanged,
     /// It is saved, but the feed of this name had other entries than in this generation.
     DifferentFeed(String),
+}
+
+/// Returns `report`. That of `allow` also gets the narrower entries and the search error of `next_report`.
+fn merge_reports(report: Value, next_report: &Value) -> Value {
+    let [Ok(mut result), Ok(next)] = [&report, next_report].map(AllowResult::deserialize) else { return report };
+    result.still_listed.extend(next.still_listed);
+    result.still_listed.sort_unstable();
+    result.still_listed.dedup();
+    result.search_error =
+        result.search_error.or(next.search_error.map(|error| format!("in the next generation, {error}")));
+    json!(result)
 }
 
 fn get_timeout(deadline: Instant) -> Duration {
@@ -138,7 +162,11 @@ fn send_request(
         Request::Publish(header, changes, state) => {
             let state = state.as_ref().map(RollbackState::encode).unwrap_or_default();
             let different_feed = find_different_feed()?;
-            let result = send_publication(&socket, header, changes, &state, get_timeout(deadline))?;
+            let mut header = header.clone();
+            if let Some(guard) = &mut header.guard {
+                guard.has_different_feeds = different_feed.is_some();
+            }
+            let result = send_publication(&socket, &header, changes, &state, get_timeout(deadline))?;
             // A periodic poll may have come between the two requests.
             let different_feed = different_feed.or(find_different_feed()?);
             Ok(different_feed.map_or(Outcome::Saved(json!(result)), Outcome::DifferentFeed))

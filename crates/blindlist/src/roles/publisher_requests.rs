@@ -80,6 +80,7 @@ impl RequestHandler {
             size_overrides: select_overrides(guard.accept_size, guard.size_overrides),
             is_rolling_window: guard.rolling_window,
             is_forwarded: guard.is_forwarded,
+            has_different_feeds: guard.has_different_feeds,
             files: guard.files,
         };
         let context = EditContext { dry_run: header.dry_run, ..context };
@@ -97,7 +98,10 @@ impl RequestHandler {
                 let (report, not_listed) =
                     self.editor.edit_list(create_context(dry_run), move |sources| sources.allow_urls(&urls))?;
                 self.watcher.refresh_held_entries();
-                json!(AllowResult { report, not_listed, still_listed: self.watcher.find_narrower_entries(&arguments)? })
+                // A `Failure` would keep the saved change from the next generation.
+                let entries = self.watcher.find_narrower_entries(&arguments);
+                let search_error = entries.as_ref().err().map(Failure::to_string);
+                json!(AllowResult { report, not_listed, still_listed: entries.unwrap_or_default(), search_error })
             }
             Command::Disallow { urls, dry_run } => {
                 json!(self.edit_list(create_context(dry_run), move |sources| sources.disallow_urls(&urls))?)

@@ -85,6 +85,25 @@ fn rollback_and_replacement_keep_a_feed_that_fits_only_the_next_generation() {
 }
 
 #[test]
+fn replacement_removes_a_record_that_a_rollback_has_restored_in_both_generations() {
+    let rehearsal = start_generations([1, 1]);
+    let version = rehearsal.get_reports("publisher/g1")["publisher-0"].health.version.unwrap();
+    let rollback = format!("run_command g1 rollback --to {version} --store-directory a/data/g1/a-store-0/data");
+    let replacement = "run_command g1 publish <(echo second.example; print_list)";
+    let count_records = "for site in g1 g2; do run_command $site export | wc -l; done";
+    // With equal feeds, also when only a repetition reaches generation 2.
+    let script = format!("write_feed second.example; {rollback} >&2; site=g2 stop_nodes publisher; {replacement}");
+    run_script(&rehearsal, &script).expect_error("but the next one has not");
+    run_script(&rehearsal, &format!("poll_feeds g2; {replacement}")).expect_exit_code(0);
+    expect_equal_lists(&rehearsal, 5001);
+    // With a feed that fits only generation 2.
+    run_script(&rehearsal, &rollback).expect_exit_code(0);
+    run_script(&rehearsal, &format!("seq -f 'large-%.0f.example' 15000 >feeds/b.txt; {replacement}"))
+        .expect_error("different entries of the feed \"b.txt\"");
+    assert_eq!(run_script(&rehearsal, count_records).expect_exit_code(0).stdout, "5001\n20001\n");
+}
+
+#[test]
 fn accepted_feed_stays_in_a_generation_that_does_not_see_its_file() {
     let rehearsal = start_generations([1, 1]);
     for (edit, site, expected) in [
