@@ -6,7 +6,7 @@
 
 **Cause.** The search took a feed directory that it could not list for an empty one.
 
-**Fix.** The command is saved and fails with that error.
+**Fix.** The command is saved and fails with that error, if any feed has been imported.
 
 **Test.** The scenario `invalid_settings_hide_narrower_entries`.
 

@@ -274,9 +274,11 @@ impl FeedWatcher {
             return Ok(Vec::new());
         }
         let (mut expressions, mut errors) = (BTreeSet::new(), Vec::new());
-        let files = self.directory.list_files();
-        let files =
-            files.map_err(|error| Failure::Unavailable(format!("feed_directory cannot be searched: {error}")))?;
+        let files = match self.directory.list_files() {
+            Ok(files) => files,
+            Err(_) if self.editor.query_list(|sources| Ok(sources.catalog.feeds.is_empty()))? => return Ok(Vec::new()),
+            Err(error) => return Err(Failure::Unavailable(format!("feed_directory cannot be searched: {error}"))),
+        };
         for (name, file) in files {
             match file.and_then(|file| self.directory.search_file(&file, parents.clone())) {
                 Ok(found) => expressions.extend(found),
