@@ -334,6 +334,17 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1021: a surviving proposal hid a restore](bug-1021-completed-proposal-hides-restore.md)
 - [Bug 1022: a store that returns during the first version of a restore stops all versions](bug-1022-late-survivor-stops-restore.md)
 - [Bug 1045: a reversed move selected a generation without workers](bug-1045-reversed-move-to-failing-generation.md)
+- [Bug 1061: a refused feed file kept `allow` from the next generation](bug-1061-refused-feed-stops-forwarded-allow.md)
+- [Bug 1062: a replaced publisher host confirmed changes that the next generation lacked](bug-1062-replaced-publisher-host-skips-forwarding.md)
+- [Bug 1063: `allow` omitted the narrower entries of the next generation](bug-1063-allow-omits-entries-of-next-generation.md)
 - [Bug 1064: a stalled push blocked every later one](bug-1064-stalled-push-blocks-revocation.md)
+- [Bug 1065: an invalid `feeds.toml` hid narrower entries from `allow`](bug-1065-invalid-settings-hide-narrower-entries.md)
+- [Bug 1066: a forwarded rollback unlisted restored records](bug-1066-forwarded-rollback-unlists-restored-entries.md)
+- [Bug 1067: a repeated rollback ended its own removal](bug-1067-repeated-rollback-splits-generations.md)
 - [Bug 1068: a revocation missed the host's requested key in another generation](bug-1068-stolen-pending-key.md)
 - [Bug 1069: a site from before the ledger renewed a replaced key](bug-1069-restored-site-reverses-key-order.md)
+- [Bug 1081: an old copy of a held file listed withdrawn entries again](bug-1081-old-copy-of-held-file.md)
+- [Bug 1082: an ambiguous clause unlisted its row](bug-1082-ambiguous-clause-unlists-row.md)
+- [Bug 1083: further complete downloads stayed `outdated`](bug-1083-unchanged-download-stays-outdated.md)
+- [Bug 1084: an upgrade between two downloads outdates the complete one](bug-1084-upgrade-outdates-download.md)
+- [Bug 1085: a surviving proposal of version 1 hid a restore](bug-1085-staged-first-version-hides-restore.md)

@@ -18,6 +18,10 @@ Each tester ran the real programs as separate processes. The finds have their ow
 | Fixes of restores and keys | 7a89537 | 961 to 964 | 3 partial upgrades from a0def54 |
 | Fixes of the client | 7a89537 | 981 to 984 | 1,599 results through 24 moves between generations. Two runs of the history checker, with 50,596 checks and 148 faults, failed on timeouts of accepted checks (AVA7), and one on FRE5, which was not investigated. |
 | Fixes of the list | 77993e1 | 1001 to 1007 | 62 random commands gave the same list in both generations; 43 confirmed changes through 12 faults |
+| The core, with a checked record of requests | bcedb48 | 1021, 1022 | No wrong or stale answer in 385,813 checks at the 30 s tick; 1,942 confirmed versions through 208 rounds of faults. Four timing violations fell within an overload of the tester's CPUs, and two of the datagram count match drops of the capture. Two runs in `small` broke AVA1, PRI3 and PRI11, at least one on saturated CPUs, and were not repeated. |
+| Clients and connectors | bcedb48 | 1041 to 1047 | 635 checks under random versions and moves; 64 double starts of publishers; 14 further pages. An overloaded run had 157 timeouts in 1,334 checks, which were not analyzed. |
+| The operator's tools | bcedb48 | 1061 to 1069 | 694 random commands on two generations through 97 faults; an upgrade from a0def54 with restores and a move |
+| Fixes of 1004 to 1007 and 1021 | 7cf7db7 | 1081 to 1085 | 18 random restores; 11 first starts under kills; 159 feed files and nine feeds' state, as with a0def54 |
 
 The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test.
 

@@ -245,3 +245,6 @@ Independent testers of the fixes after 918f9d9 read these changes:
 | The simulator wipes no abandoned disk, and a revoked store must hear no peer | Stricter |
 | `cancel_ignored_after_move` detects the takeover by an unlisted URL, and three scripts use low ports | As strict |
 | `next_generation_undoes_rollback` checks its precondition before the rollback, and forces a poll after it | Stricter |
+| The models of `entry_model.rs` and `operations.rs` keep a delete through a repeated `allow --remove` (bug 1005) | As strict. The first copies the implementation's flag |
+| `repeated_command_reaches_the_generation_that_missed_it` does the same | Stricter |
+| `proposal_whose_number_a_jump_skips_is_removed` erases the stores, since a restart no longer jumps | As strict, and it now asserts the jump |
