@@ -34,6 +34,26 @@ function getCaller(initiator) {
   return /^https?:/.test(initiator) ? new URL(initiator).hostname : undefined;
 }
 
+/** Returns the tabs whose pages can navigate `tab`, as by a named target, including `tab`. @param {Tab} tab */
+function listRelatedTabs(tab) {
+  return [...tabs.values()].filter(({ groupId }) => groupId === tab.groupId);
+}
+
+/** Returns the checks that apply to the pages of all `candidates`. @param {Tab[]} candidates */
+function getCommonChecks(candidates) {
+  const checkLists = candidates.map((tab) => tab.getDownloadSource().checks);
+  return (checkLists[0] ?? []).filter(({ url }) =>
+    checkLists.every((checks) => checks.some((other) => isSameUrl(other.url, url))),
+  );
+}
+
+/** Returns the checks of every page with `origin` that can have navigated `tab`. @param {Tab} tab @param {string} origin */
+function findInitiatorChecks(tab, origin) {
+  // The first navigation of a tab is its opener's.
+  if (!tab.hasCommitted && tab.hasOrigin(origin)) return tab.getDownloadSource().checks;
+  return getCommonChecks(listRelatedTabs(tab).filter((other) => other.hasOrigin(origin)));
+}
+
 /** @param {Tab} tab @param {string} url */
 function startNavigation(tab, url) {
   tab.navigation?.checkUrls();
@@ -53,6 +73,17 @@ function takeNavigation(tab, url) {
   return chain;
 }
 
+/** Returns the checks of the page that created the document which `tab` commits. @param {Tab} tab @param {string} url @param {boolean} isTraversal */
+function findCreatorChecks(tab, url, isTraversal) {
+  // The content script reports the origin of a later empty document.
+  if (url.startsWith("about:")) return tab.hasCommitted ? [] : tab.openerChecks;
+  if (!url.startsWith("blob:")) return [];
+  const chain = [tab.navigation, tab.previousNavigation].find((chain) => chain?.startUrl === url);
+  return (
+    tab.getBlobChecks(url) ?? (isTraversal ? [] : (chain?.sourceChecks ?? findInitiatorChecks(tab, getOrigin(url))))
+  );
+}
+
 /** Checks the URL that the current document of `tab` has taken. @param {Tab} tab @param {string} url @param {string} [caller] */
 function checkDocumentUrl(tab, url, caller) {
   if (!isCheckable(url) || isSameUrl(tab.pageChecks.at(-1)?.url, url)) return;
@@ -65,6 +96,12 @@ function checkDocumentUrl(tab, url, caller) {
 /** Records that the page of `tab` has no content script. @param {Tab} tab @param {string} url */
 function addUnobservedPage(tab, url) {
   tab.unreportedOrigins.add(getOrigin(url)).add("null");
+}
+
+/** Attributes the empty document of `tab`, which has the `origin` of its initiator. @param {Tab} tab @param {string} origin */
+function setEmptyDocumentOrigin(tab, origin) {
+  if (tab.activeWarning || tab.getDownloadSource().checks.length > 0) return;
+  tab.setOpenerChecks(findInitiatorChecks(tab, origin));
 }
 
 /** A separate warning outlasts its page, since a tab that was opened for a download closes by itself. @param {number} tabId */
@@ -82,7 +119,10 @@ async function checkOpenTabs() {
   const { hasStarted } = await chrome.storage.session.get("hasStarted");
   await chrome.storage.session.set({ hasStarted: true });
   for (const { id, url } of await chrome.tabs.query({ url: WEB_URLS, discarded: false })) {
-    if (id === undefined || !url || getTab(id).latestCheck) continue;
+    if (id === undefined || !url) continue;
+    // Their openers are unknown.
+    getTab(id).groupId = chrome.tabs.TAB_ID_NONE;
+    if (getTab(id).latestCheck) continue;
     // A restart of the service worker also loses what the content scripts have reported.
     addUnobservedPage(getTab(id), url);
     if (!hasStarted) checkDocumentUrl(getTab(id), url, BROWSER_CALLER);
@@ -109,9 +149,10 @@ chrome.webNavigation.onCreatedNavigationTarget.addListener(({ tabId, sourceTabId
 );
 
 // Only content scripts connect.
-chrome.runtime.onConnect.addListener(({ name: url, sender: { tab, origin = "null" } = {} }) => {
+chrome.runtime.onConnect.addListener(({ name: url, sender: { tab, frameId, origin = "null" } = {} }) => {
   if (tab?.id === undefined) return;
-  if (url) addReport(getTab(tab.id), url);
+  if (url === "about:blank" && frameId === 0) setEmptyDocumentOrigin(getTab(tab.id), origin);
+  else if (url) addReport(getTab(tab.id), url);
   else getTab(tab.id).unreportedOrigins.add(origin);
 });
 
@@ -126,6 +167,8 @@ chrome.webNavigation.onBeforeNavigate.addListener(({ tabId, frameId, url }) => {
   const { navigation } = tab;
   const chain = navigation?.hasUrl(url) && !navigation.hasStartEvent ? navigation : startNavigation(tab, url);
   chain.hasStartEvent = true;
+  // Only a page with the origin of a `blob:` URL can navigate to it.
+  if (url.startsWith("blob:")) chain.sourceChecks = findInitiatorChecks(tab, getOrigin(url));
 });
 
 // Reports each hop of a redirect chain, with its initiator, as the request starts. Requests other than a tab's
@@ -142,9 +185,11 @@ chrome.webRequest.onBeforeRequest.addListener(
       chain = isNavigation
         ? (tab.navigation ?? startNavigation(tab, url))
         : new RedirectChain(tab, url).registerChain();
-      Object.assign(chain, { requestId, isPrerender, caller: getCaller(initiator) });
-      // A page in another tab can navigate this one, as by a link with a named target.
-      if (isNavigation && initiator && !tab.hasOrigin(initiator)) chain.sourceChecks = [];
+      Object.assign(chain, { requestId, isPrerender, isNavigation, caller: getCaller(initiator) });
+      // With the origin of the tab's own page, only the referrer of a download can identify another page.
+      const pageUrl = tab.pageChecks.at(-1)?.url;
+      if (isNavigation && initiator && initiator !== "null" && !isSameUrl(pageUrl && getOrigin(pageUrl), initiator))
+        chain.sourceChecks = findInitiatorChecks(tab, initiator);
     }
     chain.isSubmission ||= method !== "GET";
     chain.addUrl(url);
@@ -184,13 +229,13 @@ chrome.webRequest.onResponseStarted.addListener(
 chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url, transitionType, transitionQualifiers }) => {
   const tab = getTab(tabId);
   if (frameId !== 0) return void (isCheckable(url) && tab.unreportedOrigins.add(getOrigin(url)));
+  const creatorChecks = findCreatorChecks(tab, url, transitionQualifiers.includes("forward_back"));
   retainPage(tab);
+  tab.hasCommitted = true;
   tab.unreportedOrigins = new Set();
   if (/^(file|data|chrome-extension):/.test(url) && !url.startsWith(location.origin)) addUnobservedPage(tab, url);
-  // The opener or the previous page has written such a document.
-  const isWritten = /^(about|blob):/.test(url) && !transitionQualifiers.includes("forward_back");
-  const creatorChecks = isWritten ? tab.getDownloadSource().checks : [];
   tab.openerChecks = creatorChecks.filter(({ verdict }) => verdict?.status !== "not_listed");
+  if (url.startsWith("blob:")) tab.storeBlobChecks(url);
   if (tab.activeWarning) {
     tab.navigation?.checkUrls();
     return tab.handleWarningCommit(tab.activeWarning, url);
@@ -213,6 +258,7 @@ chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url, transitionT
   if (/^https?:/.test(url) && !chain.isSubmission) tab.committedUrl = url;
   tab.isPdf = chain.isPdf;
   tab.setPageChecks(isCheckable(url) ? chain.checks.toSorted((a, b) => isLast(a) - isLast(b)) : []);
+  tab.setOpenerChecks(tab.openerChecks);
 });
 
 chrome.webNavigation.onHistoryStateUpdated.addListener(({ tabId, frameId, url }) => {
@@ -226,6 +272,9 @@ chrome.webNavigation.onErrorOccurred.addListener(({ tabId, frameId, url }) => {
   if (tab?.activeWarning && [tab.activeWarning.url, tab.activeWarning.blankUrl].includes(url))
     tab.openWarning(tab.activeWarning.warning);
   else if (tab?.navigation?.hasUrl(url)) tab.navigation.checkUrls();
+  // No earlier event reports a page's navigation to its own `blob:` URL, and `downloads.onCreated` follows this one.
+  else if (tab && url.startsWith("blob:"))
+    new RedirectChain(tab, url).registerChain().sourceChecks = findInitiatorChecks(tab, getOrigin(url));
 });
 
 chrome.downloads.onCreated.addListener(async (download) => {
@@ -243,13 +292,18 @@ chrome.downloads.onCreated.addListener(async (download) => {
   const isByUser = chain.caller === BROWSER_CALLER;
   // Neither has a page whose tab another one of its origin navigates. A referrer without a path identifies no page.
   const isReferrer = (/** @type {UrlCheck} */ { url }) => isSameUrl(download.referrer, url);
+  const referrerTabs = listRelatedTabs(chain.tab).filter(
+    (other) => other !== chain.tab && other.pageChecks.some(isReferrer),
+  );
   const isByOtherTab =
+    chain.isNavigation &&
     /^https?:\/\/[^/]+\/./.test(download.referrer) &&
-    knownChain?.sourceChecks.some(isReferrer) === false &&
-    [...tabs.values()].some((other) => other !== chain.tab && other.pageChecks.some(isReferrer));
+    !chain.sourceChecks.some(isReferrer) &&
+    referrerTabs.length > 0;
   // A verdict deletes the file only if it applies to every page that can have started the download.
   const commonChecks = sources[0]?.checks.filter((check) => sources.every(({ checks }) => checks.includes(check)));
-  const sourceChecks = isByUser || isByOtherTab ? [] : (knownChain?.sourceChecks ?? commonChecks ?? []);
+  const pageChecks = isByOtherTab ? getCommonChecks(referrerTabs) : (knownChain?.sourceChecks ?? commonChecks ?? []);
+  const sourceChecks = isByUser ? [] : pageChecks;
   const addDownload = (/** @type {UrlCheck} */ check) => check.tab.addDownload(check, download.id);
   chain.checks.forEach(addDownload);
   // The browser sets `byExtensionId` only after this event.

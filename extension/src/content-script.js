@@ -11,11 +11,19 @@ let reportCount = 0;
 
 /** @param {string} url Empty if the document can start a download without a further report. */
 function reportDownload(url) {
-  if (performance.now() > intervalStart + 1000) [intervalStart, reportCount] = [performance.now(), 0];
+  // A page can have any number of frames, so the limit of a frame applies to its lifetime.
+  if (window === top && performance.now() > intervalStart + 1000) [intervalStart, reportCount] = [performance.now(), 0];
   if (++reportCount > MAX_REPORTS_PER_SECOND) return;
   const name = reportCount < MAX_REPORTS_PER_SECOND ? url.slice(0, MAX_REPORT_LENGTH) : "";
   // The ID is unset once the extension has been disabled or updated.
   if (chrome.runtime?.id) chrome.runtime.connect({ name }).disconnect();
+}
+
+/** Reports the document again, even if it has reached its limit. @param {Event} event */
+function reportActivation({ isTrusted }) {
+  if (!isTrusted) return;
+  reportCount = Math.min(reportCount, MAX_REPORTS_PER_SECOND - 1);
+  reportDownload("");
 }
 
 navigation.addEventListener("navigate", ({ isTrusted, downloadRequest, destination }) => {
@@ -32,6 +40,8 @@ if (!navigation.currentEntry) {
 }
 // Neither does "Save image as" cause one.
 addEventListener("contextmenu", () => reportDownload(""), { capture: true });
+// No event has the origin of an empty document, which identifies the page that can write into it.
+if (window === top && location.protocol === "about:") reportDownload("about:blank");
 // A page from the back/forward cache or a prerender commits after its frames, and a commit resets their reports.
-addEventListener("pageshow", ({ persisted }) => persisted && reportDownload(""), { capture: true });
-addEventListener("prerenderingchange", () => reportDownload(""), { capture: true });
+addEventListener("pageshow", (event) => event.persisted && reportActivation(event), { capture: true });
+addEventListener("prerenderingchange", reportActivation, { capture: true });

@@ -37,6 +37,8 @@ export class RedirectChain {
   /** Whether a hop had a method other than GET. */
   isSubmission = false;
   isPrerender = false;
+  /** Whether `webRequest` has reported it as the navigation of a top-level frame. */
+  isNavigation = false;
   /** Whether the final response is a PDF document. */
   isPdf = false;
   /** Whether `webNavigation` has reported the start, which in a new tab can follow the request. */
@@ -47,7 +49,7 @@ export class RedirectChain {
     this.tab = tab;
     this.startUrl = url;
     this.earlierCheckCount = tab.checkCount;
-    /** The checks of the page that was open when the chain started. */
+    /** The checks of the page that started the chain, by default the one that was open in `tab`. */
     this.sourceChecks = tab.getDownloadSource().checks;
     this.addUrl(url);
   }

@@ -42,6 +42,10 @@ export class Tab {
   pageChecks = [];
   /** @type {UrlCheck[]} The checks of the page that created the current empty or `blob:` document. */
   openerChecks = [];
+  /** @type {Map<string, UrlCheck[]>} The `openerChecks` of the `blob:` documents in the tab's history, by URL. */
+  #blobChecks = new Map();
+  /** Whether the tab has committed a document. */
+  hasCommitted = false;
   /** @type {Set<string>} The origins from which the page can start a download that no event or content script reports. */
   unreportedOrigins = new Set();
   /** @type {import("./redirect-chain.js").RedirectChain | undefined} The latest navigation, until it commits. */
@@ -70,6 +74,8 @@ export class Tab {
   /** @param {number} tabId `TAB_ID_NONE` for a download of an unknown tab. */
   constructor(tabId) {
     this.id = tabId;
+    /** Shared with the opener. Only pages with the same value can navigate each other's tabs. */
+    this.groupId = tabId;
     this.isClosed = tabId === chrome.tabs.TAB_ID_NONE;
     this.pagePause = new PagePause(tabId, () => this.#replaceUnpausedPage());
     this.warningTab = new WarningTab(tabId, () => this.#updatePause());
@@ -170,16 +176,36 @@ export class Tab {
 
   /** Makes this new tab a part of the page of `opener`, which can write into it until it commits a page. @param {Tab} opener */
   setOpener(opener) {
-    this.openerChecks = opener.getDownloadSource().checks;
+    this.groupId = opener.groupId;
+    this.setOpenerChecks(opener.getDownloadSource().checks);
     // The tab's first request can precede its creation event.
     this.navigation?.sourceChecks.push(...this.openerChecks);
     opener.unreportedOrigins.forEach((origin) => this.unreportedOrigins.add(origin));
     this.addEmptyDocument();
-    for (const check of this.openerChecks) {
-      const { verdict } = check;
-      if (verdict?.status !== "listed" && verdict?.status !== "not_listed") check.openedTabs.push(this);
+  }
+
+  /** Applies the verdicts of `checks`, now or as they arrive, to the current document. @param {UrlCheck[]} checks */
+  setOpenerChecks(checks) {
+    this.openerChecks = checks;
+    for (const check of checks.filter((check) => !this.#openChecks.has(check))) {
+      const { verdict, openedTabs } = check;
+      const hasAnswer = verdict?.status === "listed" || verdict?.status === "not_listed";
+      if (!hasAnswer && !openedTabs.includes(this)) openedTabs.push(this);
       if (verdict && verdict.status !== "refused") this.#checkOpenerUrl(check, verdict);
     }
+  }
+
+  /** Keeps `openerChecks` for a return to the `blob:` document `url`, until all are `not_listed`. @param {string} url */
+  storeBlobChecks(url) {
+    this.#blobChecks.set(url.split("#", 1)[0], this.openerChecks);
+    for (const [key, checks] of this.#blobChecks) {
+      if (checks.every(({ verdict }) => verdict?.status === "not_listed")) this.#blobChecks.delete(key);
+    }
+  }
+
+  /** @param {string} url */
+  getBlobChecks(url) {
+    return this.#blobChecks.get(url.split("#", 1)[0]);
   }
 
   /** Repeats the opener's `check` in this tab if its `verdict` warns. The caller's cache or lookup answers it. @param {UrlCheck} check @param {Verdict} verdict */
@@ -193,9 +219,7 @@ export class Tab {
   /** Returns whether the page or one of its frames can have `origin`. @param {string} origin */
   hasOrigin(origin) {
     const { checks, unreportedOrigins } = this.getDownloadSource();
-    return (
-      origin === "null" || unreportedOrigins.has(origin) || checks.some(({ url }) => isSameUrl(getOrigin(url), origin))
-    );
+    return unreportedOrigins.has(origin) || checks.some(({ url }) => isSameUrl(getOrigin(url), origin));
   }
 
   /** @returns {DownloadSource} */

@@ -57,7 +57,7 @@ interface UrlCheck extends CheckedNavigation {
   previousUrl?: string;
   /** The downloads that a listed verdict deletes. */
   downloadIds: number[];
-  /** The tabs that its page has opened before the answer. */
+  /** The tabs that its page has opened, or has created a document in, before the answer. */
   openedTabs: import("./tab.js").Tab[];
 }
 
