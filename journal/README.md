@@ -333,7 +333,13 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1007: `URL,phishing,false positive (ticket 7)` listed the URL](bug-1007-longer-withdrawing-remark.md)
 - [Bug 1021: a surviving proposal hid a restore](bug-1021-completed-proposal-hides-restore.md)
 - [Bug 1022: a store that returns during the first version of a restore stops all versions](bug-1022-late-survivor-stops-restore.md)
+- [Bug 1041: a listed page deleted the download of an unlisted page's `blob:` document](bug-1041-named-target-blob-download.md)
+- [Bug 1042: `history.back()` to a `blob:` document removed it from its creator's verdict](bug-1042-blob-history-loses-verdict.md)
+- [Bug 1043: a listed page escaped its verdict by navigating a tab with an unlisted page](bug-1043-navigated-tab-escapes-verdict.md)
+- [Bug 1044: the download of a listed page's frame stayed if another tab showed the frame's URL](bug-1044-frame-referrer-keeps-download.md)
 - [Bug 1045: a reversed move selected a generation without workers](bug-1045-reversed-move-to-failing-generation.md)
+- [Bug 1046: a listed page kept a file that it downloaded by navigating to a `blob:` URL](bug-1046-blob-navigation-keeps-download.md)
+- [Bug 1047: a page with many frames stalled other tabs through the content script](bug-1047-frame-reports-stall-browser.md)
 - [Bug 1061: a refused feed file kept `allow` from the next generation](bug-1061-refused-feed-stops-forwarded-allow.md)
 - [Bug 1062: a replaced publisher host confirmed changes that the next generation lacked](bug-1062-replaced-publisher-host-skips-forwarding.md)
 - [Bug 1063: `allow` omitted the narrower entries of the next generation](bug-1063-allow-omits-entries-of-next-generation.md)

@@ -1,7 +1,10 @@
-# seconds: 200
+# seconds: 80
+# variant: --second-sweep
+# variant: --third-sweep
 """CLI18: a plain link to a listed file leaves the file on disk if the download starts just after the verdict.
 
 The server's delay sweeps the time in which verdicts arrive. --control: the server responds 2 s later, long after the verdict.
+The variants repeat the sweep.
 """
 
 import os
@@ -27,7 +30,7 @@ def run_test(directory):
         0,
     )
     browser = Browser(directory, cluster)
-    delays_ms = [index % 30 for index in range(90)]
+    delays_ms = range(30)
     for index, delay_ms in enumerate(delays_ms):
         url = f"http://files.test/bad/{delay_ms}/{index}.txt"
         browser.click_link("http://clean.test/", url)
