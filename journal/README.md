@@ -354,3 +354,15 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1083: further complete downloads stayed `outdated`](bug-1083-unchanged-download-stays-outdated.md)
 - [Bug 1084: an upgrade between two downloads outdates the complete one](bug-1084-upgrade-outdates-download.md)
 - [Bug 1085: a surviving proposal of version 1 hid a restore](bug-1085-staged-first-version-hides-restore.md)
+- [Bug 1101: a stolen first key of a new generation survived its replacement](bug-1101-stolen-first-key.md)
+- [Bug 1102: a repeated `init push --rotate` deleted the signed key](bug-1102-repeated-rotation-discards-key.md)
+- [Bug 1103: `init sign` refused the keys of a renamed host](bug-1103-renamed-host-blocks-renewal.md)
+- [Bug 1104: bug 1081 returned if a backup rounded the time](bug-1104-rounded-time-relists-entries.md)
+- [Bug 1105: `false positive (ticket 7)` cancelled no listing](bug-1105-withdrawing-clause-cancels-no-row.md)
+- [Bug 1106: an ambiguous category after the first 1,000 rows unlists its row](bug-1106-late-ambiguous-clause.md)
+- [Bug 1107: undoing a rollback unlists entries of the next generation's feed](bug-1107-undone-rollback-unlists-next-feed.md)
+- [Bug 1108: stores that restart during the first version wait for a dead one](bug-1108-first-version-waits-for-dead-store.md)
+- [Bug 1121: an unlisted page's empty document gets the warning of a link that it has opened](bug-1121-unlisted-empty-document-gets-warning.md)
+- [Bug 1122: a download stays if two listed pages of one host are related](bug-1122-two-listed-pages-keep-download.md)
+- [Bug 1123: a frame's download stays if the opener has a frame of that origin](bug-1123-shared-frame-origin-keeps-download.md)
+- [Bug 1124: a download in a listed page's own window stays if a related tab has its origin](bug-1124-own-window-keeps-download.md)

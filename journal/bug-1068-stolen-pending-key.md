@@ -6,7 +6,8 @@
 
 **Cause.** `init revoke` reads only its own site's requests, and `--rotate` kept a pending key that was not revoked.
 
-**Fix.** A pending key records whether the installed key was revoked already when it was created. If that is revoked later, `--rotate` replaces the pending key too.
+**Fix.** A pending key records the serial of the party's statement. After a later revocation, `--rotate` replaces the key unless it has been signed.
+A first form, which looked at the installed key, left bug 1101 and caused bug 1102.
 
 **Open.** The request itself is not revoked, so an operator who signs it without that rotation still delegates to the stolen key. The offline machine need not have the other site, and a request does not show its age.
 

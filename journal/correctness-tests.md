@@ -22,8 +22,10 @@ Each tester ran the real programs as separate processes. The finds have their ow
 | Clients and connectors | bcedb48 | 1041 to 1047 | 635 checks under random versions and moves; 64 double starts of publishers; 14 further pages. An overloaded run had 157 timeouts in 1,334 checks, which were not analyzed. |
 | The operator's tools | bcedb48 | 1061 to 1069 | 694 random commands on two generations through 97 faults; an upgrade from a0def54 with restores and a move |
 | Fixes of 1004 to 1007 and 1021 | 7cf7db7 | 1081 to 1085 | 18 random restores; 11 first starts under kills; 159 feed files and nine feeds' state, as with a0def54 |
+| Fixes of 1045 to 1085 | e22bbf1 | 1101 to 1108 | A move between generations with rotation, revocation and retirement. Of 13 first starts under kills, 4 waited for a dead store. It only read the fixes of 1061 to 1065 and 1083. |
+| Fixes of the extension | cd4c4c3 | 1121 to 1124 | Not recorded |
 
-The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test.
+The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test. Those of 1101 to 1105 have had no new tester.
 
 ## Leads
 
@@ -37,6 +39,9 @@ The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester,
 Once, three scenarios of the stores timed out in `publish` together, on a saturated machine that was also compiling. All three ended within 4 ms of each other, which suggests a stalled disk.
 The traffic audit once missed its faults in the same way, beside four builds: no version was saved for 49 s. CI now flushes its build output before the real-time checks.
 A scenario also failed because `faketime` found the semaphore of another PID namespace, so each now has its own `/dev/shm`.
+
+`known_14_join_storm` failed once, while other builds and tests ran on the machine: 86.5% of the joining clients were on time after 120 s, where it requires 98%. Its limits are unchanged.
+The extension's tests hung once at `replaces a suspected page that it cannot pause`. The cause is unknown, and 49 repetitions of that test passed.
 
 ## New simulator seeds
 

@@ -248,3 +248,5 @@ Independent testers of the fixes after 918f9d9 read these changes:
 | The models of `entry_model.rs` and `operations.rs` keep a delete through a repeated `allow --remove` (bug 1005) | As strict. The first copies the implementation's flag |
 | `repeated_command_reaches_the_generation_that_missed_it` does the same | Stricter |
 | `proposal_whose_number_a_jump_skips_is_removed` erases the stores, since a restart no longer jumps | As strict, and it now asserts the jump |
+| `category_with_a_withdrawing_clause_needs_a_row_filter` expects a refusal (bug 1082) | **Weaker**: it required no withdrawal, and missed bug 1105. That case is **restored** |
+| The model of `entry_model.rs` keeps a removal through a repeated rollback (bug 1067) | As strict, but its cases never reach the new rule. Only the scenario tests that fix |

@@ -74,10 +74,10 @@ impl FeedState {
             .fold(FileTime::default(), |latest, time| file.select_latest_time(latest, time))
     }
 
-    /// Returns whether a recent file had the bytes and the modification time of `file`.
+    /// Returns whether a recent file had the bytes of `file`, and no earlier time. A backup may round that down.
     pub(crate) fn has_recent_file(&self, file: &ParsedFile) -> bool {
         self.recent_files.iter().any(|recent| {
-            recent.modification_time == file.version.modification_time
+            recent.modification_time >= file.version.modification_time
                 && file.prefix_digests.last_key_value() == Some((&recent.size, &recent.digest))
         })
     }

@@ -103,7 +103,10 @@ impl<'a> KeyLedger<'a> {
             ledger.add_delegation(plan, read_toml::<Signed<Delegation>>(&path)?.get_unverified());
             // The site may be a backup, so only its expiry orders a key that was signed without the ledger.
             let entries = &mut ledger.file.delegated_keys;
-            let later_index = entries.get(known_count).and_then(|added| {
+            let is_new_key = |added: &&DelegatedKey| {
+                entries[..known_count].iter().all(|entry| entry.verifying_key != added.verifying_key)
+            };
+            let later_index = entries.get(known_count).filter(is_new_key).and_then(|added| {
                 entries.iter().position(|entry| {
                     (entry.generation, entry.node) == (added.generation, added.node)
                         && entry.first_not_after > added.first_not_after

@@ -1,10 +1,10 @@
 //! The online keys of a site's nodes. They are created on the node's host and never leave it.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use blindlist_api::ApiError;
 use blindlist_api::error::wrap_file_error;
-use blindlist_protocol::{Delegation, NodeId, NodeSecret, PublicKey, Role, SecretKey, Signed};
+use blindlist_protocol::{Delegation, KeyStatement, NodeId, NodeSecret, PublicKey, Role, SecretKey, Signed};
 use blindlist_runtime::OsRandom;
 use serde::{Deserialize, Serialize};
 
@@ -36,9 +36,9 @@ pub(super) struct KeyRequest {
 struct NodeKeys {
     signing_key: SecretKey,
     link_key: SecretKey,
-    /// Whether the installed keys were revoked already when these were created. Otherwise their thief may have these too.
+    /// That of the party's statement when the keys were created. A later revocation may have missed their request.
     #[serde(default)]
-    follows_revocation: bool,
+    statement_serial: u16,
 }
 
 impl NodeKeys {
@@ -63,36 +63,30 @@ impl Site {
     }
 
     /// Writes the node's key request, and returns its Ed25519 key. Keys that await their delegation are kept,
-    /// unless `mode` rotates and they are revoked, or older than the revocation of the installed ones.
+    /// unless `mode` rotates and they are revoked, or unsigned and older than the latest revocation.
     pub fn request_delegation(&self, node: NodeId, mode: KeyMode) -> Result<PublicKey, ApiError> {
         if node == NodeId::new_publisher(0) {
             self.mark_new_generation()?;
         }
         let [pending, installed] = self.get_key_files(node);
-        let follows_revocation = mode == KeyMode::Rotate && self.has_revoked_keys(node, &installed)?;
-        if mode == KeyMode::Rotate
-            && pending.exists()
-            && (self.has_revoked_keys(node, &pending)?
-                || follows_revocation && !read_secret_toml::<NodeKeys>(&pending)?.follows_revocation)
-        {
-            std::fs::remove_file(&pending).map_err(wrap_file_error("remove", &pending))?;
+        let statement =
+            self.get_root_file(node.party).exists().then(|| self.read_key_statement(node.party)).transpose()?;
+        let statement_serial = statement.as_ref().map_or(0, KeyStatement::get_serial);
+        if let Some(statement) = statement.filter(|_| mode == KeyMode::Rotate && pending.exists()) {
+            let keys: NodeKeys = read_secret_toml(&pending)?;
+            let key = keys.create_request().verifying_key;
+            let is_signed = self.read_delegated_key(node).is_ok_and(|delegated| delegated == key);
+            if statement.is_revoked(&key) || keys.statement_serial < statement_serial && !is_signed {
+                std::fs::remove_file(&pending).map_err(wrap_file_error("remove", &pending))?;
+            }
         }
         if !pending.exists() && (mode == KeyMode::Rotate || !installed.exists()) {
             let [signing_key, link_key] = [(); 2].map(|()| SecretKey::generate(&mut OsRandom));
-            write_secret_toml(&pending, &NodeKeys { signing_key, link_key, follows_revocation })?;
+            write_secret_toml(&pending, &NodeKeys { signing_key, link_key, statement_serial })?;
         }
         let request =
             read_secret_toml::<NodeKeys>(if pending.exists() { &pending } else { &installed })?.create_request();
         replace_toml(&self.get_request_file(node), &request).map(|()| request.verifying_key)
-    }
-
-    /// Returns whether the secret file `path` of `node` exists, and the site's statement revokes its keys.
-    fn has_revoked_keys(&self, node: NodeId, path: &Path) -> Result<bool, ApiError> {
-        if !path.exists() || !self.get_root_file(node.party).exists() {
-            return Ok(false);
-        }
-        let request = read_secret_toml::<NodeKeys>(path)?.create_request();
-        Ok(self.read_key_statement(node.party)?.is_revoked(&request.verifying_key))
     }
 
     /// Joins the node's delegation with the pending or installed keys that it names, in the node's secret file.

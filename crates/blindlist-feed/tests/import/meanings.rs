@@ -229,11 +229,10 @@ fn withdrawal_in_free_text_or_embedded_json_needs_a_row_filter() {
 #[test]
 fn category_with_a_withdrawing_clause_needs_a_row_filter() {
     let format_feed = |category| format!("domain,category\nb.test,kit\na.test,{category}\n");
-    for category in
-        ["false positive (ticket 7)", "status: false positive", "removed 2026-01-01", "phishing; whitelisted: never"]
-    {
+    for category in ["status: false positive", "removed 2026-01-01", "phishing; whitelisted: never"] {
         assert!(get_refusal(format_feed(category)).to_string().contains("row_filter"), "{category}");
     }
+    assert!(!is_listed(&(format_feed("false positive (ticket 7)") + "a.test,kit\n"), "a.test"));
     for category in ["phishing (ticket 7)", "Safe 2 Pay"] {
         assert!(is_listed(&format_feed(category), "a.test"), "{category}");
     }

@@ -145,7 +145,11 @@ impl Role {
             }
             Self::Verdict if !matches!(value, "" | "-") => Verdict::from_value(value),
             Self::Type | Self::ThreatType | Self::Category => {
-                Verdict::from_value(value).or_else(|| (!has_withdrawing_clause(value)).then_some(Verdict::Threat))
+                // A remark in parentheses, as in `false positive (ticket 7)`, does not change a withdrawal.
+                let withdrawal = value.split_once('(').and_then(|(words, _)| Verdict::from_value(words.trim_end()));
+                Verdict::from_value(value)
+                    .or(withdrawal.filter(|verdict| *verdict > Verdict::Threat && value.ends_with(')')))
+                    .or_else(|| (!has_withdrawing_clause(value)).then_some(Verdict::Threat))
             }
             Self::PositiveFlag => parse_flag(value).map(from_flag),
             Self::NegativeFlag if !is_unset() => {
