@@ -366,3 +366,9 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1122: a download stays if two listed pages of one host are related](bug-1122-two-listed-pages-keep-download.md)
 - [Bug 1123: a frame's download stays if the opener has a frame of that origin](bug-1123-shared-frame-origin-keeps-download.md)
 - [Bug 1124: a download in a listed page's own window stays if a related tab has its origin](bug-1124-own-window-keeps-download.md)
+- [Bug 1141: the category `legitimate (compromised)` unlisted its row](bug-1141-parenthesized-remark-unlists-row.md)
+- [Bug 1142: a rotation kept a stolen key that had been signed](bug-1142-rotation-keeps-signed-stolen-key.md)
+- [Bug 1143: `init sign` refused the installed keys after a restore and a rename](bug-1143-restored-site-with-renamed-host.md)
+- [Bug 1144: a repeated `init push --rotate` can delete a key that is being signed](bug-1144-repeated-rotation-during-signature.md)
+- [Bug 1145: `false positive (no longer hosted)` cancelled no listing](bug-1145-negated-remark-cancels-no-row.md)
+- [Bug 1146: bug 1081 returned if a backup had a later time](bug-1146-later-copy-time-relists-entries.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [bug 1004](bug-1004-complete-download-stays-outdated.md) took it for a complete download, since a held file is not among the accepted ones.
 
-**Fix.** A file with the bytes and the time of a recent one completes nothing, unless it has the accepted contents.
+**Fix.** A file with the bytes of a recent one completes nothing, unless it has the accepted contents.
 
 **Test.** The scenario `old_copy_of_held_file_relists_entries`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [bug 1081](bug-1081-old-copy-of-held-file.md) required equal times.
 
-**Fix.** An earlier time counts too.
+**Fix.** An earlier time counted too, and since [bug 1146](bug-1146-later-copy-time-relists-entries.md) any time does.
 
 **Test.** The scenario `rounded_time_relists_held_entries`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [bug 1082](bug-1082-ambiguous-clause-unlists-row.md) made every withdrawing clause doubtful, and its test no longer required a withdrawal.
 
-**Fix.** A withdrawal before a remark in parentheses is certain.
+**Fix.** An explicit withdrawal before a remark in parentheses is certain ([bug 1141](bug-1141-parenthesized-remark-unlists-row.md)).
 
 **Test.** The scenario `withdrawing_clause_cancels_no_row`, and the restored case in `category_with_a_withdrawing_clause_needs_a_row_filter`.
 

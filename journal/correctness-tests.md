@@ -23,9 +23,10 @@ Each tester ran the real programs as separate processes. The finds have their ow
 | The operator's tools | bcedb48 | 1061 to 1069 | 694 random commands on two generations through 97 faults; an upgrade from a0def54 with restores and a move |
 | Fixes of 1004 to 1007 and 1021 | 7cf7db7 | 1081 to 1085 | 18 random restores; 11 first starts under kills; 159 feed files and nine feeds' state, as with a0def54 |
 | Fixes of 1045 to 1085 | e22bbf1 | 1101 to 1108 | A move between generations with rotation, revocation and retirement. Of 13 first starts under kills, 4 waited for a dead store. It only read the fixes of 1061 to 1065 and 1083. |
-| Fixes of the extension | cd4c4c3 | 1121 to 1124 | Not recorded |
+| Fixes of the extension | cd4c4c3 | 1121 to 1124 | 8 further downloads of listed pages, and 4 innocent ones |
+| Fixes of 1101 to 1105 | 008352b | 1141 to 1146 | Every procedure of the keys, most of them repeated or interrupted |
 
-The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test. Those of 1101 to 1105 have had no new tester.
+The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test. Those of 1141 to 1146 have had no new tester.
 
 ## Leads
 
@@ -34,6 +35,8 @@ The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester,
 - At a round trip of 900 ms the checks at an agent's start are refused, after the documented 2.8 s. One caller's lookup ends all local answers from a retired prefilter, which is the cost of bug 202.
 - Seen once or only read: a second run of "Sign the first version" empties `first.seed`; `URL,SOCIAL_ENGINEERING` in a plain list stays unlisted; one revoked key request blocks `init sign`;
   a listed download that is resumed after a restart of the browser may stay; an agent without links is never told of a change of network.
+- Only read: concurrent `init push --seed` reports a running node; `init revoke --host` fails for a host without a delegation; a second theft that revokes no new key keeps a pending one;
+  a restore in which one operator saves the jump and the other adopts a survivor's history; a restart of the extension's service worker relates all tabs.
 - Untested: the hourly rekey, an operator that forges protocol messages, and real systemd and SSH.
 
 Once, three scenarios of the stores timed out in `publish` together, on a saturated machine that was also compiling. All three ended within 4 ms of each other, which suggests a stalled disk.
@@ -42,6 +45,17 @@ A scenario also failed because `faketime` found the semaphore of another PID nam
 
 `known_14_join_storm` failed once, while other builds and tests ran on the machine: 86.5% of the joining clients were on time after 120 s, where it requires 98%. Its limits are unchanged.
 The extension's tests hung once at `replaces a suspected page that it cannot pause`. The cause is unknown, and 49 repetitions of that test passed.
+
+## The testers' original scripts
+
+The 130 scripts that showed the bugs of a0def54 ran once, unchanged, on a debug build of 008352b: nine at a time, on 20 shared CPUs. 125 held.
+
+| Script | Result |
+|---|---|
+| `response_size_after_restart`, `known_13_dead_store_beside_standby` | The open bugs 409 and 508 |
+| `reordered_requests_are_dropped` | 55 of 2,402 slots lost, where it allows 2%, and 198 refused. Its copy passes in CI, on CPUs of its own. |
+| `cancel_ignored_after_move` | Its harness failed: it detects the move in a way that the fix of bug 765 has changed. Its copy passes. |
+| `stream_responses_burst` | Its harness failed on a stream that was opened during the run. Its copy now handles that. |
 
 ## New simulator seeds
 

@@ -250,3 +250,4 @@ Independent testers of the fixes after 918f9d9 read these changes:
 | `proposal_whose_number_a_jump_skips_is_removed` erases the stores, since a restart no longer jumps | As strict, and it now asserts the jump |
 | `category_with_a_withdrawing_clause_needs_a_row_filter` expects a refusal (bug 1082) | **Weaker**: it required no withdrawal, and missed bug 1105. That case is **restored** |
 | The model of `entry_model.rs` keeps a removal through a repeated rollback (bug 1067) | As strict, but its cases never reach the new rule. Only the scenario tests that fix |
+| `plain_download_races_verdict` runs its three sweeps side by side | As strict: the same 90 trials and assertions |

@@ -36,12 +36,17 @@ def run_test():
         if packet.source[0].startswith("10.77.1.")
     ]
     max_tick_counts = {}
-    for (protocol, _, destination), ticks in history_rules.group_client_ticks(packets, deployment.tick_seconds).items():
+    links = history_rules.group_client_ticks(packets, deployment.tick_seconds)
+    # A stream that is opened after start_time has no earlier tick of its own.
+    earlier_sizes = collections.defaultdict(collections.Counter)
+    for (protocol, _, destination), ticks in links.items():
+        earlier_sizes[protocol, destination[0]].update(
+            sum(sizes) for time_sent, sizes in ticks if time_sent < start_time
+        )
+    for (protocol, _, destination), ticks in links.items():
         sizes = collections.Counter(sum(sizes) for time_sent, sizes in ticks if time_sent > start_time - 2)
         if sizes and destination[0] == agents[protocol == "tcp"].ip:
-            tick_size = collections.Counter(
-                sum(sizes) for time_sent, sizes in ticks if time_sent < start_time
-            ).most_common(1)[0][0]
+            tick_size = earlier_sizes[protocol, destination[0]].most_common(1)[0][0]
             print(protocol, "bytes sent together, and how often:", sorted(sizes.items()))
             max_tick_counts[protocol] = max(max_tick_counts.get(protocol, 0), max(sizes) / tick_size)
     assert max_tick_counts["udp"] <= 2, "the machine is too busy for UDP too"

@@ -74,12 +74,11 @@ impl FeedState {
             .fold(FileTime::default(), |latest, time| file.select_latest_time(latest, time))
     }
 
-    /// Returns whether a recent file had the bytes of `file`, and no earlier time. A backup may round that down.
+    /// Returns whether a recent file had the bytes of `file`. A backup need not keep its time.
     pub(crate) fn has_recent_file(&self, file: &ParsedFile) -> bool {
-        self.recent_files.iter().any(|recent| {
-            recent.modification_time >= file.version.modification_time
-                && file.prefix_digests.last_key_value() == Some((&recent.size, &recent.digest))
-        })
+        self.recent_files
+            .iter()
+            .any(|recent| file.prefix_digests.last_key_value() == Some((&recent.size, &recent.digest)))
     }
 
     /// Returns whether every imported file with a later time than `file` is a prefix of it.

@@ -145,8 +145,11 @@ impl<'a> KeyLedger<'a> {
 
     /// Returns whether the node of `delegation` has received a later key in `generation` that is not revoked.
     pub fn is_replaced(&self, generation: u32, delegation: &Delegation) -> bool {
-        let entries =
-            self.iter_valid_keys(0).filter(|entry| (entry.generation, entry.node) == (generation, delegation.node));
+        // A key has a further entry for each new name of its host.
+        let mut known_keys = BTreeSet::new();
+        let entries = self.iter_valid_keys(0).filter(|entry| {
+            (entry.generation, entry.node) == (generation, delegation.node) && known_keys.insert(entry.verifying_key)
+        });
         let is_other_key = |entry: &DelegatedKey| entry.verifying_key != delegation.verifying_key;
         entries.skip_while(|entry| is_other_key(entry)).any(is_other_key)
     }

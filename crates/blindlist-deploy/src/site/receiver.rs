@@ -114,7 +114,12 @@ impl Site {
             && path.exists()
             && read_toml::<Signed<Delegation>>(&path)?.get_unverified().verifying_key == key;
         let delegation = is_delegated.then(|| self.install_delegation(node, unix_seconds)).transpose()?;
-        let not_after = delegation.map(|delegation| delegation.not_after);
+        let mut not_after = delegation.map(|delegation| delegation.not_after);
+        if is_delegated && mode == KeyMode::Rotate {
+            // The key that is now installed may be older than a revocation, so the result is a new request.
+            self.request_delegation(node, mode)?;
+            not_after = None;
+        }
         Ok(NodeKeyState { request: read_toml(&self.get_request_file(node))?, not_after, seed_outcome: None })
     }
 }

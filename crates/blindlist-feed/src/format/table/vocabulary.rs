@@ -138,6 +138,7 @@ impl Role {
         let is_unset = || matches!(value, "" | "-") || parse_flag(value) == Some(false);
         match self {
             Self::ThreatType if ThreatType::ALL.iter().any(|name| name.as_str() == value) => Some(Verdict::Threat),
+            Self::Type | Self::ThreatType | Self::Category if is_withdrawal_with_remark(value) => Some(Verdict::Benign),
             Self::Verdict | Self::Type | Self::ThreatType | Self::Category
                 if list_negated_words(value).next().is_some() =>
             {
@@ -145,11 +146,7 @@ impl Role {
             }
             Self::Verdict if !matches!(value, "" | "-") => Verdict::from_value(value),
             Self::Type | Self::ThreatType | Self::Category => {
-                // A remark in parentheses, as in `false positive (ticket 7)`, does not change a withdrawal.
-                let withdrawal = value.split_once('(').and_then(|(words, _)| Verdict::from_value(words.trim_end()));
-                Verdict::from_value(value)
-                    .or(withdrawal.filter(|verdict| *verdict > Verdict::Threat && value.ends_with(')')))
-                    .or_else(|| (!has_withdrawing_clause(value)).then_some(Verdict::Threat))
+                Verdict::from_value(value).or_else(|| (!has_withdrawing_clause(value)).then_some(Verdict::Threat))
             }
             Self::PositiveFlag => parse_flag(value).map(from_flag),
             Self::NegativeFlag if !is_unset() => {
@@ -233,6 +230,16 @@ fn has_withdrawing_clause(text: &str) -> bool {
             "status" | "verdict" => Role::Verdict.parse_verdict(value) > Some(Verdict::Threat),
             _ => false,
         }
+    })
+}
+
+/// Returns whether `value` is a withdrawal and one remark that names no threat, such as `false positive (ticket 7)`.
+fn is_withdrawal_with_remark(value: &str) -> bool {
+    value.strip_suffix(')').and_then(|value| value.split_once('(')).is_some_and(|(words, remark)| {
+        Verdict::from_value(words.trim_end()) > Some(Verdict::Threat)
+            && has_withdrawing_clause(words)
+            && !remark.contains(['(', ')'])
+            && !remark.split([' ', ',', ';', ':']).any(|word| is_threat_word(Keyword::new(word).as_str()))
     })
 }
 
