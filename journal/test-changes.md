@@ -251,3 +251,4 @@ Independent testers of the fixes after 918f9d9 read these changes:
 | `category_with_a_withdrawing_clause_needs_a_row_filter` expects a refusal (bug 1082) | **Weaker**: it required no withdrawal, and missed bug 1105. That case is **restored** |
 | The model of `entry_model.rs` keeps a removal through a repeated rollback (bug 1067) | As strict, but its cases never reach the new rule. Only the scenario tests that fix |
 | `plain_download_races_verdict` runs its three sweeps side by side | As strict: the same 90 trials and assertions |
+| `stream_responses_burst` takes a new stream's tick size from the agent's other links | A first form did so for every link, which could be weaker. It now has the reader's form, which keeps every earlier verdict |

@@ -46,7 +46,8 @@ def run_test():
     for (protocol, _, destination), ticks in links.items():
         sizes = collections.Counter(sum(sizes) for time_sent, sizes in ticks if time_sent > start_time - 2)
         if sizes and destination[0] == agents[protocol == "tcp"].ip:
-            tick_size = earlier_sizes[protocol, destination[0]].most_common(1)[0][0]
+            own_sizes = collections.Counter(sum(sizes) for time_sent, sizes in ticks if time_sent < start_time)
+            tick_size = (own_sizes or earlier_sizes[protocol, destination[0]]).most_common(1)[0][0]
             print(protocol, "bytes sent together, and how often:", sorted(sizes.items()))
             max_tick_counts[protocol] = max(max_tick_counts.get(protocol, 0), max(sizes) / tick_size)
     assert max_tick_counts["udp"] <= 2, "the machine is too busy for UDP too"
