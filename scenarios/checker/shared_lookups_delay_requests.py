@@ -50,15 +50,17 @@ def run_test():
             time.sleep(max(0, round_time + 1 - time.time()))
         phases.append((name, start_time, time.time()))
     deployment.stop_captures()
+    max_lateness_microseconds = deployment.get_status("agent")["traffic"]["max_lateness_microseconds"]
+    # The nodes have real-time priority, and would leave the analysis little CPU time.
+    deployment.kill_processes(*deployment.nodes, "agent")
     tick = deployment.tick_seconds
     packets = [
         packet
         for packet in history_rules.read_client_packets("clients.pcap")
         if packet.source[0] == agent.ip and packet.protocol == "udp"
     ]
-    times = numpy.array(
-        [packet.time for packet in packets if packet.destination == min(packet.destination for packet in packets[:200])]
-    )
+    destination = min(packet.destination for packet in packets[:200])
+    times = numpy.array([packet.time for packet in packets if packet.destination == destination])
     datagram_count = round(len(times) * tick / (times[-1] - times[0]))
     times = times[::datagram_count]
     # A request leaves within an eighth of the tick, and at most 20 ms. Another 4 ms allow for the machine.
@@ -70,9 +72,7 @@ def run_test():
         print(
             f"{name}: {len(gaps) + 1} requests in {(end_time - start_time) / tick:.0f} ticks, {late_count} late, longest gap {gaps.max() * 1e3:.0f} ms at a tick of {tick * 1e3:.0f} ms"
         )
-    print(
-        "the agent's max_lateness_microseconds:", deployment.get_status("agent")["traffic"]["max_lateness_microseconds"]
-    )
+    print("the agent's max_lateness_microseconds:", max_lateness_microseconds)
     return late_counts["busy"] > 3 * late_counts["idle"] + 5
 
 
