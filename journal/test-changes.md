@@ -240,7 +240,7 @@ Independent testers of the fixes after 918f9d9 read these changes:
 | `plain_download_races_verdict` gives Chromium's temporary files 10 s more to disappear | As strict for any file that stays |
 | The simulator's observer reads its counter for each datagram ([bug 608](bug-608-observer-drops-request.md)) | As strict |
 | Five tests of the stores assert a version's parent instead of its number, which jumps after a start of all nodes | As strict for durability. The one with random faults no longer noticed a needless jump. Since [that jump was undone](bug-961-cold-start-abandons-publisher.md), they assert the number again |
-| `expired_version_stays_expired_when_restarted_stores_save_its_successor` did the same | **Weaker**: it no longer reached the expiry check. It has its first assertion again, and restarts only one operator |
+| `expired_version_stays_expired_when_restarted_stores_save_its_successor` did the same | **Weaker**: it no longer reached the expiry check, and then restarted only one operator. It is **restored** to its first form |
 | `abandoned_history_that_shares_its_numbers_moves_no_other_node` builds its fork from two clusters | As strict |
 | The simulator wipes no abandoned disk, and a revoked store must hear no peer | Stricter |
 | `cancel_ignored_after_move` detects the takeover by an unlisted URL, and three scripts use low ports | As strict |

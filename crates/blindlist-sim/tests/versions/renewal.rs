@@ -109,8 +109,7 @@ fn expired_version_stays_expired_when_restarted_stores_save_its_successor() {
     let (mut cluster, frontend) = start_with_age_limit(9);
     cluster.crash_hosts(&[PUBLISHER]);
     cluster.run_for(MAX_AGE_SECONDS * SECOND);
-    // Operator B keeps running, because no store vouches for the parent of a jump, expired or not.
-    cluster.restart_hosts(&[A[0], A[1], A[2], PUBLISHER]);
+    cluster.restart_hosts(&[0, 1, 2, 3, 4, 5, PUBLISHER]);
     cluster.run_for(3 * SECOND);
     assert_eq!([1, 2].map(|number| list_validities_ms(&cluster, frontend, number)), [[0; 3], [FRESHNESS_MS; 3]]);
 }
