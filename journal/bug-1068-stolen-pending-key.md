@@ -6,11 +6,15 @@
 
 **Cause.** `init revoke` reads only its own site's requests, and `--rotate` kept a pending key that was not revoked.
 
-**Fix.** A pending key records the serial of the party's statement. After a later revocation, `--rotate` replaces the key unless it has been signed.
-A first form, which looked at the installed key, left bug 1101 and caused bug 1102.
+**Fix.** The offline machine decides. A pending key and its request carry the serial of the statement that the host had at the key's creation.
+`init revoke` records its own serial in the ledger for each host and node that it names. `init sign` refuses a request with a lower serial, unless the
+ledger knows its key, which the revocation then could select itself. A revocation that finds no new key adds a random key ID, so that the serial still
+rises. `--rotate` replaces a pending key with an earlier serial. `init revoke` also accepts a node that has no delegation yet.
 
-**Open.** The request itself is not revoked, so an operator who signs it without that rotation still delegates to the stolen key. The offline machine need not have the other site, and a request does not show its age.
+**Test.** The scenarios `stolen_pending_key_of_other_generation` and `stolen_pending_key_is_signed`, and the three tests of `revocation.rs` on requests.
 
-**Test.** The scenario `stolen_pending_key_of_other_generation`. `stolen_pending_key_is_signed` is expected to fail.
+**Cost.** One more field in `pending-secret.toml`, in the ledger, and in the requests of a party that has a statement. Earlier releases refuse such a
+request, and their own count as older than every revocation. A repeated revocation uses one of the statement's 128 entries.
 
-**Cost.** One more field in `pending-secret.toml`, which earlier releases ignore.
+**Failed attempts.** Three forms left the decision to the host, which cannot prevent a signature. The first looked at the installed key, which left
+bug 1101 and caused bug 1102. The others discarded keys, which left bug 1142 and caused bug 1144.

@@ -6,7 +6,7 @@
 
 **Cause.** Signing revokes the replaced key, which the first fix of [bug 1068](bug-1068-stolen-pending-key.md) took for a theft.
 
-**Fix.** A pending key that the site's delegation names stays, unless it is revoked itself.
+**Fix.** A pending key that the site's delegation names stays, unless it is revoked itself. The fix of bug 1144 extends that to every pending key.
 
 **Test.** The scenario `repeated_rotation_discards_signed_key`.
 

@@ -6,6 +6,9 @@
 
 **Cause.** The fix of [bug 1101](bug-1101-stolen-first-key.md) takes every later revocation for a theft, including that of a replaced key.
 
-**Open.** The host could keep the discarded key for installation only. That is untried. The earlier fix stays, because it keeps a stolen key from publishing.
+**Fix.** The host discards no pending key. It keeps a superseded one until the newest is installed, and installs a valid delegation of either.
+That is safe because [`init sign` refuses a stolen request](bug-1068-stolen-pending-key.md).
 
-**Test.** The scenario `repeated_rotation_during_signature` is expected to fail.
+**Test.** The scenario `repeated_rotation_during_signature`.
+
+**Cost.** The newer key stays requested, so the next signature rotates once more.

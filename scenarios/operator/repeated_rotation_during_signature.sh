@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# expected-failure: 1144
 # OPS3, KEY3 (bug 1144): `init push` can be repeated, and keeps a key that awaits its delegation.
 # Trigger: both generations rotate the publisher's key, and no key is stolen. Generation 1 finishes. Generation 2 repeats
 # its `init push --rotate` while its medium is at the offline machine. Control: it does not repeat that command.

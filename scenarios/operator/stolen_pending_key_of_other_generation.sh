@@ -17,7 +17,13 @@ site=g1
 } &>>commands.log || fail_harness "the revocation failed"
 for site in g1 g2; do
     push_options=(--rotate)
-    if [[ $site == g2 && -n ${SKIPS_ROTATION:-} ]] && ! $is_control; then push_options=(); fi
+    if [[ $site == g2 && -n ${SKIPS_ROTATION:-} ]] && ! $is_control; then
+        # The rotation follows only if the signature is refused.
+        blindlist init push --dir publisher/g2 --host publisher &>>commands.log || fail_harness "push failed"
+        sleep 1
+        output=$(sign_offline publisher 2>&1)
+        [[ $output == *"older than a revocation"* ]] || push_options=()
+    fi
     { blindlist init push --dir publisher/$site "${push_options[@]}" --host publisher && sleep 1 && sign_offline publisher && update_parties; } \
         &>>commands.log || fail_harness "the replacement in $site failed"
 done

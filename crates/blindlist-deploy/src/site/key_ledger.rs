@@ -10,6 +10,7 @@ use blindlist_api::ApiError;
 use blindlist_protocol::{Delegation, KeyId, KeyStatement, NodeId, Party, PublicKey, SecretKey, Signed};
 use serde::{Deserialize, Serialize};
 
+use super::node_keys::KeyRequest;
 use super::{RootKey, Site, SitePlan, get_site_name};
 use crate::config::{create_invalid_file_error, read_toml, replace_toml};
 
@@ -37,6 +38,9 @@ struct LedgerFile {
     /// The serial of the newest signed directory, by site name.
     #[serde(default)]
     directory_serials: BTreeMap<String, u32>,
+    /// The statement's serial after the latest revocation of a host or node, by `hosts/HOST` or `SITE/NODE`.
+    #[serde(default)]
+    revocation_serials: BTreeMap<String, u16>,
 }
 
 pub(super) struct KeyLedger<'a> {
@@ -74,7 +78,8 @@ impl<'a> KeyLedger<'a> {
         let file = LedgerFile { revoked_keys: statement.iter_revoked().copied().collect(), ..LedgerFile::default() };
         let mut ledger = Self { site, paths, file, statement };
         for path in ledger.paths.clone().iter().filter(|path| path.exists()) {
-            let LedgerFile { revoked_keys, statement, delegated_keys, directory_serials } = read_toml(path)?;
+            let LedgerFile { revoked_keys, statement, delegated_keys, directory_serials, revocation_serials } =
+                read_toml(path)?;
             if let Some(signed) = statement {
                 let verified = signed.verify_chain(&ledger.statement.first_root);
                 let merged = verified.and_then(|stored| stored.merge_statement(&ledger.statement));
@@ -82,10 +87,8 @@ impl<'a> KeyLedger<'a> {
             }
             ledger.file.revoked_keys.extend(revoked_keys);
             delegated_keys.into_iter().for_each(|entry| ledger.add_entry(entry));
-            for (name, serial) in directory_serials {
-                let present = ledger.file.directory_serials.entry(name).or_default();
-                *present = serial.max(*present);
-            }
+            merge_serials(&mut ledger.file.directory_serials, directory_serials);
+            merge_serials(&mut ledger.file.revocation_serials, revocation_serials);
         }
         let (actual, expected) = (key.root_key.derive_verifying_key(), ledger.statement.get_newest_root());
         if actual != expected {
@@ -121,7 +124,7 @@ impl<'a> KeyLedger<'a> {
 
     pub fn add_delegation(&mut self, plan: &SitePlan, delegation: &Delegation) {
         let Delegation { node, verifying_key, not_after, .. } = *delegation;
-        let host = plan.iter_nodes().find(|&(other, _)| other == node).map_or("", |(_, host)| host).to_owned();
+        let host = get_host_name(plan, node).to_owned();
         let generation = plan.spec.generation.number;
         self.add_entry(DelegatedKey { verifying_key, generation, node, host, not_after, first_not_after: not_after });
     }
@@ -154,6 +157,22 @@ impl<'a> KeyLedger<'a> {
         entries.skip_while(|entry| is_other_key(entry)).any(is_other_key)
     }
 
+    /// Records that `hosts`, and `nodes` of the generation of `plan`, lose every key that precedes the statement.
+    pub fn record_revocation(&mut self, plan: &SitePlan, nodes: &BTreeSet<NodeId>, hosts: &[String]) {
+        let names = nodes.iter().map(|&node| format_node_name(plan, node));
+        let names = names.chain(hosts.iter().map(|host| format_host_name(host)));
+        self.file.revocation_serials.extend(names.map(|name| (name, self.statement.get_serial())));
+    }
+
+    /// Returns whether the key of `request` is unknown to the ledger, and precedes a revocation of `node` or its host.
+    pub fn precedes_revocation(&self, plan: &SitePlan, node: NodeId, request: &KeyRequest) -> bool {
+        let names = [format_node_name(plan, node), format_host_name(get_host_name(plan, node))];
+        let revocation_serial = names.iter().filter_map(|name| self.file.revocation_serials.get(name)).max();
+        request.statement_serial < revocation_serial.copied()
+            && !self.is_revoked(&request.verifying_key)
+            && self.file.delegated_keys.iter().all(|entry| entry.verifying_key != request.verifying_key)
+    }
+
     /// Records and returns a directory serial above `site_serial` and every recorded one of the generation of `plan`.
     pub fn allocate_directory_serial(&mut self, plan: &SitePlan, site_serial: u32) -> Option<u32> {
         let serial = self.file.directory_serials.entry(get_site_name(&plan.spec)).or_default();
@@ -176,5 +195,24 @@ impl<'a> KeyLedger<'a> {
         }
         self.paths.iter().try_for_each(|path| replace_toml(path, &self.file))?;
         self.file.statement.iter().try_for_each(|signed| replace_toml(&self.site.get_key_statement_file(party), signed))
+    }
+}
+
+fn get_host_name(plan: &SitePlan, node: NodeId) -> &str {
+    plan.iter_nodes().find(|&(other, _)| other == node).map_or("", |(_, host)| host)
+}
+
+fn format_node_name(plan: &SitePlan, node: NodeId) -> String {
+    format!("{}/{node}", get_site_name(&plan.spec))
+}
+
+fn format_host_name(host: &str) -> String {
+    format!("hosts/{host}")
+}
+
+/// Raises each of `serials` to the one with its name in `other_serials`.
+fn merge_serials<T: Copy + Ord>(serials: &mut BTreeMap<String, T>, other_serials: BTreeMap<String, T>) {
+    for (name, serial) in other_serials {
+        serials.entry(name).and_modify(|present| *present = serial.max(*present)).or_insert(serial);
     }
 }

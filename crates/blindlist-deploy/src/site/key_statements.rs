@@ -5,7 +5,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use blindlist_api::ApiError;
-use blindlist_protocol::{Delegation, Directory, KeyStatement, NodeId, Party, PublicKey, Signable, Signed};
+use blindlist_protocol::{Delegation, Directory, KeyStatement, NodeId, Party, PublicKey, SecretKey, Signable, Signed};
+use blindlist_runtime::OsRandom;
 use serde::de::DeserializeOwned;
 
 use super::key_ledger::{DelegatedKey, KeyLedger};
@@ -52,7 +53,9 @@ impl Site {
         let Revocation { mut keys, nodes, hosts, retires_previous_root } = revocation;
         let mut ledger = KeyLedger::open_with_delegations(self, key, plan)?;
         for &node in &nodes {
-            keys.insert(self.read_delegated_key(node)?);
+            if self.get_delegation_file(node).exists() {
+                keys.insert(self.read_delegated_key(node)?);
+            }
             // The next signature would delegate to a requested key, whose secret is on the host already.
             let path = self.get_request_file(node);
             if path.exists() {
@@ -81,7 +84,13 @@ impl Site {
             ledger.statement.retire_previous_root();
             self.check_signers(plan, &ledger.statement)?;
         }
+        let previous_serial = ledger.statement.get_serial();
         keys.iter().for_each(|verifying_key| ledger.statement.revoke_key(verifying_key));
+        // A request that this site lacks is recognized by its lower serial, which only a further key ID can raise.
+        if !nodes.is_empty() && ledger.statement.get_serial() == previous_serial {
+            ledger.statement.revoke_key(&SecretKey::generate(&mut OsRandom).derive_verifying_key());
+        }
+        ledger.record_revocation(plan, &nodes, &hosts);
         ledger.save_files(&key.root_key).map(|()| keys)
     }
 

@@ -24,11 +24,13 @@ pub enum KeyMode {
 }
 
 /// The contents of `requests/NAME.toml`.
-#[derive(PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct KeyRequest {
     pub verifying_key: PublicKey,
     pub link_key: PublicKey,
+    /// That of the party's statement when pending keys were created, if the party had one.
+    pub statement_serial: Option<u16>,
 }
 
 /// The contents of `pending-secret.toml`, and the same fields of `secret.toml`.
@@ -37,13 +39,31 @@ struct NodeKeys {
     signing_key: SecretKey,
     link_key: SecretKey,
     /// That of the party's statement when the keys were created. A later revocation may have missed their request.
-    #[serde(default)]
-    statement_serial: u16,
+    statement_serial: Option<u16>,
+    /// Earlier pending keys. They are no longer requested, but the offline machine may be signing them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    superseded_keys: Vec<NodeKeys>,
 }
 
 impl NodeKeys {
     fn create_request(&self) -> KeyRequest {
-        KeyRequest { verifying_key: self.signing_key.derive_verifying_key(), link_key: self.link_key.derive_link_key() }
+        KeyRequest {
+            verifying_key: self.signing_key.derive_verifying_key(),
+            link_key: self.link_key.derive_link_key(),
+            statement_serial: self.statement_serial,
+        }
+    }
+
+    fn matches_delegation(&self, delegation: &Delegation) -> bool {
+        let request = self.create_request();
+        (request.verifying_key, request.link_key) == (delegation.verifying_key, delegation.link_key)
+    }
+
+    /// Returns the superseded keys, and then the newest.
+    fn into_list(mut self) -> Vec<Self> {
+        let mut list = std::mem::take(&mut self.superseded_keys);
+        list.push(self);
+        list
     }
 }
 
@@ -63,26 +83,28 @@ impl Site {
     }
 
     /// Writes the node's key request, and returns its Ed25519 key. Keys that await their delegation are kept,
-    /// unless `mode` rotates and they are revoked, or unsigned and older than the latest revocation.
+    /// unless `mode` rotates and they are revoked, or older than the party's statement, which may revoke their host.
     pub fn request_delegation(&self, node: NodeId, mode: KeyMode) -> Result<PublicKey, ApiError> {
         if node == NodeId::new_publisher(0) {
             self.mark_new_generation()?;
         }
         let [pending, installed] = self.get_key_files(node);
-        let statement =
-            self.get_root_file(node.party).exists().then(|| self.read_key_statement(node.party)).transpose()?;
-        let statement_serial = statement.as_ref().map_or(0, KeyStatement::get_serial);
-        if let Some(statement) = statement.filter(|_| mode == KeyMode::Rotate && pending.exists()) {
-            let keys: NodeKeys = read_secret_toml(&pending)?;
-            let key = keys.create_request().verifying_key;
-            let is_signed = self.read_delegated_key(node).is_ok_and(|delegated| delegated == key);
-            if statement.is_revoked(&key) || keys.statement_serial < statement_serial && !is_signed {
-                std::fs::remove_file(&pending).map_err(wrap_file_error("remove", &pending))?;
+        let has_statement = self.get_root_file(node.party).exists() && self.get_key_statement_file(node.party).exists();
+        let statement = has_statement.then(|| self.read_key_statement(node.party)).transpose()?;
+        let statement_serial = statement.as_ref().map(KeyStatement::get_serial);
+        let pending_keys = pending.exists().then(|| read_secret_toml::<NodeKeys>(&pending)).transpose()?;
+        let needs_keys = match &pending_keys {
+            Some(keys) => {
+                let is_revoked =
+                    statement.is_some_and(|present| present.is_revoked(&keys.create_request().verifying_key));
+                mode == KeyMode::Rotate && (is_revoked || keys.statement_serial < statement_serial)
             }
-        }
-        if !pending.exists() && (mode == KeyMode::Rotate || !installed.exists()) {
+            None => mode == KeyMode::Rotate || !installed.exists(),
+        };
+        if needs_keys {
             let [signing_key, link_key] = [(); 2].map(|()| SecretKey::generate(&mut OsRandom));
-            write_secret_toml(&pending, &NodeKeys { signing_key, link_key, statement_serial })?;
+            let superseded_keys = pending_keys.map_or_else(Vec::new, NodeKeys::into_list);
+            replace_secret_toml(&pending, &NodeKeys { signing_key, link_key, statement_serial, superseded_keys })?;
         }
         let request =
             read_secret_toml::<NodeKeys>(if pending.exists() { &pending } else { &installed })?.create_request();
@@ -95,21 +117,36 @@ impl Site {
         let signed: Signed<Delegation> = read_toml(&path)?;
         let delegation = self.read_trust()?.1.verify_delegation(&signed, unix_seconds).cloned();
         let delegation = delegation.map_err(|error| create_invalid_file_error(&path, error))?;
-        let expected = KeyRequest { verifying_key: delegation.verifying_key, link_key: delegation.link_key };
         let [pending, installed] = self.get_key_files(node);
         for source in [&pending, &installed].into_iter().filter(|source| source.exists()) {
             let keys: NodeKeys = read_secret_toml(source)?;
-            if delegation.node != node || keys.create_request() != expected {
+            let is_newest = keys.matches_delegation(&delegation);
+            let keys = keys.into_list().into_iter().find(|keys| keys.matches_delegation(&delegation));
+            let Some(NodeKeys { signing_key, link_key, .. }) = keys.filter(|_| delegation.node == node) else {
                 continue;
-            }
-            let (NodeKeys { signing_key, link_key, .. }, ticket_key) = (keys, self.read_ticket_key(node)?);
+            };
+            let ticket_key = self.read_ticket_key(node)?;
             replace_secret_toml(&installed, &NodeSecret { signing_key, link_key, ticket_key, delegation: signed })?;
-            if *source == pending {
+            if *source == pending && is_newest {
                 std::fs::remove_file(&pending).map_err(wrap_file_error("remove", &pending))?;
             }
             return Ok(delegation);
         }
         Err(create_invalid_file_error(&path, format!("it delegates to keys that {node} does not have on this host")))
+    }
+
+    /// Returns whether `signed` is valid at `unix_seconds`, and names keys that a later request has superseded.
+    pub(super) fn delegates_superseded_keys(
+        &self,
+        node: NodeId,
+        signed: &Signed<Delegation>,
+        unix_seconds: u64,
+    ) -> Result<bool, ApiError> {
+        let [pending, _] = self.get_key_files(node);
+        let keys = pending.exists().then(|| read_secret_toml::<NodeKeys>(&pending)).transpose()?;
+        let mut superseded_keys = keys.iter().flat_map(|keys| &keys.superseded_keys);
+        Ok(superseded_keys.any(|keys| keys.matches_delegation(signed.get_unverified()))
+            && self.read_trust()?.1.verify_delegation(signed, unix_seconds).is_ok())
     }
 
     /// A frontend keeps the key that it has, so that the members of a running group never differ.

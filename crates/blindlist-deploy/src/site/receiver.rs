@@ -110,9 +110,14 @@ impl Site {
     fn update_keys(&self, node: NodeId, mode: KeyMode, unix_seconds: u64) -> Result<NodeKeyState, ApiError> {
         let key = self.request_delegation(node, mode)?;
         let path = self.get_delegation_file(node);
-        let is_delegated = self.has_trust_file()
-            && path.exists()
-            && read_toml::<Signed<Delegation>>(&path)?.get_unverified().verifying_key == key;
+        let signed = (self.has_trust_file() && path.exists()).then(|| read_toml::<Signed<Delegation>>(&path));
+        let signed = signed.transpose()?;
+        if let Some(signed) = &signed
+            && self.delegates_superseded_keys(node, signed, unix_seconds)?
+        {
+            self.install_delegation(node, unix_seconds)?;
+        }
+        let is_delegated = signed.is_some_and(|signed| signed.get_unverified().verifying_key == key);
         let delegation = is_delegated.then(|| self.install_delegation(node, unix_seconds)).transpose()?;
         let mut not_after = delegation.map(|delegation| delegation.not_after);
         if is_delegated && mode == KeyMode::Rotate {

@@ -133,7 +133,7 @@ impl Site {
         Ok(directory)
     }
 
-    /// Signs the key request of each of `nodes`. Signs none if one is missing, invalid or revoked.
+    /// Signs the key request of each of `nodes`. Signs none if one is missing, invalid, revoked or older than a revocation of its node or host.
     ///
     /// It revokes each publisher key that a new one replaces, since that key alone could change the list.
     pub fn sign_delegations(
@@ -145,9 +145,16 @@ impl Site {
     ) -> Result<Vec<Delegation>, ApiError> {
         // A restored site regains its statement even if a request is outdated, since only a push can replace that.
         KeyLedger::open(self, key, plan.file.party)?.save_files(&key.root_key)?;
+        let recorded_ledger = KeyLedger::open(self, key, plan.file.party)?;
         let mut ledger = KeyLedger::open_with_delegations(self, key, plan)?;
         let read_request = |&node: &NodeId| {
-            let KeyRequest { verifying_key, link_key } = read_toml(&self.get_request_file(node))?;
+            let path = self.get_request_file(node);
+            let request @ KeyRequest { verifying_key, link_key, .. } = read_toml(&path)?;
+            if recorded_ledger.precedes_revocation(plan, node, &request) {
+                let message = "its key is older than a revocation of its node or host; create another with \
+                               `init push --rotate`, on a host that runs this release";
+                return Err(create_invalid_file_error(&path, message));
+            }
             Ok(Delegation { node, verifying_key, link_key, not_after })
         };
         let delegations = nodes.iter().map(read_request).collect::<Result<Vec<_>, ApiError>>()?;

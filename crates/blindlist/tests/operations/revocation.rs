@@ -100,6 +100,46 @@ fn second_revocation_of_a_host_keeps_the_new_keys_of_the_other_generation() {
 }
 
 #[test]
+fn request_that_precedes_a_revocation_of_its_host_gets_no_delegation() {
+    let rehearsal = Rehearsal::configure("");
+    create_second_generation(&rehearsal);
+    let install =
+        "site=g2 send_files publisher publisher-{root,addresses,generation}.toml; blindlist init push --dir a/g2";
+    rehearsal.run_script(install).expect_exit_code(0);
+    let sign = "blindlist init sign --dir a/g2 --root-key a/offline/root.toml";
+    // The second revocation finds no further key.
+    for _ in 0..2 {
+        rehearsal.run_script("blindlist init push --dir a/g2 --rotate --host a-1 --host a-2").expect_exit_code(0);
+        revoke_keys(&rehearsal, "g1", "--host a-1");
+        rehearsal.run_script(sign).expect_error("older than a revocation");
+        rehearsal.run_script("blindlist init push --dir a/g2").expect_exit_code(0);
+        rehearsal.run_script(sign).expect_error("older than a revocation");
+    }
+    rehearsal.run_script(&format!("blindlist init push --dir a/g2 --rotate --host a-1 && {sign}")).expect_exit_code(0);
+}
+
+#[test]
+fn request_that_a_restored_site_lacks_gets_no_delegation_after_a_revocation_of_its_node() {
+    let rehearsal = Rehearsal::configure("");
+    let script = "cp -a a/g1/requests backup; blindlist init push --dir a/g1 --rotate a-store-1
+                  mv a/g1/requests current; mv backup a/g1/requests";
+    rehearsal.run_script(script).expect_exit_code(0);
+    revoke_keys(&rehearsal, "g1", "a-store-1");
+    rehearsal
+        .run_script("blindlist init push --dir a/g1 >/dev/null; sign_offline a")
+        .expect_error("older than a revocation");
+}
+
+#[test]
+fn revocation_of_a_host_without_delegations_covers_its_requests() {
+    let rehearsal = Rehearsal::configure("");
+    let key = read_store_key(&rehearsal, "g1", 1);
+    rehearsal.run_script(&format!("rm -r a/g1/delegations; {REMOVE_LEDGERS}")).expect_exit_code(0);
+    revoke_keys(&rehearsal, "g1", "--host a-1");
+    assert!(read_statement(&rehearsal, "g1").is_revoked(&key));
+}
+
+#[test]
 fn revocation_survives_the_restore_of_the_site_or_of_the_root_key() {
     for directory in ["a/g1", "a/offline"] {
         let rehearsal = Rehearsal::configure("");
