@@ -63,6 +63,8 @@ fn is_temporary(error: &anyhow::Error) -> bool {
     use io::ErrorKind::{AddrInUse, AddrNotAvailable, NetworkDown, OutOfMemory, QuotaExceeded, StorageFull};
     let is_temporary_cause = |cause: &io::Error| {
         matches!(cause.kind(), AddrInUse | AddrNotAvailable | NetworkDown | OutOfMemory | QuotaExceeded | StorageFull)
+            // `init push --seed` or an exiting process holds the lock of the data directory.
+            || cause.kind() == io::ErrorKind::WouldBlock
             || matches!(
                 Errno::from_io_error(get_original_error(cause)),
                 Some(Errno::IO | Errno::MFILE | Errno::NFILE | Errno::NOBUFS)
