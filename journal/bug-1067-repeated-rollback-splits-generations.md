@@ -10,5 +10,6 @@ generation 1 listed the host.
 **Fix.** In both, an earlier removal stays, unless the rollback's version has a manual or restored record for the entry.
 
 **Test.** The scenario `repeated_rollback_splits_generations`. The model in `entry_model.rs` had the same mistake, and now requires the removal to last.
+Its 200 random sequences never reached that rule; `list_equals_the_model_after_rollbacks_of_an_allowlisted_entry` does, and fails without it.
 
 **Cost.** None.

@@ -10,6 +10,10 @@
 
 **Open.** The other two cases have the bytes and times of a deliberately shortened feed and its old copy. They are reported as `outdated` until the next file or `feeds accept`.
 
+No rule separates them. Let a feed gain lines at time 2 and lose them at time 3, with no poll between, and let a backup of time 2 return. The publisher sees the short file at times 1 and 3,
+and the long one at time 2: exactly what it sees of a cut at the former end. Two equal cuts are the same with the first cut as the short file. Applying the long file would list withdrawn entries without a fault;
+`older_file_that_extends_the_published_one_is_outdated_if_other_files_contradict_it` requires the hold.
+
 **Test.** The scenario `unchanged_download_stays_outdated`. `confirmed_cut_outdates_download` is expected to fail.
 
 **Cost.** None.

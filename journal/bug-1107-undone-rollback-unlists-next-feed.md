@@ -6,6 +6,8 @@
 
 **Cause.** The fix of [bug 1066](bug-1066-forwarded-rollback-unlists-restored-entries.md) sends the end of a restored record as a delete, which the next publisher takes for an overridden report.
 
-**Open.** The request needs a separate list of those hashes. That is untried. The earlier fix stays, because bug 1066 unlisted entries with fewer preconditions.
+**Fix.** The request states how many of its first changes only name restored records. Such a record ends, and overrides no report.
 
-**Test.** The scenario `undone_rollback_unlists_next_feed` is expected to fail.
+**Tests.** The scenario `undone_rollback_unlists_next_feed`. `replacement_removes_a_record_that_a_rollback_has_restored_in_both_generations` has the records that must end.
+
+**Cost.** The new field `restored_count`, which an earlier release refuses.

@@ -14,7 +14,8 @@ The same mistake was in three more places: `allow` erased entries of the first l
 publisher without a feed directory recorded no manual change. One exception remains there: a delete of an entry that an update has added leaves no state, or a
 list that a program maintains would fill the feed state.
 
-**Tests.** `entry_model.rs` compares random commands, feed changes and restarts with a model; a failover is a restart there, since all state is in the version. Five scenarios in `scenarios/feeds` and
+**Tests.** `entry_model.rs` compares random commands, feed changes and restarts with a model; a failover is a restart there, since all state is in the version.
+Its case 249, beyond the 200 that CI runs, failed because the model lacked the guard that refuses a reset to an empty list. With that guard, 3,000 cases pass. Five scenarios in `scenarios/feeds` and
 `scenarios/publisher`. The earlier model in `operations.rs` and `long_detail_is_stored_once_and_survives_while_its_entry_is_unlisted` expected the losses, and now expect the manual state.
 
 **Cost.** A new format marker in the feed state, which earlier publishers refuse instead of dropping statements. They also refuse the new `rollback` request. `publish` and `rollback` visit every entry's state.

@@ -4,7 +4,7 @@ A reviewer saw `publish` refuse JSON lines with `"threatType":"SOCIAL_ENGINEERIN
 
 The same reviewer saw a table's refusal show a row as its columns. That file was not kept. Headers with a name such as `Lfd.Nr` or `1. Meldung`
 gave such a message, because they counted as data. A first row with a word above the locations, and no URL or number, is now a header.
-Such a table still needs `url_column`, since a column in an unknown language may withdraw rows. An unknown header that is a comment, or has too few fields, still yields numbered columns,
-because it looks like a title or a remark. The table is refused, and imports with the `url_column` that the message names. `known_issue_315_…` is expected to fail.
+Such a table still needs `url_column`, since a column in an unknown language may withdraw rows. An unknown header that is a comment, or has too few fields, may be a title or a remark.
+So the columns keep their numbers, and the refusal shows that line beside them.
 
 Tests: `tests/import/meanings.rs` of `blindlist-feed`.

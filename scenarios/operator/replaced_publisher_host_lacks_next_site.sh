@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# expected-failure: 1062
 # COM5 (bug 1062): from the export on, generation 1 confirms a change only once generation 2 has saved it too.
 # Trigger: the publisher's host is replaced, and `allow` runs before the site of generation 2 is pushed there.
 # Control: the same publishers stop and start, but the host keeps its disk.

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# expected-failure: 1107
 # variant: --replace
 # COM5, PUB11 (bug 1107): a forwarded rollback or replacement keeps the reports of a feed that generation 1 lacks.
 # Trigger: a rollback in generation 1 restores 50 entries that a feed of only generation 2 reports too. A second

@@ -1,4 +1,3 @@
-# expected-failure: 1106
 """PUB11 (bug 1106): a row whose text withdraws nothing is listed, or its feed has a fault.
 
 Trigger: the category `phishing; whitelisted: never` first occurs after 1,000 rows.

@@ -88,6 +88,10 @@ pub struct GuardInput {
     /// See [`ManualOptions::has_different_feeds`](blindlist_sources::ManualOptions::has_different_feeds).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_different_feeds: bool,
+    /// How many of the first changes only name the
+    /// [`ManualOptions::restored_hashes`](blindlist_sources::ManualOptions::restored_hashes).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restored_count: Option<usize>,
     /// How each file of the changes ends.
     pub files: Vec<FileEnding>,
 }
@@ -123,6 +127,10 @@ pub enum Command {
         #[serde(skip_serializing_if = "Option::is_none")]
         size_overrides: Option<SizeOverrides>,
     },
+    /// Saves that the next generation on this host must get every change. Completes with `null`.
+    StartForwarding,
+    /// Undoes that for a generation whose site has been removed.
+    EndForwarding { dry_run: bool },
     /// Completes with the allowlisted expressions.
     GetAllowlist,
     /// Completes with a [`SourcesStatus`].

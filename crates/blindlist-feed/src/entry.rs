@@ -9,6 +9,7 @@ use blindlist_url::CanonicalUrl;
 use crate::location::{
     covers_public_suffix, get_site, has_private_address, is_local_host, parse_location, trim_padding,
 };
+use crate::time_order::TimeOrder;
 use crate::{ImportMode, ImportOptions, LastEntry, Location, Operation, RefusalReason, SkipReason};
 
 /// The most links that error text is assumed to have.
@@ -141,9 +142,10 @@ impl Exceptions {
         for (hash, time) in &self.listing_times {
             newest_times.entry(*hash).and_modify(|newest| *newest = Some(time).max(*newest));
         }
+        let order = TimeOrder::new(self.listing_times.iter().map(|&(_, time)| time));
         self.rows.retain(|(hash, position)| {
             let times = self.withdrawal_times.get(position).zip(newest_times[hash]);
-            times.is_none_or(|(withdrawal, listing)| withdrawal.0 != listing.0 || withdrawal >= listing)
+            times.is_none_or(|(withdrawal, listing)| !order.is_certainly_earlier(*withdrawal, *listing))
         });
     }
 

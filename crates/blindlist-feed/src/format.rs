@@ -108,7 +108,7 @@ fn select_parser(prefix: &str, settings: &FeedSettings) -> Result<Parser, Refusa
     let is_table = format == Some(FeedFormat::Csv) || settings.url_column.is_some();
     rows.retain(|(_, text)| is_table || plain_text::may_have_columns(text));
     match (csv::Header::infer_from_rows(&rows, min_count), format) {
-        (Some(header), None | Some(FeedFormat::Csv)) => Ok(Parser::Csv(header)),
+        (Some(header), None | Some(FeedFormat::Csv)) => Ok(Parser::Csv(header.with_possible_names(prefix))),
         (_, Some(FeedFormat::Json | FeedFormat::Jsonl)) if !trim_padding(prefix).is_empty() => {
             Err(RefusalReason::NotJson)
         }

@@ -24,6 +24,7 @@ mod list_line;
 mod location;
 mod report;
 mod settings;
+mod time_order;
 mod url_lines;
 
 use std::cell::Cell;

@@ -30,6 +30,7 @@ enum ReservedKey {
     LastReplacement,
     FeedHistories,
     RecentFiles,
+    NextGeneration,
 }
 
 impl ReservedKey {
@@ -182,6 +183,8 @@ pub(crate) struct Catalog {
     pub requested_expressions: BTreeMap<Hash, BTreeSet<String>>,
     /// The files of the last replacement of the whole list, if there has been one.
     pub last_replacement: Option<Vec<PublishedFile>>,
+    /// The generation that the list has been exported to.
+    pub next_generation: Option<u32>,
 }
 
 impl Catalog {
@@ -203,6 +206,7 @@ impl Catalog {
             held: ReservedKey::Held.read_value(metadata)?,
             requested_expressions: ReservedKey::RequestedExpressions.read_value(metadata)?,
             last_replacement: ReservedKey::LastReplacement.read_value(metadata)?,
+            next_generation: ReservedKey::NextGeneration.read_value(metadata)?,
         })
     }
 
@@ -228,6 +232,7 @@ impl Catalog {
         ReservedKey::LastReplacement.write_change(output, &previous.last_replacement, &self.last_replacement);
         ReservedKey::FeedHistories.write_change(output, &previous.list_histories(), &self.list_histories());
         ReservedKey::RecentFiles.write_change(output, &previous.list_recent_files(), &self.list_recent_files());
+        ReservedKey::NextGeneration.write_change(output, &previous.next_generation, &self.next_generation);
     }
 
     fn list_recent_files(&self) -> BTreeMap<&String, &Vec<RecentFile>> {

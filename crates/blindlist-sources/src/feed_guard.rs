@@ -170,6 +170,7 @@ impl FeedState {
         let may_add = may_remove || (!is_ignored && file.cancelled_count >= self.history.cancelled_count);
 
         self.record_recent_file(file, if may_remove { difference.missing_last_entries.clone() } else { Vec::new() });
+        self.adopt_held_file(file, difference);
         if may_remove {
             let is_repeat = self.history.count_later_files(file).is_some_and(|count| count > 0);
             self.accept_file(file);
@@ -227,6 +228,11 @@ impl FeedState {
 
     pub(crate) fn get_accepted_count(&self) -> u64 {
         self.count_before_hold.unwrap_or(self.ending.entry_count)
+    }
+
+    /// Returns whether the feed may list entries that its file lacks.
+    pub(crate) fn has_held_removals(&self) -> bool {
+        self.count_before_hold.is_some() || self.ending.truncation.is_some_and(|truncation| truncation.blocks_removals)
     }
 
     /// Returns why the guard holds a part of the feed's file.

@@ -264,14 +264,18 @@ impl FeedWatcher {
         Ok(report)
     }
 
-    /// Returns listed entries of the feeds' files that are below the hosts and directories among `urls`.
-    pub fn find_narrower_entries(&self, urls: &[String]) -> Result<Vec<String>, Failure> {
+    /// Returns listed entries of the feeds' files that are below the hosts and directories among `urls`. Without any, it
+    /// fails if a feed may list entries that its file lacks. It imports the changed files, unless `dry_run` is set.
+    pub fn find_narrower_entries(&self, urls: &[String], dry_run: bool) -> Result<Vec<String>, Failure> {
         let locations: Vec<_> = urls.iter().flat_map(|url| parse_argument(url)).collect();
         let urls: Vec<_> = locations.iter().flat_map(|location| location.list_urls()).collect();
         let parents: Vec<_> =
             urls.iter().filter(|url| url.covers_subpaths()).map(|url| url.get_entry_expression()).collect();
         if parents.is_empty() {
             return Ok(Vec::new());
+        }
+        if !dry_run {
+            self.poll_directory();
         }
         let (mut expressions, mut errors) = (BTreeSet::new(), Vec::new());
         let files = match self.directory.list_files() {
@@ -285,10 +289,13 @@ impl FeedWatcher {
                 Err(error) => errors.push((name, error.to_string())),
             }
         }
+        errors.extend(lock(&self.file_faults).clone());
         expressions.retain(|expression| urls.iter().all(|url| url.as_entry_expression() != expression));
         let (listed, error) = self.editor.query_list(|sources| {
             let listed = expressions.into_iter().filter(|expression| sources.is_listed(&hash_expression(expression)));
-            let error = errors.into_iter().find(|(name, _)| sources.has_feed(name));
+            let held_feeds = sources.catalog.feeds.iter().filter(|(_, feed)| feed.has_held_removals());
+            let holds = held_feeds.filter_map(|(name, feed)| Some((name.clone(), feed.describe_hold()?)));
+            let error = errors.into_iter().chain(holds).find(|(name, _)| sources.has_feed(name));
             Ok((Vec::from_iter(listed.take(MAX_NARROWER_ENTRIES)), error))
         })?;
         match error.filter(|_| listed.is_empty()) {

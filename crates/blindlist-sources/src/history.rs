@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{FeedState, FileVersion};
+use crate::catalog::{FeedState, FileVersion, Truncation};
 use crate::feed_guard::FeedDifference;
 use crate::guard::FEW_ENTRIES;
 use crate::{Hash, ParsedFile};
@@ -68,7 +68,9 @@ pub(crate) struct FeedHistory {
 impl FeedHistory {
     /// Returns what the state of an earlier release shows.
     pub fn from_earlier_state(feed: &FeedState) -> Self {
+        let lacks_end_marker = |truncation: Truncation| truncation.blocks_removals && truncation.get_line().is_none();
         Self {
+            has_end_marker: feed.ending.truncation.is_some_and(lacks_end_marker),
             accepted_time: feed.file.modification_time,
             digests: Vec::from_iter(feed.describe_hold().is_none().then(|| shorten_digest(&feed.file))),
             last_entries: Vec::from_iter(feed.ending.last_entry),
@@ -97,6 +99,12 @@ impl FeedHistory {
         if file.version.entry_count > 0 {
             self.last_nonzero_count = file.version.entry_count;
         }
+    }
+
+    /// Returns whether the state has the contents and time of an accepted file. That of an earlier release lacks them
+    /// while a file is held.
+    pub fn has_accepted_file(&self) -> bool {
+        !self.digests.is_empty()
     }
 
     /// Returns how many files have been accepted since one with the entries of `file`.
@@ -148,5 +156,21 @@ impl FeedState {
         } else {
             None
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_that_an_earlier_release_holds_for_its_trailer_stays_held() {
+        let mut file = ParsedFile { last_entry: Some([1; 32]), ..ParsedFile::default() };
+        file.version.entry_count = 195;
+        let mut feed = FeedState { file: file.version.clone(), ..FeedState::default() };
+        (feed.ending.entry_count, feed.ending.truncation) = (200, Some(Truncation::new(None, true)));
+        feed.history = FeedHistory::from_earlier_state(&feed);
+        let difference = FeedDifference { shared_count: 195, missing_count: 5, ..FeedDifference::default() };
+        assert!(!feed.guard_file(&file, &difference).may_remove);
     }
 }

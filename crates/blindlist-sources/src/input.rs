@@ -1,5 +1,6 @@
 //! What the guard is told about a publication or a feed file, apart from its entries.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use blindlist_feed::{Completeness, FileSummary};
@@ -153,9 +154,12 @@ pub struct ManualOptions {
     /// Whether the previous generation has applied this replacement or rollback, and has added a delete for each report
     /// that it overrides. No guard applies, and other reports, which that generation lacks, stay listed.
     pub is_forwarded: bool,
-    /// Whether the generation that forwards the changes has imported other entries. A restored record that the
-    /// changes do not name may then be unknown to it, and stays.
+    /// Whether the generation that forwards the changes has imported other entries. A restored record that is not
+    /// in `restored_hashes` may then be unknown to it, and stays.
     pub has_different_feeds: bool,
+    /// The entries that had a restored record in that generation before the changes. Such a record ends without
+    /// overriding any report.
+    pub restored_hashes: HashSet<Hash>,
     /// The files that the changes come from.
     pub files: Vec<FileEnding>,
 }

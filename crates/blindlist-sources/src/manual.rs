@@ -110,8 +110,8 @@ impl Sources<'_> {
             let record = changes.last().and_then(get_upsert);
             let value = record.map(RecordValue::from);
             // The earlier override, which stays if this publication states nothing about the entry.
-            let mut previous =
-                entry.statements.temporary.clone().filter(|value| value.is_none() || options.has_different_feeds);
+            let is_record_kept = || options.has_different_feeds && !options.restored_hashes.contains(hash);
+            let mut previous = entry.statements.temporary.clone().filter(|value| value.is_none() || is_record_kept());
             match options.mode {
                 ManualMode::Update => entry.apply_update(value, has_feeds),
                 ManualMode::Replace => entry.apply_replacement(value, self.is_listed(hash)),
@@ -140,6 +140,18 @@ impl Sources<'_> {
             Effect::Changed
         })?;
         Ok((update, blocked))
+    }
+
+    /// Returns the generation that the list has been exported to, and that must get every manual change too.
+    pub fn get_next_generation(&self) -> Option<u32> {
+        self.catalog.next_generation
+    }
+
+    /// Changes the result of [`get_next_generation`](Self::get_next_generation), and no entry.
+    pub fn set_next_generation(&self, next_generation: Option<u32>) -> Result<Update, SourceError> {
+        let mut catalog = self.catalog.clone();
+        catalog.next_generation = next_generation;
+        self.rewrite_entries::<Hash>(&catalog, &[], Scope::Items, |_, _, _| Effect::Unchanged)
     }
 
     /// Returns a delete for each entry that a rollback or replacement keeps unlisted. It reads the state of every entry.

@@ -18,9 +18,13 @@ use crate::config::{NodeFile, PublisherSection, read_toml};
 use crate::durable_file::{PUBLIC_MODE, replace_file};
 use crate::reports::{RoleReport, StatusReport};
 
+const EXPORT_MARKER_NAME: &str = "exported";
+
 /// The next generation that has a publisher on this host.
 #[derive(Debug)]
 pub struct Successor {
+    /// Its number.
+    pub generation: u32,
     site: Site,
     /// The configuration files of its publishers on this host. There is at least one.
     config_paths: Vec<PathBuf>,
@@ -34,21 +38,20 @@ impl Successor {
     pub fn find(config_path: &Path, generation: u32) -> Result<Option<Self>, ApiError> {
         let find = || -> io::Result<_> {
             let previous_path = config_path.canonicalize()?;
-            let parse_number = |site: &Path| site.file_name()?.to_str()?.strip_prefix('g')?.parse::<u32>().ok();
             let Some(site) = previous_path.ancestors().nth(3).filter(|site| parse_number(site) == Some(generation))
             else {
                 return Ok(None);
             };
             let is_previous_standby = previous_path != Site::new(site).get_config_path(NodeId::new_publisher(0));
             let entries = site.with_file_name("").read_dir()?.collect::<io::Result<Vec<_>>>()?;
-            let mut later_sites: Vec<_> =
-                entries.iter().map(|entry| entry.path()).filter(|site| parse_number(site) > Some(generation)).collect();
-            later_sites.sort_by_key(|site| parse_number(site));
-            for site in later_sites.iter().map(|directory| Site::new(directory)) {
+            let sites = entries.iter().filter_map(|entry| Some((parse_number(&entry.path())?, entry.path())));
+            let mut later_sites: Vec<_> = sites.filter(|(number, _)| *number > generation).collect();
+            later_sites.sort();
+            for (generation, site) in later_sites.iter().map(|(number, directory)| (*number, Site::new(directory))) {
                 let paths = (0..MAX_PUBLISHERS).map(|index| site.get_config_path(NodeId::new_publisher(index)));
                 let config_paths: Vec<_> = paths.filter(|path| path.exists()).collect();
                 if !config_paths.is_empty() {
-                    return Ok(Some(Self { site, config_paths, previous_path, is_previous_standby }));
+                    return Ok(Some(Self { generation, site, config_paths, previous_path, is_previous_standby }));
                 }
             }
             Ok(None)
@@ -71,16 +74,27 @@ impl Successor {
         replace_file(&path, &[], PUBLIC_MODE).map_err(wrap_file_error("write", &path))
     }
 
-    /// Returns the settings of the successor's leading publisher, unless its list is known to await its export or seed.
-    pub fn find_publisher(&self) -> Result<Option<PublisherSection>, ApiError> {
-        let mut files = self.config_paths.iter().map(|path| NodeFile::read(path)).collect::<Result<Vec<_>, _>>()?;
-        // Only the host of the first publisher sees the export.
-        let mut has_list = self.is_previous_standby || self.get_export_marker().exists();
+    /// Returns whether this host shows that the successor's list has been exported or seeded.
+    pub fn has_list(&self) -> Result<bool, ApiError> {
+        let mut has_list = self.get_export_marker().exists();
         // A host that replaces another has neither that marker nor data.
         has_list |= self.site.has_trust_file() && !self.site.is_new_generation();
-        for directory in files.iter().map(|file| &file.data_directory).filter(|directory| directory.exists()) {
+        for directory in self.read_files()?.iter().map(|file| &file.data_directory).filter(|path| path.exists()) {
             has_list = has_list || has_first_version(directory).map_err(wrap_file_error("list", directory))?;
         }
+        Ok(has_list)
+    }
+
+    fn read_files(&self) -> Result<Vec<NodeFile>, ApiError> {
+        self.config_paths.iter().map(|path| NodeFile::read(path)).collect()
+    }
+
+    /// Returns the settings of the successor's leading publisher, unless its list is known to await its export or seed.
+    /// `is_recorded` states that the previous generation has saved the evidence of that list.
+    pub fn find_publisher(&self, is_recorded: bool) -> Result<Option<PublisherSection>, ApiError> {
+        let mut files = self.read_files()?;
+        // Only the host of the first publisher sees the export.
+        let has_list = is_recorded || self.is_previous_standby || self.has_list()?;
         // A publisher that has just started accepts requests before it leads.
         files.sort_by_cached_key(|file| {
             let is_listening =
@@ -91,8 +105,33 @@ impl Successor {
     }
 
     fn get_export_marker(&self) -> PathBuf {
-        self.site.directory.join("exported")
+        self.site.directory.join(EXPORT_MARKER_NAME)
     }
+}
+
+impl Site {
+    /// Fails if an earlier generation than `generation` has a publisher on this host, and no export has found this site.
+    /// That publisher may have confirmed changes since the export.
+    pub fn check_export_marker(&self, generation: u32) -> Result<(), ApiError> {
+        let directory = self.directory.canonicalize().map_err(wrap_file_error("open", &self.directory))?;
+        let has_publisher = |number| {
+            let site = Site::new(&directory.with_file_name(format!("g{number}")));
+            site.get_config_path(NodeId::new_publisher(0)).exists()
+        };
+        let is_marked = parse_number(&directory) != Some(generation) || directory.join(EXPORT_MARKER_NAME).exists();
+        match (0..generation).rev().filter(|_| !is_marked).find(|&number| has_publisher(number)) {
+            Some(number) => Err(ApiError::InvalidRequest(format!(
+                "the export was made before this host had the configuration of generation {generation}, so it may lack \
+                 changes that generation {number} has confirmed since; repeat `export --feed-state` on this host"
+            ))),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Returns the generation in the name of the directory `site`.
+fn parse_number(site: &Path) -> Option<u32> {
+    site.file_name()?.to_str()?.strip_prefix('g')?.parse().ok()
 }
 
 /// Returns the address of each publisher in the generation of the node file `config_path`.

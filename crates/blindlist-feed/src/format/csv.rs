@@ -14,6 +14,7 @@ use self::padding::PaddingRemover;
 use super::table::{Cell, ColumnLayout, MAX_COLUMN_COUNT, Role, SAMPLE_ROW_COUNT};
 use crate::collector::Collector;
 use crate::entry::{EntryBuffer, Position};
+use crate::error::quote_names;
 use crate::input::{RecordLimiter, count_newlines};
 use crate::location::{remove_quotes, trim_padding};
 use crate::{FeedFormat, RefusalReason, SkipReason};
@@ -48,7 +49,8 @@ pub(super) fn parse_records(
     let mut collector = collector.start_file(file, FeedFormat::Csv, move |rows: &[Row]| {
         let records = rows.iter().filter_map(|(_, record)| record.as_ref()).take(SAMPLE_ROW_COUNT);
         let sample: Vec<_> = records.flat_map(|record| split_cells(record, &names)).collect();
-        let layout = ColumnLayout::new(FeedFormat::Csv, settings, &names, &sample)?;
+        let layout = ColumnLayout::new(FeedFormat::Csv, settings, &names, &sample)
+            .map_err(|reason| add_possible_names(reason, header))?;
         Ok(move |(line, record): &Row, buffer: &mut EntryBuffer| {
             buffer.position = Position::at_line(*line);
             let record = record.as_ref().ok_or(SkipReason::AboveHeader);
@@ -98,6 +100,14 @@ pub(super) fn parse_records(
         }
     }
     Err(RefusalReason::Truncated { line })
+}
+
+/// Adds the line that may name the numbered columns of a refused table.
+fn add_possible_names(mut reason: RefusalReason, header: &Header) -> RefusalReason {
+    if let (RefusalReason::AmbiguousTable { columns, .. }, Some(names)) = (&mut reason, &header.possible_names) {
+        *columns = format!("{columns}, below {}, which is a comment or has too few fields", quote_names(names));
+    }
+    reason
 }
 
 fn convert_error(error: csv::Error) -> RefusalReason {

@@ -22,7 +22,7 @@ use self::row::{RowError, is_path};
 use self::vocabulary::{Keyword, is_location_type, is_time_column, parse_flag};
 pub(super) use self::vocabulary::{Role, Verdict, has_withdrawing_words, parse_threat_type};
 use crate::error::{quote_name, quote_names};
-use crate::location::{has_known_suffix, parse_url};
+use crate::location::{has_known_suffix, parse_url, trim_padding};
 use crate::settings::SettingHint;
 use crate::{ColumnName, FeedFormat, FeedSettings, RefusalReason, SkipReason};
 
@@ -162,7 +162,8 @@ impl ColumnLayout {
         column.map_or_else(|| select_role(&self.create_column(name, Role::from_name(name))), select_role)
     }
 
-    /// Refuses a file without a location column, or with an ambiguous row in `sample`. A later one is only skipped.
+    /// Refuses a file without a location column, or with an ambiguous row in `sample`. A later one is only skipped,
+    /// unless [`find_doubtful_clause`](Self::find_doubtful_clause) applies.
     fn check_sample(&self, sample: &Sample<'_>) -> Result<(), RefusalReason> {
         if !sample.rows.is_empty() && !self.columns.iter().any(|column| column.role.is_location()) {
             let hint = SettingHint::new("url_column", sample.suggest_url_column().unwrap_or("COLUMN"), "");
@@ -198,6 +199,23 @@ impl ColumnLayout {
             }
         };
         Err(sample.create_refusal(format!("column {} {cause}", quote_name(name)), Some(hint)))
+    }
+
+    /// Returns the refusal for free text that may withdraw the selected row `cells`. No column states that the row is
+    /// not a threat, so skipping it would unlist its entry without a fault.
+    fn find_doubtful_clause(&self, cells: &[Cell<'_>], line: u64) -> Option<RefusalReason> {
+        let (_, (name, value)) = (cells.iter().enumerate()).find(|(index, (name, value))| {
+            self.get_role(*index, name, true).has_doubtful_clause(trim_padding(value))
+        })?;
+        Some(RefusalReason::AmbiguousTable {
+            cause: format!(
+                "column {} may withdraw rows, and has the value {} in line {line} (`*` stands for any)",
+                quote_name(name),
+                quote_name(value)
+            ),
+            columns: quote_names(cells.iter().map(|(name, _)| name)),
+            hint: Some(SettingHint::new("row_filter", name, "=VALUES_TO_LIST")),
+        })
     }
 }
 

@@ -167,6 +167,12 @@ fn withdrawal_wins_unless_the_listing_is_certainly_newer() {
         ("20122025", "20012026", false),
         ("12312025", "01012026", false),
         ("310120260900", "010220260900", false),
+        ("3101260900", "1002260900", false),
+        ("1231250900", "101260900", false),
+        ("3101202609", "1002202609", false),
+        ("3012026090000", "1022026090000", false),
+        ("1002260900", "1001260900", true),
+        ("1802009000", "1801120900", true),
         ("2026-01-01", "0000-00-00 00:00:00", false),
         ("2026-01-01", "0001-01-01T00:00:00Z", false),
         ("2026-01-01", "1970-01-01T00:00:00Z", false),
@@ -177,6 +183,15 @@ fn withdrawal_wins_unless_the_listing_is_certainly_newer() {
     ] {
         let feed =
             format!("domain,action,date\nb.test,block,\na.test,block,{block_time}\na.test,unblock,{unblock_time}\n");
+        assert_eq!(is_listed(&feed, "a.test"), expected, "{feed}");
+    }
+}
+
+#[test]
+fn unix_times_that_equal_dates_keep_their_order_if_most_others_are_no_dates() {
+    for (other_time, expected) in [("1800000000", true), ("1701260900", false)] {
+        let rows = format!("b.test,block,{other_time}\n").repeat(2);
+        let feed = format!("domain,action,date\n{rows}a.test,block,1802000000\na.test,unblock,1801120900\n");
         assert_eq!(is_listed(&feed, "a.test"), expected, "{feed}");
     }
 }
@@ -239,6 +254,47 @@ fn category_with_a_withdrawing_clause_needs_a_row_filter() {
 }
 
 #[test]
+fn withdrawal_with_a_remark_is_certain_only_with_a_reference() {
+    let format_feed = |category| format!("domain,category\nb.test,kit\na.test,kit\na.test,{category}\n");
+    for category in ["removed (ticket 7)", "FP (case 7)", "false positive [ticket 7]", "benign - see ticket 7"] {
+        assert!(!is_listed(&format_feed(category), "a.test"), "{category}");
+        let message = get_refusal(format_feed(category).replace("category", "notes")).to_string();
+        assert!(message.contains("row_filter"), "{category}");
+    }
+    for (category, is_cancelling) in [
+        ("whitelisted (no)", false),
+        ("withdrawn (0)", false),
+        ("false positive (not accepted)", false),
+        ("legitimate (compromised)", false),
+        ("cleared (2025); phishing (2026)", false),
+        ("false positive (no longer hosted)", true),
+        ("removed: reviewed by the owner", true),
+    ] {
+        assert!(get_refusal(format_feed(category)).to_string().contains("row_filter"), "{category}");
+        let import = import_with_settings(format_feed(category), "row_filter = ['category=kit']").unwrap();
+        assert_eq!(import.changes.len(), if is_cancelling { 1 } else { 2 }, "{category}");
+    }
+    assert!(is_listed(&format_feed("whitelisted: no"), "a.test"));
+    for title in ["Safe - Login", "harmless: 60", "Allow (1)"] {
+        assert!(is_listed(&format_feed(title).replace("category", "title"), "a.test"), "{title}");
+    }
+}
+
+#[test]
+fn doubtful_clause_after_the_first_thousand_rows_needs_a_row_filter() {
+    for column in ["category", "notes"] {
+        let csv = format!("domain,{column}\n{}a.test,phishing; whitelisted: never\n", "b.test,kit\n".repeat(1100));
+        let late_object = format!("{{\"domain\":\"a.test\",\"{column}\":\"phishing; whitelisted: never\"}}\n");
+        for feed in [csv, "{\"domain\":\"b.test\"}\n".repeat(1100) + &late_object] {
+            let message = get_refusal(&feed).to_string();
+            assert!(message.contains("row_filter") && message.contains("in line 110"), "{message}");
+            let import = import_with_settings(&feed, &format!("row_filter = ['{column}=*']")).unwrap();
+            assert_expressions(&import, &["a.test/", "b.test/"]);
+        }
+    }
+}
+
+#[test]
 fn machine_below_a_wildcard_suffix_is_listed() {
     let import = import_list("ec2-192-0-2-1.compute-1.amazonaws.com\neu-west-1.compute.amazonaws.com\nb.test\n");
     assert_expressions(&import, &["ec2-192-0-2-1.compute-1.amazonaws.com/", "b.test/"]);
@@ -258,8 +314,7 @@ fn known_issue_308_host_with_a_slash_and_a_threat_label() {
 }
 
 #[test]
-#[should_panic(expected = "2 refusals lack the names of the header")]
-fn known_issue_315_unknown_header_that_is_a_comment_or_has_too_few_fields() {
+fn refusal_shows_an_unknown_header_that_is_a_comment_or_has_too_few_fields() {
     let messages = ["# Adresse\tTyp\tNummer", "Adresse\tTyp"]
         .map(|header| get_refusal(format!("{header}\nhttps://a.test/x\tBetrug\t1\nb.test\tBetrug\t2\n")).to_string());
     let count = messages.iter().filter(|message| !message.contains(r#"["Adresse", "#)).count();
@@ -282,11 +337,4 @@ fn known_issue_314_deep_wildcard() {
 #[should_panic(expected = "the withdrawn row is listed")]
 fn known_issue_314_withdrawal_in_unknown_words() {
     assert!(!is_listed("domain,Befund\na.test,Fehlalarm\nb.test,Betrug\n", "a.test"), "the withdrawn row is listed");
-}
-
-#[test]
-#[should_panic(expected = "the withdrawn row is listed")]
-fn known_issue_1006_ten_digits_that_start_with_the_day() {
-    let feed = "domain,action,date\nb.test,block,\na.test,block,3101260900\na.test,unblock,1002260900\n";
-    assert!(!is_listed(feed, "a.test"), "the withdrawn row is listed");
 }

@@ -69,6 +69,14 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
     ]
 }
 
+/// Returns operations with rollbacks before and while host 0 is allowlisted, which few random sequences have.
+fn generate_hidden_rollbacks() -> impl Strategy<Value = Vec<Operation>> {
+    let generate_rollbacks = || vec(any::<prop::sample::Index>().prop_map(Operation::Rollback), 1..3);
+    (vec(generate_operation(), 1..8), generate_rollbacks(), generate_rollbacks()).prop_map(|(start, before, during)| {
+        [start, before, vec![Operation::Allow(0)], during, vec![Operation::Disallow(0)]].concat()
+    })
+}
+
 #[derive(Clone, Copy, Default)]
 struct HostModel {
     feeds: [Option<usize>; 2],
@@ -202,22 +210,38 @@ fn run_operation(publisher: &mut Publisher, operation: Operation, history: &[Sna
     }
 }
 
+fn compare_with_model(first_list: &Contents, operations: Vec<Operation>) -> Result<(), TestCaseError> {
+    let (mut publisher, changes) = (Publisher::with_capacity(100), create_upserts(first_list));
+    submit_edit(&publisher, |_| Ok(Update { changes, ..Update::default() }));
+    let create_host = |index| HostModel { first_list: first_list.get(&index).copied(), ..HostModel::default() };
+    let (mut hosts, mut history) = (std::array::from_fn(create_host), Vec::new());
+    let is_empty = |hosts: &[HostModel]| hosts.iter().all(|host| host.get_listed_value().is_none());
+    for operation in operations {
+        let previous_hosts = hosts;
+        history.push((hosts, publisher.get_version()));
+        hosts.iter_mut().enumerate().for_each(|(index, host)| host.apply_operation(index, &operation, &history));
+        // The guard refuses a reset that empties the list.
+        if matches!(operation, Operation::Reset) && is_empty(&hosts) && !is_empty(&previous_hosts) {
+            hosts = previous_hosts;
+        }
+        run_operation(&mut publisher, operation, &history);
+        let expected = (0..HOST_COUNT).filter_map(|index| Some(create_record(index, hosts[index].get_listed_value()?)));
+        prop_assert_eq!(publisher.list_records(), expected.collect());
+    }
+    Ok(())
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::with_cases(200) })]
 
     #[test]
     fn list_equals_the_model_after_every_command(first_list in generate_contents(), operations in vec(generate_operation(), 1..30)) {
-        let (mut publisher, changes) = (Publisher::with_capacity(100), create_upserts(&first_list));
-        submit_edit(&publisher, |_| Ok(Update { changes, ..Update::default() }));
-        let mut hosts = std::array::from_fn(|index| HostModel { first_list: first_list.get(&index).copied(), ..HostModel::default() });
-        let mut history = Vec::new();
-        for operation in operations {
-            history.push((hosts, publisher.get_version()));
-            hosts.iter_mut().enumerate().for_each(|(index, host)| host.apply_operation(index, &operation, &history));
-            run_operation(&mut publisher, operation, &history);
-            let expected = (0..HOST_COUNT).filter_map(|index| Some(create_record(index, hosts[index].get_listed_value()?)));
-            prop_assert_eq!(publisher.list_records(), expected.collect());
-        }
+        compare_with_model(&first_list, operations)?;
+    }
+
+    #[test]
+    fn list_equals_the_model_after_rollbacks_of_an_allowlisted_entry(first_list in generate_contents(), operations in generate_hidden_rollbacks()) {
+        compare_with_model(&first_list, operations)?;
     }
 }
 

@@ -236,7 +236,7 @@ fn entries_of_feeds_below_an_allowed_host_are_found() {
     publisher.update_feed("b", "||b.shop.example^\n");
     publisher.update_feed("c", r#"[{"url":"https:\/\/SHOP.example\/c"}]"#);
     publisher.update_feed("d", "id,url,detail\n1,shop.example/d,kit\n");
-    let entries = publisher.watcher.find_narrower_entries(&["shop.example".into()]).unwrap();
+    let entries = publisher.watcher.find_narrower_entries(&["shop.example".into()], false).unwrap();
     assert_eq!(entries, ["b.shop.example/", "shop.example/a", "shop.example/c", "shop.example/d"]);
 }
 
@@ -246,8 +246,30 @@ fn entries_below_an_allowed_host_are_found_in_two_columns_and_in_a_long_line() {
     publisher.update_feed("a", "host,path\nshop.example,/a\n");
     let padding = " ".repeat(blindlist_url::MAX_URL_BYTES);
     publisher.update_feed("b", format!(r#"["other.example",{padding}"shop.example/b"]"#));
-    let entries = publisher.watcher.find_narrower_entries(&["shop.example".into()]).unwrap();
+    let entries = publisher.watcher.find_narrower_entries(&["shop.example".into()], false).unwrap();
     assert_eq!(entries, ["shop.example/a", "shop.example/b"]);
+}
+
+#[test]
+fn search_below_an_allowed_host_fails_while_a_feed_lists_entries_that_its_file_lacks() {
+    for fault in ["missing", "shrunk", "outdated", "ok"] {
+        let publisher = Publisher::new();
+        publisher.update_feed("feed", format_hosts("a", 0..100));
+        publisher.update_feed("feed", "shop.example/kit\n".to_owned() + &format_hosts("a", 0..110));
+        // No poll precedes the search.
+        match fault {
+            "missing" => fs::remove_file(publisher.get_directory().join("feed")).unwrap(),
+            "shrunk" => publisher.write_file("feed", format_hosts("a", 0..50)),
+            "outdated" => publisher.write_file("feed", format_hosts("a", 0..100)),
+            _ => publisher.write_file("feed", format_hosts("a", 0..110)),
+        }
+        let result = publisher.watcher.find_narrower_entries(&["shop.example".into()], false);
+        assert_eq!(publisher.is_listed("shop.example/kit"), fault != "ok", "fault={fault}");
+        match result {
+            Ok(entries) => assert!(entries.is_empty() && fault == "ok", "fault={fault}"),
+            Err(failure) => assert!(failure.to_string().contains(&format!("searched: {fault}")), "{failure}"),
+        }
+    }
 }
 
 #[test]
@@ -255,6 +277,6 @@ fn entries_below_an_allowed_host_are_found_in_two_columns_and_in_a_long_line() {
 fn known_issue_307_published_entry_below_an_allowed_host_is_found() {
     let publisher = Publisher::new();
     publisher.publish_text("shop.example/kit\n", create_options(ManualMode::Update)).unwrap();
-    let entries = publisher.watcher.find_narrower_entries(&["shop.example".into()]).unwrap();
+    let entries = publisher.watcher.find_narrower_entries(&["shop.example".into()], false).unwrap();
     assert!(!entries.is_empty(), "the published entry is not found");
 }

@@ -68,6 +68,7 @@ pub fn create_options(mode: ManualMode) -> ManualOptions {
         is_rolling_window: false,
         is_forwarded: false,
         has_different_feeds: false,
+        restored_hashes: Default::default(),
         files: Vec::new(),
     }
 }

@@ -5,9 +5,11 @@ use std::fs::{self, File};
 use std::io::{BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use blindlist_api::local_socket::write_message;
+use blindlist_api::publisher_api::{Command, send_command};
 use blindlist_deploy::config::{NodeFile, read_toml};
 use blindlist_deploy::durable_file::{PUBLIC_MODE, replace_file};
 use blindlist_deploy::site::Successor;
@@ -82,12 +84,27 @@ pub struct ExportLine<'a> {
 /// The start of a seed file of any format version.
 const SEED_FILE_PREFIX: &[u8] = b"blindlist seed ";
 
+/// The longest wait for the version that names the next generation.
+const FORWARDING_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Makes the publisher of `config_path` save that the next generation exists, so that this outlasts its host.
+fn start_forwarding(config_path: &Path) -> Result<()> {
+    let Some(section) = NodeFile::read(config_path)?.publisher else { return Ok(()) };
+    send_command(&section.api_socket, &Command::StartForwarding, FORWARDING_TIMEOUT)
+        .context("the publisher has not recorded the next generation")
+}
+
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let stores = arguments.stores.open_stores()?;
     if let (Some(path), Some(_)) = (&arguments.stores.config, &arguments.feed_state)
         && let Some(successor) = Successor::find(path, stores.trust.generation().number)?
     {
         successor.mark_export()?;
+        match start_forwarding(path) {
+            // A generation that can save no version must stay exportable. Its publisher records the marker later.
+            Err(error) if arguments.version.is_some() => print_progress(format_args!("warning: {error:#}")),
+            result => result.context("the export could lack later changes; repeat it, or pass --version")?,
+        }
     }
     let number = match (arguments.version, &arguments.stores.config) {
         (None, Some(path)) => Some(confirm_newest_version(&NodeFile::read(path)?, &stores)?),

@@ -51,6 +51,11 @@ pub enum Command {
         #[command(flatten)]
         size: SizeArguments,
     },
+    /// Confirm changes without the next generation, once that is retired and its site is removed
+    EndForwarding {
+        #[command(flatten)]
+        write: WriteArguments,
+    },
 }
 
 pub fn run(command: Command) -> Result<ExitCode> {
@@ -77,6 +82,9 @@ pub fn run(command: Command) -> Result<ExitCode> {
             accept_size: None,
             size_overrides: size.get_overrides(),
         }),
+        Command::EndForwarding { write } => {
+            write.run_command(|dry_run| publisher_api::Command::EndForwarding { dry_run })
+        }
     }?;
     Ok(ExitCode::SUCCESS)
 }

@@ -141,6 +141,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         rolling_window: options.settings.rolling_window,
         is_forwarded: false,
         has_different_feeds: false,
+        restored_count: None,
         files,
     };
     let mode = if arguments.update { ManualMode::Update } else { ManualMode::Replace };

@@ -7,12 +7,13 @@ use std::time::{Duration, Instant};
 use blindlist_api::ApiError;
 use blindlist_api::publisher_api::{AllowResult, Command, PublishOptions, Request, send_command, send_publication};
 use blindlist_deploy::config::PublisherSection;
-use blindlist_deploy::site::Successor;
 use blindlist_runtime::lock;
-use blindlist_sources::{Failure, FeedDigests, FeedWatcher, ListEditor, RollbackState};
+use blindlist_sources::{EditContext, Failure, FeedDigests, FeedWatcher, ListEditor, RollbackState};
 use blindlist_table::Change;
 use serde::Deserialize;
 use serde_json::{Value, json};
+
+use super::next_generation::describe_missing_site;
 
 pub(super) struct RequestForwarder {
     pub config_path: PathBuf,
@@ -29,18 +30,27 @@ impl RequestForwarder {
     pub fn run_request(
         &self,
         request: Request,
+        context: EditContext,
         apply_request: impl FnOnce(Request) -> Result<Value, Failure>,
     ) -> Result<Value, Failure> {
         let (is_write, depends_on_feeds) = match &request {
             Request::Publish(header, ..) => (!header.dry_run, header.replace),
+            Request::Command(Command::EndForwarding { .. }) => (false, false),
             Request::Command(command) => {
                 (json!(command)["dry_run"] == false, matches!(command, Command::AcceptEntry { .. }))
             }
         };
-        let successor = is_write.then(|| Successor::find(&self.config_path, self.generation)).transpose();
-        let Some(successor) = successor.map_err(|error| Failure::Unavailable(error.to_string()))?.flatten() else {
+        if !is_write {
             return apply_request(request);
+        }
+        let Some(successor) = self.find_successor()? else {
+            let result = apply_request(request);
+            if let Ok(_) | Err(Failure::NothingToChange(_)) = result {
+                self.check_next_generation(None, &result)?;
+            }
+            return result;
         };
+        self.record_successor(&successor, context)?;
         // A rollback, replacement or acceptance affects only the reports that its publisher has imported.
         let digests = depends_on_feeds.then(|| self.watcher.poll_feed_digests()).transpose()?;
 
@@ -57,6 +67,7 @@ impl RequestForwarder {
             result @ (Ok(_) | Err(Failure::NothingToChange(_))) => result,
             Err(failure) => return Err(failure),
         };
+        let is_recorded = self.check_next_generation(Some(successor.generation), &result)?;
         let request = self.convert_request(request, previous_overrides)?;
         let completion = Arc::new(OnceLock::new());
         let previous_request = last_request.replace(Arc::clone(&completion));
@@ -68,7 +79,7 @@ impl RequestForwarder {
             previous_request.wait();
         }
         // An export that starts after this test has the change.
-        let outcome = successor.find_publisher().and_then(|section| {
+        let outcome = successor.find_publisher(is_recorded).and_then(|section| {
             section.map_or(Ok(Outcome::Unchanged), |section| send_request(section, &request, digests, deadline))
         });
         completion.get_or_init(|| ());
@@ -85,8 +96,26 @@ impl RequestForwarder {
             (result, Err(error)) => Err(Failure::Unavailable(format!(
                 "generation {generation} has {}, but the next one has not confirmed it ({error}); repeat the command \
                  once its publisher runs on this host and can accept it",
-                result.map_or_else(|failure| format!("nothing to change ({failure})"), |_| "saved the change".into())
+                describe_result(&result)
             ))),
+        }
+    }
+
+    /// Returns whether the `local_generation` on this host is the recorded one, and fails if it cannot reach that.
+    /// It must follow the request that has `result`, since a publisher may lack the newest version until then.
+    fn check_next_generation(
+        &self,
+        local_generation: Option<u32>,
+        result: &Result<Value, Failure>,
+    ) -> Result<bool, Failure> {
+        match self.get_next_generation()? {
+            Some(number) if local_generation.is_none_or(|local| local > number) => Err(Failure::Unavailable(format!(
+                "generation {} has {}, but cannot forward it to {}; then repeat the command",
+                self.generation,
+                describe_result(result),
+                describe_missing_site(number)
+            ))),
+            number => Ok(number == local_generation),
         }
     }
 
@@ -107,15 +136,22 @@ impl RequestForwarder {
             }
             // The next generation may have feeds that exceed the `max_records` of this one.
             Request::Publish(mut header, mut changes, state) if header.replace => {
-                // The last change of a hash takes effect.
+                let guard = header.guard.get_or_insert_default();
+                // A request that is itself forwarded already starts with such deletes.
+                let restored_count = guard.restored_count.unwrap_or(0) + previous_overrides.len();
+                (guard.is_forwarded, guard.restored_count) = (true, Some(restored_count).filter(|count| *count > 0));
                 changes.splice(..0, previous_overrides);
                 changes.extend(self.editor.query_list(|sources| sources.list_temporary_deletes())?);
-                (header.change_count, header.guard.get_or_insert_default().is_forwarded) = (changes.len() as u64, true);
+                header.change_count = changes.len() as u64;
                 Request::Publish(header, changes, state)
             }
             request => request,
         })
     }
+}
+
+fn describe_result(result: &Result<Value, Failure>) -> String {
+    result.as_ref().map_or_else(|failure| format!("nothing to change ({failure})"), |_| "saved the change".into())
 }
 
 /// What the next generation has done with a request.

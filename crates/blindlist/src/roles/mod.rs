@@ -6,6 +6,7 @@
 mod forwarding;
 mod health;
 mod metrics;
+mod next_generation;
 mod operator;
 mod publisher;
 mod publisher_requests;

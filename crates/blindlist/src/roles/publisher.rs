@@ -78,13 +78,15 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
     // An update may delete every record and add as many.
     let max_change_count = 2 * generation.max_records;
     let uploads = UploadLimit::new(MAX_UPLOADS);
-    let forwarder = RequestForwarder {
+    let forwarder = Arc::new(RequestForwarder {
         config_path: process.config_path.clone(),
         generation: generation.number,
         editor: editor.clone(),
         watcher: Arc::clone(&watcher),
         last_request: Mutex::default(),
-    };
+    });
+    let polled_forwarder = Arc::clone(&forwarder);
+    spawn_thread("successor-watcher", move || polled_forwarder.watch_successor(interval))?;
     let handler = RequestHandler {
         uploads,
         forwarder,

@@ -27,7 +27,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct RequestHandler {
     pub uploads: UploadLimit,
-    pub forwarder: RequestForwarder,
+    pub forwarder: Arc<RequestForwarder>,
     pub editor: ListEditor,
     pub watcher: Arc<FeedWatcher>,
     pub has_feed_directory: bool,
@@ -45,7 +45,7 @@ impl RequestHandler {
         let request = read_request(&mut BufReader::new(self.uploads.create_reader(connection)), self.max_change_count);
         let _guard = connection.begin_request();
         let result = match request {
-            Ok(request) => self.forwarder.run_request(request, |request| match request {
+            Ok(request) => self.forwarder.run_request(request, context.clone(), |request| match request {
                 Request::Publish(header, changes, state) => self.publish_changes(header, changes, state, context),
                 Request::Command(command) => self.run_command(command, context),
             }),
@@ -62,7 +62,7 @@ impl RequestHandler {
     fn publish_changes(
         &self,
         header: RequestHeader,
-        changes: Vec<Change>,
+        mut changes: Vec<Change>,
         rollback_state: Option<RollbackState>,
         context: EditContext,
     ) -> Result<Value, Failure> {
@@ -72,6 +72,10 @@ impl RequestHandler {
             RequestHeader { rollback: true, .. } => ManualMode::Rollback,
         };
         let guard = header.guard.unwrap_or_default();
+        let restored_count = guard.restored_count.unwrap_or(0);
+        if restored_count > changes.len() {
+            return Err(Failure::Refused(format!("restored_count is {restored_count}, which exceeds change_count")));
+        }
         let options = ManualOptions {
             mode,
             rollback_state: rollback_state.map(Arc::new),
@@ -81,6 +85,7 @@ impl RequestHandler {
             is_rolling_window: guard.rolling_window,
             is_forwarded: guard.is_forwarded,
             has_different_feeds: guard.has_different_feeds,
+            restored_hashes: changes.drain(..restored_count).map(|change| change.hash()).collect(),
             files: guard.files,
         };
         let context = EditContext { dry_run: header.dry_run, ..context };
@@ -99,7 +104,7 @@ impl RequestHandler {
                     self.editor.edit_list(create_context(dry_run), move |sources| sources.allow_urls(&urls))?;
                 self.watcher.refresh_held_entries();
                 // A `Failure` would keep the saved change from the next generation.
-                let entries = self.watcher.find_narrower_entries(&arguments);
+                let entries = self.watcher.find_narrower_entries(&arguments, dry_run);
                 let search_error = entries.as_ref().err().map(Failure::to_string);
                 json!(AllowResult { report, not_listed, still_listed: entries.unwrap_or_default(), search_error })
             }
@@ -123,6 +128,8 @@ impl RequestHandler {
                 let overrides = select_overrides(accept_size == Some(true), size_overrides);
                 json!(self.watcher.reset_list(create_context(dry_run), overrides)?)
             }
+            Command::StartForwarding => json!(self.forwarder.start_forwarding(create_context(false))?),
+            Command::EndForwarding { dry_run } => json!(self.forwarder.end_forwarding(create_context(dry_run))?),
             Command::GetAllowlist => json!(self.editor.query_list(|sources| Ok(sources.list_allowlist()))?),
             Command::GetStatus => {
                 let report = self.watcher.read_report()?;

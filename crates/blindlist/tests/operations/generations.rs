@@ -125,10 +125,10 @@ fn accepted_feed_stays_in_a_generation_that_does_not_see_its_file() {
 #[test]
 fn repeated_command_reaches_the_generation_that_missed_it() {
     let rehearsal = start_generations([1, 1]);
-    let script = "write_feed bit.ly; echo other.example >feeds/b.txt; poll_feeds g1; poll_feeds g2; rm feeds/b.txt
+    let script = "write_feed bit.ly; echo other.example >feeds/b.txt; poll_feeds g1; poll_feeds g2
         run_command g1 publish --update <(printf 'op,url\ndelete,listed-2.example\ndelete,listed-3.example\n')
         run_command g1 allow listed-{1,2}.example
-        site=g2 stop_nodes publisher";
+        rm feeds/b.txt; site=g2 stop_nodes publisher";
     run_script(&rehearsal, script).expect_exit_code(0);
     let commands = [
         "allow --remove listed-1.example",
@@ -192,6 +192,30 @@ fn change_during_a_replacement_follows_it_in_both_generations() {
         wait $second_pid"#;
     run_script(&rehearsal, script).expect_exit_code(0);
     expect_equal_lists(&rehearsal, 5001);
+}
+
+#[test]
+fn change_is_not_confirmed_without_the_site_of_the_next_generation_until_forwarding_ends() {
+    let rehearsal = start_generations([1, 1]);
+    let run_command = |command: &str| run_script(&rehearsal, &format!("run_command g1 {command}"));
+    run_command("feeds end-forwarding").expect_error("generation 2 has a site on this host");
+    run_script(&rehearsal, "site=g2 stop_nodes publisher; mv publisher/g2 g2.removed").expect_exit_code(0);
+    // The first version precedes the export, and a rollback does not restore that.
+    let rollback = "rollback --to 1 --store-directory a/data/g1/a-store-0/data";
+    for command in [rollback, "allow listed-1.example", "allow --remove other.example", "feeds reset"] {
+        run_command(command).expect_error("generation 2, which has no site on this host");
+    }
+    assert_eq!(run_command("export").expect_exit_code(0).stdout.lines().count(), 5000);
+    run_command("feeds end-forwarding --dry-run").expect_exit_code(0);
+    run_command("allow listed-1.example").expect_error("feeds end-forwarding");
+    run_command("feeds end-forwarding").expect_exit_code(0);
+    run_command("allow listed-1.example").expect_exit_code(0);
+    // A publisher records a next generation whose export it has missed, as after an upgrade.
+    let script = "mv g2.removed publisher/g2; poll_feeds g1; run_command g1 allow listed-2.example";
+    run_script(&rehearsal, script).expect_error("but the next one has not");
+    run_script(&rehearsal, "mv publisher/g2 g2.removed; run_command g1 allow listed-2.example")
+        .expect_error("generation 2, which has no site on this host");
+    run_script(&rehearsal, "mv g2.removed publisher/g2").expect_exit_code(0);
 }
 
 #[test]

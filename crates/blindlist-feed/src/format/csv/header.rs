@@ -15,6 +15,8 @@ pub(in crate::format) struct Header {
     /// A column without a name has its number, from 1.
     pub(super) names: Vec<String>,
     pub(super) location_index: usize,
+    /// Without a header line, the fields of a comment or short line above the rows. They may be names or a title.
+    pub(super) possible_names: Option<Vec<String>>,
 }
 
 impl Header {
@@ -22,7 +24,17 @@ impl Header {
         for (number, name) in (1..).zip(&mut names).filter(|(_, name)| name.is_empty()) {
             *name = format!("{number}");
         }
-        Self { line, delimiter, names, location_index }
+        Self { line, delimiter, names, location_index, possible_names: None }
+    }
+
+    /// Sets `possible_names` from the start of the file, `prefix`.
+    pub fn with_possible_names(self, prefix: &str) -> Self {
+        let lines = prefix.lines().map(|line| trim_padding(line).trim_start_matches(['#', ' ']));
+        let records = lines.filter(|text| !text.is_empty()).map(|text| split_record(text, self.delimiter));
+        let is_row =
+            |fields: &Vec<String>| fields.len() > 1 && fields.get(self.location_index).is_some_and(is_location);
+        let fields = records.take_while(|fields| !is_row(fields)).last();
+        Self { possible_names: fields.filter(|fields| self.line == 0 && fields.len() > 1), ..self }
     }
 
     /// Parses `text`, which may be a comment, if it has several columns and names `url_column` or a location column.

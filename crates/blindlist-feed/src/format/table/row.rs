@@ -54,7 +54,13 @@ impl<'a> Row<'a> {
 
 impl ColumnLayout {
     pub fn add_row(&self, cells: &[Cell<'_>], buffer: &mut EntryBuffer) -> Result<(), SkipReason> {
-        let row = self.read_row(cells).map_err(|error| error.reason)?;
+        let row = self.read_row(cells).map_err(|error| error.reason).inspect_err(|reason| {
+            if *reason == SkipReason::UnknownVerdict
+                && let Some(refusal) = self.find_doubtful_clause(cells, buffer.position.line)
+            {
+                buffer.refuse_import(refusal);
+            }
+        })?;
         let time = self.read_time(cells, row.verdict > Verdict::Threat);
         if row.verdict > Verdict::Threat {
             if row.verdict > Verdict::Inactive {
@@ -123,6 +129,7 @@ impl ColumnLayout {
                     row.verdict = row.verdict.max(Verdict::Inactive);
                 }
                 Some(verdict) => row.verdict = row.verdict.max(verdict),
+                None if !is_selected && role.is_unselected_withdrawal(value) => row.verdict = Verdict::Benign,
                 None => unknown_verdict_column = unknown_verdict_column.or(Some(&**name)),
             }
             if !value.is_empty() {

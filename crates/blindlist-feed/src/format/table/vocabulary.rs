@@ -132,13 +132,38 @@ impl Role {
         self <= Self::Address
     }
 
+    /// Returns whether `value` is free text with a clause that may withdraw its row, or may be only a remark.
+    pub fn has_doubtful_clause(self, value: &str) -> bool {
+        matches!(self, Self::Type | Self::ThreatType | Self::Category | Self::Unknown)
+            && self.parse_verdict(value).is_none()
+            && Verdict::from_value(value).is_none()
+            && (has_withdrawing_clause(value) || split_remark(value).is_some())
+    }
+
+    /// Returns whether `value`, in a row that the row filter rejects, cancels other rows although it is doubtful.
+    /// The filter has decided that the row is no listing, so only a remark that contradicts the withdrawal counts.
+    pub fn is_unselected_withdrawal(self, value: &str) -> bool {
+        let is_denial =
+            |word: &str| NEGATIONS.contains(&word) || parse_flag(word) == Some(false) || is_threat_word(word);
+        matches!(self, Self::Type | Self::ThreatType | Self::Category)
+            && split_remark(value).is_some_and(|(words, remark)| {
+                // These may describe the site and not the report, as in `legitimate (compromised)`.
+                let is_description = matches!(Keyword::new(words).as_str(), "legitimate" | "legit" | "good");
+                let remark = remark.to_ascii_lowercase().replace("no longer", "");
+                !is_description && !list_words(&remark).any(is_denial)
+            })
+    }
+
     /// Returns what `value` says about its row, or `None` if it may withdraw the row and is not understood.
     pub fn parse_verdict(self, value: &str) -> Option<Verdict> {
         let from_flag = |is_threat| if is_threat { Verdict::Threat } else { Verdict::Benign };
         let is_unset = || matches!(value, "" | "-") || parse_flag(value) == Some(false);
         match self {
             Self::ThreatType if ThreatType::ALL.iter().any(|name| name.as_str() == value) => Some(Verdict::Threat),
-            Self::Type | Self::ThreatType | Self::Category if is_withdrawal_with_remark(value) => Some(Verdict::Benign),
+            Self::Type | Self::ThreatType | Self::Category if is_withdrawal_with_reference(value) => {
+                Some(Verdict::Benign)
+            }
+            Self::Type | Self::ThreatType | Self::Category if split_remark(value).is_some() => None,
             Self::Verdict | Self::Type | Self::ThreatType | Self::Category
                 if list_negated_words(value).next().is_some() =>
             {
@@ -156,7 +181,7 @@ impl Role {
             Self::PossibleWithdrawal if !is_unset() => None,
             Self::Unknown if Verdict::from_value(value) > Some(Verdict::Threat) => None,
             Self::Unknown if value.len() <= MAX_NEGATED_VERDICT_BYTES && has_negated_threat(value) => None,
-            Self::Unknown if has_withdrawing_clause(value) => None,
+            Self::Unknown if has_withdrawing_clause(value) || is_withdrawal_with_reference(value) => None,
             _ => Some(Verdict::Threat),
         }
     }
@@ -233,13 +258,30 @@ fn has_withdrawing_clause(text: &str) -> bool {
     })
 }
 
-/// Returns whether `value` is a withdrawal and one remark that names no threat, such as `false positive (ticket 7)`.
-fn is_withdrawal_with_remark(value: &str) -> bool {
-    value.strip_suffix(')').and_then(|value| value.split_once('(')).is_some_and(|(words, remark)| {
-        Verdict::from_value(words.trim_end()) > Some(Verdict::Threat)
-            && has_withdrawing_clause(words)
-            && !remark.contains(['(', ')'])
-            && !remark.split([' ', ',', ';', ':']).any(|word| is_threat_word(Keyword::new(word).as_str()))
+/// Splits a `value` that starts with a withdrawal, such as `removed (ticket 7)` or `benign: see above`, before the rest.
+fn split_remark(value: &str) -> Option<(&str, &str)> {
+    let index = value.find(['(', '[', ':']).into_iter().chain(value.find(" - ")).min()?;
+    let (words, remark) = value.split_at(index);
+    // `whitelisted: false` is a member of embedded data, and `safe://` starts a URL.
+    let is_member = remark.strip_prefix(':').is_some_and(|text| text.starts_with('/') || is_unset_member(text));
+    (Verdict::from_value(words.trim_end()) > Some(Verdict::Threat) && !is_member).then_some((words, remark))
+}
+
+fn is_unset_member(text: &str) -> bool {
+    list_words(text).next().is_none_or(|word| parse_flag(word) == Some(false))
+}
+
+fn list_words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty())
+}
+
+/// Returns whether `value` is a withdrawal and a remark that cannot deny it, such as `false positive (ticket 7)`.
+fn is_withdrawal_with_reference(value: &str) -> bool {
+    let is_label = |word| matches!(Keyword::new(word).as_str(), "ticket" | "case" | "issue" | "id" | "ref" | "see");
+    let is_number = |word: &str| word.bytes().all(|byte| byte.is_ascii_digit());
+    split_remark(value).is_some_and(|(_, remark)| {
+        list_words(remark).next().is_some_and(is_label)
+            && list_words(remark).all(|word| is_label(word) || is_number(word))
     })
 }
 

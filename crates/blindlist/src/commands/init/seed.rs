@@ -69,6 +69,7 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
     if let Some(path) = &arguments.feed_state {
         contents.metadata_changes =
             read_feed_state(path, summary).with_context(|| format!("cannot use {}", path.display()))?;
+        site.check_export_marker(trust.generation().number)?;
     }
     // Versions may have followed an earlier seed file, and their numbers must not name this list.
     let (generation, is_first_seed) = (trust.generation(), site.is_new_generation());
