@@ -18,11 +18,15 @@ vouch for.
 `abandoned_history_that_shares_its_numbers_moves_no_other_node`; the scenarios `old_disk_after_restore`, `returning_store_discards_saved_versions` and
 `store_returns_after_restore`.
 
-**Cost.** A disk that is older than the backup, or that missed a restore for longer than the retention, must be erased too. One case stays
-undecidable: an earlier release made the restore, its publisher's clock was behind the lost one's, the linking certificates are pruned, and the disk
+**Cost.** A disk that is older than the backup is set aside too.
+
+**Open.** One case stays undecidable: an earlier release made the restore, its publisher's clock was behind the lost one's, the linking certificates are pruned, and the disk
 returns while no store vouches. The returning snapshot then has the higher number and epoch and no known parent, exactly like that of
 the one current disk among old ones, which the others must take
-(`known_issue_101_unlinked_disk_from_before_a_restore_without_a_jump_moves_no_other_node`).
+(`known_issue_101_unlinked_disk_from_before_a_restore_without_a_jump_moves_no_other_node`). P3 covers that other case: one store of the operator has
+been down, a second one and the publisher have old disks, and the other operator denies the later versions. So any rule that refuses the snapshot fails
+`only_current_disk_keeps_its_versions_although_no_certificate_links_them`. The first [cold start](bug-889-late-workers-reuse-number.md) of this release
+ends the risk, because its jump skips the numbers of the lost history.
 
 **Failed attempts.** The first version counted a late download of older, unlinked certificates as a conflict, so that an empty node could exit while
 it refilled. `seed_file_or_empty_disk_refills_one_store_across_a_restore_without_another_jump` found that before it was merged.

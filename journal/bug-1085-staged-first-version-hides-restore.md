@@ -6,8 +6,10 @@
 
 **Cause.** Empty stores that complete version 1 counted as having lost nothing, so the fix of [bug 1021](bug-1021-completed-proposal-hides-restore.md) was not reached.
 
-**Fix.** An empty store loses that state when it stages a version, and regains it by the rule of bug 1021.
+**Fix.** The number jumps unless two stores of an operator have vouched since their start ([bug 889](bug-889-late-workers-reuse-number.md)), which completing an older proposal does not allow.
 
 **Test.** The scenario `staged_first_version_hides_restore`.
 
-**Cost.** Stores that restart while a first version is staged recover like those that have lost their disks.
+**Cost.** That of bug 889.
+
+**Failed attempts.** An empty store first counted as damaged once it had staged a version, which caused [bug 1108](bug-1108-first-version-waits-for-dead-store.md).

@@ -6,8 +6,8 @@
 
 **Cause.** The [attempt to fix bug 889](bug-889-late-workers-reuse-number.md) made the number jump at that restart. The publisher had pruned the version that linked both ranges, so the two histories looked unrelated.
 
-**Fix.** That attempt is undone, since this loss lies within the assumption of P3, and bug 889 does not.
+**Fix.** The attempt was first undone. The jump has since returned, and every node now keeps its certificate beyond the retention.
 
-**Test.** The scenario `publisher_copy_unusable_after_cold_start`.
+**Test.** The scenario `publisher_copy_unusable_after_cold_start`, and `stores_from_before_pruned_jumps_follow_the_publisher`.
 
-**Cost.** Bug 889 is open again.
+**Cost.** That of bug 889.

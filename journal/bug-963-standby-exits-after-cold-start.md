@@ -8,6 +8,6 @@
 
 **Fix.** That of bug 961.
 
-**Test.** The scenario `standby_exits_after_cold_start`.
+**Test.** The scenario `standby_exits_after_cold_start`, and `store_and_standby_from_before_pruned_jumps_rejoin_without_an_exit`.
 
 **Cost.** None beyond that fix.

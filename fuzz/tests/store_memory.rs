@@ -28,12 +28,12 @@ fn object_name_with_a_false_digest_loads_no_file() {
     let genuine = RECORDING.versions[0].id();
     let [mut snapshot, mut delta] = [genuine, RECORDING.versions[1].id()];
     (snapshot.digest.0[31], delta.digest.0[31]) = (!snapshot.digest.0[31], !delta.digest.0[31]);
-    let names = [HistoryObject::Snapshot(snapshot), HistoryObject::Deltas { first: 2, last: delta }];
+    let names = [HistoryObject::Snapshot(snapshot), HistoryObject::Deltas { first: delta.number, last: delta }];
     // A false snapshot name takes the operator's quota of large objects, so each request goes to a new store.
     for name in names {
         assert_eq!(request_objects(&mut start_store(), 0, &[name]), 0);
     }
-    let delta = HistoryObject::Deltas { first: 2, last: RECORDING.versions[1].id() };
+    let delta = HistoryObject::Deltas { first: delta.number, last: RECORDING.versions[1].id() };
     for name in [HistoryObject::Snapshot(genuine), delta] {
         assert_ne!(request_objects(&mut start_store(), 0, &[name]), 0);
     }

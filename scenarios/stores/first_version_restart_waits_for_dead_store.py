@@ -1,4 +1,3 @@
-# expected-failure: 1108
 # seconds: 60
 """docs/versions.md "Recovery" (bug 1108): five stores with intact disks recover from a restart without the sixth.
 

@@ -1,4 +1,3 @@
-# expected-failure: 1022
 # variant: --publisher
 # seconds: 90
 """OPS8, AVA2, docs/versions.md "Limits": a restore continues without a silent store, and that store may return.

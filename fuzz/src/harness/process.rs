@@ -96,7 +96,8 @@ impl Process {
                 CheckUpdate::Final(CheckResult::NotListed { version }) => (version, false),
                 _ => continue,
             };
-            assert_eq!(is_listed, (1..=version).contains(&site), "site {site} in version {version}");
+            // The second version's number jumps, and it adds site 2.
+            assert_eq!(is_listed, (1..=version.min(2)).contains(&site), "site {site} in version {version}");
             client.answer_count += 1;
         }
     }

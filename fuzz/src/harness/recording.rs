@@ -19,7 +19,7 @@ const MAX_TICK_COUNT: usize = 400;
 /// The ticks in which a client's checks are answered.
 const CHECK_TICKS: usize = 10;
 
-/// Two runs: the first starts with empty disks and publishes version 1, the second restarts and publishes version 2.
+/// Two runs: the first starts with empty disks and publishes version 1, the second restarts and publishes a jump.
 pub static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
     let mut recording = Recording::default();
     (1..=2).for_each(|version| recording.record_run(version));
@@ -53,9 +53,11 @@ impl Recording {
             self.initial_disks.entry(subject).or_default().push(image);
         }
         run.run_step(publisher, Step::Request(version));
+        let previous_number = self.versions.last().map(|saved| saved.id().number);
         let is_published = (0..MAX_TICK_COUNT).any(|_| {
             run.run_tick();
-            run.members.values().all(|(harness, _)| harness.get_newest_version() == Some(version.into()))
+            let number = run.members[&publisher].0.get_newest_version();
+            number > previous_number && run.members.values().all(|(harness, _)| harness.get_newest_version() == number)
         });
         assert!(is_published, "version {version} did not reach every process in {MAX_TICK_COUNT} ticks");
         [version, version + 1].into_iter().for_each(|site| run.run_step(Subject::Client, Step::Request(site)));

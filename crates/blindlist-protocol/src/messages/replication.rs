@@ -149,11 +149,18 @@ pub enum HistoryObject {
     },
     /// The snapshot file of a version.
     Snapshot(VersionId),
+    /// An encoded `Vec<CertifiedManifest>` of the versions whose numbers jump, also of those past their retention.
+    Jumps {
+        /// The number of a saved version. It and its ancestors count.
+        last: u64,
+    },
 }
 
 impl HistoryObject {
     /// The most versions in one object.
     pub const MAX_VERSION_COUNT: u64 = 32;
+    /// The most jumps that a node keeps. They are the newest ones.
+    pub const MAX_JUMP_COUNT: usize = 1024;
     /// An object gets no further delta file once it has this size.
     pub const DELTA_BATCH_SIZE: usize = 1 << 22;
     const MAX_NAME_SIZE: usize = 53;

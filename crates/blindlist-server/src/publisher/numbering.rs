@@ -10,17 +10,15 @@ use crate::replica::agreement::SEED_EPOCH;
 impl Publisher {
     /// Decides, once the publisher leads and holds a version, whether it may follow a restore.
     ///
-    /// Stores that have kept their data rule that out. After the file of `init seed` they must have kept running, unless
-    /// this is the generation's first start.
+    /// Every disk may be an old copy, so only stores that have kept running rule that out, or a generation's first start.
     /// The decision lasts until this process has saved a version of its own, because one that it only completes may
     /// be of the lost history.
     pub(super) fn detect_restore(&mut self, epoch: u64) {
         let Some(saved) = self.replica.get_saved_manifest() else { return };
         let is_first_start = self.has_first_start_marker && saved.epoch == SEED_EPOCH;
-        let minimum = if saved.epoch == SEED_EPOCH { Continuity::Live } else { Continuity::Stored };
         let is_restoring = self
             .is_restoring
-            .get_or_insert_with(|| !is_first_start && !self.replica.peers().has_continuous_quorum(minimum));
+            .get_or_insert_with(|| !is_first_start && !self.replica.peers().has_continuous_quorum(Continuity::Live));
         *is_restoring &= saved.epoch != epoch;
     }
 
@@ -53,6 +51,7 @@ impl Publisher {
     fn find_highest_known_number(&self, generation: &Generation) -> u64 {
         let max_number = generation.get_clock_number(self.secret.delegation.get_unverified().not_after);
         let claims = self.replica.peers().iter_summaries().map(|summary| summary.highest_number);
+        let claims = claims.chain([self.replica.peers().highest_conflicting_number]);
         let directory_number = self.filter_files.as_ref().map_or(0, |files| files.highest_directory_version);
         claims.filter(|&number| number <= max_number).fold(directory_number, u64::max)
     }

@@ -53,6 +53,12 @@ impl Proposer {
         self.proposal.is_some()
     }
 
+    /// Returns the number of the held jump if the publisher must not take the versions that it skips.
+    pub fn find_binding_number(&self, view: &View) -> Option<u64> {
+        let number = self.state.staged?.version.number;
+        view.is_jump_binding(self.state.saved, number, true).then_some(number)
+    }
+
     pub fn create_report(&self) -> ReplicaReport {
         ReplicaReport {
             recovery: if self.is_leader { Recovery::CaughtUp } else { Recovery::Incomplete },

@@ -9,7 +9,7 @@ use blindlist_protocol::{Role, VersionId};
 use blindlist_runtime::{Disk, ExitReason};
 
 use super::files::FileName;
-use super::save_times;
+use super::{jumps, save_times};
 use crate::keys;
 
 /// The marker is an empty file with the name of the subdirectory and this suffix.
@@ -33,7 +33,7 @@ pub(crate) fn move_abandoned_files(disk: &dyn Disk, state_file: &str) -> io::Res
     let is_marker = |name: &&String| name.starts_with(SUBDIRECTORY_PREFIX) && name.ends_with(MARKER_SUFFIX);
     let Some(marker) = names.iter().find(is_marker).cloned() else { return Ok(()) };
     // An export needs the key statements, which the node saves again.
-    let other_names = [state_file, save_times::FILE_NAME, keys::FILE_NAME, super::SEED_FILE_NAME];
+    let other_names = [state_file, jumps::FILE_NAME, save_times::FILE_NAME, keys::FILE_NAME, super::SEED_FILE_NAME];
     names.retain(|name| FileName::parse(name).is_some() || other_names.contains(&name.as_str()));
     let subdirectory = marker.trim_end_matches(MARKER_SUFFIX);
     disk.move_files(&names, subdirectory)?;

@@ -18,6 +18,7 @@
 #[cfg(test)]
 mod model;
 mod recovery;
+mod survivor;
 mod vouching;
 
 use blindlist_protocol::messages::replication::Recovery;
@@ -99,6 +100,7 @@ impl State {
         next.promise = view.iter_reports().map(|report| report.state.promise).fold(self.promise, u64::max);
         if stored.saved != self.saved {
             (next.saved, next.staged, next.is_vote) = (stored.saved, None, false);
+            next.receipt = self.retain_receipt(stored.saved);
         }
         let held = next.select_proposal(view).filter(|proposal| Some(proposal.version) == stored.staged);
         if let Some(proposal) = held.filter(|_| held != next.staged) {

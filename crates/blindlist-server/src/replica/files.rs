@@ -12,6 +12,7 @@
 //! | `NUMBER-KEY.certificate` | `certificate` | Signed manifest and four receipts. Its presence marks the version as saved. |
 //! | `state` (stores only) | `state` | Promise, saved number, staged ballot, vote flag, latest receipt's version, and whether the disk is complete |
 //! | `save-times` (stores only) | `save-times` | Version numbers, each with a Unix time at which the store held it |
+//! | `jumps` | `jumps` | The certificates of the versions whose numbers jump. It exists once there is one. |
 //! | `seed` | `seed` | A ballot of epoch 0 or a certificate, then a whole snapshot file |
 //!
 //! A node without a version imports `seed` at its start, and later removes it. A seed without a certificate is saved

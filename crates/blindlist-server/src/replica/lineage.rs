@@ -5,15 +5,15 @@
 //! the one that the other parties contradict leaves its history.
 
 use blindlist_protocol::messages::replication::{Continuity, ReplicaReport};
-use blindlist_protocol::{CertifiedManifest, Operator, STORE_COUNT, STORE_QUORUM};
+use blindlist_protocol::{CertifiedManifest, Operator, Role, STORE_COUNT, STORE_QUORUM, is_start_number};
 use blindlist_runtime::{Now, Task};
 
 use super::Replica;
 use super::abandonment::abandon_history;
 use super::history::History;
 
-/// Without the certificates in between, versions this far apart belong to different histories. One history needs ten
-/// years for it at a version in five minutes.
+/// Without the certificates in between, versions this far apart belong to different histories. The numbers that a known
+/// jump skips do not count. One history needs ten years for it at a version in five minutes.
 const MAX_UNLINKED_DISTANCE: u64 = 1 << 20;
 
 /// How a peer's history relates to this node's.
@@ -45,10 +45,13 @@ fn classify_report(history: &History, report: &ReplicaReport) -> Lineage {
 
 impl Replica {
     /// Adds the downloaded certificates that fit the history, and ignores the peers of other histories from now on.
-    pub(super) fn update_lineages(&mut self, now: Now) {
+    pub(super) fn update_lineages(&mut self, now: Now, binding_number: Option<u64>) {
         for peer_index in 0..self.peers.get_count() {
             let certificates = self.peers.replace_pending_certificates(peer_index, Vec::new());
-            match self.classify_certificates(&certificates, now) {
+            // A peer that has passed `binding_number` has the jump, or a later one.
+            let is_skipped = binding_number.is_some_and(|number| self.peers.get_saved_number(peer_index) < number);
+            match self.classify_certificates(peer_index, &certificates, now) {
+                Lineage::Shared if is_skipped => {}
                 Lineage::Shared => {
                     certificates.into_iter().for_each(|certified| self.archive.history.insert_certificate(certified))
                 }
@@ -56,10 +59,19 @@ impl Replica {
                 Lineage::Conflicting => _ = self.peers.replace_pending_certificates(peer_index, certificates),
             }
         }
+        if let Some(staged) = self.get_staged_id().filter(|id| is_start_number(id.number) && self.is_staged_excluded())
+        {
+            // The next jump must exceed it, since its receipts end the validity of every lower number.
+            self.peers.highest_conflicting_number = self.peers.highest_conflicting_number.max(staged.number);
+        }
         self.peers.classify_peers(|report| classify_report(&self.archive.history, report));
         let saved = self.pipeline.saved;
+        let is_intact = match self.config.node.role {
+            Role::Store => self.reported_continuity == Continuity::Stored,
+            _ => !self.is_seeded && self.loaded_version == Some(saved),
+        };
         let is_contradicted = self.peers.has_conflicting_quorums(saved, now)
-            || self.reported_continuity != Continuity::Live && self.peers.has_later_history(saved, now);
+            || self.reported_continuity != Continuity::Live && self.peers.has_later_history(saved, is_intact, now);
         if self.history().get_newest_number() > saved {
             // Certificates whose versions the node has not saved bind it to nothing.
             if (is_contradicted || self.peers.count_conflicting_own_stores() == STORE_COUNT - 1) && self.is_idle() {
@@ -95,8 +107,8 @@ impl Replica {
             && Operator::BOTH.into_iter().any(is_unconfirmed)
     }
 
-    /// Returns how the verified chain `certificates` relates to this node's history.
-    fn classify_certificates(&self, certificates: &[CertifiedManifest], now: Now) -> Lineage {
+    /// Returns how the verified chain `certificates` from the peer `peer_index` relates to this node's history.
+    fn classify_certificates(&self, peer_index: usize, certificates: &[CertifiedManifest], now: Now) -> Lineage {
         let history = self.history();
         let mut manifests = certificates.iter().map(|certified| certified.manifest.get_unverified());
         let (Some(first), Some(last)) = (manifests.clone().next(), manifests.clone().next_back()) else {
@@ -121,10 +133,11 @@ impl Replica {
         }
         // The versions in between are past the peer's retention, so only circumstantial evidence remains.
         let is_seed_only = self.pipeline.saved > 0 && history.iter_entries(0..=u64::MAX).nth(1).is_none();
+        let distance = self.peers.get_jumps(peer_index).1.compute_distance(history, first.number);
         let is_plausible = history.iter_entries(0..=u64::MAX).next_back().is_none_or(|newest| {
             let is_newer = first.is_newer_than(newest.manifest());
             is_newer == (first.number > newest.id.number)
-                && (first.number.abs_diff(newest.id.number) <= MAX_UNLINKED_DISTANCE || is_newer && is_seed_only)
+                && (distance.is_some_and(|distance| distance <= MAX_UNLINKED_DISTANCE) || is_newer && is_seed_only)
         });
         match is_plausible && !self.peers.has_vouching_quorums_below(first.number, now) {
             true => Lineage::Shared,

@@ -9,6 +9,7 @@ mod export;
 pub(crate) mod files;
 pub(crate) mod history;
 pub(crate) mod jobs;
+mod jumps;
 mod lineage;
 pub(crate) mod list;
 mod load;
@@ -48,6 +49,7 @@ pub use self::export::{
 pub use self::files::HistoryError;
 use self::history::History;
 use self::jobs::Jobs;
+use self::jumps::SavedJumps;
 use self::list::{List, ListSummary};
 use self::objects::ObjectCache;
 use self::peers::Peers;
@@ -78,6 +80,7 @@ pub(crate) struct Replica {
     pipeline: Pipeline,
     max_version_age: Duration,
     archive: Archive,
+    jumps: SavedJumps,
     downloads: Downloads,
     objects: ObjectCache<HistoryObject, ReadFailure>,
     /// Indexed by operator. The quota of this node's own operator is unused.
@@ -111,6 +114,7 @@ impl Replica {
             pipeline: Pipeline::new(Arc::clone(&trust)),
             max_version_age: Duration::from_secs(replication.max_version_age_seconds),
             archive: Archive::new(get_retention_seconds(config.node, replication)),
+            jumps: SavedJumps::default(),
             downloads: Downloads::new(Arc::clone(&trust), peers.list_lane_sizes(replication), stall_timeout),
             objects: ObjectCache::new(MAX_CONCURRENT_READS),
             quotas: Default::default(),
@@ -149,7 +153,7 @@ impl Replica {
         self.keys.may_write = true;
         let (staged, ballot) = loaded.staged.unzip();
         (self.pipeline.saved, self.pipeline.staged, self.pipeline.summary) = (loaded.saved, staged, loaded.summary);
-        (self.archive.history, self.archive.save_times) = (loaded.history, loaded.save_times);
+        (self.archive.history, self.archive.save_times, self.jumps) = (loaded.history, loaded.save_times, loaded.jumps);
         (self.loaded_version, self.is_seeded) = (Some(loaded.saved), loaded.has_seed_file);
         ballot
     }
@@ -193,6 +197,14 @@ impl Replica {
 
     pub fn get_staged_id(&self) -> Option<VersionId> {
         self.pipeline.get_staged_id()
+    }
+
+    /// Returns whether a certificate shows that the staged version is not in this node's history.
+    pub fn is_staged_excluded(&self) -> bool {
+        self.pipeline
+            .staged
+            .as_ref()
+            .is_some_and(|staged| self.history().excludes_manifest(staged.signed.get_unverified()))
     }
 
     /// Returns the newest `count` saved versions, in ascending order.
@@ -312,13 +324,17 @@ impl Replica {
         });
     }
 
-    /// Collects finished jobs and downloads.
-    pub fn collect_results(&mut self, now: Now) {
+    /// Collects finished jobs and downloads. No version that the jump to `binding_number` skips enters the history.
+    pub fn collect_results(&mut self, now: Now, binding_number: Option<u64>) {
         self.pipeline.collect_results(&mut self.jobs, &mut self.archive, now.time);
         for download in self.downloads.collect_completed(&self.jobs, now.time) {
             match download {
                 CompletedDownload::Certificates(peer_index, certificates) => {
                     self.peers.replace_pending_certificates(peer_index, certificates);
+                }
+                CompletedDownload::Jumps(peer_index, last_number, chain) => {
+                    self.peers.set_jumps(peer_index, last_number, chain);
+                    self.jumps.selected_prefix = None;
                 }
                 CompletedDownload::Forward(contents) => self.pipeline.set_pending_files(&self.jobs, contents.files),
                 CompletedDownload::Backfill(VerifiedObject { mut files, .. }) => {
@@ -328,9 +344,11 @@ impl Replica {
                 }
             }
         }
-        self.update_lineages(now);
+        self.update_lineages(now, binding_number);
+        let peer_chains = self.peers.iter_reports().map(|(index, ..)| &self.peers.get_jumps(index).1);
+        self.jumps.update_chain(&mut self.jobs, now.time, &self.archive.history, self.pipeline.saved, peer_chains);
         let staged = [self.pipeline.get_staged_id(), self.reported_staged];
-        let build = |name| build_object(&self.jobs, &self.archive.history, staged, name);
+        let build = |name| build_object(&self.jobs, &self.archive.history, &self.jumps.chain, staged, name);
         for failure in self.objects.advance_builds(&self.jobs, now.time, build) {
             self.pipeline.handle_lost_file(&self.jobs, failure.0);
             self.archive.handle_read_failure(&mut self.jobs, failure);
@@ -341,9 +359,7 @@ impl Replica {
     /// Forms the certificate of the staged version if a quorum of each operator has a receipt for it in `view`.
     pub fn assemble_certificate(&mut self, view: &View, own_receipt: Option<&Delegated<Receipt>>, now: Now) {
         let Some(staged) = &self.pipeline.staged else { return };
-        if self.history().get_entry(staged.id.number).is_some()
-            || self.history().excludes_manifest(staged.signed.get_unverified())
-        {
+        if self.history().get_entry(staged.id.number).is_some() || self.is_staged_excluded() {
             return;
         }
         let collect_receipts = |operator: Operator| {
@@ -377,6 +393,7 @@ impl Replica {
             next,
             needs_backfill: self.needs_backfill(),
             sources: self.peers.iter_responsive(now).collect(),
+            peers: &self.peers,
         };
         let is_ready = [self.pipeline.is_idle(), self.archive.can_store_files()];
         self.downloads.update_plan(&self.jobs, &planner, now.time, is_ready);

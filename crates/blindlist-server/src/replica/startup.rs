@@ -6,6 +6,7 @@ use blindlist_runtime::{Disk, ExitReason, Now};
 
 use super::files::{FileKind, FileName, HistoryError, Staged};
 use super::history::History;
+use super::jumps::SavedJumps;
 use super::list::{List, ListSummary, RECENT_VERSION_COUNT};
 use super::load::Loader;
 use super::peers::get_proposal;
@@ -21,6 +22,7 @@ pub(crate) struct Loaded {
     pub summary: ListSummary,
     pub damaged_files: Vec<ReadFailure>,
     pub save_times: SaveTimes,
+    pub jumps: SavedJumps,
     pub has_seed_file: bool,
     pub has_first_start_marker: bool,
 }
@@ -102,6 +104,7 @@ fn load_files(
         summary,
         damaged_files: loader.damaged_files,
         save_times: SaveTimes::read(disk),
+        jumps: SavedJumps::read(disk, trust),
         has_seed_file: disk.list_files()?.iter().any(|name| name == SEED_FILE_NAME),
         has_first_start_marker: disk.read_file(FIRST_START_FILE_NAME).is_ok(),
     })

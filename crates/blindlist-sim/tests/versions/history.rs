@@ -133,7 +133,8 @@ fn history_outlives_the_keys_that_signed_it() {
     cluster.wipe_hosts(&[B[0], PUBLISHER]);
     cluster.start_hosts(&STORES);
     // Only operator A vouches for the expired ballot, so the new publisher does not complete it.
-    assert_eq!(cluster.publish(create_upserts(10..15, "new keys")).version, 2);
+    let number = cluster.publish(create_upserts(10..15, "new keys")).version;
+    assert_eq!(cluster.get_parent_number(number), 1);
     cluster.check_history(&STORES);
 }
 

@@ -18,4 +18,5 @@ mod recovery;
 mod renewal;
 mod restart_orders;
 mod restores;
+mod survivors;
 mod workers;

@@ -134,8 +134,7 @@ fn restart_of_every_process_vouches_again_within_seconds() {
 
 /// This is outside the assumption of P3: no process has seen version 2, so it is lost. Its number must not return.
 #[test]
-#[should_panic(expected = "two saved versions have one number")]
-fn known_issue_104_old_copies_of_every_disk_reuse_no_number() {
+fn old_copies_of_every_disk_reuse_no_number() {
     let mut cluster = Cluster::start(&create_spec(), 8);
     for _ in 0..3 {
         roll_back_hosts(&mut cluster, &[0, 1, 2, 3, 4, 5, PUBLISHER], |cluster| _ = cluster.publish_versions(1));

@@ -156,17 +156,22 @@ fn run_seed(seed: u64) -> usize {
             let (_, table) = read_saved_version(&disk, &cluster.trust, Some(number)).unwrap();
             table.get_record(&compute_hash(record_index)).is_some()
         };
-        assert_eq!([version - 1, version, newest].map(has_record), [false, true, true], "version {version}");
+        let parent_number = cluster.get_parent_number(version);
+        assert_eq!([parent_number, version, newest].map(has_record), [false, true, true], "version {version}");
     }
     outcomes.len()
+}
+
+pub fn read_seed_range() -> std::ops::Range<u64> {
+    let range = std::env::var("BLINDLIST_VERSION_SEEDS").unwrap_or("0..8".into());
+    let (start, end) = range.split_once("..").unwrap();
+    start.parse().unwrap()..end.parse().unwrap()
 }
 
 /// `BLINDLIST_VERSION_SEEDS=START..END` runs other seeds.
 #[test]
 fn confirmed_versions_survive_random_faults_and_the_cluster_recovers() {
-    let range = std::env::var("BLINDLIST_VERSION_SEEDS").unwrap_or("0..8".into());
-    let (start, end) = range.split_once("..").unwrap();
-    let seeds = start.parse().unwrap()..end.parse().unwrap();
+    let seeds = read_seed_range();
     let outcome_count: usize = seeds.clone().inspect(|seed| println!("seed={seed}")).map(run_seed).sum();
     println!("{outcome_count} confirmed publications");
     assert!(outcome_count >= seeds.count(), "the faults leave too few publications to check");

@@ -242,8 +242,9 @@ fn old_disk_at_each_operator_neither_serves_nor_replaces_a_saved_version() {
     cluster.submit_changes(PUBLISHER, changes.clone());
     assert!(!cluster.run_until(8 * SECOND, |cluster| cluster.is_caught_up(A[0]) || cluster.is_caught_up(B[0])));
     cluster.start_hosts(&[A[2], B[2]]);
-    assert_eq!(cluster.wait_for_outcome(PUBLISHER).unwrap().version, 3);
-    cluster.record_confirmation(3, changes);
+    let number = cluster.wait_for_outcome(PUBLISHER).unwrap().version;
+    assert_eq!(cluster.get_parent_number(number), 2);
+    cluster.record_confirmation(number, changes);
     cluster.check_history(&STORES);
 }
 

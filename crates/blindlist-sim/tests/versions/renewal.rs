@@ -111,5 +111,10 @@ fn expired_version_stays_expired_when_restarted_stores_save_its_successor() {
     cluster.run_for(MAX_AGE_SECONDS * SECOND);
     cluster.restart_hosts(&[0, 1, 2, 3, 4, 5, PUBLISHER]);
     cluster.run_for(3 * SECOND);
-    assert_eq!([1, 2].map(|number| list_validities_ms(&cluster, frontend, number)), [[0; 3], [FRESHNESS_MS; 3]]);
+    let newest_number = cluster.get_newest_number();
+    assert_eq!(cluster.get_parent_number(newest_number), 1);
+    assert_eq!(
+        [1, newest_number].map(|number| list_validities_ms(&cluster, frontend, number)),
+        [[0; 3], [FRESHNESS_MS; 3]]
+    );
 }

@@ -8,18 +8,18 @@ use blindlist_server::{FIRST_START_FILE_NAME, SEED_FILE_NAME, create_seed_file, 
 use crate::cluster::*;
 use crate::history::publish_large_versions;
 
-const REPLICAS: [HostId; 7] = [0, 1, 2, 3, 4, 5, PUBLISHER];
+pub const REPLICAS: [HostId; 7] = [0, 1, 2, 3, 4, 5, PUBLISHER];
 const STANDBY: HostId = PUBLISHER + 1;
 const CLOCK_ERROR_SECONDS: i64 = 1_000_000;
 
-struct Backup {
+pub struct Backup {
     number: u64,
     seed_file: Vec<u8>,
     records: Records,
 }
 
 impl Cluster {
-    fn export_backup(&mut self) -> Backup {
+    pub fn export_backup(&mut self) -> Backup {
         let number = self.publish(create_upserts(100..101, "backup")).version;
         self.wait_for_stores(&STORES, number);
         let seed_file = export_seed_file(&self.copy_durable_disk(A[0]), &self.trust, Some(number)).unwrap();
@@ -27,7 +27,7 @@ impl Cluster {
     }
 
     /// Erases every disk and the prefilter directory, and gives `seeded_hosts` the seed file.
-    fn erase_deployment(&mut self, backup: &Backup, seeded_hosts: &[HostId]) {
+    pub fn erase_deployment(&mut self, backup: &Backup, seeded_hosts: &[HostId]) {
         self.crash_hosts(&REPLICAS);
         REPLICAS.iter().for_each(|&host| self.world.get_disk(host).wipe());
         self.filter_disk.wipe();
@@ -45,12 +45,12 @@ impl Cluster {
         self.publish(create_upserts(200..201, "restored")).version
     }
 
-    fn copy_current_disk(&mut self, host: HostId) -> DiskImage {
+    pub fn copy_current_disk(&mut self, host: HostId) -> DiskImage {
         self.run_for(SECOND);
         self.world.get_disk(host).get_image()
     }
 
-    fn start_with_disk(&mut self, host: HostId, image: &DiskImage) {
+    pub fn start_with_disk(&mut self, host: HostId, image: &DiskImage) {
         self.crash_hosts(&[host]);
         self.world.get_disk(host).restore_image(image);
         self.start_hosts(&[host]);
@@ -61,7 +61,7 @@ impl Cluster {
     }
 }
 
-fn start_cluster(retention_seconds: u64, seed: u64) -> Cluster {
+pub fn start_cluster(retention_seconds: u64, seed: u64) -> Cluster {
     let spec =
         DeploymentSpec { publisher_count: 2, retention_seconds, replication_lane_bytes: 30_000, ..create_spec() };
     Cluster::start(&spec, seed)
@@ -89,7 +89,7 @@ fn repeated_restores_continue_above_the_lost_numbers_whatever_the_publishers_clo
 }
 
 #[test]
-fn restore_skips_the_lost_numbers_once_although_every_node_restarts_before_and_after() {
+fn numbers_jump_after_a_restart_of_every_node_but_not_while_one_operator_keeps_running() {
     let mut cluster = start_cluster(3600, 4);
     let backup = cluster.export_backup();
     let lost_number = cluster.publish_versions(3);
@@ -109,7 +109,9 @@ fn restore_skips_the_lost_numbers_once_although_every_node_restarts_before_and_a
     cluster.restart_hosts(&[A[0], A[1], A[2], B[0], PUBLISHER]);
     assert_eq!(cluster.publish_versions(1), number + 1);
     cluster.restart_hosts(&REPLICAS);
-    assert_eq!(cluster.publish_versions(1), number + 2);
+    let next_number = cluster.publish_versions(1);
+    assert!(next_number >= number + MIN_RESTORE_DISTANCE);
+    assert_eq!(cluster.get_parent_number(next_number), number + 1);
 }
 
 /// Starts twice from the file of `init seed`. The first start has the marker, and the second if `has_marker_again`.
@@ -140,6 +142,77 @@ fn first_seed_file_counts_from_1_only_at_the_first_start() {
 #[should_panic(expected = "two saved versions have one number")]
 fn known_issue_104_copies_from_before_the_first_start_reuse_no_number() {
     restore_first_seed_file(true);
+}
+
+/// Restarts every node three times, and publishes until no node holds a version from before the last restart.
+fn outlast_cold_starts(cluster: &mut Cluster) {
+    for _ in 0..3 {
+        cluster.run_for(20 * SECOND);
+        cluster.restart_hosts(&REPLICAS);
+        cluster.publish_versions(2);
+    }
+    let number = cluster.get_newest_number();
+    while REPLICAS.iter().any(|&host| cluster.list_numbers(host)[0] <= number) {
+        publish_large_versions(cluster, 5);
+    }
+}
+
+/// The publisher knows the jumps from its own file or, after a refill, from the stores.
+#[test]
+fn stores_from_before_pruned_jumps_follow_the_publisher() {
+    for (seed, (is_refilled, has_seed_file)) in (60..).zip([(false, false), (true, false), (true, true)]) {
+        let mut cluster = start_cluster(1, seed);
+        cluster.publish_versions(2);
+        let images = STORES.map(|host| cluster.copy_current_disk(host));
+        outlast_cold_starts(&mut cluster);
+        let backup = cluster.export_backup();
+        cluster.crash_hosts(&[PUBLISHER]);
+        if is_refilled {
+            cluster.world.get_disk(PUBLISHER).wipe();
+        }
+        if has_seed_file {
+            cluster.world.get_disk(PUBLISHER).save_file(SEED_FILE_NAME, &[&backup.seed_file]).unwrap();
+        }
+        cluster.start_hosts(&[PUBLISHER]);
+        let number = cluster.publish_versions(1);
+        cluster.run_for(2 * SECOND);
+        cluster.crash_hosts(&REPLICAS);
+        STORES.into_iter().zip(&images).for_each(|(host, image)| cluster.start_with_disk(host, image));
+        cluster.start_hosts(&[PUBLISHER]);
+        let next_number = cluster.publish(Vec::new()).version;
+        assert_eq!(cluster.get_parent_number(next_number), number, "seed={seed}");
+        cluster.wait_for_stores(&STORES, next_number);
+        assert!(cluster.export_records(B[0], next_number).unwrap() == cluster.records, "seed={seed}");
+    }
+}
+
+#[test]
+fn store_and_standby_from_before_pruned_jumps_rejoin_without_an_exit() {
+    let mut cluster = start_cluster(1, 63);
+    cluster.publish_versions(2);
+    let images = [A[2], PUBLISHER].map(|host| cluster.copy_current_disk(host));
+    outlast_cold_starts(&mut cluster);
+    let number = cluster.get_newest_number();
+    cluster.start_with_disk(A[2], &images[0]);
+    cluster.wait_for_stores(&STORES, number);
+    cluster.crash_hosts(&[PUBLISHER]);
+    cluster.start_with_disk(STANDBY, &images[1]);
+    assert_eq!(cluster.publish_from(STANDBY, Vec::new()).version, number + 1);
+}
+
+/// The returning disk has a version that the first of the pruned jumps skips.
+#[test]
+fn abandoned_disk_from_before_pruned_jumps_exits_with_its_files() {
+    let mut cluster = start_cluster(1, 64);
+    let backup = cluster.export_backup();
+    let (lost_number, lost_records) = (cluster.publish_versions(2), cluster.records.clone());
+    let image = cluster.copy_current_disk(A[2]);
+    cluster.restore_backup(&backup, &REPLICAS);
+    outlast_cold_starts(&mut cluster);
+    cluster.start_with_disk(A[2], &image);
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.world.get_exit_reason(A[2]).is_some_and(|reason| reason.contains("abandoned")));
+    assert!(cluster.export_records(A[2], lost_number).unwrap() == lost_records);
 }
 
 #[test]
@@ -223,6 +296,7 @@ fn quorums_of_abandoned_disks_refill_and_keep_their_files_with_and_without_a_lea
         (&A, false),
         (&[A[0], A[1], B[0]], false),
         (&[A[0], A[1], B[0], B[1]], true),
+        (&[A[0], A[1], B[0], B[1]], false),
     ];
     for (seed, (hosts, has_leader)) in (40..).zip(cases) {
         let mut cluster = start_cluster(3600, seed);
@@ -309,6 +383,28 @@ fn known_issue_101_unlinked_disk_from_before_a_restore_without_a_jump_moves_no_o
     assert!(records == cluster.records, "the lost history has replaced the restored one");
 }
 
+/// The nodes see what they see in the test above. P3 applies if one of the two other stores of operator A has
+/// merely been down, which leaves the same disk.
+#[test]
+fn only_current_disk_keeps_its_versions_although_no_certificate_links_them() {
+    for (seed, has_jumps) in (24..).zip([false, true]) {
+        let mut cluster = start_cluster(1, seed);
+        cluster.publish_versions(1);
+        let images = [A[0], A[1], B[0], B[1], B[2], PUBLISHER].map(|host| (host, cluster.copy_current_disk(host)));
+        if has_jumps {
+            outlast_cold_starts(&mut cluster);
+        }
+        cluster.restart_hosts(&[PUBLISHER]);
+        publish_large_versions(&mut cluster, 30);
+        cluster.run_for(3 * SECOND);
+        images.iter().for_each(|(host, image)| cluster.start_with_disk(*host, image));
+        cluster.restart_hosts(&REPLICAS);
+        let number = cluster.publish(Vec::new()).version;
+        cluster.wait_for_stores(&B, number);
+        assert!(cluster.export_records(B[0], number).unwrap() == cluster.records, "has_jumps={has_jumps}");
+    }
+}
+
 #[test]
 fn store_that_survives_a_restore_keeps_its_versions_in_the_history() {
     let mut cluster = start_cluster(3600, 6);
@@ -388,11 +484,33 @@ fn proposal_whose_number_a_jump_skips_is_removed() {
     assert!(!cluster.list_file_names(PUBLISHER, ".delta").contains(&name), "{name} remains");
 }
 
+/// The publisher could lead with the four stores, and would jump above the restored history.
+#[test]
+fn abandoned_quorums_and_publisher_displace_no_restored_version() {
+    let mut cluster = start_cluster(3600, 34);
+    let backup = cluster.export_backup();
+    cluster.publish_versions(3);
+    let images = [A[0], A[1], B[0], B[1], PUBLISHER].map(|host| (host, cluster.copy_current_disk(host)));
+    let restored_number = cluster.restore_backup(&backup, &REPLICAS);
+    cluster.run_for(SECOND);
+    images.iter().for_each(|(host, image)| cluster.start_with_disk(*host, image));
+    cluster.restart_hosts(&REPLICAS);
+    cluster.wait_until("the publisher exits", |cluster| {
+        cluster.start_hosts(&STORES);
+        cluster.world.get_exit_reason(PUBLISHER).is_some()
+    });
+    cluster.wipe_hosts(&[PUBLISHER]);
+    let number = publish_with_supervisor(&mut cluster, "a version is saved");
+    assert_eq!(cluster.get_parent_number(number), restored_number);
+}
+
+/// Both histories have jumped since the backup, so only the clocks order them.
 #[test]
 #[should_panic(expected = "timeout before a version is saved")]
 fn known_issue_785_abandoned_quorums_of_both_operators_refill_without_a_leader() {
     let mut cluster = start_cluster(3600, 33);
     let backup = cluster.export_backup();
+    cluster.restart_hosts(&REPLICAS);
     cluster.publish_versions(3);
     let images = [A[0], A[1], B[0], B[1]].map(|host| (host, cluster.copy_current_disk(host)));
     cluster.restore_backup(&backup, &REPLICAS);

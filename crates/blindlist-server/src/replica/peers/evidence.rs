@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use blindlist_protocol::messages::replication::{Continuity, Recovery, ReplicaReport, ReplicaSummary};
-use blindlist_protocol::{CertifiedManifest, Operator, Role, STORE_QUORUM, get_restore_prefix};
+use blindlist_protocol::{CertifiedManifest, MIN_RESTORE_DISTANCE, Operator, Role, STORE_QUORUM, get_restore_prefix};
 use blindlist_runtime::{Now, Time};
 
 use super::{Peer, Peers};
 use crate::replica::epoch::get_publisher_index;
+use crate::replica::jumps::JumpChain;
 use crate::replica::lineage::Lineage;
 
 impl Peer {
@@ -19,6 +20,15 @@ impl Peer {
     fn is_leader(&self) -> bool {
         self.node.role == Role::Publisher
             && self.report.as_ref().is_some_and(|report| report.recovery == Recovery::CaughtUp)
+    }
+
+    /// Returns whether the peer has sent a certified jump that skips the version `saved`, from a parent that `saved`
+    /// follows without a jump.
+    fn has_skipped_version(&self, saved: u64) -> bool {
+        let pending = self.process.pending_certificates.iter().map(|certified| certified.manifest.get_unverified());
+        pending.chain(self.process.jumps.1.iter_manifests()).any(|jump| {
+            saved < jump.number && (1..MIN_RESTORE_DISTANCE).contains(&saved.saturating_sub(jump.parent.number))
+        })
     }
 
     /// Returns the epoch that the peer has promised, and for how long the publisher of that epoch has run at `now`.
@@ -40,6 +50,20 @@ impl Peers {
         certificates: Vec<CertifiedManifest>,
     ) -> Vec<CertifiedManifest> {
         std::mem::replace(&mut self.peers[index].process.pending_certificates, certificates)
+    }
+
+    /// Returns the saved number that the peer `index` has reported, or 0.
+    pub fn get_saved_number(&self, index: usize) -> u64 {
+        self.peers[index].report.as_ref().map_or(0, |report| report.saved)
+    }
+
+    /// Returns a version number of the peer `index`, or 0, and the jumps that lead to it.
+    pub fn get_jumps(&self, index: usize) -> &(u64, JumpChain) {
+        &self.peers[index].process.jumps
+    }
+
+    pub fn set_jumps(&mut self, index: usize, last_number: u64, chain: JumpChain) {
+        self.peers[index].process.jumps = (last_number, chain);
     }
 
     /// Sets the lineage of each peer. One with pending certificates is conflicting.
@@ -79,13 +103,15 @@ impl Peers {
     /// that shares this one is live.
     ///
     /// They must include a quorum or the leader, so that this history cannot continue. Otherwise wrong clocks may have
-    /// given them their numbers, and this history jumps above those.
-    pub fn has_later_history(&self, saved: u64, now: Now) -> bool {
+    /// given them their numbers, and this history jumps above those. No clock takes part if only their history has
+    /// jumped since the two parted, because every restore jumps. That counts if this node has lost no data
+    /// (`is_intact`), since otherwise its own restore may be about to jump.
+    pub fn has_later_history(&self, saved: u64, is_intact: bool, now: Now) -> bool {
         let later = self.iter_conflicting_peers(get_restore_prefix(saved) + 1, now);
         let later = later.filter(|peer| peer.node.role == Role::Publisher || peer.has_continuity(Continuity::Stored));
         let mut shared = self.iter_responsive_peers(now).filter(|peer| peer.process.lineage == Lineage::Shared);
-        (count_quorums(later.clone()) > 0 || later.clone().any(Peer::is_leader))
-            && later.clone().any(|peer| later.clone().any(|other| other.node.party != peer.node.party))
+        let is_blocking = count_quorums(later.clone()) > 0 || later.clone().any(Peer::is_leader);
+        has_two_parties(later.filter(|peer| is_blocking || is_intact && peer.has_skipped_version(saved)))
             && !shared.any(|peer| peer.has_continuity(Continuity::Live))
     }
 
@@ -184,6 +210,10 @@ impl Peers {
         let index = self.iter_responsive_peers(now).find_map(find_index)?;
         self.has_responsive_quorums(now, |peer| find_index(peer) == Some(index)).then_some(index)
     }
+}
+
+fn has_two_parties<'a>(mut peers: impl Iterator<Item = &'a Peer>) -> bool {
+    peers.next().is_some_and(|first| peers.any(|other| other.node.party != first.node.party))
 }
 
 /// Returns how many operators have a quorum among `peers`.

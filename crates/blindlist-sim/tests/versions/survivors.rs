@@ -1,0 +1,96 @@
+//! A store that returns with later versions while the first version of a restore is being signed.
+
+use blindlist_protocol::MIN_RESTORE_DISTANCE;
+use blindlist_runtime::simulation::{HostId, NetworkConditions};
+use blindlist_runtime::{Random, SeededRandom};
+
+use crate::cluster::*;
+use crate::restores::{REPLICAS, start_cluster};
+
+const SURVIVOR: HostId = B[2];
+const RESTORED_STORES: [HostId; 5] = [A[0], A[1], A[2], B[0], B[1]];
+
+/// Restores every node but [`SURVIVOR`], which is down, and returns once the five stores vote.
+fn restore_without_survivor(seed: u64) -> Cluster {
+    let mut cluster = start_cluster(3600, seed);
+    let backup = cluster.export_backup();
+    cluster.publish_versions(1);
+    let image = cluster.copy_current_disk(SURVIVOR);
+    cluster.erase_deployment(&backup, &REPLICAS);
+    cluster.world.get_disk(SURVIVOR).restore_image(&image);
+    cluster.start_hosts(&RESTORED_STORES);
+    cluster.run_for(TIMEOUT + SECOND);
+    cluster
+}
+
+fn has_jump_receipt(cluster: &Cluster, host: HostId) -> bool {
+    cluster.get_status(host).is_some_and(|status| status.receipt_version > Some(MIN_RESTORE_DISTANCE))
+}
+
+/// Restarts the stores that exit, and checks that all of them follow the publisher above every earlier number.
+fn check_recovery(cluster: &mut Cluster, seed: u64) {
+    cluster.world.heal_partitions();
+    let mut has_submitted = false;
+    cluster.wait_until(&format!("a version is saved with seed={seed}"), |cluster| {
+        cluster.start_hosts(&STORES);
+        assert_eq!(cluster.world.get_exit_reason(PUBLISHER), None, "seed={seed}");
+        if !std::mem::replace(&mut has_submitted, true) {
+            cluster.submit_changes(PUBLISHER, Vec::new());
+        }
+        let outcome = cluster.poll_outcome(PUBLISHER);
+        has_submitted = outcome.is_none();
+        outcome.is_some_and(|result| result.is_ok())
+    });
+    cluster.wait_until(&format!("every store vouches for the highest number with seed={seed}"), |cluster| {
+        cluster.start_hosts(&STORES);
+        let number = Some(cluster.get_newest_number());
+        let mut statuses = STORES.into_iter().map(|host| cluster.get_status(host));
+        statuses.all(|status| status.is_some_and(|status| status.is_vouching && status.saved_version == number))
+    });
+}
+
+/// Operator A has signed the jump, and operator B has only voted for it.
+#[test]
+fn receipts_of_one_operator_for_a_jump_stop_no_version() {
+    let cases: [(&[HostId], &[HostId]); 4] =
+        [(&[], &[]), (&[], &A), (&[], &[A[0], A[1], B[0], B[1], PUBLISHER]), (&[SURVIVOR, PUBLISHER], &[])];
+    for (seed, (isolated_hosts, restarted_hosts)) in (70..).zip(cases) {
+        let mut cluster = restore_without_survivor(seed);
+        cluster.world.partition_one_way(&B, &A);
+        cluster.start_hosts(&[PUBLISHER]);
+        cluster.run_for(5 * SECOND);
+        cluster.world.heal_partitions();
+        cluster.world.partition_one_way(&A, &B);
+        cluster.world.partition_one_way(isolated_hosts, &RESTORED_STORES);
+        cluster.wait_until("operator A has signed", |cluster| A.iter().all(|&host| has_jump_receipt(cluster, host)));
+        cluster.restart_hosts(restarted_hosts);
+        cluster.start_hosts(&[SURVIVOR]);
+        cluster.run_for(3 * SECOND);
+        cluster.world.heal_partitions();
+        cluster.world.partition_one_way(isolated_hosts, &RESTORED_STORES);
+        cluster.run_for(3 * SECOND);
+        check_recovery(&mut cluster, seed);
+    }
+}
+
+/// `BLINDLIST_VERSION_SEEDS=START..END` runs other seeds.
+#[test]
+fn survivor_at_a_random_time_stops_no_version() {
+    for seed in crate::random_faults::read_seed_range() {
+        let (mut cluster, mut random) = (restore_without_survivor(seed), SeededRandom::new(seed));
+        let delay = POLL_INTERVAL / 10..=POLL_INTERVAL * 8;
+        cluster.world.set_network_conditions(NetworkConditions { delay, ..NetworkConditions::default() });
+        cluster.start_hosts(&[PUBLISHER]);
+        cluster.wait_until("a store has signed", |cluster| STORES.iter().any(|&host| has_jump_receipt(cluster, host)));
+        for _ in 0..3 {
+            for host in REPLICAS {
+                let receivers = Vec::from_iter(REPLICAS.into_iter().filter(|_| random.next_below(2) == 0));
+                cluster.world.partition_one_way(&[host], &receivers);
+            }
+            cluster.start_hosts(&[SURVIVOR]);
+            cluster.run_for(POLL_INTERVAL * random.next_below(150) as u32);
+            cluster.world.heal_partitions();
+        }
+        check_recovery(&mut cluster, seed);
+    }
+}
