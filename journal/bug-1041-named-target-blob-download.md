@@ -12,4 +12,4 @@ A tab's first navigation belongs to its opener, and a request with the origin of
 
 **Test.** The scenario `named_target_blob_download_is_deleted`, also with one origin, with `about:blank` and with a blob that is the file.
 
-**Cost.** No event distinguishes two related pages of one origin. If only one is listed, a `blob:` or empty document that either loads into an existing tab gets no verdict, and its download stays, as in bug 827.
+**Cost.** No event distinguishes the scripts of two connected pages of one origin. Bugs [945](bug-945-named-target-download.md) and [1043](bug-1043-navigated-tab-escapes-verdict.md) have the present rule for them.

@@ -8,6 +8,13 @@
 
 **Fix.** The rule of [bug 1041](bug-1041-named-target-blob-download.md) finds the initiator in the related tabs. Its verdict then applies to the document as to a window that it has opened.
 
-**Test.** The scenarios `blob_in_opener_outlasts_warning`, also with `about:blank`, and `download_in_opened_page_is_kept`.
+If a listed and an unlisted page of one origin were both candidates, the document still got no verdict. It now gets the warning of any candidate, since the listed page can write into it whichever has created it. Only a deletion needs all.
 
-**Cost.** That of bug 1041.
+**Open.** The download of such a pair stays if a script has started it by a navigation and its referrer has no path. In Chromium 156, `location = url` in the listed page and `open(url, name)` or `popup.location = url` in the other
+cause the same events of `webRequest`, `webNavigation`, `downloads` and the Navigation API, and a content script's stack trace omits the page's frames. Deleting the file is [bug 945](bug-945-named-target-download.md).
+No further evidence would help against a hostile page, which can run its script in the other page.
+
+**Test.** The scenarios `blob_in_opener_outlasts_warning`, also with `about:blank`, `download_in_opened_page_is_kept` and `shared_origin_document_gets_no_verdict`.
+The test "known issue: keeps the download of a listed page's script if its opener has the same origin" shows the remainder.
+
+**Cost.** If the unlisted page of such a pair loads a `blob:` or empty document by a script before the verdict, that document gets the warning too.

@@ -6,6 +6,8 @@
 
 **Cause.** Since the fix of [bug 1043](bug-1043-navigated-tab-escapes-verdict.md) a document belongs to the related tabs with its origin. The commit discards the tab's own origin first, and redirects count as origins.
 
-**Open.** No fix has been tried. The earlier fix stays, because bug 1041 deleted innocent files and bug 1046 needed only plain use.
+**Fix.** A page has the origin of its document and of its frames, never that of a redirect. The page that an empty document has replaced stays a candidate until the content script has reported that document's origin.
 
-**Test.** The scenario `unlisted_empty_document_gets_warning` is expected to fail.
+**Test.** The scenario `unlisted_empty_document_gets_warning`.
+
+**Cost.** None.

@@ -6,6 +6,9 @@
 
 **Cause.** The fix of [bug 1043](bug-1043-navigated-tab-escapes-verdict.md) counts the opener as a candidate, even after a `noopener` link.
 
-**Open.** No fix has been tried. The earlier fix stays, because bug 1041 deleted innocent files and bug 1046 needed only plain use.
+**Fix.** The content script reports whether a document has `window.opener`, and only tabs that this connects are candidates. This also ends the relation of all tabs after a restart of the service worker.
+Another tab's frame is no candidate unless a connected page has its origin or a frame has opened the tab: Chromium refuses its navigation otherwise.
 
-**Test.** The scenario `shared_frame_origin_keeps_download` is expected to fail.
+**Test.** The scenario `shared_frame_origin_keeps_download`, and "deletes the download of a listed page's frame although its opener has a frame of the same origin".
+
+**Cost.** One more report for each document with an opener. An opener that has cleared `opener` before the first document is no candidate either.

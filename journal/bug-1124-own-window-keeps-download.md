@@ -6,6 +6,8 @@
 
 **Cause.** The initial empty document counts as a commit, so the fix of [bug 1043](bug-1043-navigated-tab-escapes-verdict.md) does not give the first navigation to the opener.
 
-**Open.** No fix has been tried. The earlier fix stays, because bug 1041 deleted innocent files and bug 1046 needed only plain use.
+**Fix.** A window belongs to its opener for as long as it has its initial empty document.
 
-**Test.** The scenario `own_window_keeps_download` is expected to fail.
+**Test.** The scenario `own_window_keeps_download`, and "deletes a download in a listed page's empty window although its opener has the same origin".
+
+**Cost.** None.

@@ -15,4 +15,7 @@ and then releases even that before the other process tries to bind it. No test r
 
 **Cost.** Enabling the unit needs root. A low port needs root or `CAP_NET_BIND_SERVICE`, so the local cluster of another user has no Safe Browsing API until its agent's file names a port.
 
+**Open.** A port above 1023 in `safe_browsing_address` is served with a warning, and the scenario `high_safe_browsing_port_taken` is expected to fail. The agent cannot fix that: the kernel gives such a port to any user while no process holds it,
+as before the agent's start, and Google's clients send their URLs and accept the answer without authenticating the server. Only the callers' configuration can move them to another port.
+
 **Failed attempt.** The agent at first refused any higher port. After an upgrade its callers would still have used that port, which any user could then take at any time.

@@ -13,7 +13,10 @@ Sandboxed documents and initial empty documents get no such event, and neither d
 For a download that stays unreported, the candidates are the pages with a frame, an opaque origin, a context menu or no content script, narrowed by the download's origin.
 A verdict deletes the file only if it applies to all of them, and never one from the downloads API of an extension. [Bug 827](bug-827-ambiguous-download-is-kept.md) is the remainder.
 
-**Test.** The scenario `unrelated_download_is_deleted`, and the suite "extension with downloads in several tabs", with eight kinds of download.
+Another extension's popup causes no event, so its `data:` link was still taken for that of a listed page with a frame. The debugger's list of targets shows such documents without a session.
+A download of unknown origin now stays if one is open or was within 2 s. The list is polled every 250 ms while a page with unreported downloads is not cleared, because a popup can close before its download's event.
+
+**Test.** The scenarios `extension_popup_download_is_deleted` and `unrelated_download_is_deleted`, and the suite "extension with downloads in several tabs", with eight kinds of download.
 
 **Cost.** A content script runs in every frame, so the service worker now checks the sender of each message.
-Another extension's popup is no candidate, so its `data:` link can still be taken for that of a listed page with a frame.
+An open popup or offscreen document of another extension widens bug 827. A popup that opens, downloads and closes between two polls can be missed.

@@ -8,5 +8,6 @@
 The extension receives the same events whichever page started it.
 
 **Fix.** Open. Deleting the file in both cases is bug 821, which loses the user's data. The debugger's `Page.downloadWillBegin` names the frame, but needs a session with every tab, and so a permanent bar.
+A detached link has no event path to a content script. Replacing `click` in the page's own world would change every site, and a page could take the original from a frame without a content script.
 
 **Test.** The scenario `ambiguous_download_is_kept` is expected to fail.

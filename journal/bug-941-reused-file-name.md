@@ -6,11 +6,12 @@
 
 **Cause.** `downloads.removeFile` unlinks the stored path, whatever file has it.
 
-**Fix.** The file stays if a download with the same path has completed later.
+**Fix.** The file stays if a download with the same path has completed later. An extension cannot read a file's metadata, so before each deletion it also asks its native messaging host.
+The file stays unless it has the download's size and was last modified during the download. This needs no stored state, and so also holds after a restart. A host of an earlier release gives no answer, and the file is then deleted as before.
 
-**Open.** A file that another program has put at that path is still deleted. An extension cannot read a file's identity, size or time: `exists` only tells whether the path had a file at the browser's latest check.
-Sparing every complete download would bring bug 205 back.
+Holding the download in `onDeterminingFilename` was rejected: after a refusal the file must be released, and a later verdict has the same problem.
 
-**Test.** The scenario `reused_file_name_is_deleted`. `replaced_file_is_deleted` is expected to fail.
+**Test.** The scenarios `reused_file_name_is_deleted` and `replaced_file_is_deleted`, whose file has the download's size, and `file_is_replaced_unless_its_size_and_time_match`.
 
-**Cost.** None.
+**Cost.** One process per deletion. A listed file that was edited or touched stays. Network and FUSE file systems can have another clock, so only the size is compared there, which no test covers.
+The comparison and the deletion are two steps, some milliseconds apart.

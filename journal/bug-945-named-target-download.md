@@ -6,8 +6,9 @@
 
 **Cause.** A navigation's download was attributed to the page in the navigated tab, whichever page had started it.
 
-**Fix.** It is attributed to that page only if the page or one of its frames has the initiator's origin. Two pages of one origin are told apart by the download's referrer. If that has no path, no event distinguishes them.
+**Fix.** The candidates are all pages with the initiator's origin that can navigate the tab, and a deletion needs a listed verdict for each, as [bug 1122](bug-1122-two-listed-pages-keep-download.md) describes.
+The tab's own page is no longer the default, which still deleted the file if both pages had one origin and the referrer had no path. Only evidence selects one page: the `sourceElement` of the `navigate` event, or a referrer with a path.
 
-**Test.** The scenario `named_target_download_is_deleted`.
+**Test.** The scenario `named_target_download_is_deleted`, and "keeps a download without a referrer path that targets the tab of a listed page with the same origin".
 
-**Cost.** None.
+**Cost.** If a listed page's script navigates its tab to a file of another origin while an unlisted page of its origin is connected to it, the file now stays. See [bug 1043](bug-1043-navigated-tab-escapes-verdict.md).

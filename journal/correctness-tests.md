@@ -45,7 +45,7 @@ A scenario also failed because `faketime` found the semaphore of another PID nam
 
 `known_14_join_storm` failed once, while other builds and tests ran on the machine: 86.5% of the joining clients were on time after 120 s, where it requires 98%. Its limits are unchanged.
 `shared_lookups_delay_requests` once reached its harness's timeout of 290 s: it analyzed its capture beside the running nodes, which have real-time priority. It now stops them first, and 16 concurrent runs took 63 to 68 s, where 10 had taken 138 to 173 s. Its measurement and limit are unchanged.
-The extension's tests hung once at `replaces a suspected page that it cannot pause`. The cause is unknown, and 49 repetitions of that test passed.
+The extension's tests hung once at `replaces a suspected page that it cannot pause`. [Bug 1341](bug-1341-extension-suite-hangs.md) has the probable cause.
 
 ## The testers' original scripts
 

@@ -164,6 +164,21 @@ export function fetchStatus() {
   return promise.finally(() => statusListeners.delete(resolve));
 }
 
+/**
+ * Returns whether the path of a complete download has another file. Returns nothing if the host fails or is too old.
+ * @param {chrome.downloads.DownloadItem} download @returns {Promise<boolean | undefined>}
+ */
+export async function queryFileReplacement({ filename, fileSize, startTime, endTime = "" }) {
+  const file = {
+    path: filename,
+    size: fileSize,
+    start_time_ms: Date.parse(startTime),
+    end_time_ms: Date.parse(endTime),
+  };
+  const response = await chrome.runtime.sendNativeMessage(HOST_NAME, { download_file: file }).catch(() => undefined);
+  return response?.is_replaced;
+}
+
 function getConnection() {
   if (connection.isClosed) connection = new Connection();
   return connection;

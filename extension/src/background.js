@@ -1,8 +1,10 @@
 // The service worker: follows the browser's events, so that every top-level URL and every download is checked.
 
 import { BROWSER_CALLER, fetchStatus, statusListeners } from "./agent.js";
-import { addReport, retainPage, takeDownloadSources } from "./download-source.js";
-import { loadPendingDownloads } from "./downloads.js";
+import { addReport, getReportKey, retainPage, takeDownloadSources } from "./download-source.js";
+import { hasRecentExternalDocument, pollExternalDocuments } from "./external-documents.js";
+import { canDelete, loadPendingDownloads } from "./downloads.js";
+import { findInitiators, mergeCandidates, selectReferrer } from "./initiator.js";
 import { describeProtection } from "./protection.js";
 import { RedirectChain, findChain, isCheckable, isSameUrl } from "./redirect-chain.js";
 import { Tab, getOrigin } from "./tab.js";
@@ -34,24 +36,17 @@ function getCaller(initiator) {
   return /^https?:/.test(initiator) ? new URL(initiator).hostname : undefined;
 }
 
-/** Returns the tabs whose pages can navigate `tab`, as by a named target, including `tab`. @param {Tab} tab */
-function listRelatedTabs(tab) {
-  return [...tabs.values()].filter(({ groupId }) => groupId === tab.groupId);
+/** Returns the pages of the other tabs that may be able to navigate `tab`, as by a named target. @param {Tab} tab */
+function listRelatedPages(tab) {
+  const relatedTabs = [...tabs.values()].filter((other) => other !== tab && other.groupId === tab.groupId);
+  return relatedTabs.map((other) => other.getDownloadSource());
 }
 
-/** Returns the checks that apply to the pages of all `candidates`. @param {Tab[]} candidates */
-function getCommonChecks(candidates) {
-  const checkLists = candidates.map((tab) => tab.getDownloadSource().checks);
-  return (checkLists[0] ?? []).filter(({ url }) =>
-    checkLists.every((checks) => checks.some((other) => isSameUrl(other.url, url))),
-  );
-}
-
-/** Returns the checks of every page with `origin` that can have navigated `tab`. @param {Tab} tab @param {string} origin */
-function findInitiatorChecks(tab, origin) {
-  // The first navigation of a tab is its opener's.
-  if (!tab.hasCommitted && tab.hasOrigin(origin)) return tab.getDownloadSource().checks;
-  return getCommonChecks(listRelatedTabs(tab).filter((other) => other.hasOrigin(origin)));
+/** Returns the pages with `origin` that can have navigated `tab` to `url`. @param {Tab} tab @param {string} url @param {string} origin */
+function findInitiatorChecks(tab, url, origin = getOrigin(url)) {
+  const page = tab.getDownloadSource();
+  const isByOwnLink = origin === tab.origin && isSameUrl(tab.linkUrl, getReportKey(url));
+  return isByOwnLink ? page.candidates : mergeCandidates(findInitiators(page, origin, listRelatedPages(tab)));
 }
 
 /** @param {Tab} tab @param {string} url */
@@ -73,15 +68,13 @@ function takeNavigation(tab, url) {
   return chain;
 }
 
-/** Returns the checks of the page that created the document which `tab` commits. @param {Tab} tab @param {string} url @param {boolean} isTraversal */
+/** Returns the pages that can have created the document which `tab` commits. @param {Tab} tab @param {string} url @param {boolean} isTraversal */
 function findCreatorChecks(tab, url, isTraversal) {
   // The content script reports the origin of a later empty document.
-  if (url.startsWith("about:")) return tab.hasCommitted ? [] : tab.openerChecks;
-  if (!url.startsWith("blob:")) return [];
+  if (url.startsWith("about:")) return tab.hasCommitted ? [[]] : tab.creators;
+  if (!url.startsWith("blob:")) return [[]];
   const chain = [tab.navigation, tab.previousNavigation].find((chain) => chain?.startUrl === url);
-  return (
-    tab.getBlobChecks(url) ?? (isTraversal ? [] : (chain?.sourceChecks ?? findInitiatorChecks(tab, getOrigin(url))))
-  );
+  return tab.getBlobChecks(url) ?? (isTraversal ? [[]] : (chain?.candidates ?? findInitiatorChecks(tab, url)));
 }
 
 /** Checks the URL that the current document of `tab` has taken. @param {Tab} tab @param {string} url @param {string} [caller] */
@@ -95,13 +88,16 @@ function checkDocumentUrl(tab, url, caller) {
 
 /** Records that the page of `tab` has no content script. @param {Tab} tab @param {string} url */
 function addUnobservedPage(tab, url) {
-  tab.unreportedOrigins.add(getOrigin(url)).add("null");
+  tab.unreportedOrigins.add((tab.origin = getOrigin(url))).add("null");
 }
 
 /** Attributes the empty document of `tab`, which has the `origin` of its initiator. @param {Tab} tab @param {string} origin */
 function setEmptyDocumentOrigin(tab, origin) {
-  if (tab.activeWarning || tab.getDownloadSource().checks.length > 0) return;
-  tab.setOpenerChecks(findInitiatorChecks(tab, origin));
+  const { previousPage } = tab;
+  tab.origin = origin;
+  tab.previousPage = undefined;
+  if (tab.activeWarning || !previousPage) return;
+  tab.setOpenerChecks(mergeCandidates(findInitiators(previousPage, origin, listRelatedPages(tab))));
 }
 
 /** A separate warning outlasts its page, since a tab that was opened for a download closes by itself. @param {number} tabId */
@@ -132,9 +128,17 @@ async function checkOpenTabs() {
 /** Resumes the checks of downloads that had no answer when the browser or the service worker stopped. */
 async function checkPendingDownloads() {
   const tab = new Tab(chrome.tabs.TAB_ID_NONE);
-  for (const { url, downloadIds } of await loadPendingDownloads()) {
-    const check = tab.checkNavigation({ url, caller: tab.opaqueCaller, isRedirect: false, isSubmission: false });
-    downloadIds.forEach((id) => tab.addDownload(check, id));
+  /** @type {Map<string, UrlCheck>} */
+  const checks = new Map();
+  const getCheck = (/** @type {string} */ url) => {
+    const navigation = { url, caller: tab.opaqueCaller, isRedirect: false, isSubmission: false };
+    const check = checks.get(url) ?? tab.checkNavigation(navigation);
+    checks.set(url, check);
+    return check;
+  };
+  for (const { id, candidateUrls } of await loadPendingDownloads()) {
+    const candidates = candidateUrls.map((urls) => urls.map(getCheck));
+    Tab.addDownload(id, candidates);
   }
 }
 
@@ -144,14 +148,17 @@ statusListeners.add(({ protection }) => {
   void chrome.action.setTitle({ title: `Blindlist: ${describeProtection(protection).title}` });
 });
 
-chrome.webNavigation.onCreatedNavigationTarget.addListener(({ tabId, sourceTabId }) =>
-  getTab(tabId).setOpener(getTab(sourceTabId)),
-);
+chrome.webNavigation.onCreatedNavigationTarget.addListener(({ tabId, sourceTabId, sourceFrameId }) => {
+  getTab(tabId).isOpenedByFrame = sourceFrameId !== 0;
+  getTab(tabId).setOpener(getTab(sourceTabId));
+});
 
 // Only content scripts connect.
 chrome.runtime.onConnect.addListener(({ name: url, sender: { tab, frameId, origin = "null" } = {} }) => {
   if (tab?.id === undefined) return;
   if (url === "about:blank" && frameId === 0) setEmptyDocumentOrigin(getTab(tab.id), origin);
+  else if (url === "#opener") getTab(tab.id).hasOpenerReference = true;
+  else if (url.startsWith("#link ")) getTab(tab.id).linkUrl = getReportKey(url.slice("#link ".length));
   else if (url) addReport(getTab(tab.id), url);
   else getTab(tab.id).unreportedOrigins.add(origin);
 });
@@ -168,7 +175,7 @@ chrome.webNavigation.onBeforeNavigate.addListener(({ tabId, frameId, url }) => {
   const chain = navigation?.hasUrl(url) && !navigation.hasStartEvent ? navigation : startNavigation(tab, url);
   chain.hasStartEvent = true;
   // Only a page with the origin of a `blob:` URL can navigate to it.
-  if (url.startsWith("blob:")) chain.sourceChecks = findInitiatorChecks(tab, getOrigin(url));
+  if (url.startsWith("blob:")) chain.candidates = findInitiatorChecks(tab, url);
 });
 
 // Reports each hop of a redirect chain, with its initiator, as the request starts. Requests other than a tab's
@@ -186,10 +193,9 @@ chrome.webRequest.onBeforeRequest.addListener(
         ? (tab.navigation ?? startNavigation(tab, url))
         : new RedirectChain(tab, url).registerChain();
       Object.assign(chain, { requestId, isPrerender, isNavigation, caller: getCaller(initiator) });
-      // With the origin of the tab's own page, only the referrer of a download can identify another page.
-      const pageUrl = tab.pageChecks.at(-1)?.url;
-      if (isNavigation && initiator && initiator !== "null" && !isSameUrl(pageUrl && getOrigin(pageUrl), initiator))
-        chain.sourceChecks = findInitiatorChecks(tab, initiator);
+      if (isNavigation && initiator && initiator !== "null")
+        chain.candidates = findInitiatorChecks(tab, url, initiator);
+      if (isNavigation) tab.linkUrl = undefined;
     }
     chain.isSubmission ||= method !== "GET";
     chain.addUrl(url);
@@ -229,12 +235,21 @@ chrome.webRequest.onResponseStarted.addListener(
 chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url, transitionType, transitionQualifiers }) => {
   const tab = getTab(tabId);
   if (frameId !== 0) return void (isCheckable(url) && tab.unreportedOrigins.add(getOrigin(url)));
-  const creatorChecks = findCreatorChecks(tab, url, transitionQualifiers.includes("forward_back"));
+  const creators = findCreatorChecks(tab, url, transitionQualifiers.includes("forward_back"));
   retainPage(tab);
+  const isEmpty = url.startsWith("about:");
+  const mayBeByPage =
+    transitionType === "reload" || transitionQualifiers.some((name) => PAGE_QUALIFIERS.includes(name));
+  const hasPageTransition = PAGE_TRANSITIONS.includes(transitionType);
+  tab.isInitial &&= isEmpty && !tab.hasCommitted;
+  const needsCreator = isEmpty && !tab.isInitial && (hasPageTransition || mayBeByPage);
+  tab.previousPage = needsCreator ? tab.getDownloadSource() : undefined;
+  if (!tab.isInitial) tab.origin = isEmpty ? undefined : getOrigin(url);
+  tab.linkUrl = undefined;
   tab.hasCommitted = true;
   tab.unreportedOrigins = new Set();
   if (/^(file|data|chrome-extension):/.test(url) && !url.startsWith(location.origin)) addUnobservedPage(tab, url);
-  tab.openerChecks = creatorChecks.filter(({ verdict }) => verdict?.status !== "not_listed");
+  tab.creators = creators.map((checks) => checks.filter(({ verdict }) => verdict?.status !== "not_listed"));
   if (url.startsWith("blob:")) tab.storeBlobChecks(url);
   if (tab.activeWarning) {
     tab.navigation?.checkUrls();
@@ -249,16 +264,14 @@ chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url, transitionT
   chain.addUrl(url);
   chain.checkUrls();
   // If the user saves this page, the previous one has not started that download.
-  chain.sourceChecks = [];
-  const mayBeByPage =
-    transitionType === "reload" || transitionQualifiers.some((name) => PAGE_QUALIFIERS.includes(name));
-  const isByUser = chain.requestId ? chain.caller === BROWSER_CALLER : !PAGE_TRANSITIONS.includes(transitionType);
+  chain.candidates = [[]];
+  const isByUser = chain.requestId ? chain.caller === BROWSER_CALLER : !hasPageTransition;
   const isLast = (/** @type {UrlCheck} */ check) => Number(isSameUrl(check.url, url));
   if (startedChain && isByUser && !mayBeByPage) tab.startEpoch(chain.earlierCheckCount);
   if (/^https?:/.test(url) && !chain.isSubmission) tab.committedUrl = url;
   tab.isPdf = chain.isPdf;
   tab.setPageChecks(isCheckable(url) ? chain.checks.toSorted((a, b) => isLast(a) - isLast(b)) : []);
-  tab.setOpenerChecks(tab.openerChecks);
+  tab.setOpenerChecks(tab.creators);
 });
 
 chrome.webNavigation.onHistoryStateUpdated.addListener(({ tabId, frameId, url }) => {
@@ -274,41 +287,30 @@ chrome.webNavigation.onErrorOccurred.addListener(({ tabId, frameId, url }) => {
   else if (tab?.navigation?.hasUrl(url)) tab.navigation.checkUrls();
   // No earlier event reports a page's navigation to its own `blob:` URL, and `downloads.onCreated` follows this one.
   else if (tab && url.startsWith("blob:"))
-    new RedirectChain(tab, url).registerChain().sourceChecks = findInitiatorChecks(tab, getOrigin(url));
+    new RedirectChain(tab, url).registerChain().candidates = findInitiatorChecks(tab, url);
 });
 
 chrome.downloads.onCreated.addListener(async (download) => {
   // The browser also reports the downloads of earlier sessions as it loads its history.
   if (download.state !== "in_progress") return;
   const knownChain = findChain((chain) => isSameUrl(chain.urls[0], download.url));
-  const sources = takeDownloadSources(download, [...tabs.values()]);
+  const { sources, isAnonymous } = takeDownloadSources(download, [...tabs.values()]);
   const isOwner = (/** @type {DownloadSource} */ { tab }) =>
     sources.length === 1 || tab.isAccepted(download.url, { status: "listed" });
   const tab = sources.find(isOwner)?.tab ?? new Tab(chrome.tabs.TAB_ID_NONE);
   const chain = knownChain ?? new RedirectChain(tab, download.url);
   chain.addUrl(download.finalUrl);
   chain.checkUrls();
+  if (chain.checks.length > 0) Tab.addDownload(download.id, [chain.checks]);
   // The page that the user leaves by typing an address has not started the download.
-  const isByUser = chain.caller === BROWSER_CALLER;
-  // Neither has a page whose tab another one of its origin navigates. A referrer without a path identifies no page.
-  const isReferrer = (/** @type {UrlCheck} */ { url }) => isSameUrl(download.referrer, url);
-  const referrerTabs = listRelatedTabs(chain.tab).filter(
-    (other) => other !== chain.tab && other.pageChecks.some(isReferrer),
-  );
-  const isByOtherTab =
-    chain.isNavigation &&
-    /^https?:\/\/[^/]+\/./.test(download.referrer) &&
-    !chain.sourceChecks.some(isReferrer) &&
-    referrerTabs.length > 0;
-  // A verdict deletes the file only if it applies to every page that can have started the download.
-  const commonChecks = sources[0]?.checks.filter((check) => sources.every(({ checks }) => checks.includes(check)));
-  const pageChecks = isByOtherTab ? getCommonChecks(referrerTabs) : (knownChain?.sourceChecks ?? commonChecks ?? []);
-  const sourceChecks = isByUser ? [] : pageChecks;
-  const addDownload = (/** @type {UrlCheck} */ check) => check.tab.addDownload(check, download.id);
-  chain.checks.forEach(addDownload);
+  if (chain.caller === BROWSER_CALLER) return;
+  const candidates = chain.isNavigation
+    ? selectReferrer(chain.candidates, download.referrer, listRelatedPages(chain.tab))
+    : (knownChain?.candidates ?? mergeCandidates(sources));
+  if (isAnonymous && (await hasRecentExternalDocument())) return;
   // The browser sets `byExtensionId` only after this event.
   const [item] = await chrome.downloads.search({ id: download.id });
-  if (!item?.byExtensionId) new Set(sourceChecks).forEach(addDownload);
+  if (!item?.byExtensionId) Tab.addDownload(download.id, candidates);
 });
 
 chrome.tabs.onActivated.addListener(({ tabId }) => tabs.get(tabId)?.warningTab.activateTab());
@@ -351,5 +353,11 @@ chrome.runtime.onMessage.addListener((/** @type {PageMessage} */ message, sender
 
 // Content scripts need no access to the stored URLs. Older versions of Chromium cannot deny it.
 chrome.storage.local.setAccessLevel({ accessLevel: "TRUSTED_CONTEXTS" }).catch(() => {});
+// Only the verdict of a page with unreported downloads can delete that of a document outside the tabs.
+pollExternalDocuments(() =>
+  [...tabs.values()].some(
+    (tab) => tab.unreportedOrigins.size > 0 && [...tab.openerChecks, ...tab.pageChecks].some(canDelete),
+  ),
+);
 void checkOpenTabs();
 void checkPendingDownloads();

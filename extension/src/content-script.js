@@ -26,9 +26,15 @@ function reportActivation({ isTrusted }) {
   reportDownload("");
 }
 
-navigation.addEventListener("navigate", ({ isTrusted, downloadRequest, destination }) => {
-  if (isTrusted && downloadRequest !== null) reportDownload(destination.url);
+navigation.addEventListener("navigate", ({ isTrusted, downloadRequest, destination, sourceElement }) => {
+  if (!isTrusted) return;
+  if (downloadRequest !== null) reportDownload(destination.url);
+  // The link or form can also be that of another tab with this origin.
+  else if (sourceElement?.ownerDocument.defaultView?.top === window && !destination.sameDocument)
+    reportDownload(`#link ${destination.url}`);
 });
+// No event tells a `noopener` tab from one that its opener can navigate.
+if (window === top && opener) reportDownload("#opener");
 // A document with an opaque origin and an initial `about:blank` get no `navigate` event.
 if (!navigation.currentEntry) {
   reportDownload("");

@@ -1,7 +1,7 @@
 // Finds the page that started a download without a request of a tab, as of a `blob:` or `data:` URL.
 
 /** A download can start this long after its page was paused or left. */
-const DOWNLOAD_START_MARGIN_MS = 2000;
+export const DOWNLOAD_START_MARGIN_MS = 2000;
 /** The browser truncates the `data:` URL of a complete download to 1,024 characters. */
 const COMPARED_URL_LENGTH = 1000;
 const MAX_REPORT_COUNT = 1024;
@@ -12,7 +12,7 @@ const reports = [];
 const recentPages = new Set();
 
 /** @param {string} url */
-function getReportKey(url) {
+export function getReportKey(url) {
   return url.slice(0, COMPARED_URL_LENGTH).split("#", 1)[0];
 }
 
@@ -25,7 +25,7 @@ function findOrigin(url) {
 export function addReport(tab, url) {
   if (reports.push({ key: getReportKey(url), source: tab.getDownloadSource() }) <= MAX_REPORT_COUNT) return;
   const [{ key, source }] = reports.splice(0, 1);
-  source.unreportedOrigins.add(findOrigin(key) ?? findOrigin(source.checks.at(-1)?.url ?? "") ?? "null");
+  source.unreportedOrigins.add(findOrigin(key) ?? source.origin ?? "null");
 }
 
 /** Keeps the current page of `tab` for the downloads that it has started. @param {import("./tab.js").Tab} tab */
@@ -37,15 +37,17 @@ export function retainPage(tab) {
 
 /**
  * Consumes the report of `download` and returns its page. Without one, returns every page that can have started it.
+ * `isAnonymous` is set if not even its origin is known.
  * @param {chrome.downloads.DownloadItem} download @param {import("./tab.js").Tab[]} tabs
  */
 export function takeDownloadSources({ url, referrer }, tabs) {
   const reportKey = getReportKey(url);
   const reportIndex = reports.findLastIndex(({ key }) => key === reportKey);
-  if (reportIndex >= 0) return reports.splice(reportIndex, 1).map(({ source }) => source);
+  if (reportIndex >= 0) return { sources: [reports.splice(reportIndex, 1)[0].source], isAnonymous: false };
   const origin = findOrigin(url.startsWith("data:") ? referrer : url);
   const runningTabs = tabs.filter((tab) => Date.now() < tab.pagePause.startTime + DOWNLOAD_START_MARGIN_MS);
-  return [...runningTabs.map((tab) => tab.getDownloadSource()), ...recentPages].filter(({ unreportedOrigins }) =>
-    origin ? unreportedOrigins.has(origin) : unreportedOrigins.size > 0,
+  const sources = [...runningTabs.map((tab) => tab.getDownloadSource()), ...recentPages].filter(
+    ({ unreportedOrigins }) => (origin ? unreportedOrigins.has(origin) : unreportedOrigins.size > 0),
   );
+  return { sources, isAnonymous: !origin };
 }

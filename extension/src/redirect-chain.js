@@ -49,8 +49,8 @@ export class RedirectChain {
     this.tab = tab;
     this.startUrl = url;
     this.earlierCheckCount = tab.checkCount;
-    /** The checks of the page that started the chain, by default the one that was open in `tab`. */
-    this.sourceChecks = tab.getDownloadSource().checks;
+    /** The pages that can have started the chain, by default the one that was open in `tab`. */
+    this.candidates = tab.getDownloadSource().candidates;
     this.addUrl(url);
   }
 

@@ -1,7 +1,7 @@
 // One tab's checks, and what their verdicts do: cover and pause the page, replace it, and delete its downloads.
 
 import { BROWSER_CALLER, checkUrl, createRefusal } from "./agent.js";
-import { removeDownload, setDownloadsPending } from "./downloads.js";
+import { applyVerdicts, canDelete } from "./downloads.js";
 import { PagePause } from "./page-pause.js";
 import { isSameUrl } from "./redirect-chain.js";
 import { Severity, describeVerdict, getSeverity } from "./verdict.js";
@@ -40,12 +40,25 @@ export class Tab {
   #deferredChecks = [];
   /** @type {UrlCheck[]} The checks of the URLs that led to the current document. That of its URL is last. */
   pageChecks = [];
-  /** @type {UrlCheck[]} The checks of the page that created the current empty or `blob:` document. */
-  openerChecks = [];
-  /** @type {Map<string, UrlCheck[]>} The `openerChecks` of the `blob:` documents in the tab's history, by URL. */
+  /** @type {Candidates} The pages that can have created the current empty or `blob:` document. */
+  creators = [[]];
+  /** @type {Map<string, Candidates>} The `creators` of the `blob:` documents in the tab's history, by URL. */
   #blobChecks = new Map();
   /** Whether the tab has committed a document. */
   hasCommitted = false;
+  /** Whether the tab still has the empty document with which a page has opened it. */
+  isInitial = false;
+  /** @type {string | undefined} That of the current document, if it is known. */
+  origin;
+  /** @type {DownloadSource | undefined} The page that the current empty document has replaced, until its origin is known. */
+  previousPage;
+  /** @type {string | undefined} The `getReportKey` of the URL to which a link or form of the page is navigating this tab. */
+  linkUrl;
+  /** @type {Tab | undefined} */
+  #opener;
+  /** Whether a document has had `window.opener`, which a `noopener` link does not set. */
+  hasOpenerReference = false;
+  isOpenedByFrame = false;
   /** @type {Set<string>} The origins from which the page can start a download that no event or content script reports. */
   unreportedOrigins = new Set();
   /** @type {import("./redirect-chain.js").RedirectChain | undefined} The latest navigation, until it commits. */
@@ -74,7 +87,7 @@ export class Tab {
   /** @param {number} tabId `TAB_ID_NONE` for a download of an unknown tab. */
   constructor(tabId) {
     this.id = tabId;
-    /** Shared with the opener. Only pages with the same value can navigate each other's tabs. */
+    /** Shared with the opener, also after a `noopener` link. Only pages with the same value can navigate each other's tabs. */
     this.groupId = tabId;
     this.isClosed = tabId === chrome.tabs.TAB_ID_NONE;
     this.pagePause = new PagePause(tabId, () => this.#replaceUnpausedPage());
@@ -113,7 +126,7 @@ export class Tab {
       index: this.checkCount++,
       startTime: Date.now(),
       previousUrl,
-      downloadIds: [],
+      downloads: [],
       openedTabs: [],
     };
     this.#openChecks.add((this.latestCheck = check));
@@ -177,17 +190,39 @@ export class Tab {
   /** Makes this new tab a part of the page of `opener`, which can write into it until it commits a page. @param {Tab} opener */
   setOpener(opener) {
     this.groupId = opener.groupId;
-    this.setOpenerChecks(opener.getDownloadSource().checks);
+    this.#opener = opener;
+    const { candidates } = opener.getDownloadSource();
+    this.isInitial = this.pageChecks.length === 0;
+    this.origin ??= opener.origin;
+    this.setOpenerChecks(candidates);
     // The tab's first request can precede its creation event.
-    this.navigation?.sourceChecks.push(...this.openerChecks);
+    if (this.navigation) this.navigation.candidates = candidates;
     opener.unreportedOrigins.forEach((origin) => this.unreportedOrigins.add(origin));
     this.addEmptyDocument();
   }
 
-  /** Applies the verdicts of `checks`, now or as they arrive, to the current document. @param {UrlCheck[]} checks */
-  setOpenerChecks(checks) {
-    this.openerChecks = checks;
-    for (const check of checks.filter((check) => !this.#openChecks.has(check))) {
+  /** Returns whether `window.opener` links this tab to `other`, so that their pages can reach each other. @param {Tab} other */
+  isConnected(other) {
+    const roots = [this.#findRootOpener(), other.#findRootOpener()];
+    // A root with a reference has an unknown opener, as after a restart of the service worker.
+    return roots[0] === roots[1] || roots.some((root) => root.hasOpenerReference);
+  }
+
+  #findRootOpener() {
+    /** @type {Tab} */
+    let tab = this;
+    while (tab.hasOpenerReference && tab.#opener) tab = tab.#opener;
+    return tab;
+  }
+
+  get openerChecks() {
+    return [...new Set(this.creators.flat())];
+  }
+
+  /** Applies the verdicts of `creators`, now or as they arrive, to the current document. @param {Candidates} creators */
+  setOpenerChecks(creators) {
+    this.creators = creators;
+    for (const check of this.openerChecks.filter((check) => !this.#openChecks.has(check))) {
       const { verdict, openedTabs } = check;
       const hasAnswer = verdict?.status === "listed" || verdict?.status === "not_listed";
       if (!hasAnswer && !openedTabs.includes(this)) openedTabs.push(this);
@@ -195,11 +230,11 @@ export class Tab {
     }
   }
 
-  /** Keeps `openerChecks` for a return to the `blob:` document `url`, until all are `not_listed`. @param {string} url */
+  /** Keeps `creators` for a return to the `blob:` document `url`, until all are `not_listed`. @param {string} url */
   storeBlobChecks(url) {
-    this.#blobChecks.set(url.split("#", 1)[0], this.openerChecks);
-    for (const [key, checks] of this.#blobChecks) {
-      if (checks.every(({ verdict }) => verdict?.status === "not_listed")) this.#blobChecks.delete(key);
+    this.#blobChecks.set(url.split("#", 1)[0], this.creators);
+    for (const [key, creators] of this.#blobChecks) {
+      if (creators.flat().every(({ verdict }) => verdict?.status === "not_listed")) this.#blobChecks.delete(key);
     }
   }
 
@@ -213,44 +248,39 @@ export class Tab {
     const { url, caller, isRedirect, isSubmission } = check;
     if (this.isClosed || !this.openerChecks.includes(check) || this.pageChecks.some((own) => own.url === url)) return;
     if (getSeverity(verdict) <= Severity.UNCHECKED || check.tab.isAccepted(url, verdict)) return;
-    this.setPageChecks([this.checkNavigation({ url, caller, isRedirect, isSubmission }), ...this.pageChecks]);
-  }
-
-  /** Returns whether the page or one of its frames can have `origin`. @param {string} origin */
-  hasOrigin(origin) {
-    const { checks, unreportedOrigins } = this.getDownloadSource();
-    return unreportedOrigins.has(origin) || checks.some(({ url }) => isSameUrl(getOrigin(url), origin));
+    const inheritedCheck = this.checkNavigation({ url, caller, isRedirect, isSubmission });
+    this.setPageChecks([Object.assign(inheritedCheck, { isInherited: true }), ...this.pageChecks]);
   }
 
   /** @returns {DownloadSource} */
   getDownloadSource() {
-    return { tab: this, checks: [...this.openerChecks, ...this.pageChecks], unreportedOrigins: this.unreportedOrigins };
+    const { origin, isInitial, unreportedOrigins } = this;
+    const ownChecks = this.pageChecks.filter(({ isInherited }) => !isInherited);
+    const candidates = this.creators.map((checks) => [...checks, ...ownChecks]);
+    return { tab: this, candidates, origin, isInitial, unreportedOrigins };
   }
 
   /** Records a new frame or window. Its initial empty document has its creator's origin, and no content script. */
   addEmptyDocument() {
-    const check = this.pageChecks.at(-1) ?? this.openerChecks.at(-1);
-    if (check) this.unreportedOrigins.add(getOrigin(check.url));
+    if (this.origin && this.pageChecks.length + this.openerChecks.length > 0) this.unreportedOrigins.add(this.origin);
   }
 
-  /** Makes the download `id` depend on the verdict of `check`, whichever came first. @param {UrlCheck} check @param {number} id */
-  addDownload(check, id) {
-    check.downloadIds.push(id);
-    this.#updateDownloads(check);
-    if (this.isClosed && check.verdict?.status === "listed") this.#warnUser(check, check.verdict);
+  /** Makes the download `id` depend on the verdicts of `candidates`, whichever came first. @param {number} id @param {Candidates} candidates */
+  static addDownload(id, candidates) {
+    if (!candidates.every((checks) => checks.some(canDelete))) return;
+    const download = { id, candidates };
+    void applyVerdicts(download);
+    for (const check of new Set(candidates.flat())) {
+      check.downloads.push(download);
+      updateRetry(check);
+      if (check.tab.isClosed && check.verdict?.status === "listed") check.tab.#warnUser(check, check.verdict);
+    }
   }
 
   /** @param {UrlCheck} check */
   #updateDownloads(check) {
-    const { url, verdict, downloadIds } = check;
-    if (downloadIds.length === 0) return;
-    // A check after a restart has no tab, and so would ignore the acceptance.
-    const isAccepted = this.isAccepted(url, { status: "listed" });
-    setDownloadsPending(check, !isAccepted && verdict?.status !== "listed" && verdict?.status !== "not_listed");
-    if (!verdict) return;
-    if (verdict.status === "listed" && !isAccepted) downloadIds.forEach(removeDownload);
-    if (verdict.status !== "refused") refusedChecks.delete(check);
-    else if (!refusedChecks.has(check)) void retryCheck(check);
+    check.downloads.forEach(applyVerdicts);
+    if (check.downloads.length > 0) updateRetry(check);
   }
 
   /** Checks `url` again, and applies an answer to the downloads of its refused checks. @param {string} url @param {string} caller */
@@ -291,10 +321,10 @@ export class Tab {
    * Replacing the page cancels its request or discards the response, and the request may not be repeatable.
    * @param {UrlCheck} check @param {Verdict} verdict
    */
-  #needsWarningTab({ isSubmission, downloadIds }, { status, suspected }) {
+  #needsWarningTab({ isSubmission, downloads }, { status, suspected }) {
     const { warningCount } = this.warningTab;
     if (status === "suspected") return true;
-    if (this.isClosed) return warningCount > 0 || downloadIds.length > 0;
+    if (this.isClosed) return warningCount > 0 || downloads.length > 0;
     return status === "refused" && (suspected || isSubmission) && warningCount < MAX_WARNING_COUNT;
   }
 
@@ -391,7 +421,7 @@ export class Tab {
     const { timer, warning } = this.activeWarning ?? {};
     clearTimeout(timer);
     this.activeWarning = undefined;
-    const hasDownload = [...this.#openChecks].some(({ downloadIds }) => downloadIds.length > 0);
+    const hasDownload = [...this.#openChecks].some(({ downloads }) => downloads.length > 0);
     if (warning && timer && hasDownload && !this.#isReplaced)
       this.warningTab.setWarning({ ...warning, isLeaving: false });
     void this.#updatePause();
@@ -441,6 +471,12 @@ export class Tab {
 /** @param {string} url */
 export function getOrigin(url) {
   return new URL(url.replace(/^view-source:/, "")).origin;
+}
+
+/** Starts or ends the repetition of a download's `check`. @param {UrlCheck} check */
+function updateRetry(check) {
+  if (check.verdict?.status !== "refused") refusedChecks.delete(check);
+  else if (!refusedChecks.has(check)) void retryCheck(check);
 }
 
 /** Repeats the refused `check` of a download until it has an answer. @param {UrlCheck} check */

@@ -55,18 +55,33 @@ interface UrlCheck extends CheckedNavigation {
   verdict?: Verdict;
   startTime: number;
   previousUrl?: string;
-  /** The downloads that a listed verdict deletes. */
-  downloadIds: number[];
+  /** Set if it repeats the check of a page that can have created the document. It then only warns. */
+  isInherited?: boolean;
+  /** The downloads that depend on its verdict. */
+  downloads: CheckedDownload[];
   /** The tabs that its page has opened, or has created a document in, before the answer. */
   openedTabs: import("./tab.js").Tab[];
+}
+
+/**
+ * The checks of each page that can have started a download or created a document. A page is listed if one of its checks
+ * is. One listed page suffices for a warning, but a deletion is irreversible and needs all.
+ */
+type Candidates = UrlCheck[][];
+
+interface CheckedDownload {
+  id: number;
+  candidates: Candidates;
 }
 
 /** A page, with its frames, as the possible initiator of a download. */
 interface DownloadSource {
   tab: import("./tab.js").Tab;
-  /** A listed verdict of any of them deletes the page's downloads. */
-  checks: UrlCheck[];
-  /** See the field of `Tab`. */
+  /** Several if the page is an empty or `blob:` document whose creator is ambiguous. */
+  candidates: Candidates;
+  /** See the fields of `Tab`. */
+  origin: string | undefined;
+  isInitial: boolean;
   unreportedOrigins: Set<string>;
 }
 
@@ -75,7 +90,13 @@ declare const navigation: {
   currentEntry: { index: number } | null;
   addEventListener(
     type: "navigate",
-    listener: (event: Event & { downloadRequest: string | null; destination: { url: string } }) => void,
+    listener: (
+      event: Event & {
+        downloadRequest: string | null;
+        destination: { url: string; sameDocument: boolean };
+        sourceElement?: Element | null;
+      },
+    ) => void,
   ): void;
 };
 

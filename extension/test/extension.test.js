@@ -5,9 +5,9 @@ import { createHash } from "node:crypto";
 import { existsSync } from "node:fs";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { after, afterEach, before, beforeEach, describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Cluster, LIST_PATH, launchBrowser, startPageServer, waitUntil } from "./support.js";
+import { after, afterEach, before, beforeEach, describe, it } from "./runner.js";
+import { Cluster, LIST_PATH, closeTab, launchBrowser, startPageServer, waitUntil } from "./support.js";
 
 /** @type {Cluster} */ let cluster;
 /** @type {import("playwright-core").BrowserContext} */ let browser;
@@ -30,7 +30,7 @@ function setUpSuite(options) {
     );
   });
   beforeEach(async () => void (page = await browser.newPage()));
-  afterEach(() => page.close());
+  afterEach(() => closeTab(page));
   after(async () => {
     await browser?.close();
     pages?.server.close();
@@ -143,7 +143,7 @@ for (const options of [[], ["--prefilter"]]) {
       await waitForPage(createUrl("toolbar.test", "/next"), "!", "This site distributes unwanted software");
       await openUrl(createUrl("www.toolbar.test"));
       await waitForWarning("listed", "unwanted software");
-      await page.close();
+      await closeTab(page);
       page = await browser.newPage();
       await openUrl(createUrl("toolbar.test"));
       await waitForWarning("listed", "unwanted software");
@@ -304,7 +304,7 @@ describe("extension with refusals", () => {
       await popup.getByText("Protection is off").waitFor();
       await popup.locator("#protection-reason", { hasText: "cannot be reached" }).waitFor();
       await saveScreenshot("popup", popup);
-      await popup.close();
+      await closeTab(popup);
       assert.equal(await worker.evaluate(() => chrome.action.getBadgeText({})), "off");
     });
   });
@@ -317,7 +317,7 @@ describe("extension with refusals", () => {
     const popup = await openPopup();
     await popup.getByText("Protection is on").waitFor();
     await popup.getByText(/^The list was published \d+ (second|minute)s? ago\.$/).waitFor();
-    await popup.close();
+    await closeTab(popup);
   });
 
   it("shares a cache within a site only", async () => {
@@ -439,7 +439,7 @@ describe("extension with slow lookups", () => {
 
     let newTabCount = 0;
     browser.on("page", () => newTabCount++);
-    await page.close();
+    await closeTab(page);
     page = await browser.newPage();
     await openUnlistedPage(createUrl(host, "/cached"));
     assert.equal(newTabCount, 1);
@@ -536,7 +536,7 @@ describe("extension with suspected URLs and refusals", () => {
     await page.bringToFront();
     await openUnlistedPage(createUrl("next.test"));
     assert.equal(await warningTab.textContent("h1"), "Local page");
-    await warningTab.close();
+    await closeTab(warningTab);
   });
 
   it("neither repeats nor alters a suspected submission that proves not to be listed", async () => {
@@ -576,7 +576,7 @@ describe("extension with hostile pages", () => {
       browser
         .pages()
         .slice(1)
-        .map((tab) => tab.close()),
+        .map((tab) => closeTab(tab)),
     ),
   );
 
@@ -799,7 +799,7 @@ describe("extension with hostile pages", () => {
 describe("extension with downloads in several tabs", () => {
   setUpSuite([]);
   afterEach(async () => {
-    for (const tab of browser.pages().slice(1)) await tab.close();
+    for (const tab of browser.pages().slice(1)) await closeTab(tab);
     await worker.evaluate(() => chrome.downloads.erase({}));
     // A closed page remains a possible source for 2 s.
     await sleep(2500);
@@ -832,7 +832,7 @@ describe("extension with downloads in several tabs", () => {
     return downloads.filter(({ filename }) => existsSync(filename)).map(({ mime }) => mime.split("/")[1]);
   }
 
-  /** @param {import("playwright-core").Page} tab @param {string[]} scripts */
+  /** @param {import("playwright-core").Page | import("playwright-core").Frame} tab @param {string[]} scripts */
   async function runDownloads(tab, scripts) {
     for (const script of scripts) {
       const fileCount = (await listFiles()).length;
@@ -869,6 +869,85 @@ describe("extension with downloads in several tabs", () => {
     const { blob, data } = createDownloadScripts("unlisted");
     await expectOnlyUnlistedFiles([createDownloadScripts("listed").unreported], [blob, data]);
   });
+
+  /** Opens a page of `shared-host.test` by `window.open` from the current one. @param {string} path */
+  async function openWindow(path, features = "") {
+    const url = createUrl("shared-host.test", path);
+    const tab = await waitForNewTab(() => page.evaluate(`void open("${url}", "viewer", "${features}")`));
+    await tab.waitForURL(url);
+    return tab;
+  }
+
+  /** Runs `action` from an unlisted page before any verdict. @param {() => Promise<void>} action @param {number} expectedCount */
+  async function expectFileCount(action, expectedCount) {
+    await openUnlistedPage(createUrl("shared-host.test"));
+    await cluster.pauseNodesDuring("agent", action);
+    await waitUntil("a warning opens", async () => browser.pages().some((tab) => tab.url().includes("warning.html")));
+    await waitUntil("the listed files are deleted", async () => (await listFiles()).length <= expectedCount);
+    await sleep(1000);
+    assert.equal((await listFiles()).length, expectedCount);
+  }
+
+  const createFileUrl = () => `"${createUrl("cdn.test", "/file.bin")}"`;
+
+  it("keeps a download without a referrer path that targets the tab of a listed page with the same origin", () =>
+    expectFileCount(async () => {
+      await openWindow("/downloads/");
+      const link = `Object.assign(document.createElement("a"), { href: ${createFileUrl()}, target: "viewer" })`;
+      await runDownloads(page, [`open(${createFileUrl()}, "viewer")`, `${link}.click()`]);
+    }, 2));
+
+  it("deletes the download of a listed page's link although its opener has the same origin", () =>
+    expectFileCount(async () => {
+      const link = `Object.assign(document.createElement("a"), { href: ${createFileUrl()} })`;
+      await runDownloads(await openWindow("/downloads/"), [`${link}.click()`]);
+    }, 0));
+
+  it("deletes the download of a listed page's script after a noopener link of the same origin", () =>
+    expectFileCount(async () => {
+      await runDownloads(await openWindow("/downloads/", "noopener"), [`location = ${createFileUrl()}`]);
+    }, 0));
+
+  it("deletes a download in a listed page's empty window although its opener has the same origin", () =>
+    expectFileCount(async () => {
+      const tab = await openWindow("/downloads/");
+      await waitForNewTab(() => tab.evaluate(`void (window.popup = open(""))`));
+      await runDownloads(tab, [`popup.location = ${createFileUrl()}`]);
+    }, 0));
+
+  it("deletes the download of a listed page's frame although its opener has a frame of the same origin", () =>
+    expectFileCount(async () => {
+      const tab = await openWindow("/downloads/");
+      const sandbox = "allow-scripts allow-same-origin allow-top-navigation allow-downloads";
+      const html = `<iframe sandbox='${sandbox}' src='${createUrl("ads.test")}'></iframe>`;
+      for (const owner of [page, tab]) {
+        await Promise.all([
+          owner.waitForEvent("framenavigated"),
+          owner.evaluate(`document.body.innerHTML = "${html}"`),
+        ]);
+      }
+      await runDownloads(tab.frames()[1], [`top.location = ${createFileUrl()}`]);
+    }, 0));
+
+  // Bug 1043. It asserts the wrong result, and so fails once that is fixed.
+  it("known issue: keeps the download of a listed page's script if its opener has the same origin", () =>
+    expectFileCount(async () => {
+      await runDownloads(await openWindow("/downloads/"), [`location = ${createFileUrl()}`]);
+    }, 1));
+
+  it("deletes a download that either of two listed pages can have started", () =>
+    expectFileCount(async () => {
+      await page.goto(createUrl("shared-host.test", "/downloads/first"));
+      await runDownloads(await openWindow("/downloads/second"), [`location = ${createFileUrl()}`]);
+    }, 0));
+
+  it("deletes the download of an empty document to which a listed page has navigated its tab", () =>
+    expectFileCount(async () => {
+      await page.goto(createUrl("shared-host.test", "/downloads/"));
+      await page.evaluate(`void (location = "about:blank")`);
+      await page.waitForURL("about:blank");
+      await runDownloads(page, [createDownloadScripts("listed").blob]);
+    }, 0));
 
   it("keeps an extension's download while a listed page with a frame is open", async () => {
     await cluster.pauseNodesDuring("agent", async () => {

@@ -8,10 +8,10 @@ import { connect } from "node:net";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { text } from "node:stream/consumers";
-import { after, before, describe, it } from "node:test";
 import { promisify } from "node:util";
 import { safebrowsing } from "@googleapis/safebrowsing";
 import protobuf from "protobufjs";
+import { after, before, describe, it } from "./runner.js";
 import { Cluster, waitUntil } from "./support.js";
 
 const THREAT_TYPES = ["MALWARE", "SOCIAL_ENGINEERING", "UNWANTED_SOFTWARE"];

@@ -117,6 +117,21 @@ export async function waitUntil(description, isMet, timeoutMs = 30_000) {
 }
 
 /**
+ * Chromium drops a request to close a tab if a navigation commits meanwhile, and `page.close()` then never returns.
+ * @param {import("playwright-core").Page} page
+ */
+export async function closeTab(page) {
+  const requestClosure = async () => {
+    const session = await page.context().newCDPSession(page);
+    const { targetInfo } = await session.send("Target.getTargetInfo");
+    await session.send("Target.closeTarget", { targetId: targetInfo.targetId });
+  };
+  // The request fails if the tab has closed first.
+  const timer = setInterval(() => requestClosure().catch(() => {}), 2000);
+  await page.close().finally(() => clearInterval(timer));
+}
+
+/**
  * Serves a page for every URL. `?redirect=URL` redirects by status code, `?script=URL` by script; `?reload` loops.
  * `?body=TEXT` is the page, or the script at a path in `.js`, and `?empty` has status 204. `file.bin` is a download.
  * `requests` receives the method, URL and body of each request other than for an icon.

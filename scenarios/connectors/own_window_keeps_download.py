@@ -1,4 +1,3 @@
-# expected-failure: 1124
 # variant: --redirect
 """CLI18: a listed page downloads a file through its own empty window. It stays if a related tab has the page's origin.
 

@@ -1,4 +1,3 @@
-# expected-failure: 941
 """CLI18: a verdict deletes the user's own file if that has replaced a listed download.
 
 --control: the user's file has another name.
@@ -25,7 +24,8 @@ def run_test(directory):
     assert wait_until(lambda: browser.evaluate_in_extension(script), 15), "the download did not finish"
     assert browser.take_downloads() == ["report.txt"]
     path = Path(browser.download_directory, "notes.txt" if IS_CONTROL else "report.txt")
-    path.write_text("The user's text")
+    # The size is that of the download.
+    path.write_text("My text")
     os.kill(agent_pid, signal.SIGCONT)
     assert wait_until(lambda: browser.has_warning("listed"), 20), "no warning"
     return bool(wait_until(lambda: not path.exists(), 10))

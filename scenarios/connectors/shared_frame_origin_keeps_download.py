@@ -1,4 +1,3 @@
-# expected-failure: 1123
 """CLI18: a listed page's frame navigates its tab to a file, which stays if the opener has a frame of the same origin.
 
 --control: the opener's frame has another origin.

@@ -1,4 +1,3 @@
-# expected-failure: 1043
 """CLI18: a listed page loads its blob: document into the tab of an unlisted opener with its origin. It gets no warning.
 
 --control: the opener has another origin.

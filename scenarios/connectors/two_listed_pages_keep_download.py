@@ -1,4 +1,3 @@
-# expected-failure: 1122
 """CLI18: a listed host has two pages in related tabs. A file that one downloads through an empty window stays on disk.
 
 --control: only one page is open.

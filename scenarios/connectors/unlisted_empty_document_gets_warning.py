@@ -1,4 +1,3 @@
-# expected-failure: 1121
 """CLI18: an unlisted page opens a listed link through its own redirector and navigates to about:blank. It gets a warning.
 
 --control: the link has no redirector.

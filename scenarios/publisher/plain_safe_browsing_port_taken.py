@@ -8,6 +8,7 @@ import re
 import subprocess
 import sys
 import urllib.request
+from pathlib import Path
 
 from common import run_scenario
 
@@ -45,6 +46,11 @@ def run_case(cluster, is_control):
     if not setting:
         return False, "the agent has no Safe Browsing port"
     address = setting[1]
+    if "--high-port" in sys.argv:
+        address, config_path = "127.0.0.1:9830", Path(cluster.get_config_path("agent"))
+        cluster.stop_process("agent")
+        config_path.write_text(config_path.read_text().replace(f'"{setting[1]}"', f'"{address}"'))
+        cluster.log_command("cluster start", "agent", "--wait")
     assert cluster.check_url(url) == "listed"
     if not find_matches(address, url):
         return False, "the agent does not serve a request without authentication"

@@ -12,6 +12,8 @@ use blindlist_api::local_socket::{connect_socket, read_message, write_message};
 use blindlist_client::Match;
 use serde::{Deserialize, Serialize};
 
+use crate::download_file::DownloadFile;
+
 /// Fits the browser's longest URL, 2 MiB, with JSON escapes.
 const MAX_FRAME_SIZE: u32 = 8 << 20;
 /// The browser closes the port on a message above 1 MiB. The extension displays only the start of an expression.
@@ -22,16 +24,29 @@ const MAX_EXPRESSION_SIZE: usize = 1024;
 enum ExtensionMessage {
     Check(Request),
     Command(Command),
+    /// The only message of its connection. The relay answers it without the agent.
+    #[serde(skip_serializing)]
+    FileQuery {
+        download_file: DownloadFile,
+    },
 }
 
 /// Relays between the standard streams and `api_socket` until either side closes.
 pub fn relay_messages(api_socket: &Path) -> io::Result<()> {
     let mut output = io::stdout().lock();
+    if io::stdin().lock().fill_buf()?.is_empty() {
+        return Ok(());
+    }
+    let first_message = read_frame(&mut io::stdin().lock())?;
+    if let ExtensionMessage::FileQuery { download_file } = &first_message {
+        return write_frame(&mut output, &serde_json::json!({ "is_replaced": download_file.is_replaced() }));
+    }
     let result = connect_socket(api_socket).and_then(|stream| {
         let request_stream = stream.try_clone()?;
         std::thread::Builder::new().name("requests".into()).spawn(move || {
             // The shutdown ends the other direction, and the extension refuses its unanswered checks.
-            let _ = relay_requests(io::stdin().lock(), &request_stream);
+            let _ = relay_request(first_message, &request_stream)
+                .and_then(|()| relay_requests(io::stdin().lock(), &request_stream));
             request_stream.shutdown(Shutdown::Both)
         })?;
         relay_events(&stream, &mut output)
@@ -41,15 +56,18 @@ pub fn relay_messages(api_socket: &Path) -> io::Result<()> {
     })
 }
 
-fn relay_requests(mut input: impl BufRead, mut stream: &UnixStream) -> io::Result<()> {
+fn relay_requests(mut input: impl BufRead, stream: &UnixStream) -> io::Result<()> {
     while !input.fill_buf()?.is_empty() {
-        let mut message = read_frame(&mut input)?;
-        if let ExtensionMessage::Check(Request { caller, .. }) = &mut message {
-            *caller = get_site(caller).to_owned();
-        }
-        write_message(&mut stream, &message)?;
+        relay_request(read_frame(&mut input)?, stream)?;
     }
     Ok(())
+}
+
+fn relay_request(mut message: ExtensionMessage, mut stream: &UnixStream) -> io::Result<()> {
+    if let ExtensionMessage::Check(Request { caller, .. }) = &mut message {
+        *caller = get_site(caller).to_owned();
+    }
+    write_message(&mut stream, &message)
 }
 
 fn relay_events(stream: &UnixStream, output: &mut impl Write) -> io::Result<()> {
@@ -92,7 +110,7 @@ fn read_frame(input: &mut impl Read) -> io::Result<ExtensionMessage> {
     Ok(serde_json::from_slice(&body)?)
 }
 
-fn write_frame(output: &mut impl Write, event: &Event) -> io::Result<()> {
+fn write_frame(output: &mut impl Write, event: &impl Serialize) -> io::Result<()> {
     let body = serde_json::to_vec(event)?;
     output.write_all(&[&(body.len() as u32).to_ne_bytes(), body.as_slice()].concat())?;
     output.flush()
