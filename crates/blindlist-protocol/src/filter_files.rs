@@ -5,6 +5,7 @@
 //! |---|---|---|
 //! | `filter.pointer` | The newest version, the snapshots and the longest deltas; at most 24 KiB | Replaced with each version |
 //! | `N-DIGEST.delta` | The changes that lead to version N, over 1 version or an aligned range of 4, 16, 64 or 256 | Two weeks |
+//! | `N-DIGEST.delta` with the digest of N's ID | If the lanes cannot carry N's delta, its signed manifest and that delta, written before N is proposed | Two weeks |
 //! | `N-DIGEST.index` | The shorter deltas within a merged one | Two weeks |
 //! | `N-DIGEST.index` with the digest of N's name | Once an operator has rotated its root, the key statements that verify the receipts | Two weeks |
 //! | `N-DIGEST.snapshot` | The whole prefilter, at each multiple of 256 and when later deltas exceed an eighth of it | A day after its successor; at most 12 |
@@ -55,6 +56,13 @@ impl FileId {
         let (digest, extension) = remainder.split_once('.')?;
         hex::decode_to_slice(digest, &mut FileDigest::default().0).ok()?;
         Some((number.parse().ok()?, extension))
+    }
+}
+
+impl VersionId {
+    /// Returns the name of the delta file that precedes the version's proposal, and that no pointer names.
+    pub fn get_staged_delta_name(&self) -> String {
+        FileId::compute(&encode(self)).format_name(self.number, "delta")
     }
 }
 

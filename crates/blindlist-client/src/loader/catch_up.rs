@@ -99,6 +99,7 @@ impl CatchUp {
             Some(StepPlan::Keep(filter)) if need.served_number <= Some(filter.get_number()) => {
                 return Ok(StepOutcome::Complete(filter));
             }
+            Some(StepPlan::Keep(start)) if let Some(filter) = download.fetch_staged_successor(&start) => filter,
             None | Some(StepPlan::Keep(_)) => {
                 let (location, number) = (download.location, pointer.version.number);
                 let cause = format!("{location} does not have the served version; its pointer names version {number}");

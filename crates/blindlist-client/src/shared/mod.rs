@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
-use blindlist_protocol::{Directory, Generation, KeyStatement, Operator, Signed, Trust};
+use blindlist_protocol::{Directory, Generation, KeyStatement, Operator, SavedVersion, Signed, Trust};
 use blindlist_runtime::{Now, Time, lock};
 use blindlist_url::MAX_EXPRESSION_COUNT;
 
@@ -69,6 +69,8 @@ impl Notifier {
 pub(crate) struct QueueState {
     pub queue: CheckQueue,
     pub link_status: ClientStatus,
+    /// The served child of the prefilter's version, if the lane cannot carry its delta.
+    pub large_successor: Option<Arc<SavedVersion>>,
     pub protection: ProtectionMonitor,
     /// The files that the filter worker must apply, in order.
     pub filter_updates: Vec<VerifiedFilterFile>,
@@ -90,6 +92,7 @@ impl Shared {
         let state = QueueState {
             queue,
             link_status: ClientStatus::default(),
+            large_successor: None,
             protection: ProtectionMonitor::new(generation, capacity),
             filter_updates: Vec::new(),
             faults: Faults::default(),

@@ -1,7 +1,9 @@
 //! The manifests and prefilter deltas that the client pulls through its lanes, and when it needs static files instead.
 
+use std::sync::Arc;
+
 use blindlist_protocol::messages::ObjectName;
-use blindlist_protocol::{CertifiedManifest, IssuedVersion, VersionId, decode_prefix};
+use blindlist_protocol::{CertifiedManifest, IssuedVersion, SavedVersion, VersionId, decode_prefix};
 use blindlist_runtime::Now;
 
 use super::VersionTracker;
@@ -79,6 +81,13 @@ impl VersionTracker {
         self.trust.generation().prefilter_bits.is_some()
             && !self.is_held
             && (self.get_filter_number().is_none_or(is_lagging) || is_stuck || is_late)
+    }
+
+    /// Returns the served child of the prefilter's version, if the lane cannot carry its delta.
+    pub fn get_large_successor(&self) -> Option<Arc<SavedVersion>> {
+        let version = self.manifests.get(&self.find_filter_successor()?)?;
+        (Some(version.manifest().parent) == self.get_filter_id() && self.get_lane_delta_size().is_none())
+            .then(|| Arc::clone(version))
     }
 
     /// Returns the oldest served version after the prefilter's.

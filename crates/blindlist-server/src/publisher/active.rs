@@ -7,6 +7,7 @@ use blindlist_protocol::VersionId;
 use blindlist_runtime::{Now, Time, lock};
 
 use super::builder::VersionBuilder;
+use super::filter_files::encode_staged_delta;
 use super::{Outcome, Publication, PublicationId, PublishError, Publisher, Request, RequestMode};
 use crate::replica::agreement::View;
 use crate::replica::files::{FileKind, check_field};
@@ -23,6 +24,8 @@ pub(super) struct ActivePublication {
     start_time: Time,
     preparation: Arc<Mutex<Option<Preparation>>>,
     prepared: Option<(Outcome, VersionId)>,
+    /// The job sets it before `preparation`, if the lanes cannot carry the prefilter delta.
+    staged_delta_file: Arc<Mutex<Option<Vec<u8>>>>,
 }
 
 impl Publisher {
@@ -70,12 +73,14 @@ impl Publisher {
             list_exempt_hashes: self.list_exempt_hashes,
         };
         let preparation = Arc::<Mutex<Option<Preparation>>>::default();
+        let (staged_delta_file, max_lane_delta_size) = (Arc::default(), generation.get_max_lane_delta_size());
         self.active = Some(ActivePublication {
             id,
             parent_number: saved,
             start_time: now.time,
             preparation: Arc::clone(&preparation),
             prepared: None,
+            staged_delta_file: Arc::clone(&staged_delta_file),
         });
         self.replica.start_staging(move |list| {
             let mut staging = None;
@@ -85,6 +90,7 @@ impl Publisher {
                     .map(|proposed| Staging::new(proposed.signed, FileKind::select_staged(saved), proposed.bytes));
                 (outcome, version)
             });
+            *lock(&staged_delta_file) = encode_staged_delta(list.as_ref(), max_lane_delta_size);
             let is_corrupt = matches!(result, Err(PublishError::CorruptMemory));
             *lock(&preparation) = Some(if lacks_seed { Err(PublishError::SeedRequired) } else { result });
             check_field(saved, "table", !is_corrupt).map(|()| staging).map_err(StagingError::CorruptMemory)
@@ -99,6 +105,10 @@ impl Publisher {
             Some(Ok((outcome, Some(version)))) => {
                 active.prepared = Some((outcome, version));
                 self.pacer.record_creation(version, active.start_time);
+                if let Some((files, contents)) = self.filter_files.as_mut().zip(lock(&active.staged_delta_file).take())
+                {
+                    files.start_staged_write(&self.replica, version, contents, now);
+                }
             }
             Some(result) => return self.finish_active_publication(result.map(|(outcome, _)| outcome)),
             None => {}
@@ -108,6 +118,8 @@ impl Publisher {
             Some(saved) if saved != version => self.finish_active_publication(Err(PublishError::Interrupted)),
             Some(_) if view.has_both_quorums(|store| store.state.saved >= version.number) => {
                 self.finish_active_publication(Ok(outcome))
+            }
+            None if self.filter_files.as_mut().is_some_and(|files| files.poll_staged_write(&mut self.replica, now)) => {
             }
             None if self.replica.get_staged_id() == Some(version) => {
                 let replaces_table = active.parent_number > 0 && self.replica.summary().staged_row_count.is_none();

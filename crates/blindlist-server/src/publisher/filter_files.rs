@@ -1,10 +1,10 @@
-//! Writes the static prefilter files after each saved version.
+//! Writes the static prefilter files after each saved version, and a large delta also before its proposal.
 
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use blindlist_protocol::{CertifiedManifest, FilterFile, FilterFileKind, NodeSecret, Trust};
+use blindlist_protocol::{CertifiedManifest, FilterFile, FilterFileKind, NodeSecret, Trust, VersionId, encode};
 use blindlist_runtime::{Disk, Executor, Task, Time, lock};
 use blindlist_table::Prefilter;
 
@@ -41,6 +41,8 @@ pub(super) struct FilterFiles {
     /// The highest version that the directory has named, which may be one that a restore has lost.
     pub highest_directory_version: u64,
     activity: PipelineState,
+    /// The write of the staged version's delta, and the time until which its proposal waits for it.
+    staged_write: Option<(Task<io::Result<()>>, Time)>,
     /// Runs the writes, instead of the executor of the data directory.
     pub executor: Option<Arc<dyn Executor>>,
     write_start_time: Time,
@@ -59,6 +61,7 @@ impl FilterFiles {
             directory_version: 0,
             highest_directory_version: 0,
             activity: PipelineState::Idle(Time(0)),
+            staged_write: None,
             executor: None,
             write_start_time: Time(0),
             stall_time: Time::MAX,
@@ -87,10 +90,7 @@ impl FilterFiles {
                     writer.write_versions(&versions, &filter)?;
                     write_legacy_files(&*disk, &versions, &filter).map(|()| (directory_version, number))
                 };
-                let task = match &self.executor {
-                    Some(executor) => Task::spawn(&**executor, write_files),
-                    None => replica.jobs().spawn_disk(|_| write_files()),
-                };
+                let task = spawn_write(self.executor.as_deref(), replica, write_files);
                 (self.write_start_time, self.stall_time) = (now, now + STALL_TIMEOUT);
                 PipelineState::Writing(number, task)
             });
@@ -138,6 +138,27 @@ impl FilterFiles {
         }
     }
 
+    /// Starts to write the result of [`encode_staged_delta`]. The stores can save `version` without the publisher.
+    pub fn start_staged_write(&mut self, replica: &Replica, version: VersionId, contents: Vec<u8>, now: Time) {
+        let disk = Arc::clone(&self.disk);
+        let write_file = move || disk.save_file(&version.get_staged_delta_name(), &[&contents]);
+        // A directory that has stalled delays no further version, and collects no queue of files.
+        let has_stalled =
+            matches!(self.activity, PipelineState::Writing(..)) && now - self.write_start_time >= MAX_VERSION_DELAY;
+        self.staged_write = (!self.is_unusable && !has_stalled)
+            .then(|| (spawn_write(self.executor.as_deref(), replica, write_file), now + MAX_VERSION_DELAY));
+    }
+
+    /// Returns whether the proposal of the staged version still waits for its delta file.
+    pub fn poll_staged_write(&mut self, replica: &mut Replica, now: Time) -> bool {
+        let result = self.staged_write.as_ref().and_then(|(task, _)| task.take_result());
+        if let Some(Err(error)) = &result {
+            replica.jobs_mut().report_disk_error(error);
+        }
+        self.staged_write.take_if(|(_, deadline)| result.is_some() || now >= *deadline);
+        self.staged_write.is_some()
+    }
+
     fn start_copying(&mut self, replica: &Replica) {
         let saved = replica.get_saved_number();
         if saved <= self.written_version || replica.get_staged_id().is_some() || !replica.is_idle() {
@@ -149,6 +170,23 @@ impl FilterFiles {
         let task = replica.spawn_list_job(move |list| copy_update(list.as_ref()?, versions));
         self.activity = PipelineState::Copying(saved, task);
     }
+}
+
+fn spawn_write<T: Send + 'static>(
+    executor: Option<&dyn Executor>,
+    replica: &Replica,
+    write: impl FnOnce() -> T + Send + 'static,
+) -> Task<T> {
+    match executor {
+        Some(executor) => Task::spawn(executor, write),
+        None => replica.jobs().spawn_disk(|_| write()),
+    }
+}
+
+/// Returns the signed manifest and the prefilter delta of the staged version, if that exceeds `max_lane_delta_size`.
+pub(super) fn encode_staged_delta(list: Option<&List>, max_lane_delta_size: u64) -> Option<Vec<u8>> {
+    let delta = list?.get_staged_filter_delta().filter(|delta| delta.len() as u64 > max_lane_delta_size)?;
+    Some([&encode(list?.get_staged_manifest()?), delta].concat())
 }
 
 /// Returns `None` unless `list` is at the last of `versions`. The copy of the prefilter shares its blocks.

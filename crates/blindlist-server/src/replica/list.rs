@@ -245,10 +245,19 @@ impl List {
         }
     }
 
+    /// Returns the manifest of the staged version, once it is signed.
+    pub fn get_staged_manifest(&self) -> Option<&Delegated<Manifest>> {
+        self.staged.as_ref()?.signed.as_ref()
+    }
+
+    /// Returns the encoded prefilter delta of the staged version.
+    pub fn get_staged_filter_delta(&self) -> Option<&[u8]> {
+        self.staged.as_ref()?.filter_delta.as_deref()
+    }
+
     /// Returns the digests of the current prefilter and of the staged change to it.
     pub fn describe_prefilter(&self) -> Option<FilterDigests> {
-        let filter_delta = self.staged.as_ref().and_then(|staged| staged.filter_delta.as_deref());
-        self.prefilter.as_ref().map(|state| describe_prefilter(state, filter_delta))
+        self.prefilter.as_ref().map(|state| describe_prefilter(state, self.get_staged_filter_delta()))
     }
 
     fn check_contents(&self, manifest: &Manifest) -> Result<(), HistoryError> {
