@@ -6,7 +6,7 @@ use blindlist_table::{CELLS_PER_ROW, Geometry, PrefilterFormat};
 use serde::{Deserialize, Serialize};
 
 use crate::error::check_range;
-use crate::{ConfigError, Signable, SlotFormat, SlotKind};
+use crate::{ConfigError, Delegated, Manifest, Signable, SlotFormat, SlotKind, encode};
 
 /// The largest UDP payload on a client link.
 pub const CLIENT_DATAGRAM_SIZE: usize = 1200;
@@ -109,6 +109,22 @@ impl Generation {
         5 * self.request_interval()
     }
 
+    /// Returns how long clients may use the previous table after the version `signed`, which replaces it, is listed.
+    ///
+    /// Nothing but the end of that table makes them leave the lanes, which may need more than four ticks for the delta.
+    pub fn get_table_follow_time(&self, signed: &Delegated<Manifest>) -> Duration {
+        let delta_size = signed.get_unverified().filter.map(|filter| filter.delta_size);
+        let lane_size = delta_size.filter(|&size| size <= self.get_max_lane_delta_size());
+        let lane_size = lane_size.map_or(0, |size| size + encode(signed).len() as u64);
+        let tick_count = lane_size.div_ceil(self.count_lane_bytes_per_tick()) as u32;
+        self.get_follow_time().max((tick_count + 1) * self.request_interval())
+    }
+
+    /// Returns what the lanes of both operators carry to one client in a tick.
+    fn count_lane_bytes_per_tick(&self) -> u64 {
+        2 * self.count_lanes_per_operator() * u64::from(self.client_lane_bytes)
+    }
+
     /// Returns a remaining validity as the receiver may count it: at most `freshness_ms`, less 0.4% for clock drift.
     pub fn discount_validity(&self, validity_ms: u32) -> Duration {
         Duration::from_millis(validity_ms.min(self.freshness_ms).into()) * 255 / 256
@@ -120,7 +136,7 @@ impl Generation {
     /// another quarter for the listing, the manifest and lost datagrams before the next scheduled version.
     pub fn get_max_lane_delta_size(&self) -> u64 {
         let tick_count = (self.freshness_ms / 4 / self.request_interval_ms).max(1);
-        (2 * self.count_lanes_per_operator() * u64::from(self.client_lane_bytes) * u64::from(tick_count)).min(1 << 20)
+        (self.count_lane_bytes_per_tick() * u64::from(tick_count)).min(1 << 20)
     }
 
     /// Returns the format of the prefilter, or `None` if the generation has no prefilter.

@@ -123,7 +123,7 @@ impl Publisher {
             }
             None if self.replica.get_staged_id() == Some(version) => {
                 let replaces_table = active.parent_number > 0 && self.replica.summary().staged_row_count.is_none();
-                if !replaces_table || self.pacer.admit_replacement(version.number, now) {
+                if !replaces_table || self.pacer.admit_replacement(version.number, &self.replica, now) {
                     self.proposer.iter_mut().for_each(|proposer| proposer.propose_new_version(version));
                 }
             }

@@ -13,6 +13,8 @@ use blindlist_protocol::messages::replication::CreationAges;
 use blindlist_protocol::{Generation, MAX_LIVE_VERSIONS, VersionId};
 use blindlist_runtime::Time;
 
+use crate::replica::Replica;
+
 /// The oldest live versions, over which the follow time is spread. The others may follow each other at once.
 const PACED_VERSION_COUNT: u32 = 4;
 
@@ -87,9 +89,10 @@ impl VersionPacer {
     ///
     /// A pool's worker holds two tables, so it drops the one before the previous replacement. This is the
     /// least wait, which holds even if the stores have restarted. They extend it by the time of the rollout.
-    pub fn admit_replacement(&mut self, number: u64, now: Time) -> bool {
+    pub fn admit_replacement(&mut self, number: u64, replica: &Replica, now: Time) -> bool {
         let previous = self.replacement_number.filter(|&previous| previous < number);
-        let is_admitted = previous.is_none_or(|previous| self.get_age(previous, now) >= self.follow_time);
+        let is_admitted =
+            previous.is_none_or(|previous| self.get_age(previous, now) >= replica.get_table_follow_time(previous));
         if is_admitted {
             self.replacement_number = Some(number);
         }

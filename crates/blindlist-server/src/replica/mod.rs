@@ -252,6 +252,12 @@ impl Replica {
         &self.archive.history
     }
 
+    /// Returns how long clients may use the table that the saved version `number` has replaced.
+    pub fn get_table_follow_time(&self, number: u64) -> Duration {
+        let (generation, entry) = (self.trust().generation(), self.history().get_entry(number));
+        entry.map_or(generation.get_follow_time(), |entry| generation.get_table_follow_time(&entry.certified.manifest))
+    }
+
     pub fn get_saved_manifest(&self) -> Option<&Manifest> {
         Some(self.history().get_entry(self.pipeline.saved)?.manifest())
     }

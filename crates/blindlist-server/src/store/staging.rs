@@ -140,7 +140,7 @@ impl StagingTracker {
         };
         let generation = replica.trust().generation();
         self.old_table_deadline =
-            now.time + cells.settings.get_rollout_timeout(generation) + generation.get_follow_time();
+            now.time + cells.settings.get_rollout_timeout(generation) + replica.get_table_follow_time(version.number);
         let mut successors = history.iter_entries(version.number..=saved_number).map(|entry| entry.id);
         if now.time >= self.rollout_deadline
             || successors.any(|successor| cells.can_serve_successor(parent, successor, now))
