@@ -9,7 +9,7 @@
 //! | An interrupted or corrupt snapshot | Resumes at the first unverified chunk: at any source, on a new network or after a restart |
 //! | No prefilter, a damaged one, or one that no delta follows | Fetches a snapshot |
 //! | A named delta is missing or invalid for ten minutes, or the deltas exceed half a snapshot | Fetches a newer snapshot, if there is one |
-//! | The pointer lacks a served version whose delta exceeds the lane | Fetches the delta that the publisher wrote before it proposed that version |
+//! | The pointer lacks a served version whose delta exceeds the lane, after half the freshness bound | Fetches the delta that the publisher wrote before it proposed that version |
 //! | A change of network | Cancels the download, forgets its connections, backoff and unapplied deltas, and continues |
 //! | A pointer that is more than eight versions behind the operators or, without them, an hour old | Advances only to a multiple of 256, so that a mirror cannot leave one device at a version of its own, and tries the next source |
 //! | Without links, a source has nothing newer | Tries the next source. If all pointers are old, the update fails and is retried |

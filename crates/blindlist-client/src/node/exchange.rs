@@ -104,7 +104,7 @@ impl ClientNode {
         self.has_filter_work |=
             has_new_files || has_unsaved_state || has_deferred_work || !is_filter_updating && queue.needs_planning(now);
         let needs_filter_file = status.needs_filter_file;
-        state.large_successor = self.versions.get_large_successor();
+        state.large_successor = self.versions.get_large_successor(now);
         drop(state);
         if has_deferred_work {
             self.shared.queue_worker.notify_thread();

@@ -69,7 +69,7 @@ impl Notifier {
 pub(crate) struct QueueState {
     pub queue: CheckQueue,
     pub link_status: ClientStatus,
-    /// The served child of the prefilter's version, if the lane cannot carry its delta.
+    /// The served child of the prefilter's version, if the lane cannot carry its delta and its files are overdue.
     pub large_successor: Option<Arc<SavedVersion>>,
     pub protection: ProtectionMonitor,
     /// The files that the filter worker must apply, in order.

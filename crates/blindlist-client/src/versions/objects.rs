@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use blindlist_protocol::messages::ObjectName;
 use blindlist_protocol::{CertifiedManifest, IssuedVersion, SavedVersion, VersionId, decode_prefix};
-use blindlist_runtime::Now;
+use blindlist_runtime::{Now, Time};
 
 use super::VersionTracker;
 use crate::VerifiedFilterFile;
@@ -83,10 +83,14 @@ impl VersionTracker {
             && (self.get_filter_number().is_none_or(is_lagging) || is_stuck || is_late)
     }
 
-    /// Returns the served child of the prefilter's version, if the lane cannot carry its delta.
-    pub fn get_large_successor(&self) -> Option<Arc<SavedVersion>> {
-        let version = self.manifests.get(&self.find_filter_successor()?)?;
-        (Some(version.manifest().parent) == self.get_filter_id() && self.get_lane_delta_size().is_none())
+    /// Returns the served child of the prefilter's version, if the lane cannot carry its delta and its files are overdue.
+    ///
+    /// Before half the freshness bound a mirror may merely be late, and a cache would keep its error.
+    pub fn get_large_successor(&self, now: Time) -> Option<Arc<SavedVersion>> {
+        let number = self.find_filter_successor()?;
+        let version = self.manifests.get(&number)?;
+        let is_overdue = now >= self.filter_expiry.min(self.common[&number] + self.trust.generation().freshness() / 2);
+        (is_overdue && Some(version.manifest().parent) == self.get_filter_id() && self.get_lane_delta_size().is_none())
             .then(|| Arc::clone(version))
     }
 
