@@ -16,7 +16,7 @@ use blindlist_client::{
     CallerId, CheckEvent, CheckReport, CheckResult, CheckUpdate, Checker, ClientStatus, EventSink, Protection,
     ProtectionSink, Refusal,
 };
-use blindlist_runtime::{lock, lower_thread_priority, read_clock};
+use blindlist_runtime::{Time, lock, lower_thread_priority, read_clock};
 use serde::Deserialize;
 
 use super::backlog::{Backlog, Reservation};
@@ -27,6 +27,8 @@ const MAX_CONNECTIONS: usize = 256;
 struct PendingCheck<'a> {
     id: u64,
     url: String,
+    /// When the request was read.
+    start_time: Time,
     reservation: Reservation<'a>,
     /// Protects the connection from eviction.
     guard: RequestGuard<UnixStream>,
@@ -133,10 +135,11 @@ fn read_requests<'a>(
     for check_id in 0.. {
         let mut reservation = backlog.reserve_request()?;
         let Some(line) = read_request(&mut reader, &mut reservation)? else { break };
-        let guard = connection.begin_request();
+        let (guard, start_time) = (connection.begin_request(), read_clock().time);
         match line {
             RequestLine::Accepted(Request { id, url, caller }) => {
-                lock(&pending.0).insert(check_id, PendingCheck { id, url: url.to_text(), reservation, guard });
+                lock(&pending.0)
+                    .insert(check_id, PendingCheck { id, url: url.to_text(), start_time, reservation, guard });
                 let caller = CallerId(caller_hasher.hash_one(&caller));
                 checker.submit_check(read_clock(), caller, check_id, url.as_bytes(), &events);
             }
@@ -145,11 +148,13 @@ fn read_requests<'a>(
                 is_subscribed = true;
             }
             RequestLine::Command(Command::WatchStatus) => {
-                lock(&pending.0).insert(check_id, PendingCheck { id: 0, url: String::new(), reservation, guard });
+                lock(&pending.0)
+                    .insert(check_id, PendingCheck { id: 0, url: String::new(), start_time, reservation, guard });
                 events.0.send(Output::StatusRequest(check_id)).map_err(io::Error::other)?;
             }
             RequestLine::Discarded(RequestId { id }) => {
-                lock(&pending.0).insert(check_id, PendingCheck { id, url: String::new(), reservation, guard });
+                lock(&pending.0)
+                    .insert(check_id, PendingCheck { id, url: String::new(), start_time, reservation, guard });
                 let update = CheckUpdate::Final(CheckResult::Refused { reason: Refusal::QueueFull, suspected: false });
                 events.send_event(CheckEvent { check_id, time: read_clock().time, valid_until: None, update });
             }
@@ -221,7 +226,7 @@ fn write_events(
         writer.write_all(b"\n").and_then(|()| writer.flush())
     };
     for output in events {
-        let CheckEvent { check_id, update, .. } = match output {
+        let CheckEvent { check_id, update, valid_until, .. } = match output {
             Output::Check(event) => event,
             Output::ProtectionChange(protection) => {
                 write_event(create_status_event(ClientStatus { protection, ..checker.get_status(read_clock()) }))?;
@@ -240,10 +245,12 @@ fn write_events(
                 write_event(Event::Suspected { id, version: Some(version), matches: vec![found] })?
             }
             CheckUpdate::Final(result) => {
-                let Some(PendingCheck { url, reservation, guard, .. }) = lock(&pending.0).remove(&check_id) else {
+                let Some(PendingCheck { url, start_time, reservation, guard, .. }) = lock(&pending.0).remove(&check_id)
+                else {
                     continue;
                 };
-                write_event(Event::Result { id, report: CheckReport::new(url, &result) })?;
+                let valid_ms = valid_until.map(|time| (time.max(start_time) - start_time).as_millis() as u64);
+                write_event(Event::Result { id, valid_ms, report: CheckReport::new(url, &result) })?;
                 drop((reservation, guard));
             }
         }

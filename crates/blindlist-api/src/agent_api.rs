@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use blindlist_client::{CheckReport, DownloadFault, Match, Protection, RefusalCode, StorageFault};
+use blindlist_client::{CheckReport, CheckStatus, DownloadFault, Match, Protection, RefusalCode, StorageFault};
+use blindlist_runtime::{Time, read_clock};
 use blindlist_url::CanonicalUrl;
 use serde::{Deserialize, Serialize};
 
@@ -105,9 +106,11 @@ pub enum Event {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         matches: Vec<Match>,
     },
-    /// The last event of a check.
+    /// The last event of a check. An answer's version expires `valid_ms` after the agent has read the request.
     Result {
         id: u64,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        valid_ms: Option<u64>,
         #[serde(flatten)]
         report: CheckReport,
     },
@@ -149,9 +152,11 @@ impl Window {
 struct PendingCheck {
     request: Request,
     lookup_count: usize,
-    start: Instant,
+    start: Time,
     is_suspected: bool,
     report: Option<CheckReport>,
+    /// The expiry of the answer in `report`.
+    valid_until: Option<Time>,
 }
 
 /// The results of a stream of URLs, in input order. If the agent is or becomes unreachable, they are refusals.
@@ -242,11 +247,21 @@ impl CheckStream {
         self.pending.push_back(PendingCheck {
             request,
             lookup_count,
-            start: Instant::now(),
+            start: Time(0),
             is_suspected: false,
             report: None,
+            valid_until: None,
         });
         Some(id)
+    }
+
+    /// Queues the first check again, and returns `true`, if its answer has expired behind earlier ones or the caller.
+    fn discard_expired_answer(&mut self) -> bool {
+        let is_expired = |check: &&mut PendingCheck| check.valid_until.is_some_and(|time| read_clock().time >= time);
+        let Some(check) = self.pending.front_mut().filter(is_expired) else { return false };
+        check.is_suspected |= check.report.take().is_some_and(|report| report.status == CheckStatus::Listed);
+        check.valid_until = None;
+        self.unsent_ids.insert(self.first_id)
     }
 
     /// Sends the checks that fit the window, oldest first.
@@ -259,7 +274,7 @@ impl CheckStream {
                 return;
             }
             self.window.used += check.lookup_count;
-            check.start = Instant::now();
+            check.start = read_clock().time;
             if let Err(error) = write_message(connection.get_mut(), &check.request) {
                 self.connection = Err(error);
             }
@@ -267,9 +282,9 @@ impl CheckStream {
     }
 
     fn handle_event(&mut self, event: Option<Event>) -> io::Result<()> {
-        let (id, report) = match event {
-            Some(Event::Suspected { id, .. }) => (id, None),
-            Some(Event::Result { id, report }) => (id, Some(report)),
+        let (id, report, valid_ms) = match event {
+            Some(Event::Suspected { id, .. }) => (id, None, None),
+            Some(Event::Result { id, report, valid_ms }) => (id, Some(report), valid_ms),
             Some(Event::Error { message }) => return Err(io::Error::other(message)),
             Some(Event::Hello { .. } | Event::Status { .. }) | None => {
                 return Err(io::Error::other("it closed the connection"));
@@ -284,7 +299,7 @@ impl CheckStream {
             check.is_suspected = true;
             return Ok(());
         };
-        self.window.release(check.lookup_count, check.start.elapsed());
+        self.window.release(check.lookup_count, read_clock().time - check.start);
         // A caller's share of the queue shrinks when another caller arrives. Room returns as this one's checks finish.
         if self.window.used > 0 && report.code == Some(RefusalCode::QueueFull) {
             self.window.size = self.window.used / 2;
@@ -292,6 +307,7 @@ impl CheckStream {
         } else {
             // The agent omits a URL that it had no memory for.
             check.report = Some(CheckReport { url: check.request.url.to_text(), ..report });
+            check.valid_until = valid_ms.map(|valid_ms| check.start + Duration::from_millis(valid_ms));
         }
         Ok(())
     }
@@ -301,7 +317,10 @@ impl Iterator for CheckStream {
     type Item = CheckReport;
 
     fn next(&mut self) -> Option<CheckReport> {
+        let mut is_repeated = false;
         loop {
+            // The second answer waits for nothing.
+            is_repeated = is_repeated || self.discard_expired_answer();
             self.fill_window();
             let is_answered = self.pending.front()?.report.is_some();
             let (false, Ok(connection)) = (is_answered, &mut self.connection) else { break };

@@ -52,7 +52,7 @@ fn unread_results_are_bounded_per_connection_and_overall() {
     let mut reader = BufReader::new(streams.last().unwrap());
     let [_hello, result] = [(); 2].map(|()| read_message(&mut reader).unwrap().unwrap());
     assert!(
-        matches!(result, Event::Result { id: 7, report } if report.code == Some(blindlist_client::RefusalCode::QueueFull))
+        matches!(result, Event::Result { id: 7, report, .. } if report.code == Some(blindlist_client::RefusalCode::QueueFull))
     );
     assert_eq!(check_urls(&["listed-0.example"])[0].status, CheckStatus::Listed);
 
