@@ -297,7 +297,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 886: `URL phishing (false positive)` listed the URL](bug-886-withdrawing-remark.md)
 - [Bug 887: `feeds accept` still removed a feed from the next generation](bug-887-accept-without-feed-directory.md)
 - [Bug 888: replacing a machine in the second generation revoked its new keys of the first](bug-888-second-replacement-revokes-new-keys.md)
-- [Bug 889: a restore from copied disks reuses a number if the workers start late](bug-889-late-workers-reuse-number.md)
+- [Bug 889: a restore from copied disks reused a number if the workers started late](bug-889-late-workers-reuse-number.md)
 - [Bug 890: a restored site signed a used directory serial](bug-890-directory-serial-reused.md)
 - [Bug 891: a restored site renewed a replaced key](bug-891-replaced-key-renewed.md)
 - [Bug 892: a ranked or commented line of `popular_sites_file` protected nothing](bug-892-popular-site-line.md)
@@ -332,7 +332,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1006: a time without an order cancelled a withdrawal](bug-1006-unordered-time-cancels-withdrawal.md)
 - [Bug 1007: `URL,phishing,false positive (ticket 7)` listed the URL](bug-1007-longer-withdrawing-remark.md)
 - [Bug 1021: a surviving proposal hid a restore](bug-1021-completed-proposal-hides-restore.md)
-- [Bug 1022: a store that returns during the first version of a restore stops all versions](bug-1022-late-survivor-stops-restore.md)
+- [Bug 1022: a store that returned during the first version of a restore stopped all versions](bug-1022-late-survivor-stops-restore.md)
 - [Bug 1041: a listed page deleted the download of an unlisted page's `blob:` document](bug-1041-named-target-blob-download.md)
 - [Bug 1042: `history.back()` to a `blob:` document removed it from its creator's verdict](bug-1042-blob-history-loses-verdict.md)
 - [Bug 1043: a listed page escaped its verdict by navigating a tab with an unlisted page](bug-1043-navigated-tab-escapes-verdict.md)
@@ -361,7 +361,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1105: `false positive (ticket 7)` cancelled no listing](bug-1105-withdrawing-clause-cancels-no-row.md)
 - [Bug 1106: an ambiguous category after the first 1,000 rows unlists its row](bug-1106-late-ambiguous-clause.md)
 - [Bug 1107: undoing a rollback unlists entries of the next generation's feed](bug-1107-undone-rollback-unlists-next-feed.md)
-- [Bug 1108: stores that restart during the first version wait for a dead one](bug-1108-first-version-waits-for-dead-store.md)
+- [Bug 1108: stores that restarted during the first version waited for a dead one](bug-1108-first-version-waits-for-dead-store.md)
 - [Bug 1121: an unlisted page's empty document gets the warning of a link that it has opened](bug-1121-unlisted-empty-document-gets-warning.md)
 - [Bug 1122: a download stays if two listed pages of one host are related](bug-1122-two-listed-pages-keep-download.md)
 - [Bug 1123: a frame's download stays if the opener has a frame of that origin](bug-1123-shared-frame-origin-keeps-download.md)
@@ -372,3 +372,15 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1144: a repeated `init push --rotate` can delete a key that is being signed](bug-1144-repeated-rotation-during-signature.md)
 - [Bug 1145: `false positive (no longer hosted)` cancelled no listing](bug-1145-negated-remark-cancels-no-row.md)
 - [Bug 1146: bug 1081 returned if a backup had a later time](bug-1146-later-copy-time-relists-entries.md)
+- [Bug 1200: a publisher's crash during a large update stopped all `fleet` clients](bug-1200-publisher-crash-leaves-no-prefilter.md)
+- [Bug 1201: a second rebuild of the table retired the version that clients used](bug-1201-rebuild-retires-version-in-use.md)
+- [Bug 1220: the category `removed (ticket 7)` was listed](bug-1220-removal-with-remark-is-listed.md)
+- [Bug 1221: the category `whitelisted (no)` unlisted its row](bug-1221-denied-withdrawal-unlists-row.md)
+- [Bug 1222: a node that started during `init push --seed` stayed down](bug-1222-start-during-seed-transfer.md)
+- [Bug 1223: an upgrade applied a held file that lacked its trailer](bug-1223-upgrade-applies-truncated-feed.md)
+- [Bug 1224: `allow` missed the entries of a missing feed](bug-1224-allow-misses-missing-feed.md)
+- [Bug 1225: an early export seeded a generation without later changes](bug-1225-early-export-skips-forwarding.md)
+- [Bug 1226: a second run of "Sign the first version" emptied `first.seed`](bug-1226-second-signature-empties-seed.md)
+- [Bug 1244: `check` printed an answer after its version had expired](bug-1244-check-prints-expired-answer.md)
+- [Bug 1340: a listed page kept the download of an empty document in its own tab](bug-1340-empty-document-keeps-download.md)
+- [Bug 1341: the extension's test suite could hang](bug-1341-extension-suite-hangs.md)

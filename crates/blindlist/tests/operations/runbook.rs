@@ -169,3 +169,14 @@ fn agent_moves_to_a_larger_generation_without_a_gap() {
     let check = || rehearsal.run_script("blindlist check --config user/agent.toml listed-11999.example");
     wait_until("the agent uses the larger list", || check().exit_code == Some(1));
 }
+
+#[test]
+fn refused_second_signature_keeps_the_first_seed_file() {
+    let rehearsal = Rehearsal::new("");
+    rehearsal.run_script(SMALL_PLAN).expect_exit_code(0);
+    rehearsal.run_sections(&["Create the sites", "Sign the first version"]);
+    let read_seed_file = || std::fs::read(rehearsal.get_path("publisher/g1/public/first.seed")).unwrap();
+    let expected = read_seed_file();
+    rehearsal.run_script(get_commands("Sign the first version")).expect_exit_code(2);
+    assert!(!expected.is_empty() && read_seed_file() == expected, "first.seed has changed");
+}
