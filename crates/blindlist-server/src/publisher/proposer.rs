@@ -53,10 +53,14 @@ impl Proposer {
         self.proposal.is_some()
     }
 
-    /// Returns the number of the held jump if the publisher must not take the versions that it skips.
+    /// Returns the number of a jump, held or possible, whose skipped versions the publisher must not take.
     pub fn find_binding_number(&self, view: &View) -> Option<u64> {
-        let number = self.state.staged?.version.number;
-        view.is_jump_binding(self.state.saved, number, true).then_some(number)
+        let held_number = self.state.staged.map(|proposal| proposal.version.number);
+        let possible_number = (!self.is_leader).then(|| view.find_possible_jump(self.state.saved));
+        held_number
+            .into_iter()
+            .chain(possible_number)
+            .find(|&number| view.is_jump_binding(self.state.saved, number, true))
     }
 
     pub fn create_report(&self) -> ReplicaReport {

@@ -73,6 +73,41 @@ fn receipts_of_one_operator_for_a_jump_stop_no_version() {
     }
 }
 
+#[test]
+fn restarted_publisher_does_not_follow_the_survivor_alone() {
+    let mut cluster = restore_without_survivor(79);
+    cluster.start_hosts(&[PUBLISHER]);
+    cluster.wait_until("a store has signed", |cluster| STORES.iter().any(|&host| has_jump_receipt(cluster, host)));
+    cluster.crash_hosts(&[PUBLISHER]);
+    cluster.world.partition_both_ways(&[SURVIVOR, PUBLISHER], &RESTORED_STORES);
+    cluster.start_hosts(&REPLICAS);
+    cluster.run_for(3 * SECOND);
+    check_recovery(&mut cluster, 79);
+}
+
+/// Only `A[0]` has written the jump's certificate before a power loss. It reaches `A[1]` while the others take the
+/// survivor's version, so each operator ends with a quorum of another history.
+#[test]
+#[should_panic(expected = "timeout before a version is saved")]
+fn known_issue_1300_restarted_signers_keep_one_history_although_the_certificate_is_unreachable() {
+    let mut cluster = restore_without_survivor(80);
+    cluster.start_hosts(&[PUBLISHER]);
+    cluster.run_for(5 * SECOND);
+    let prefix = format!("{}-", cluster.get_newest_number());
+    cluster.crash_hosts(&REPLICAS);
+    for host in [A[1], A[2], B[0], B[1], PUBLISHER] {
+        let mut image = cluster.world.get_disk(host).get_image();
+        image.retain(|name, _| !(name.starts_with(&prefix) && name.ends_with(".certificate")));
+        cluster.world.get_disk(host).restore_image(&image);
+    }
+    cluster.start_hosts(&RESTORED_STORES[1..]);
+    cluster.run_for(2 * SECOND);
+    cluster.world.partition_both_ways(&A[..2], &[A[2], B[0], B[1], B[2], PUBLISHER]);
+    cluster.start_hosts(&REPLICAS);
+    cluster.run_for(5 * SECOND);
+    check_recovery(&mut cluster, 80);
+}
+
 /// `BLINDLIST_VERSION_SEEDS=START..END` runs other seeds.
 #[test]
 fn survivor_at_a_random_time_stops_no_version() {

@@ -9,6 +9,7 @@
 //! 3. A store that has not caught up shows no receipt, and needs the returning versions to catch up. It takes them
 //!    once a quorum of each operator has answered, unless a node has saved the jump.
 //! 4. A store that takes them signs no receipt for the jump, and drops the one that it has.
+//! 5. A starting publisher cannot know whether its earlier process has proposed a jump, and assumes so until it leads.
 
 #[cfg(test)]
 mod model;
@@ -26,6 +27,13 @@ impl State {
 }
 
 impl View {
+    /// Returns the highest number that a jump from the version `saved` can have.
+    pub fn find_possible_jump(&self, saved: u64) -> u64 {
+        let has_newer_quorum = |operator| self.find_quorum(operator, |report| report.state.saved > saved).is_some();
+        let highest_number = self.iter_reports().map(|report| report.state.saved).max();
+        highest_number.filter(|_| Operator::BOTH.into_iter().any(has_newer_quorum)).unwrap_or(u64::MAX)
+    }
+
     /// Returns whether a node that has signed or proposed the successor `number` of the version `saved` must not take
     /// a version in between.
     pub fn is_jump_binding(&self, saved: u64, number: u64, is_caught_up: bool) -> bool {
