@@ -5,6 +5,7 @@
 **How it showed.** Joins, backoff, changes of address, clock drift and stalled streams change a link's count.
 
 **Cause.** Each has its own. The modules that decide them cannot read the queue of checks, so none depends on a lookup.
+One simulator seed in eight repeats its faults with idle clients, and requires the same datagrams at the same times (`compare_with_idle_run`).
 
 | Exception | Why it stays |
 |---|---|

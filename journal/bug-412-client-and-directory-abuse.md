@@ -7,10 +7,13 @@ snow does not erase its handshake state.
 
 **Cause.** The members share no state. A client cannot tell a dead frontend from another host. snow's state is private and has no destructor.
 
-**Fix.** None: the bug is open, and no fix was attempted. The rate needs a count for each lease at the workers, and a pool spreads a lease over
-several. Ceasing to send to a silent address contradicts constant traffic to a dead frontend. The state needs a change of snow; the X25519 secrets,
-which this project holds, are erased.
+**Fix.** Both members get every answer of the workers. So each charges a session's rate once for each sequence number that it sees in a request or in an answer with the session's owner tag.
+A handshake overwrites the stack that it has used, and snow's cipher and hash when they are dropped.
 
-**Test.** Two tests named `known_issue_412_*`. Safe Rust cannot observe the handshake state.
+**Open.** The third party, for which no fix is possible. To a client, a frontend that has been dead since the client's start and a host that ignores it give the same inputs: none.
+Constant traffic requires one request in every tick to the first, so the second gets one too. It takes the operator's root key, and the directory is signed proof of it.
 
-**Cost.** None.
+**Test.** `different_requests_to_both_members_share_one_rate` and `handshake_leaves_no_intermediate_secret_in_memory`, which reads `/proc/self/mem`.
+`known_issue_412_directory_cannot_aim_clients_at_a_third_party` is expected to fail.
+
+**Cost.** 8 bytes for each session, and 64 KiB of zeroed stack for each handshake message.

@@ -4,8 +4,10 @@
 
 **How it showed.** Seed 13002550 lost two slots.
 
-**Cause.** A pool's worker paused with two keys. The frontend sent them to another worker, whose answer missed a reply timeout of seven batches.
+**Cause.** A pool's worker paused with two keys, after it had sent two more statuses. After three silent batches the keys had two batches left of seven, and a repetition needs three.
 
-**Open.** No fix has been tried. Lost lookups are repeated, and no answer is wrong.
+**Fix.** A key that has only three batches left is repeated as soon as its worker has been silent for one.
 
-**Test.** `known_issue_612_paused_pool_worker_costs_no_slot_at_a_short_deadline` is expected to fail.
+**Test.** `paused_pool_worker_costs_no_slot_at_a_short_deadline`.
+
+**Cost.** A lost status can repeat keys that are about to time out.

@@ -17,6 +17,7 @@ use zeroize::Zeroizing;
 use crate::channel::SessionKeys;
 use crate::counters::DropCause;
 use crate::datagram::{ECHO_SIZE, KEY_SIZE, PAYLOAD_SIZE, TAG_SIZE, TrailerKind};
+use crate::erasure::run_and_erase_stack;
 use crate::identity::PeerCredential;
 use crate::x25519::Resolver;
 use crate::{Authorizer, Identity, PeerId};
@@ -134,8 +135,13 @@ pub(crate) struct Handshake<'a> {
 }
 
 impl Handshake<'_> {
-    /// Writes message 1, which fills `message` exactly, and returns the state that awaits message 2.
-    pub(crate) fn write_hello(&self, message: &mut [u8]) -> HandshakeState {
+    /// Writes message 1, which fills `message` exactly.
+    pub(crate) fn write_hello(&self, message: &mut [u8]) {
+        run_and_erase_stack(|| drop(self.start_initiator(message)));
+    }
+
+    /// Like [`write_hello`](Self::write_hello), and returns the state that awaits message 2.
+    fn start_initiator(&self, message: &mut [u8]) -> HandshakeState {
         let pattern = if self.identity.is_some() { &PEER_PATTERN } else { &CLIENT_PATTERN };
         let mut state = self.build_state(pattern, true);
         // snow demands room for a tag even in a cleartext message.
@@ -151,13 +157,17 @@ impl Handshake<'_> {
         response: &[u8],
         expected: &ExpectedPeer,
     ) -> Result<Established, DropCause> {
-        let mut state = self.write_hello(&mut [0; HELLO_SIZE]);
-        let mut payload = [0; PAYLOAD_SIZE];
-        state.read_message(&response[RESPONSE_PREFIX_SIZE..], &mut payload).map_err(|_| DropCause::InvalidHandshake)?;
-        let (payload, peer) = expected.check_payload(state.get_remote_static().unwrap_or_default(), &payload)?;
-        let (send, receive) = state.dangerously_get_raw_split();
-        let keys = SessionKeys { send: send.into(), receive: receive.into() };
-        Ok(Established { keys, remote_id: payload.connection_id, incarnation: payload.incarnation, peer })
+        run_and_erase_stack(|| {
+            let mut state = self.start_initiator(&mut [0; HELLO_SIZE]);
+            let mut payload = [0; PAYLOAD_SIZE];
+            state
+                .read_message(&response[RESPONSE_PREFIX_SIZE..], &mut payload)
+                .map_err(|_| DropCause::InvalidHandshake)?;
+            let (payload, peer) = expected.check_payload(state.get_remote_static().unwrap_or_default(), &payload)?;
+            let (send, receive) = state.dangerously_get_raw_split();
+            let keys = SessionKeys { send: send.into(), receive: receive.into() };
+            Ok(Established { keys, remote_id: payload.connection_id, incarnation: payload.incarnation, peer })
+        })
     }
 
     /// Answers the message 1 in a trailer of `kind`. `initiator_id` is the connection ID that the message names.
@@ -168,16 +178,18 @@ impl Handshake<'_> {
         initiator_id: u32,
     ) -> Result<(Response, SessionKeys), DropCause> {
         let pattern = if kind == TrailerKind::PeerHello { &PEER_PATTERN } else { &CLIENT_PATTERN };
-        let mut state = self.build_state(pattern, false);
-        let mut response: Response = [0; _];
-        response[..ECHO_SIZE].copy_from_slice(&message[..ECHO_SIZE]);
-        response[ECHO_SIZE..RESPONSE_PREFIX_SIZE].copy_from_slice(&initiator_id.to_le_bytes());
-        state
-            .read_message(message, &mut [0; PAYLOAD_SIZE])
-            .and_then(|_| state.write_message(self.payload, &mut response[RESPONSE_PREFIX_SIZE..]))
-            .map_err(|_| DropCause::InvalidHandshake)?;
-        let (receive, send) = state.dangerously_get_raw_split();
-        Ok((response, SessionKeys { send: send.into(), receive: receive.into() }))
+        run_and_erase_stack(|| {
+            let mut state = self.build_state(pattern, false);
+            let mut response: Response = [0; _];
+            response[..ECHO_SIZE].copy_from_slice(&message[..ECHO_SIZE]);
+            response[ECHO_SIZE..RESPONSE_PREFIX_SIZE].copy_from_slice(&initiator_id.to_le_bytes());
+            state
+                .read_message(message, &mut [0; PAYLOAD_SIZE])
+                .and_then(|_| state.write_message(self.payload, &mut response[RESPONSE_PREFIX_SIZE..]))
+                .map_err(|_| DropCause::InvalidHandshake)?;
+            let (receive, send) = state.dangerously_get_raw_split();
+            Ok((response, SessionKeys { send: send.into(), receive: receive.into() }))
+        })
     }
 
     fn build_state(&self, pattern: &NoiseParams, is_initiator: bool) -> HandshakeState {

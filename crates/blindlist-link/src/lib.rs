@@ -10,6 +10,7 @@ mod channel;
 mod client;
 mod counters;
 mod datagram;
+mod erasure;
 mod frame;
 mod handshake;
 mod identity;

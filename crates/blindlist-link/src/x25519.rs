@@ -9,6 +9,7 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use zeroize::Zeroizing;
 
 use crate::datagram::KEY_SIZE;
+use crate::erasure::{ErasingCipher, ErasingHash};
 
 /// A private key with its public key, which costs a scalar multiplication to derive.
 pub(crate) struct KeyPair {
@@ -43,11 +44,11 @@ impl CryptoResolver for Resolver {
     }
 
     fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
-        DefaultResolver.resolve_hash(choice)
+        Some(Box::new(ErasingHash(DefaultResolver.resolve_hash(choice)?)))
     }
 
     fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn Cipher>> {
-        DefaultResolver.resolve_cipher(choice)
+        Some(Box::new(ErasingCipher(DefaultResolver.resolve_cipher(choice)?)))
     }
 }
 

@@ -39,22 +39,27 @@ struct GroupUsage {
     handshake_count: u32,
 }
 
-/// The index of the hash bucket of an IPv4 address or an IPv6 /56 prefix.
+/// The hash of an IPv4 address or an IPv6 /56 prefix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct AddressGroup(u16);
+pub struct AddressGroup(u32);
 
 impl AddressGroup {
     /// Addresses are hashed into this many groups, so that a flood of addresses allocates nothing.
     pub const COUNT: usize = 1 << 14;
 
     /// Returns the group of an address with `hash`.
-    pub fn from_hash(hash: u16) -> Self {
-        Self(hash % Self::COUNT as u16)
+    pub fn from_hash(hash: u32) -> Self {
+        Self(hash)
     }
 
     /// Returns an index below [`Self::COUNT`].
     pub fn index(self) -> usize {
-        self.0.into()
+        self.0 as usize % Self::COUNT
+    }
+
+    /// Returns another such index, which is independent of [`index`](Self::index).
+    pub fn get_second_index(self) -> usize {
+        self.0 as usize / Self::COUNT % Self::COUNT
     }
 }
 
@@ -143,7 +148,7 @@ impl Admission {
 
     pub(super) fn get_group(&self, address: IpAddr) -> AddressGroup {
         let prefix = get_subscriber_prefix(address);
-        AddressGroup::from_hash(u16::from_le_bytes(read_array(&self.hash_hello(u64::MAX, prefix, &[]))))
+        AddressGroup::from_hash(u32::from_le_bytes(read_array(&self.hash_hello(u64::MAX, prefix, &[]))))
     }
 
     /// Charges one handshake to the group of `address`.

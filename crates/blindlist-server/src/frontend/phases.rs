@@ -54,12 +54,16 @@ struct RecentPlacements {
     count: u32,
 }
 
+fn get_placement_indices(address_group: AddressGroup) -> [usize; 2] {
+    [address_group.index(), AddressGroup::COUNT + address_group.get_second_index()]
+}
+
 pub(super) struct PhaseTable {
     /// Indexed by [`Phase::get_list_index`].
     sessions: SessionLists,
     /// The current reservations of each address group in each phase. No count is 0.
     reservation_counts: Vec<BTreeMap<AddressGroup, u32>>,
-    /// Indexed by address group.
+    /// A count-min sketch, indexed by [`get_placement_indices`], so that one hash collision limits no other address.
     recent_placements: Vec<RecentPlacements>,
     phase_capacity: usize,
     /// The most batches that a request can skip and still be answered within the deadline.
@@ -71,7 +75,7 @@ impl PhaseTable {
         Self {
             sessions: SessionLists::new(2 * phase_count),
             reservation_counts: vec![BTreeMap::new(); phase_count],
-            recent_placements: vec![RecentPlacements::default(); AddressGroup::COUNT],
+            recent_placements: vec![RecentPlacements::default(); 2 * AddressGroup::COUNT],
             phase_capacity,
             max_wait_ticks,
         }
@@ -85,6 +89,11 @@ impl PhaseTable {
     /// Returns the last batch tick that meets the deadline of a request that arrives before `next_tick`.
     pub fn get_last_timely_tick(&self, next_tick: u64) -> u64 {
         next_tick + self.max_wait_ticks as u64
+    }
+
+    /// Returns the sessions that have a phase, which are those that send slots.
+    pub fn count_sessions(&self) -> usize {
+        (0..2 * self.get_phase_count()).map(|index| self.sessions.get_list(index).len()).sum()
     }
 
     /// Returns the sessions with or without a reservation whose batch is forwarded in `tick`.
@@ -107,8 +116,10 @@ impl PhaseTable {
             self.remove_session(session_index, address_group, current);
             self.insert_session(session_index, address_group, phase);
             let count = self.count_recent_placements(address_group, next_tick) + 1;
-            self.recent_placements[address_group.index()] =
-                RecentPlacements { period: self.get_period(next_tick), count };
+            for index in get_placement_indices(address_group) {
+                let count = count.max(self.get_placement_count(index, next_tick));
+                self.recent_placements[index] = RecentPlacements { period: self.get_period(next_tick), count };
+            }
         }
         Some(phase)
     }
@@ -175,7 +186,12 @@ impl PhaseTable {
     }
 
     fn count_recent_placements(&self, address_group: AddressGroup, tick: u64) -> u32 {
-        let recent = self.recent_placements[address_group.index()];
+        let [first, second] = get_placement_indices(address_group).map(|index| self.get_placement_count(index, tick));
+        first.min(second)
+    }
+
+    fn get_placement_count(&self, index: usize, tick: u64) -> u32 {
+        let recent = self.recent_placements[index];
         if recent.period == self.get_period(tick) { recent.count } else { 0 }
     }
 
@@ -198,13 +214,13 @@ mod tests {
 
     use super::*;
 
-    fn create_requester(session_index: u32, address: u16, lease_count: usize) -> PhaseRequester {
+    fn create_requester(session_index: u32, address: u32, lease_count: usize) -> PhaseRequester {
         PhaseRequester { session_index, address_group: AddressGroup::from_hash(address), lease_count }
     }
 
     /// Places a session that has an address of its own, and returns its phase index.
     fn place_new_session(table: &mut PhaseTable, session_index: u32, next_tick: u64) -> Option<u32> {
-        let requester = create_requester(session_index, session_index as u16, 1);
+        let requester = create_requester(session_index, session_index, 1);
         table.place_session(requester, None, next_tick).map(|phase| phase.index)
     }
 
@@ -275,11 +291,21 @@ mod tests {
                     *phase = table.place_session(requester, *phase, tick).or(*phase);
                 }
                 for session_index in session_indices.by_ref().take(if tick < 300 { 0 } else { 96 }) {
-                    let requester = create_requester(session_index, 1 + (session_index % 16_000) as u16, 2);
+                    let requester = create_requester(session_index, 1 + session_index % 16_000, 2);
                     let phase = table.place_session(requester, None, tick);
                     assert!(phase.is_some_and(|phase| phase.is_reserved), "seed={seed} tick={tick}");
                 }
             }
         }
+    }
+
+    #[test]
+    fn address_that_shares_the_index_of_a_churning_one_gets_a_reservation() {
+        let mut table = PhaseTable::new(100, 32, 2);
+        let place_count =
+            (0..50).filter_map(|index| table.place_session(create_requester(index, 7, 1), None, 0)).count();
+        assert!(place_count < 10, "place_count={place_count}");
+        let phase = table.place_session(create_requester(50, 7 + AddressGroup::COUNT as u32, 1), None, 0);
+        assert!(phase.is_some_and(|phase| phase.is_reserved), "phase={phase:?}");
     }
 }

@@ -89,7 +89,7 @@ pub struct FrontendReport {
     pub issue_time: Option<u64>,
     /// The directory that clients receive.
     pub directory: DirectorySummary,
-    /// The admitted clients.
+    /// The admitted clients. In a group that is not listed, joining ones do not count: clients with an old file pass through it.
     pub lease_count: usize,
     /// The open connections of clients without UDP. The process around the state machine sets it.
     #[serde(default)]
@@ -146,7 +146,10 @@ impl Frontend {
             issue_time: self.versions.get_issue_time(now.time),
             directory: self.directories.summary,
             stream_count: 0,
-            lease_count: self.clients.leases.count_leases(),
+            lease_count: match self.directories.summary.has_own_group {
+                true => self.clients.leases.count_leases(),
+                false => self.clients.phases.count_sessions(),
+            },
             confirmed_lease_count: self.clients.confirmed_leases.lease_count,
             oldest_used_version: self.clients.confirmed_leases.oldest_version.map(u64::from),
             lease_capacity: self.lease_capacity,

@@ -62,6 +62,33 @@ pub(super) struct RequestLimiter {
     sequence_time: Time,
     /// Bit `n` is set if `newest_sequence - 1 - n` has not arrived, and `sequence_time` has been charged for it.
     missing_sequences: u32,
+    /// The sequence numbers for which `request_time` has been charged, whichever member has received them.
+    charged_sequences: SequenceWindow,
+}
+
+/// A set of the 32 sequence numbers up to its newest.
+#[derive(Default)]
+struct SequenceWindow {
+    newest: u32,
+    /// Bit `n` is set if the set contains `newest - n`.
+    bits: u32,
+}
+
+impl SequenceWindow {
+    /// Returns whether the set contains `sequence`, or `None` if that is too old.
+    fn find_sequence(&self, sequence: u32) -> Option<bool> {
+        if self.bits == 0 || is_sequence_after(sequence, self.newest) {
+            return Some(false);
+        }
+        Some(self.bits.checked_shr(self.newest.wrapping_sub(sequence))? & 1 == 1)
+    }
+
+    fn insert_sequence(&mut self, sequence: u32) {
+        if self.bits == 0 || is_sequence_after(sequence, self.newest) {
+            (self.bits, self.newest) = (self.bits.unbounded_shl(sequence.wrapping_sub(self.newest)), sequence);
+        }
+        self.bits |= 1_u32.unbounded_shl(self.newest.wrapping_sub(sequence));
+    }
 }
 
 impl RequestLimiter {
@@ -74,7 +101,7 @@ impl RequestLimiter {
         self.newest_sequence = Some(sequence);
         let distance = sequence.wrapping_sub(previous);
         self.missing_sequences = self.missing_sequences.unbounded_shl(distance);
-        Some(if !rate.charge_requests(now, &mut self.request_time, 1) {
+        Some(if !self.charge_sequence(now, sequence, rate) {
             RateClass::OverRate
         } else if rate.charge_requests(now, &mut self.sequence_time, distance) {
             self.missing_sequences |= !u32::MAX.unbounded_shl(distance - 1);
@@ -90,7 +117,26 @@ impl RequestLimiter {
         let Some(newest) = self.newest_sequence else { return false };
         let bit = self.missing_sequences & 1_u32.unbounded_shl(newest.wrapping_sub(sequence).wrapping_sub(1));
         self.missing_sequences ^= bit;
-        bit != 0 && rate.charge_requests(now, &mut self.request_time, 1)
+        bit != 0 && self.charge_sequence(now, sequence, rate)
+    }
+
+    /// Charges the request `sequence`, which a worker has answered. It may have reached only the other member.
+    pub fn charge_answered_request(&mut self, now: Time, sequence: u32, rate: RequestRate) {
+        if self.charged_sequences.find_sequence(sequence) == Some(false) {
+            self.charged_sequences.insert_sequence(sequence);
+            // The slot has been served, so its cost counts even beyond the tolerance.
+            self.request_time = now.max(self.request_time + rate.request_cost);
+        }
+    }
+
+    /// Returns whether the request `sequence` is within the rate, and charges it unless that has been done.
+    fn charge_sequence(&mut self, now: Time, sequence: u32, rate: RequestRate) -> bool {
+        let is_conforming = self.charged_sequences.find_sequence(sequence) == Some(true)
+            || rate.charge_requests(now, &mut self.request_time, 1);
+        if is_conforming {
+            self.charged_sequences.insert_sequence(sequence);
+        }
+        is_conforming
     }
 }
 

@@ -5,8 +5,8 @@
 //! its acknowledged one. That renews no lease and acknowledges nothing. So no share reaches another client, and answers
 //! to different keys never mix.
 //!
-//! A worker evaluates one key for each owner tag. Each member enforces the request rate by itself, so a client that
-//! sends them different requests gets at most two slots for one.
+//! A worker evaluates one key for each owner tag. Each member charges the session's rate also for the answers with
+//! its owner tag, so the requests to both members share one rate.
 
 use blindlist_protocol::messages::batch::SlotAddress;
 use blindlist_protocol::messages::client::SlotHeader;

@@ -3,11 +3,9 @@
 use std::net::SocketAddr;
 use std::sync::mpsc;
 
-use blindlist_protocol::messages::client::{Intent, RequestHeader};
 use blindlist_protocol::{Profile, Signed};
 
 use crate::cluster::{Cluster, SECOND, create_spec};
-use crate::manual_client::{ManualClient, Request};
 
 fn start_cluster() -> Cluster {
     let mut spec = create_spec(Profile::Fleet, 30_000, 4, 1);
@@ -51,21 +49,4 @@ fn known_issue_412_directory_cannot_aim_clients_at_a_third_party() {
         0,
         "the client keeps sending to an address that is no frontend"
     );
-}
-
-#[test]
-#[should_panic(expected = "one lease gets more slots than its rate allows")]
-fn known_issue_412_different_requests_to_both_members_share_one_rate() {
-    const TICK_COUNT: u32 = 10;
-    let mut cluster = start_cluster();
-    let client = ManualClient::connect(&mut cluster, 0);
-    let ticket = Some(client.obtain_ticket(&mut cluster, 0));
-    for sequence in 2..2 + 2 * TICK_COUNT {
-        let (member_index, header) = (sequence as usize % 2, RequestHeader { sequence, intent: Intent::Query, ticket });
-        client.send_request(&mut cluster, Request { member_index, header, key_seed: Some(sequence.into()) });
-        cluster.world.run_for(15 * SECOND);
-    }
-    let slot_count: usize = (0..2).map(|index| client.get_received(&cluster, index).answered_sequences.len()).sum();
-    // A session may send a burst of five, and a fifteenth more than one request per tick.
-    assert!(slot_count <= TICK_COUNT as usize + 6, "one lease gets more slots than its rate allows: {slot_count}");
 }

@@ -3,9 +3,11 @@
 #[path = "../../../blindlist-sim/src/adversary/sessions.rs"]
 mod sessions;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindlist_protocol::messages::client::{Intent, RequestHeader};
 use blindlist_protocol::{DeploymentSpec, Operator, Profile, Trust};
 use blindlist_runtime::simulation::{Crash, HostId};
 
@@ -13,6 +15,7 @@ use self::sessions::MisbehavingSessions;
 pub use self::sessions::Misbehavior;
 use crate::cluster::{Cluster, SECOND};
 use crate::count_failed_slots;
+use crate::manual_client::{ManualClient, Request};
 
 const TICK: Duration = Duration::from_secs(30);
 
@@ -117,5 +120,36 @@ fn each_misbehavior_costs_admitted_and_new_clients_no_slot() {
         cluster.world.run_for(TICK + 10 * SECOND);
         assert_eq!((count_failed_slots(&cluster), cluster.count_ready_clients()), (0, 400), "{misbehavior:?}");
         assert!((0..400).all(|index| cluster.get_client_status(index).slots.on_time > 0), "{misbehavior:?}");
+    }
+}
+
+#[test]
+fn different_requests_to_both_members_share_one_rate() {
+    const TICK_COUNT: u32 = 20;
+    // The second member's requests follow by `delay`, and its sequence numbers by `offset`.
+    for (delay, stride, offset) in
+        [(TICK / 2, 2, 1), (Duration::ZERO, 2, 1), (Duration::ZERO, 1, 1000), (TICK / 2, 1, 25)]
+    {
+        let mut spec = crate::cluster::create_spec(Profile::Fleet, 30_000, 4, 1);
+        (spec.settings.control_interval_ms, spec.settings.worker_lane_bytes) = (200, 30_000);
+        let mut cluster = Cluster::start(&spec, 1);
+        cluster.world.run_for(5 * SECOND);
+        let client = ManualClient::connect(&mut cluster, 0);
+        let ticket = Some(client.obtain_ticket(&mut cluster, 0));
+        for tick_index in 0..TICK_COUNT {
+            for (member_index, wait) in [delay, TICK - delay].into_iter().enumerate() {
+                let sequence = 2 + stride * tick_index + offset * member_index as u32;
+                let header = RequestHeader { sequence, intent: Intent::Query, ticket };
+                client.send_request(&mut cluster, Request { member_index, header, key_seed: Some(sequence.into()) });
+                cluster.world.run_for(wait);
+            }
+        }
+        let sequences = (0..2).flat_map(|index| client.get_received(&cluster, index).answered_sequences);
+        let slot_count = BTreeSet::from_iter(sequences).len() as u32;
+        // A session may send a burst of five, and a fifteenth more than one request per tick.
+        assert!(
+            (TICK_COUNT - 1..=TICK_COUNT + 6).contains(&slot_count),
+            "offset={offset} delay={delay:?} slot_count={slot_count}"
+        );
     }
 }

@@ -103,10 +103,9 @@ fn two_requests_before_one_batch_lose_no_slot() {
     }
 }
 
-/// A pool's worker pauses with two keys, whose repetition misses a reply timeout of seven batches.
+/// A pool's worker pauses with two keys, whose repetition after three silent batches would miss a reply timeout of seven.
 #[test]
-#[should_panic(expected = "2 slots were not on time")]
-fn known_issue_612_paused_pool_worker_costs_no_slot_at_a_short_deadline() {
+fn paused_pool_worker_costs_no_slot_at_a_short_deadline() {
     run_seed(13_002_550).unwrap();
 }
 

@@ -90,7 +90,11 @@ impl ClientSet {
         if session.pending.as_mut().is_some_and(|pending| pending.find_slot(address).is_some()) {
             return session.pending.as_mut()?.find_slot(address).map(|slot| &mut slot.answers);
         }
-        let is_owner = holder.has_presented_ticket() && self.tagger.is_owner(holder.ticket_id, address);
+        let is_owner = self.tagger.is_owner(holder.ticket_id, address);
+        if let Some(now) = self.last_tick_time.filter(|_| is_owner) {
+            session.limiter.charge_answered_request(now, address.sequence.get(), self.request_rate);
+        }
+        let is_owner = is_owner && holder.has_presented_ticket();
         let acknowledged_sequence = session.acknowledged_sequence.filter(|_| is_owner && session.phase.is_some())?;
         let pending = session.get_or_create_pending(&mut self.buffers);
         pending.find_or_adopt_slot(address, acknowledged_sequence, self.slot_count, &mut self.buffers)

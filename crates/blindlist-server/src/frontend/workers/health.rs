@@ -164,6 +164,11 @@ impl WorkerHealth {
         }
     }
 
+    /// Returns whether a whole tick has passed without a status of the worker.
+    pub(super) fn has_missed_tick(&self, worker_index: usize) -> bool {
+        self.workers[worker_index].silent_tick_count > 1
+    }
+
     pub(super) fn is_excluded(&self, worker_index: usize) -> bool {
         self.now < self.workers[worker_index].excluded_until
     }

@@ -17,6 +17,8 @@ use super::{SlotKeys, WorkerHealth};
 const MAX_LINK_UTILIZATION: f64 = 0.95;
 /// A link whose backlog exceeds this many ticks sends the keys of the highest priority first.
 const MAX_BACKLOG_TICKS: usize = 2;
+/// A repeated key needs this many ticks: one for each direction, and one for the scan.
+const REPETITION_TICKS: u32 = 3;
 
 struct RoutedKeys {
     slot: SlotKeys,
@@ -39,6 +41,8 @@ pub(super) struct Pool {
     /// The largest fraction of the keys that one link carries.
     max_share: f64,
     reply_timeout: Duration,
+    /// A key with at most this time left cannot be repeated in a later tick.
+    last_repetition_time: Duration,
     queues: Vec<WorkerQueues>,
     /// 0 for an unusable worker.
     weights: Vec<f64>,
@@ -63,6 +67,7 @@ impl Pool {
             link_slot_count: layout.slot_count,
             max_share: MAX_LINK_UTILIZATION * layout.slot_count as f64 / leased_count as f64,
             reply_timeout: settings.reply_timeout(),
+            last_repetition_time: settings.batch_interval() * (2 * REPETITION_TICKS + 1) / 2,
             queues: std::iter::repeat_with(WorkerQueues::default).take(settings.get_worker_count()).collect(),
             weights: vec![0.0; settings.get_worker_count()],
             probes: Probes::new(layout, settings.reply_timeout(), random),
@@ -90,11 +95,16 @@ impl Pool {
                 self.free_keys.push(expired.slot.keys);
             }
             if self.weights[worker_index] == 0.0 {
-                self.repeat_keys(now, health, worker_index, &mut is_awaited);
+                let WorkerQueues { unsent, sent } = std::mem::take(queues);
+                self.repeat_keys(now, health, (worker_index, sent.into_iter().chain(unsent)), &mut is_awaited);
+            } else if health.has_missed_tick(worker_index) {
+                let is_urgent = |routed: &mut RoutedKeys| routed.deadline - now <= self.last_repetition_time;
+                let urgent = Vec::from_iter(std::iter::from_fn(|| queues.sent.pop_front_if(is_urgent)));
+                self.repeat_keys(now, health, (worker_index, urgent.into_iter()), &mut is_awaited);
             }
         }
         for slot in batch {
-            if let Some(worker_index) = self.select_worker(health, &slot.header) {
+            if let Some(worker_index) = self.select_worker(health, &slot.header, None) {
                 self.queues[worker_index].unsent.push_back(RoutedKeys { slot, deadline, is_repeatable: true });
             }
         }
@@ -122,25 +132,24 @@ impl Pool {
         limit_weights(&mut self.weights, self.max_share);
     }
 
-    /// Moves the unanswered keys of an unusable worker to the front of other queues.
+    /// Moves the unanswered `keys` of an unusable or silent worker to the front of other queues.
     ///
     /// A timeout for each key would repeat many keys without any fault, so only the worker's state triggers this.
     fn repeat_keys(
         &mut self,
         now: Time,
         health: &WorkerHealth,
-        worker_index: usize,
+        (worker_index, keys): (usize, impl DoubleEndedIterator<Item = RoutedKeys>),
         is_awaited: &mut impl FnMut(&SlotAddress) -> bool,
     ) {
-        let WorkerQueues { unsent, sent } = std::mem::take(&mut self.queues[worker_index]);
-        for mut routed in sent.into_iter().chain(unsent).rev() {
+        for mut routed in keys.rev() {
             // A worker that is left out still gets its probes.
             if routed.slot.header.address.lease_index == SlotAddress::PROBE_LEASE_INDEX {
                 self.queues[worker_index].unsent.push_front(routed);
             } else if routed.is_repeatable
                 && routed.deadline > now
                 && is_awaited(&routed.slot.header.address)
-                && let Some(other_index) = self.select_worker(health, &routed.slot.header)
+                && let Some(other_index) = self.select_worker(health, &routed.slot.header, Some(worker_index))
             {
                 routed.is_repeatable = false;
                 self.queues[other_index].unsent.push_front(routed);
@@ -150,7 +159,7 @@ impl Pool {
     }
 
     /// Chooses among the holders of the key's version by weighted rendezvous hashing.
-    fn select_worker(&self, health: &WorkerHealth, header: &KeyHeader) -> Option<usize> {
+    fn select_worker(&self, health: &WorkerHealth, header: &KeyHeader, excluded_index: Option<usize>) -> Option<usize> {
         let mut hasher = blake3::Hasher::new_keyed(&self.routing_key);
         hasher.update(&header.address.lease_index.to_bytes()).update(&header.address.slot_index.to_bytes());
         let mut stream = hasher.finalize_xof();
@@ -165,7 +174,10 @@ impl Pool {
                 let is_holder = || {
                     health.get_usable_status(worker_index).is_some_and(|status| status.held.contains(&header.version))
                 };
-                if best.is_none_or(|(best_score, _)| score < best_score) && is_holder() {
+                if best.is_none_or(|(best_score, _)| score < best_score)
+                    && Some(worker_index) != excluded_index
+                    && is_holder()
+                {
                     best = Some((score, worker_index));
                 }
             }
