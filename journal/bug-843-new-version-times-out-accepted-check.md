@@ -8,9 +8,12 @@
 
 **Fix.** The slots that a new version could repeat are not given to later callers, and a restart computes the spare slots again ([bug 981](bug-981-new-version-suspends-round-robin.md)).
 
-**Open.** A check that is accepted with fewer spare slots than a version repeats can still time out. Its refusal is `suspected`. Reserving those slots at admission would break a caller's share:
-a timeout has nine slots, one check of five lookups can need eight, and a second caller's share is two.
+Admission reserves those slots too, except against the shares of the first two callers.
 
-**Test.** `later_callers_leave_the_slots_that_a_new_version_repeats`. `known_issue_843_checks_of_a_full_queue_finish_despite_a_new_version` is expected to fail.
+**Open.** If both of those shares are nearly full, a check can still time out. Its refusal is `suspected`. No rule keeps the shares, the timeout and every accepted check:
+a timeout has nine slots, one caller's five lookups can need eight, and a second caller's share is two.
 
-**Cost.** A later caller waits behind a check of several lookups more often.
+**Test.** `later_callers_leave_the_slots_that_a_new_version_repeats` and `checks_of_a_full_queue_finish_despite_a_new_version`.
+`known_issue_843_full_shares_of_two_callers_finish_despite_a_new_version` is expected to fail.
+
+**Cost.** A later caller waits behind a check of several lookups more often, and a third caller gets `queue_full` sooner.

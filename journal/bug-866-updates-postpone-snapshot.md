@@ -8,6 +8,8 @@
 
 **Fix.** Only a change of network restarts them. So does a restart of the process, because a mirror has chosen that time and could recognize a stored one.
 
-**Test.** `frequent_updates_do_not_postpone_the_snapshot_that_replaces_a_damaged_delta`.
+A process that always ends sooner never reached them. So if the prefilter is a day behind the pointer, which no mirror chooses, an update tries all sources twice and then takes the snapshot.
 
-**Cost.** None.
+**Test.** `frequent_updates_do_not_postpone_the_snapshot_that_replaces_a_damaged_delta` and `first_update_of_a_process_replaces_a_damaged_delta_if_the_prefilter_is_a_day_behind`.
+
+**Cost.** Such a client fetches a snapshot even if the mirrors lack the delta only briefly.

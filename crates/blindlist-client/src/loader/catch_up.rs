@@ -15,6 +15,10 @@ use crate::prefilter::{DownloadError, DownloadFault, VersionedFilter};
 
 /// How long sources may answer without a delta that their pointer names before a snapshot replaces it.
 const MISSING_DELTA_TIMEOUT: Duration = Duration::from_secs(600);
+/// Without links, a prefilter that is this much older than the pointer does not wait for [`MISSING_DELTA_TIMEOUT`].
+const MAX_FILTER_LAG_SECONDS: u64 = 86_400;
+/// The first of these retries asks for the deltas again, so that one corrupted transfer costs no snapshot.
+const MAX_IMMEDIATE_RETRY_COUNT: u8 = 2;
 /// Without a served version to compare it with, a pointer is old from this age.
 const MAX_POINTER_AGE_SECONDS: u64 = 3600;
 /// One step holds no further delta in memory beyond this many bytes, which keeps a client below 15 MB.
@@ -70,6 +74,9 @@ pub(super) struct CatchUp {
     pub missing_since: Option<Time>,
     /// Whether the last of those answers was a damaged file, which each retry would charge to the budget.
     has_invalid_file: bool,
+    /// Whether the prefilter of the last step was beyond [`MAX_FILTER_LAG_SECONDS`].
+    is_filter_old: bool,
+    immediate_retry_count: u8,
 }
 
 impl CatchUp {
@@ -87,6 +94,10 @@ impl CatchUp {
     ) -> Result<StepOutcome, DownloadError> {
         let pointer = self.pointer.take().map_or_else(|| download.fetch_pointer(now), Ok)?;
         self.is_pointer_old = is_pointer_old(&pointer, need, now);
+        let filter_time =
+            need.filter.as_ref().filter(|_| !need.has_links).map(|filter| filter.version.manifest().issue_time);
+        self.is_filter_old =
+            filter_time.is_some_and(|time| pointer.get_issue_time().saturating_sub(time) > MAX_FILTER_LAG_SECONDS);
         let target = select_target(&pointer, need, self.is_pointer_old);
         let plan = self.plan_step(download, need, &pointer, target, now).and_then(|plan| {
             if let Some(StepPlan::Deltas(_, batch)) = &plan {
@@ -118,7 +129,7 @@ impl CatchUp {
             }
         };
         self.damaged_version.take_if(|id| *id == filter.version.id());
-        (self.newest, self.missing_since) = (Some(filter.clone()), None);
+        (self.newest, self.missing_since, self.immediate_retry_count) = (Some(filter.clone()), None, 0);
         Ok(if filter.get_number() >= target { StepOutcome::Complete(filter) } else { StepOutcome::Advanced(filter) })
     }
 
@@ -146,7 +157,8 @@ impl CatchUp {
         let mut starts: Vec<_> = self.newest.iter().chain(&need.filter).collect();
         starts.retain(|start| Some(start.version.id()) != self.damaged_version);
         starts.sort_by_key(|start| Reverse(start.get_number()));
-        let is_overdue = self.missing_since.is_some_and(|time| now.time - time >= MISSING_DELTA_TIMEOUT);
+        let is_overdue = self.is_delta_overdue(now);
+        download.progress.is_replacing_delta = self.missing_since.is_some() && self.has_invalid_file;
         let numbers: Vec<_> = starts.iter().flat_map(|start| [start.get_number(), target]).collect();
         let deltas = pointer.list_deltas(&numbers, |name, file| match download.fetch_index(name, file) {
             Err(error) if is_overdue && error.is_answer() => Ok(Vec::new()),
@@ -178,13 +190,30 @@ impl CatchUp {
         let replaced_size = replaced.map(|delta| delta.file.size).sum::<u64>();
         let is_large = replaced_size > (snapshot.file.size / 2).max(MIN_LARGE_ROUTE_BYTES)
             // Another failure would leave no budget for the snapshot.
-            || self.missing_since.is_some() && self.has_invalid_file && !download.budget.allows_snapshot(snapshot.file.size + replaced_size);
+            || download.progress.is_replacing_delta && !download.budget.allows_snapshot(snapshot.file.size + replaced_size);
         let is_useful = start.get_number() < snapshot.version.number && (is_overdue || is_large);
         Ok(Some(match route[..] {
             [] => StepPlan::Keep(start),
-            _ if is_useful && download.budget.allows_snapshot(snapshot.file.size) => StepPlan::Snapshot(snapshot),
+            _ if is_useful && download.allows_snapshot(snapshot.file.size) => StepPlan::Snapshot(snapshot),
             _ => StepPlan::Deltas(start, take_batch(route)),
         }))
+    }
+
+    fn is_delta_overdue(&self, now: Now) -> bool {
+        self.missing_since.is_some_and(|time| {
+            now.time - time >= MISSING_DELTA_TIMEOUT || self.immediate_retry_count == MAX_IMMEDIATE_RETRY_COUNT
+        })
+    }
+
+    /// Returns whether to try all sources again at once, after each has failed. The last such attempt takes a snapshot.
+    ///
+    /// The process may never last for [`MISSING_DELTA_TIMEOUT`], and a stored start of it could identify the device.
+    pub fn take_immediate_retry(&mut self) -> bool {
+        let is_due = self.is_filter_old
+            && self.missing_since.is_some()
+            && self.immediate_retry_count < MAX_IMMEDIATE_RETRY_COUNT;
+        self.immediate_retry_count += u8::from(is_due);
+        is_due
     }
 
     fn record_failure(&mut self, error: &DownloadError, now: Now) {

@@ -36,6 +36,8 @@ pub(super) struct Progress {
     sources_without_ranges: BTreeSet<String>,
     /// The locations at which a request for a snapshot has cost bytes and failed.
     failed_sources: BTreeSet<String>,
+    /// Whether the planned snapshot replaces a damaged delta.
+    pub is_replacing_delta: bool,
     /// The chunk lists whose manifest did not verify, so that another snapshot is preferred.
     pub rejected_snapshots: BTreeSet<FileId>,
 }
@@ -183,9 +185,7 @@ impl Download<'_> {
         let lacks_ranges = self.progress.sources_without_ranges.contains(self.location);
         let remaining_size = if lacks_ranges { size } else { size.saturating_sub(offset) };
         let may_complete = offset > 0 && !self.progress.failed_sources.contains(self.location);
-        if !(self.budget.allows_snapshot(remaining_size)
-            || may_complete && self.budget.allows_completion(remaining_size))
-        {
+        if !(self.allows_snapshot(remaining_size) || may_complete && self.budget.allows_completion(remaining_size)) {
             return Err(self.create_budget_error());
         }
         partial.output.seek(SeekFrom::Start(offset)).map_err(DownloadError::new_invalid)?;
@@ -214,6 +214,12 @@ impl Download<'_> {
             received_size
         });
         result
+    }
+
+    /// Returns whether the budget has room for `remaining_size` bytes of the planned snapshot.
+    pub fn allows_snapshot(&self, remaining_size: u64) -> bool {
+        self.budget.allows_snapshot(remaining_size)
+            || self.progress.is_replacing_delta && self.budget.allows_replacement(remaining_size)
     }
 
     pub fn start_request(&self, name: &str, max_size: u64, range: Option<Range<u64>>) -> ResponseReader {

@@ -9,11 +9,12 @@
 //! | An interrupted or corrupt snapshot | Resumes at the first unverified chunk: at any source, on a new network or after a restart |
 //! | No prefilter, a damaged one, or one that no delta follows | Fetches a snapshot |
 //! | A named delta is missing or invalid for ten minutes, or the deltas exceed half a snapshot | Fetches a newer snapshot, if there is one |
+//! | Without links, such a delta follows a prefilter that is a day behind the pointer | Tries all sources once more at once, and then fetches that snapshot |
 //! | The pointer lacks a served version whose delta exceeds the lane, after half the freshness bound | Fetches the delta that the publisher wrote before it proposed that version |
 //! | A change of network | Cancels the download, forgets its connections, backoff and unapplied deltas, and continues |
 //! | A pointer that is more than eight versions behind the operators or, without them, an hour old | Advances only to a multiple of 256, so that a mirror cannot leave one device at a version of its own, and tries the next source |
 //! | Without links, a source has nothing newer | Tries the next source. If all pointers are old, the update fails and is retried |
-//! | Snapshots and failed downloads reach two snapshots' bytes | Waits. The budget refills by half a snapshot a day, and failed downloads stay charged after a restart. Deltas may overdraw it by an eighth, and the rest of a snapshot at a source that has not failed by a sixteenth |
+//! | Snapshots and failed downloads reach two snapshots' bytes | Waits. The budget refills by half a snapshot a day, and failed downloads stay charged after a restart. Deltas and the snapshot that replaces a damaged one may overdraw it by an eighth, and the rest of a snapshot at a source that has not failed by a sixteenth |
 
 mod catch_up;
 mod download;
@@ -214,7 +215,7 @@ impl FilterLoader {
                     self.poll_time = if self.has_links { now.time + self.add_jitter(poll_interval) } else { Time::MAX };
                     self.schedule_retry(now.time + INSTALL_TIME);
                 }
-                Err(_) if has_left_network(&shared, &self.has_new_network) => {}
+                Err(_) if has_left_network(&shared, &self.has_new_network) || self.catch_up.take_immediate_retry() => {}
                 Err(error) => self.record_failure(checker, now, &error),
             }
         }

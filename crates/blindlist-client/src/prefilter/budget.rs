@@ -64,6 +64,11 @@ impl DownloadBudget {
         self.used_bytes.saturating_add(remaining_size) <= self.convert_to_bytes(COMPLETION_LIMIT)
     }
 
+    /// Like [`allows_snapshot`](Self::allows_snapshot), for one that replaces a damaged delta and takes over its overdraft.
+    pub fn allows_replacement(&self, remaining_size: u64) -> bool {
+        self.used_bytes.saturating_add(remaining_size) <= self.convert_to_bytes(DELTA_LIMIT)
+    }
+
     pub fn allows_deltas(&self) -> bool {
         self.used_bytes <= self.convert_to_bytes(DELTA_LIMIT)
     }

@@ -186,8 +186,7 @@ impl CheckQueue {
         let first_serials =
             self.callers.iter().filter_map(|(&id, caller)| Some((caller.get_first_serial(version)?, id)));
         let oldest = first_serials.min().map_or(next, |(_, id)| id);
-        let waiting_callers = self.callers.values().filter(|caller| !caller.queue.is_empty());
-        let reserved_count = waiting_callers.map(|caller| caller.repeat_count as u64).sum::<u64>();
+        let reserved_count = self.iter_waiting_callers().map(|(_, caller)| caller.repeat_count as u64).sum::<u64>();
         let may_overtake =
             self.overtake_limits.first().is_none_or(|&(limit, _)| self.overtake_count + reserved_count < limit);
         let caller = if may_overtake { next } else { oldest };
@@ -257,6 +256,25 @@ impl CheckQueue {
         }
     }
 
+    fn iter_waiting_callers(&self) -> impl Iterator<Item = (CallerId, &Caller)> {
+        self.callers.iter().filter(|(_, caller)| !caller.queue.is_empty()).map(|(&id, caller)| (id, caller))
+    }
+
+    /// Returns the slots that a new version could repeat, once `caller` has queued a check of `lookup_count` lookups.
+    ///
+    /// Each caller has at most one partly answered check.
+    fn count_repeated_slots(&self, caller: CallerId, lookup_count: usize) -> usize {
+        let (mut own_count, mut other_count) = (lookup_count.saturating_sub(1), 0);
+        for (id, waiting) in self.iter_waiting_callers() {
+            if id == caller {
+                own_count = own_count.max(waiting.repeat_count);
+            } else {
+                other_count += waiting.repeat_count;
+            }
+        }
+        own_count + other_count
+    }
+
     fn prune_waiters(&mut self) {
         let is_waiting = |waiter: &Waiter| is_waiting(&self.checks, waiter);
         self.unplanned.retain(is_waiting);
@@ -286,15 +304,20 @@ impl CheckQueue {
         let caller = self.callers.get(&check.caller);
         let is_new = |target| caller.is_none_or(|caller| !caller.waiters.contains_key(&(self.version.number, target)));
         let new_count = targets.iter().filter(|&&target| is_new(target)).count();
+        let other_count = self.iter_waiting_callers().filter(|&(id, _)| id != check.caller).count();
         if new_count > 0 {
             let slot_count = self.slot_rate.count_slots(check.deadline - now).max(self.capacity);
             let spare_count =
                 slot_count.checked_sub(self.count_queued_lookups() + new_count).ok_or(Refusal::QueueFull)?;
+            // One caller must not be able to reserve the share of a second.
+            let own_count = caller.map_or(0, |caller| caller.queue.len()) + new_count;
+            let is_guaranteed = other_count < 2 && own_count <= self.capacity / (other_count + 1);
+            if !is_guaranteed && spare_count < self.count_repeated_slots(check.caller, targets.len()) {
+                return Err(Refusal::QueueFull);
+            }
             check.overtake_limit = self.overtake_count + spare_count as u64;
         }
         let Some(caller) = caller else { return self.evict_idle_callers() };
-        let other_count =
-            self.callers.iter().filter(|(id, other)| **id != check.caller && !other.queue.is_empty()).count();
         // An idle caller may exceed its share with one check. A larger share for all would outlast the timeout.
         let share = if caller.queue.is_empty() { self.capacity } else { self.capacity / (other_count + 1) };
         let is_full = new_count > 0 && caller.queue.len() + new_count > share

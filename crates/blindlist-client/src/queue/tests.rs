@@ -189,9 +189,33 @@ fn later_callers_leave_the_slots_that_a_new_version_repeats() {
 }
 
 #[test]
+fn checks_of_a_full_queue_finish_despite_a_new_version() {
+    for (later_count, change_index) in (3..10).flat_map(|count| (0..10).map(move |index| (count, index))) {
+        assert_eq!(
+            list_timeouts(later_count, change_index),
+            [0; 0],
+            "later_count={later_count} change_index={change_index}"
+        );
+    }
+}
+
+#[test]
 #[should_panic(expected = "an accepted check has timed out")]
-fn known_issue_843_checks_of_a_full_queue_finish_despite_a_new_version() {
-    assert_eq!(list_timeouts(5, 2), [0; 0], "an accepted check has timed out");
+fn known_issue_843_full_shares_of_two_callers_finish_despite_a_new_version() {
+    let (mut fixture, tick) = (Fixture::new(5), TIMEOUT / 10);
+    fixture.queue.slot_rate = SlotRate { request_interval: tick, slots_per_request: 1, deadline: tick / 10 };
+    for (id, caller, url) in [(0, 0, "a.b.test/c"), (1, 0, "d.test"), (2, 1, "e.test/f")] {
+        fixture.submit(id, caller, url);
+    }
+    for slot_index in 0..10 {
+        fixture.now += tick;
+        fixture.queue.expire_checks(fixture.now);
+        let lookups = fixture.take_lookups(1);
+        fixture.answer(&lookups);
+        fixture.set_version(1 + u64::from(slot_index >= 2));
+    }
+    let has_timeout = fixture.take_outcomes().iter().any(|&(_, outcome)| outcome == Err(Refusal::Timeout));
+    assert!(!has_timeout, "an accepted check has timed out");
 }
 
 #[test]

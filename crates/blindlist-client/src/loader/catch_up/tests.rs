@@ -9,7 +9,7 @@ use blindlist_server::FilterWriter;
 use blindlist_table::{PopularSites, PrefilterState, Table};
 
 use crate::prefilter::DownloadBudget;
-use crate::{ClientNode, ClientOptions, FilterLoader, SystemFetcher};
+use crate::{Checker, ClientNode, ClientOptions, FilterLoader, SystemFetcher};
 
 /// Writes an empty list as the versions 1 and `number`.
 fn write_mirror(deployment: &Deployment, directory: &Path, (number, epoch, issue_time): (u64, u64, u64)) {
@@ -77,18 +77,18 @@ fn stale_mirror_undoes_no_restore_whatever_the_numbers_and_issue_times() {
     }
 }
 
-/// Updates a client with version 1 every five minutes for `minute_count`, and returns its version.
+/// Returns a client with version 1 from time 0, its loader, and the size of the snapshot at that loader's mirror.
 ///
-/// The mirror has a damaged delta and an intact snapshot of version 256. The budget holds `spare_size` beyond that snapshot.
-fn update_at_damaged_mirror(spare_size: u64, minute_count: u64) -> Option<u64> {
-    let (deployment, root) = (create_deployment(), tempfile::tempdir().unwrap());
+/// The mirror is in `root`. It has a damaged delta and an intact snapshot of version 256 from `issue_time`.
+fn start_at_damaged_mirror(root: &Path, issue_time: u64) -> (ClientNode, Checker, FilterLoader, u64) {
+    let deployment = create_deployment();
     let (config, create_random) = (deployment.get_client_config(), || Box::new(SeededRandom::new(0)));
-    let (_node, checker) =
+    let (node, checker) =
         ClientNode::new(&config, ClientOptions::default(), Arc::new(InlineExecutor), create_random(), Now::default())
             .unwrap();
-    let [mut first_loader, mut loader] = [1, 256].map(|number| {
-        let directory = root.path().join(number.to_string());
-        write_mirror(&deployment, &directory, (number, 0, 0));
+    let [mut first_loader, loader] = [1, 256].map(|number| {
+        let directory = root.join(number.to_string());
+        write_mirror(&deployment, &directory, (number, 0, issue_time));
         let sources = vec![directory.display().to_string()];
         FilterLoader {
             has_links: false,
@@ -98,7 +98,7 @@ fn update_at_damaged_mirror(spare_size: u64, minute_count: u64) -> Option<u64> {
     checker.get_shared().set_needs_filter_file(true);
     first_loader.update_filter(&checker, Now::default);
     let mut snapshot_size = 0;
-    for path in std::fs::read_dir(root.path().join("256")).unwrap().map(|entry| entry.unwrap().path()) {
+    for path in std::fs::read_dir(root.join("256")).unwrap().map(|entry| entry.unwrap().path()) {
         let size = path.metadata().unwrap().len();
         match path.extension().and_then(|extension| extension.to_str()) {
             Some("delta") => std::fs::write(path, vec![0; size as usize]).unwrap(),
@@ -106,8 +106,18 @@ fn update_at_damaged_mirror(spare_size: u64, minute_count: u64) -> Option<u64> {
             _ => {}
         }
     }
+    (node, checker, loader, snapshot_size)
+}
+
+/// Updates such a client every five minutes for `minute_count`, and returns its version.
+///
+/// The budget holds `spare_size` beyond the snapshot.
+fn update_at_damaged_mirror(spare_size: i64, minute_count: u64) -> Option<u64> {
+    let root = tempfile::tempdir().unwrap();
+    let (_node, checker, mut loader, snapshot_size) = start_at_damaged_mirror(root.path(), 0);
     // The smallest budget is 2 MiB.
-    loader.budget.insert(DownloadBudget::default()).charge_bytes((2 << 20) - snapshot_size - spare_size);
+    let used_size = ((2 << 20) - snapshot_size).saturating_add_signed(-spare_size);
+    loader.budget.insert(DownloadBudget::default()).charge_bytes(used_size);
     for minute in 0..minute_count {
         checker.get_shared().set_needs_filter_file(true);
         loader.has_new_network.store(minute % 5 == 0, std::sync::atomic::Ordering::Relaxed);
@@ -128,7 +138,23 @@ fn retries_of_a_damaged_delta_leave_the_budget_for_a_snapshot() {
 }
 
 #[test]
-#[should_panic(expected = "the budget forbids the snapshot")]
-fn known_issue_867_first_failure_of_a_delta_leaves_the_budget_for_a_snapshot() {
+fn first_failure_of_a_delta_leaves_the_budget_for_a_snapshot() {
     assert_eq!(update_at_damaged_mirror(0, 13), Some(256), "the budget forbids the snapshot");
+}
+
+#[test]
+#[should_panic(expected = "the budget forbids the snapshot")]
+fn known_issue_867_failures_beyond_the_overdraft_leave_the_budget_for_a_snapshot() {
+    assert_eq!(update_at_damaged_mirror(-(1 << 17), 13), Some(256), "the budget forbids the snapshot");
+}
+
+#[test]
+fn first_update_of_a_process_replaces_a_damaged_delta_if_the_prefilter_is_a_day_behind() {
+    for (issue_time, expected) in [(86_400, 1), (86_401, 256)] {
+        let root = tempfile::tempdir().unwrap();
+        let (_node, checker, mut loader, _) = start_at_damaged_mirror(root.path(), issue_time);
+        checker.get_shared().set_needs_filter_file(true);
+        loader.update_filter(&checker, || Now { time: Time(0), unix_seconds: issue_time });
+        assert_eq!(checker.get_filter_number(), Some(expected), "issue_time={issue_time}");
+    }
 }
