@@ -16,6 +16,11 @@ pub(crate) trait ClientStore: Send + Sync {
         false
     }
 
+    /// Writes each key statement and directory again whose file is missing or outdated. Returns whether all are stored.
+    fn write_missing_documents(&self) -> bool {
+        true
+    }
+
     fn save_budget(&self, _budget: &DownloadBudget) {}
 
     fn load_budget(&self) -> Option<DownloadBudget> {

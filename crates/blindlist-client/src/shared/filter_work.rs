@@ -43,13 +43,13 @@ impl Shared {
             self.filter_loader.notify_thread();
         }
         self.restart_checks(read_clock);
+        statements.iter().for_each(|statement| self.store.save_key_statement(statement));
         if let Some(filter) =
             filter.filter(|filter| has_change && self.may_save(previous_version.as_deref(), &filter.version))
         {
             let fault = self.store.save_filter(&filter).err();
             self.set_faults(|faults| faults.storage = fault);
         }
-        statements.iter().for_each(|statement| self.store.save_key_statement(statement));
         directories.iter().for_each(|(operator, directory)| self.store.save_directory(*operator, directory));
     }
 

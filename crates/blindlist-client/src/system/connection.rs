@@ -108,6 +108,8 @@ impl Connection {
             is_requested.store(true, Ordering::Relaxed);
             loader.unpark();
         });
+        // Checks wait for the stored prefilter, whose read may stall.
+        self.threads.push(spawn_queue_worker(&self.shared)?);
         Ok(self)
     }
 

@@ -72,6 +72,7 @@ pub(super) fn spawn_worker(shared: &Arc<Shared>, jobs: mpsc::Receiver<Job>) -> i
                 && let Some(round) = scrubs.poll_tick(read_clock().time)
             {
                 scrub_filter(&thread_shared, round);
+                thread_shared.store.write_missing_documents();
             }
             park_until(thread_shared.has_links.then(|| scrubs.get_next_deadline()));
         }

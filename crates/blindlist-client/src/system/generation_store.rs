@@ -11,6 +11,7 @@
 //! | `clock.skew` | Without links, how far the wall clock is ahead of the publisher's. |
 //! | `confirmed-*.directory` | The newest directory of each operator. |
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
@@ -24,6 +25,7 @@ use blindlist_protocol::{
 };
 use blindlist_runtime::{OsRandom, Random, Time, lock, read_clock};
 use blindlist_table::SnapshotStorage;
+use serde::de::DeserializeOwned;
 
 use super::filter_log::{LoggedFilter, decode_log, encode_record};
 use super::snapshot_file::{FileOutput, SnapshotPath, TemporaryStore, open_snapshot};
@@ -56,6 +58,13 @@ pub(super) struct GenerationStore {
     open_snapshots: Mutex<Vec<Weak<SnapshotPath>>>,
     log: Mutex<Option<OpenLog>>,
     copy_retry_time: Mutex<Time>,
+    /// The key statements and directories, by file name. The client gets each only once.
+    documents: Mutex<BTreeMap<String, Document>>,
+}
+
+struct Document {
+    contents: Vec<u8>,
+    is_written: bool,
 }
 
 struct OpenLog {
@@ -75,6 +84,7 @@ impl GenerationStore {
             open_snapshots: Mutex::default(),
             log: Mutex::default(),
             copy_retry_time: Mutex::default(),
+            documents: Mutex::default(),
         }
     }
 
@@ -225,6 +235,18 @@ impl GenerationStore {
         Ok(OpenLog { file, size: contents.len(), newest })
     }
 
+    fn save_document(&self, name: String, contents: Vec<u8>) {
+        lock(&self.documents).insert(name, Document { contents, is_written: false });
+        self.write_missing_documents();
+    }
+
+    fn load_document<T: DeserializeOwned>(&self, name: String) -> Option<T> {
+        let contents = read_file(&self.path.join(&name))?;
+        let value = decode(&contents).ok()?;
+        lock(&self.documents).entry(name).or_insert(Document { contents, is_written: true });
+        Some(value)
+    }
+
     fn log_failure<T>(&self, result: io::Result<T>) -> Option<T> {
         if let (Err(error), None) = (&result, self.fault) {
             tracing::warn!("cannot write to {}: {error}", self.path.display());
@@ -270,6 +292,8 @@ impl ClientStore for GenerationStore {
 
     fn save_filter(&self, filter: &VersionedFilter) -> Result<(), StorageFault> {
         self.fault.map_or(Ok(()), Err)?;
+        // The next start may need a key statement to verify the prefilter.
+        self.write_missing_documents().then_some(()).ok_or(StorageFault::WriteFailed)?;
         let mut log = lock(&self.log);
         if log.as_ref().is_none_or(|log| !Arc::ptr_eq(&log.newest.contents, &filter.contents)) {
             *log = Some(self.log_failure(self.write_log(log.take(), filter)).ok_or(StorageFault::WriteFailed)?);
@@ -277,26 +301,33 @@ impl ClientStore for GenerationStore {
         Ok(())
     }
 
+    fn write_missing_documents(&self) -> bool {
+        let mut documents = lock(&self.documents);
+        for (name, document) in documents.iter_mut() {
+            document.is_written = document.is_written && is_regular_file(&self.path.join(name))
+                || self.log_failure(self.replace_file(name, &document.contents)).is_some();
+        }
+        documents.values().all(|document| document.is_written)
+    }
+
     fn get_saved_version(&self) -> Option<Arc<SavedVersion>> {
         lock(&self.log).as_ref().map(|log| Arc::clone(&log.newest.version))
     }
 
     fn save_directory(&self, operator: Operator, directory: &Signed<Directory>) {
-        self.log_failure(self.replace_file(&get_directory_name(operator), &encode(directory)));
+        self.save_document(get_directory_name(operator), encode(directory));
     }
 
     fn load_directory(&self, operator: Operator) -> Option<Signed<Directory>> {
-        decode(&read_file(&self.path.join(get_directory_name(operator)))?).ok()
+        self.load_document(get_directory_name(operator))
     }
 
     fn save_key_statement(&self, statement: &Signed<KeyStatement>) {
-        self.log_failure(
-            self.replace_file(&get_key_statement_name(statement.get_unverified().party), &encode(statement)),
-        );
+        self.save_document(get_key_statement_name(statement.get_unverified().party), encode(statement));
     }
 
     fn load_key_statement(&self, party: Party) -> Option<Signed<KeyStatement>> {
-        decode(&read_file(&self.path.join(get_key_statement_name(party)))?).ok()
+        self.load_document(get_key_statement_name(party))
     }
 }
 
