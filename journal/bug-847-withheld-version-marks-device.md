@@ -4,11 +4,13 @@
 
 **How it showed.** An operator listed version N + 1 to one device, and then only N to all. On another network that device alone sent requests without slots.
 
-**Cause.** New links could name neither the kept version, which they had not seen listed, nor an older one.
+**Cause.** What new links named and requested followed from the kept version. After a first fix they used dummies that name N, but the device still stood out:
+it alone fetched the manifest of N, and it alone did not fetch the delta of N + 1 once that was listed.
 
-**Fix.** Such links act like those of a device that has slept: they fetch the manifest of N, end their join, name N and ask for its next delta. Their slots are dummies.
-Until N expires, the request for that manifest still distinguishes the device from those that have N as their own version.
+**Fix.** Links act as if the client had kept no version as new as their first. All of them fetch the manifest and the delta of the newest common version, and name no older one.
+A later version that the client has kept is named only once the links have fetched it too. Until then the slots are dummies.
 
-**Test.** `new_links_that_lack_the_clients_version_carry_only_dummies_and_are_degraded`.
+**Test.** `new_links_are_alike_with_and_without_a_version_that_was_listed_to_one_device` and `new_links_that_lack_the_clients_version_carry_only_dummies_and_are_degraded`.
 
-**Cost.** After the join, the client learns of N + 1 with a tick, where it took 250 ms for up to 15 s.
+**Cost.** Each join takes two or three more requests, about 0.5 s, and up to 5 KB. A device that is one version behind no longer finishes its lookups in that version.
+One whose new group lists its version only after the join sends dummies until the lanes have carried that delta again.

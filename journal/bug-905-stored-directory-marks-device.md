@@ -7,7 +7,15 @@
 **Cause.** New links start from the newest directory that the other operator has confirmed. One operator cannot make that unique to a device, but it sees between which two
 such directories the device was last online. No lookup affects this.
 
-**Fix.** Open, and no complete fix is possible: once both operators have left the addresses of a client's file, only a stored directory leads to them, and its addresses show which one it is.
-Starting from the file, as in bug 403, was rejected. An operator could force the use of the stored directory by staying silent, and each wake would begin at drained frontends.
+**Fix.** New links start from the client's file, as in bug 403, and fetch the newer directory within the join: from its operator or, if that has no session, from the other.
+So an operator that stays silent does not force the use of the stored directory. A joining client draws its group again if groups were added, which would otherwise get no new links.
+A drained group leaves joining clients out of its `lease_count`, which would otherwise never reach 0.
 
-**Test.** `known_issue_905_new_links_are_alike_with_and_without_a_kept_directory` is expected to fail.
+**Open.** Links that reach neither operator for 5 s fall back to the stored directory, and show it when the network returns. No complete fix is possible: the client cannot tell
+that outage from two operators that have left the addresses of its file. Only a stored directory then leads to them, and its addresses show which one it is.
+
+**Test.** `new_links_are_alike_with_and_without_a_kept_directory` and `new_links_spread_over_the_groups_that_the_configured_directory_lacks`.
+`known_issue_905_links_that_reach_neither_operator_are_alike_with_and_without_a_kept_directory` is expected to fail.
+
+**Cost.** Until a client has a current file, each join takes about 1 s longer and begins at the file's frontends, even drained ones. If both operators have left those addresses, it takes 5 s longer.
+With a tick of at most 250 ms there is no join, so such clients use added groups only when the others are full.

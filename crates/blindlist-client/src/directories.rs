@@ -2,8 +2,12 @@
 //!
 //! An operator could sign a directory for one client, whose addresses would then identify the device. So a directory
 //! that its own operator offers lasts only as long as the links, and one that the other operator names is kept.
+//!
+//! Even a kept directory shows when the device was last online. So new links start from the configured one, and fetch a
+//! newer one again. They fall back to the kept one only while its operator has no session and the other supplies none.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use blindlist_protocol::messages::{Fetcher, ObjectName};
 use blindlist_protocol::{Directory, DirectoryId, Generation, Operator, Signed, Trust, decode};
@@ -13,6 +17,8 @@ use crate::operator_link::OperatorLink;
 
 /// On new links, and again after this many ticks, each operator is asked which directory of the other it has.
 const POLL_INTERVAL_TICKS: u32 = 64;
+/// New links use the kept directory no earlier than this.
+const FALLBACK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The download of a [`DirectoryId`], or of the directory that it names.
 struct Confirmation {
@@ -25,8 +31,15 @@ struct Confirmation {
 /// The directories of one operator.
 pub(crate) struct DirectoryTracker {
     operator: Operator,
-    /// What new links start from: the newest directory that is configured, or that the other operator has named.
+    /// What new links start from.
+    configured: Arc<Directory>,
+    /// The newest directory that is configured, or that the other operator has ever named.
+    kept: Arc<Directory>,
+    /// The same for the current links, unless they have fallen back to `kept`.
     confirmed: Arc<Directory>,
+    fallback_time: Time,
+    /// Whether the current links have had a session with the operator.
+    has_had_session: bool,
     /// The download of the directory that the operator itself offers.
     offer: Fetcher,
     /// The last result of that download.
@@ -36,13 +49,25 @@ pub(crate) struct DirectoryTracker {
 }
 
 impl DirectoryTracker {
-    pub fn new(operator: Operator, confirmed: Arc<Directory>) -> Self {
-        Self { operator, confirmed, offer: Fetcher::default(), offered: None, confirmation: None, poll_time: Time(0) }
+    pub fn new(operator: Operator, configured: Arc<Directory>, kept: Arc<Directory>, now: Time) -> Self {
+        let (confirmed, fallback_time) = (Arc::clone(&configured), now + FALLBACK_TIMEOUT);
+        Self {
+            operator,
+            configured,
+            kept,
+            confirmed,
+            fallback_time,
+            has_had_session: false,
+            offer: Fetcher::default(),
+            offered: None,
+            confirmation: None,
+            poll_time: Time(0),
+        }
     }
 
     /// Forgets the downloads, and returns the directory for new links.
-    pub fn restart(&mut self) -> Arc<Directory> {
-        *self = Self::new(self.operator, Arc::clone(&self.confirmed));
+    pub fn restart(&mut self, now: Time) -> Arc<Directory> {
+        *self = Self::new(self.operator, Arc::clone(&self.configured), Arc::clone(&self.kept), now);
         Arc::clone(&self.confirmed)
     }
 
@@ -50,8 +75,31 @@ impl DirectoryTracker {
         &self.confirmed
     }
 
+    /// Returns whether a directory is being fetched.
+    pub fn is_fetching(&self) -> bool {
+        self.offer.get_name().is_some() || self.confirmation.as_ref().is_some_and(|pending| pending.expected.is_some())
+    }
+
+    /// Gives `link` the kept directory if it has no session, and the other operator is not being asked for a directory.
+    pub fn check_fallback(&mut self, now: Time, link: &mut OperatorLink) {
+        if now >= self.fallback_time && !link.has_session() && self.confirmation.is_none() {
+            self.add_confirmed(Arc::clone(&self.kept), link);
+        }
+    }
+
+    /// Takes the `directory` of a new configuration if it is newer.
+    pub fn add_configured(&mut self, directory: Arc<Directory>, link: &mut OperatorLink) {
+        if directory.serial > self.configured.serial {
+            self.configured = Arc::clone(&directory);
+        }
+        self.add_confirmed(directory, link);
+    }
+
     /// Keeps `directory` if it is newer. It must be one that all clients get.
-    pub fn add_confirmed(&mut self, directory: Arc<Directory>, link: &mut OperatorLink) {
+    fn add_confirmed(&mut self, directory: Arc<Directory>, link: &mut OperatorLink) {
+        if directory.serial > self.kept.serial {
+            self.kept = Arc::clone(&directory);
+        }
         if directory.serial > self.confirmed.serial {
             if directory.serial >= link.get_directory_serial() {
                 link.set_directory(Arc::clone(&directory));
@@ -73,8 +121,10 @@ impl DirectoryTracker {
         let (link, other_link) = (&links[self.operator.index()], &links[self.operator.other().index()]);
         let offered_name = link.find_newer_directory().map(ObjectName::Directory);
         self.offer.set_target(offered_name.zip(Some(Directory::MAX_SIZE)));
+        self.has_had_session |= link.has_session();
         let expired = self.confirmation.take_if(|confirmation| {
-            now >= confirmation.deadline || confirmation.source == self.operator && link.is_silent()
+            now >= confirmation.deadline
+                || confirmation.source == self.operator && (link.is_silent() || !self.has_had_session)
         });
         if let Some(expired) = expired.filter(|expired| expired.source == self.operator) {
             // Otherwise the operator could mark a device by withholding its directory.
@@ -145,7 +195,8 @@ impl DirectoryTracker {
         let signed = fetcher
             .accept_complete(|_, bytes| verify_directory(bytes).filter(|signed| signed.compute_id() == expected))?;
         self.confirmation = None;
+        let is_new = expected.serial > self.kept.serial;
         self.add_confirmed(signed.get_unverified().clone().into(), link);
-        Some(signed)
+        is_new.then_some(signed)
     }
 }

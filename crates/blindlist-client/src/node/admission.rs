@@ -12,6 +12,7 @@ use blindlist_link::Schedule;
 use blindlist_runtime::Time;
 
 use super::ClientNode;
+use crate::directories::DirectoryTracker;
 use crate::operator_link::OperatorLink;
 
 /// A client whose tick is longer than this joins at this pace, so that it need not wait several ticks for a version.
@@ -26,6 +27,8 @@ const JOIN_BACKOFF_DIVISOR: u32 = 8;
 const BACKOFF_TIME: Duration = Duration::from_secs(2);
 /// A client joins for at least this long while any member has not admitted it, which would take two ticks afterwards.
 const MEMBER_JOIN_TIME: Duration = Duration::from_secs(2);
+/// It joins for at most this long to fetch a newer directory, and the prefilter update of its first version.
+const DOWNLOAD_JOIN_TIME: Duration = Duration::from_secs(3);
 
 /// Whether the client holds leases.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,8 +92,13 @@ impl ClientNode {
         // A first slot that follows at once also presents the ticket to both members.
         let is_complete =
             if reason == JoinReason::Start { OperatorLink::has_common_ticket } else { OperatorLink::is_connected };
+        let has_downloads =
+            self.versions.needs_first_update() || self.directories.iter().any(DirectoryTracker::is_fetching);
         let is_joined = (self.links.iter().all(is_complete) || is_admitted && join_time >= MEMBER_JOIN_TIME)
-            && (self.versions.is_current_served() || self.versions.get_dummy_version().is_some())
+            && (self.versions.is_current_served() && self.versions.get_nameable().is_some()
+                || self.versions.get_dummy_version().is_some())
+            && (!has_downloads || join_time >= DOWNLOAD_JOIN_TIME)
+            && self.links.iter().all(OperatorLink::has_group)
             && !self.keys.is_fetching();
         if !has_session && join_time >= HANDSHAKE_TIMEOUT && reason != JoinReason::Recovery {
             // The backoff counts from the last request, so that no gap after the timeout has the join pace.

@@ -17,6 +17,8 @@ use crate::{ClientStatus, ProtectionCause, Refusal};
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long after a start, a wake or an expiry checks wait for a fresh version. Later ones are refused on arrival.
 pub(super) const VERSION_TIMEOUT: Duration = Duration::from_millis(2800);
+/// Checks wait for an update of the prefilter, so one that takes longer than this degrades the protection.
+const FILTER_UPDATE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns until when checks are answered from the version that slots have named with `number`.
 fn get_answer_expiry(versions: &VersionTracker, keys: &KeyTracker, number: u64) -> Time {
@@ -64,6 +66,7 @@ impl ClientNode {
             self.filter_deadline = self.filter_deadline.max(time + VERSION_TIMEOUT);
         }
         view.set_filter_deadline(self.filter_deadline);
+        view.set_update_deadline(now + FILTER_UPDATE_TIMEOUT);
         let filter_validity = self.versions.get_filter_validity();
         view.set_filter_validity(filter_validity.map(|(id, expiry)| (id, self.keys.limit_expiry(Some(id), expiry))));
         view.compare_filter_history(self.versions.get_current().map(|current| current.manifest()));

@@ -14,11 +14,14 @@ impl ClientNode {
         self.versions.choose_version(now, &self.links);
         let target = self.versions.select_object();
         self.is_fetch_urgent = target.is_some();
-        self.fetcher.set_target(target.or_else(|| self.versions.select_filter_update()));
+        self.fetcher.set_target(target.or_else(|| self.versions.select_idle_object()));
         self.take_new_config();
         self.links.iter().for_each(|link| self.keys.select_object(now, link));
         for directories in &mut self.directories {
             directories.select_objects(now, self.shared.trust.generation(), &self.links);
+        }
+        for (directories, link) in self.directories.iter_mut().zip(&mut self.links) {
+            directories.check_fallback(now, link);
         }
     }
 
@@ -56,7 +59,7 @@ impl ClientNode {
         let Some(config) = self.shared.new_config.try_lock().ok().and_then(|mut config| config.take()) else { return };
         config.trust.list_key_statements().into_iter().for_each(|statement| self.keys.add_configured(statement));
         for (index, directory) in config.directories.into_iter().enumerate() {
-            self.directories[index].add_confirmed(directory, &mut self.links[index]);
+            self.directories[index].add_configured(directory, &mut self.links[index]);
         }
     }
 

@@ -129,11 +129,12 @@ impl ClientNode {
             let time = now.unix_seconds.min(configured.not_after);
             let stored = stored.as_ref().and_then(|signed| trust.verify_directory(operator, signed, time).ok());
             let newer = stored.filter(|stored| stored.serial > configured.serial).cloned();
-            DirectoryTracker::new(operator, newer.map_or_else(|| Arc::clone(configured), Arc::new))
+            let kept = newer.map_or_else(|| Arc::clone(configured), Arc::new);
+            DirectoryTracker::new(operator, Arc::clone(configured), kept, now.time)
         });
         let keys = KeyTracker::new(Arc::clone(&trust), &config.trust, now.time);
         let links = Operator::BOTH.map(|operator| {
-            let directory = directories[operator.index()].restart();
+            let directory = directories[operator.index()].restart(now.time);
             let route = options.route.unwrap_or_else(|| random.next_u64() as u32);
             OperatorLink::new(
                 Arc::clone(&keys.link_trust),
@@ -199,7 +200,7 @@ impl ClientNode {
         self.keys.restart(now);
         for (link, directories) in self.links.iter_mut().zip(&mut self.directories) {
             link.restart(
-                directories.restart(),
+                directories.restart(now),
                 self.fixed_route.unwrap_or_else(|| self.random.next_u64() as u32),
                 &mut *self.random,
             );

@@ -8,7 +8,8 @@
 //!   answers.
 //! - With a tick above the deadline, the first request that reaches a restarted frontend restores the session, and the
 //!   next is served.
-//! - If both operators see a new address, as after a change at a NAT, the client starts new links.
+//! - If both operators see a new address, as after a change at a NAT, the client starts new links. So it does if
+//!   both answer three requests in a row with a handshake and no status, as when a NAT changes the address in every tick.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -36,6 +37,8 @@ pub(super) struct Member {
     is_probing: bool,
     /// Whether the session was given up after a timeout, and the frontend has not answered since.
     pub is_silent: bool,
+    /// The handshakes since the last status, or since the client began to send slots.
+    pub handshake_count: u32,
     /// Whether the last request belonged to a session.
     pub has_sent_frames: bool,
     /// The newest announcement and the key of the status before it, unless the frontend has fallen silent since.
@@ -56,6 +59,7 @@ impl Member {
             first_reply_time: None,
             is_probing: false,
             is_silent: false,
+            handshake_count: 0,
             has_sent_frames: false,
             key_announcement: None,
             is_unauthorized: false,
@@ -82,6 +86,7 @@ impl Member {
 
     pub fn reset_timeouts(&mut self) {
         (self.unanswered_since, self.first_reply_time, self.is_probing, self.is_silent) = (None, None, false, false);
+        self.handshake_count = 0;
     }
 
     pub fn is_serving(&self) -> bool {
@@ -106,6 +111,7 @@ impl Member {
         self.is_unauthorized =
             self.is_unauthorized && !has_new_keys || self.link.get_counters().unauthorized > previous.unauthorized;
         self.is_probing &= !has_new_keys;
+        self.handshake_count = self.handshake_count.saturating_add(has_new_keys.into());
         let is_answer = if self.link.take_cookie_event() || has_new_keys {
             // A frontend that sends only these for a whole `lease_timeout` is overloaded, and counts as silent.
             now.time - *self.first_reply_time.get_or_insert(now.time) <= lease_timeout

@@ -24,6 +24,8 @@ use self::outage::OutageDetector;
 const MAX_GROUP_ATTEMPTS: usize = 64;
 /// A client with a ticket leaves a group after one member has refused it for between one and three times this.
 const CONFLICT_TIMEOUT: Duration = Duration::from_millis(400);
+/// This many handshakes without a status show that the client's address changes between its requests.
+const MAX_HANDSHAKE_COUNT: u32 = 3;
 /// How long a refused client stays with a group to fetch its newer directory, which may list a group with room.
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -168,6 +170,11 @@ impl OperatorLink {
         self.members[member_index].provisional.is_none()
     }
 
+    /// Returns false while the client leaves its group because of a new directory.
+    pub fn has_group(&self) -> bool {
+        self.group_position.is_some()
+    }
+
     pub fn get_directory_serial(&self) -> u32 {
         self.directory.serial
     }
@@ -186,10 +193,14 @@ impl OperatorLink {
     }
 
     /// Stays in the group if it is still listed. A member that has moved gets a new session; the other is not affected.
+    ///
+    /// A joining client draws its group again if groups were added, which would otherwise get no share of the new links.
     pub fn set_directory(&mut self, directory: Arc<Directory>) {
         self.end_trial();
         let group_index = self.group_position.map(|position| self.directory.groups[position].index);
-        self.group_position = directory.groups.iter().position(|group| Some(group.index) == group_index);
+        let is_added = |group: &DirectoryGroup| self.directory.groups.iter().all(|other| other.index != group.index);
+        let is_leaving = self.header.intent == Intent::Join && directory.groups.iter().any(is_added);
+        self.group_position = directory.groups.iter().position(|group| Some(group.index) == group_index && !is_leaving);
         self.directory = directory;
         if !self.has_left {
             self.leave_time = None;
@@ -223,9 +234,11 @@ impl OperatorLink {
 
     /// Returns whether a member that has not restarted sees the client at another IP address.
     pub fn has_new_address(&self) -> bool {
-        self.trust.generation().has_long_tick()
-            && self.ticket.is_some()
-            && self.members.iter().any(|member| member.link.is_replaced_without_restart())
+        let has_new_address = |member: &Member| {
+            self.ticket.is_some() && member.link.is_replaced_without_restart()
+                || member.handshake_count >= MAX_HANDSHAKE_COUNT
+        };
+        self.trust.generation().has_long_tick() && self.members.iter().any(has_new_address)
     }
 
     /// Returns whether the request to `member_index` has the slots.
@@ -324,6 +337,9 @@ impl OperatorLink {
     pub fn begin_request(&mut self, now: Time, sequence: u32, intent: Intent) {
         self.has_left =
             self.group_position.is_none() || self.is_group_failing || self.leave_time.is_some_and(|time| now >= time);
+        if self.header.intent != Intent::Query {
+            self.members.iter_mut().for_each(|member| member.handshake_count = 0);
+        }
         let intent = if self.has_left { Intent::Release } else { intent };
         self.header = RequestHeader { sequence, intent, ticket: self.ticket.map(|(ticket, _)| ticket) };
     }

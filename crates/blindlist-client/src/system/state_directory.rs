@@ -173,9 +173,10 @@ mod tests {
             )
             .unwrap();
             let mut capture = Capture::default();
-            while capture.0.len() < 4 {
+            while node.get_next_deadline() < blindlist_runtime::Time(10_000_000_000) {
                 node.handle_timeout(Now { time: node.get_next_deadline(), unix_seconds: 0 }, &mut capture);
             }
+            assert!(!capture.0[..4].contains(&moved_address), "new links must start from the configured directory");
             assert_eq!(capture.0.contains(&moved_address), is_used, "serial_increment={serial_increment}");
         }
     }

@@ -8,6 +8,7 @@
 //! version for as long as both operators list that, and moves on when the next delta is complete.
 
 mod hold;
+mod link_progress;
 mod listings;
 mod objects;
 
@@ -15,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindlist_protocol::messages::ObjectName;
 use blindlist_protocol::messages::client::{ListedVersion, ResponseStatus};
 use blindlist_protocol::{
     IssuedVersion, MAX_LISTED_VERSIONS, MIN_RESTORE_DISTANCE, Operator, Party, SavedVersion, SlotKind, Trust, VersionId,
@@ -23,6 +25,7 @@ use blindlist_runtime::Time;
 
 pub(crate) use self::hold::RUN_SLOT_COUNT;
 use self::hold::VersionHold;
+use self::link_progress::LinkProgress;
 pub(crate) use self::listings::Listings;
 use crate::VerifiedFilterFile;
 use crate::operator_link::OperatorLink;
@@ -48,6 +51,7 @@ pub(crate) struct VersionTracker {
     previous_validity: (Option<VersionId>, Time),
     /// The lowest and the highest number in `common` on the current links. Naming another could identify the device.
     common_range: Option<(u64, u64)>,
+    link_progress: Option<LinkProgress>,
     /// When `current` last changed.
     switch_time: Time,
     hold: VersionHold,
@@ -109,6 +113,7 @@ impl VersionTracker {
             current: None,
             previous_validity: (None, Time(0)),
             common_range: None,
+            link_progress: None,
             switch_time: Time(0),
             hold: VersionHold::default(),
             is_held: false,
@@ -127,17 +132,18 @@ impl VersionTracker {
         self.current.as_ref()
     }
 
-    /// Returns the current version, unless only the previous links have listed it.
+    /// Returns the current version, unless only the previous links have listed or fetched it.
     pub fn get_nameable(&self) -> Option<&Arc<SavedVersion>> {
-        self.get_current().filter(|current| self.is_nameable(current.id().number))
+        let has_fetched = self.link_progress.is_some() && self.get_dummy_version().is_none();
+        self.get_current().filter(|current| has_fetched && self.is_nameable(current.id().number))
     }
 
-    /// Returns the version that a new client would name, if only the previous links have listed the newer current one.
+    /// Returns the version that a new client would name, if only the previous links have fetched the newer current one.
     ///
     /// Dummies name it, so that an operator cannot recognize a device by a version that it has listed to no other.
     pub fn get_dummy_version(&self) -> Option<&Arc<SavedVersion>> {
-        let (number, current_number) = (self.get_newest_common_number()?, self.get_current_number());
-        self.manifests.get(&number).filter(|_| number < current_number && !self.is_nameable(current_number))
+        let progress = self.link_progress.as_ref().filter(|progress| progress.is_behind_client())?;
+        Some(&progress.newest).filter(|version| version.id().number < self.get_current_number())
     }
 
     /// Returns the version that slots name.
@@ -154,6 +160,7 @@ impl VersionTracker {
         self.previous_validity =
             (self.current.as_ref().map(|current| current.id()), self.get_fresh_version().valid_until);
         (self.listings, self.common, self.common_range, self.prefetch_number, self.prefetched) = Default::default();
+        self.link_progress = None;
     }
 
     pub fn get_fresh_version(&self) -> FreshVersion {
@@ -262,8 +269,9 @@ impl VersionTracker {
     pub fn choose_version(&mut self, now: Time, links: &[OperatorLink; 2]) {
         self.limit_revoked_versions(now);
         self.update_common(now, links);
-        if self.prefetched.clone().is_some_and(|version| self.insert_if_served(&version, now).is_some()) {
+        if let Some(saved) = self.prefetched.clone().and_then(|version| self.insert_if_served(&version, now)) {
             self.prefetched = None;
+            self.record_object(ObjectName::Manifest(saved.id().number), &saved);
         }
         self.discard_lost_filter(now);
         if self.get_filter_validity().is_none_or(|(_, expiry)| now >= expiry) {
@@ -321,6 +329,7 @@ impl VersionTracker {
         if has_history_change || self.current.as_ref().is_some_and(|current| precedes_restore(current, &version)) {
             self.has_history_change = true;
             self.chosen.clear();
+            self.link_progress.iter_mut().for_each(LinkProgress::clear_kept_number);
         }
         self.filter_version
             .take_if(|filter| is_conflicting_version(filter, &version) || has_history_change && filter.id() != id);
@@ -343,6 +352,18 @@ impl VersionTracker {
         let saved = Arc::new(issued.confirm(|operator, id| self.listings[operator.index()].is_served(id, now))?);
         self.manifests.insert(saved.id().number, Arc::clone(&saved));
         Some(saved)
+    }
+
+    /// Records that the current links have fetched the object `name` of `version`.
+    fn record_object(&mut self, name: ObjectName, version: &Arc<SavedVersion>) {
+        if self.link_progress.is_none() {
+            let number = version.id().number;
+            self.common.retain(|&other, _| other >= number);
+            self.common_range = self.common_range.map(|(_, last)| (number, last));
+        }
+        let kept_number = self.get_current_number().max(self.get_filter_number().unwrap_or(0));
+        let create_progress = || LinkProgress::new(Arc::clone(version), kept_number);
+        self.link_progress.get_or_insert_with(create_progress).record_object(name, version);
     }
 
     fn get_filter_id(&self) -> Option<VersionId> {
@@ -372,9 +393,13 @@ impl VersionTracker {
             listings.set_latest(link.iter_statuses());
         }
         let [first, second] = &self.listings;
-        let candidates: BTreeSet<_> = (first.iter_served_numbers(now))
+        let mut candidates: BTreeSet<_> = (first.iter_served_numbers(now))
             .filter(|&number| second.iter_served_numbers(now).any(|other| other == number))
             .collect();
+        let first_number = self.link_progress.as_ref().map_or(0, |progress| progress.first_number);
+        if candidates.last() >= Some(&first_number) {
+            candidates = candidates.split_off(&first_number);
+        }
         let served_numbers = first.iter_served_numbers(now).chain(second.iter_served_numbers(now));
         self.prefetch_number =
             served_numbers.max().filter(|number| candidates.is_empty() || has_outage && !candidates.contains(number));

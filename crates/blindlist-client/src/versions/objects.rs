@@ -12,6 +12,9 @@ use crate::VerifiedFilterFile;
 impl VersionTracker {
     /// Returns the most urgent object to pull from both operators, and its largest size.
     pub fn select_object(&self) -> Option<(ObjectName, usize)> {
+        if let Some(target) = self.select_link_object() {
+            return Some(target);
+        }
         let newest = self.common.keys().next_back().copied();
         let newest = newest.filter(|&number| number > self.get_current_number() || !self.is_current_served());
         let successor = self.find_filter_successor();
@@ -30,15 +33,51 @@ impl VersionTracker {
             .or_else(|| select_manifest(self.prefetch_number.filter(|&number| Some(number) != prefetched_number)))
     }
 
-    /// Returns the prefilter's next update and its largest size, unless the lanes are known not to carry it.
-    ///
-    /// A client with nothing else to fetch asks for it before it exists, and so gets the first part with the listing.
-    pub fn select_filter_update(&self) -> Option<(ObjectName, usize)> {
-        let number = self.get_filter_number()?.checked_add(1)?;
-        let max_size = CertifiedManifest::MAX_SIZE + self.trust.generation().get_max_lane_delta_size() as usize;
-        if let Some(dummy) = self.get_dummy_version().filter(|dummy| dummy.id().number < number) {
-            return Some((ObjectName::FilterUpdate(dummy.id().number + 1), max_size));
+    /// Returns the object that the links must fetch even if the client has it. See [`LinkProgress`](super::LinkProgress).
+    fn select_link_object(&self) -> Option<(ObjectName, usize)> {
+        let newest_number = self.get_newest_common_number()?;
+        let manifest = Some((ObjectName::Manifest(newest_number), CertifiedManifest::MAX_SIZE));
+        let Some(progress) = &self.link_progress else { return manifest };
+        let fetched_number = progress.newest.id().number;
+        if self.needs_first_update() {
+            Some(self.create_update_target(newest_number))
+        } else if !progress.is_behind_client() || newest_number <= fetched_number {
+            None
+        } else if self.get_filter_id().is_some()
+            && self.is_common(fetched_number)
+            && newest_number == fetched_number + 1
+        {
+            Some(self.create_update_target(newest_number))
+        } else {
+            manifest
         }
+    }
+
+    /// Returns whether the links have yet to fetch the prefilter update of their first version.
+    pub fn needs_first_update(&self) -> bool {
+        self.link_progress.as_ref().is_some_and(|progress| progress.needs_first_update(self.get_newest_common_number()))
+    }
+
+    /// Returns what a client with nothing else to fetch asks for: the next update, whose first part then comes with its listing.
+    pub fn select_idle_object(&self) -> Option<(ObjectName, usize)> {
+        let (progress, filter_number) = (self.link_progress.as_ref()?, self.get_filter_number()?);
+        let fetched_number = progress.newest.id().number;
+        let next_update = Some(self.create_update_target(fetched_number.checked_add(1)?));
+        if progress.is_behind_client() && fetched_number < filter_number {
+            return next_update;
+        }
+        self.select_filter_update()
+            .or(next_update.filter(|_| self.get_newest_common_number() == Some(progress.first_number)))
+    }
+
+    fn create_update_target(&self, number: u64) -> (ObjectName, usize) {
+        let max_delta_size = self.trust.generation().get_max_lane_delta_size() as usize;
+        (ObjectName::FilterUpdate(number), CertifiedManifest::MAX_SIZE + max_delta_size)
+    }
+
+    /// Returns the prefilter's next update and its largest size, unless the lanes are known not to carry it.
+    fn select_filter_update(&self) -> Option<(ObjectName, usize)> {
+        let number = self.get_filter_number()?.checked_add(1)?;
         let is_next = (self.is_nameable(number - 1) || self.is_nameable(number))
             && self.find_filter_successor().is_none_or(|successor| successor == number);
         let is_in_lane = !self.manifests.contains_key(&number) || self.get_lane_delta_size().is_some();
@@ -46,7 +85,7 @@ impl VersionTracker {
             .early_files
             .iter()
             .any(|file| file.get_version_number() == number && file.can_follow(self.get_filter_id()));
-        (is_next && is_in_lane && !is_fetched).then_some((ObjectName::FilterUpdate(number), max_size))
+        (is_next && is_in_lane && !is_fetched).then(|| self.create_update_target(number))
     }
 
     /// Keeps a downloaded object and returns its version, or `None` if it is not the named one or not of a served version.
@@ -64,8 +103,9 @@ impl VersionTracker {
         let saved = self.insert_if_served(&issued, now.time)?;
         let max_size = self.trust.generation().get_max_lane_delta_size();
         if name == ObjectName::FilterUpdate(number) && saved.manifest().filter?.delta_size <= max_size {
-            self.add_filter_files(std::iter::once(VerifiedFilterFile::from_delta(saved, signed, delta)?));
+            self.add_filter_files(std::iter::once(VerifiedFilterFile::from_delta(saved.clone(), signed, delta)?));
         }
+        self.record_object(name, &saved);
         Some(issued.id())
     }
 

@@ -40,6 +40,8 @@ pub(crate) struct ListView {
     is_filter_updating: bool,
     /// Until this time checks wait for the version's prefilter to be loaded, rather than look up every expression.
     filter_deadline: Time,
+    /// From this time the running update of the prefilter is overdue, as when the disk stalls.
+    update_deadline: Option<Time>,
     /// Whether `filter` belongs to a history that the links' version has replaced, whatever its number.
     is_filter_replaced: bool,
     /// Whether a scrub, and so no check, has found a damaged block in `filter`.
@@ -83,7 +85,9 @@ impl ListView {
 
     /// Returns whether the links have left the prefilter's version, and checks no longer wait for its successor.
     pub fn is_filter_behind(&self, now: Time) -> bool {
-        self.get_filter_number().is_some_and(|number| number < self.version.number) && !self.is_filter_expected(now)
+        let is_overdue = self.is_filter_updating && self.update_deadline.is_some_and(|deadline| now >= deadline);
+        self.get_filter_number().is_some_and(|number| number < self.version.number)
+            && (is_overdue || !self.is_filter_expected(now))
     }
 
     /// Returns the prefilter's version if it is fresh at `now`, or else the links' version if that is.
@@ -103,6 +107,13 @@ impl ListView {
         (self.version, self.version_id) = (version, version_id);
         self.is_filter_updating |= has_new_files;
         self.finish_change();
+    }
+
+    /// Sets the deadline of the next update of the prefilter, unless one is running.
+    pub fn set_update_deadline(&mut self, deadline: Time) {
+        if !self.is_filter_updating {
+            self.update_deadline = Some(deadline);
+        }
     }
 
     /// Call [`set_version`](Self::set_version) afterwards.

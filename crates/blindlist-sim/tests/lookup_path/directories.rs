@@ -1,5 +1,7 @@
 //! Which fetched directories outlast a change of network.
 
+use std::collections::BTreeSet;
+
 use blindlist_client::ClientNode;
 use blindlist_protocol::{Directory, NodeId, Operator, Profile, Role, Signed};
 use blindlist_runtime::simulation::Crash;
@@ -18,6 +20,18 @@ fn create_directory(cluster: &Cluster, serial: u32, group_index: u32) -> Signed<
     directory.sign_with_endpoints(endpoints.into(), &cluster.deployment.root_secrets[0])
 }
 
+/// Gives the frontends of `operator` the `directory` of A.
+fn reload_frontends(cluster: &mut Cluster, operator: Operator, directory: Signed<Directory>) {
+    let mut deployment = (*cluster.deployment).clone();
+    deployment.directories[0] = directory;
+    for (index, host) in cluster.list_hosts(operator, Role::Frontend).into_iter().enumerate() {
+        let config = deployment.get_node_config(NodeId::new(operator, Role::Frontend, index));
+        cluster.world.with_node(host, |frontend: &mut Frontend, now| {
+            frontend.reload(&config, &deployment.secrets[&config.node], now).unwrap()
+        });
+    }
+}
+
 /// Starts a client whose file lists A's group 0. Each operator has the directory of A with the given serial and group.
 fn start_cluster(directories: [(u32, u32); 2]) -> Cluster {
     let mut spec = create_spec(Profile::Fleet, 30_000, 4, 1);
@@ -25,34 +39,33 @@ fn start_cluster(directories: [(u32, u32); 2]) -> Cluster {
     (settings.groups_per_cell, settings.control_interval_ms, settings.worker_lane_bytes) = (GROUP_COUNT, 200, 30_000);
     let mut cluster = Cluster::start(&spec, 1);
     for (operator, (serial, group_index)) in Operator::BOTH.into_iter().zip(directories) {
-        let mut deployment = (*cluster.deployment).clone();
-        deployment.directories[0] = create_directory(&cluster, serial, group_index);
-        for (index, host) in cluster.list_hosts(operator, Role::Frontend).into_iter().enumerate() {
-            let config = deployment.get_node_config(NodeId::new(operator, Role::Frontend, index));
-            cluster.world.with_node(host, |frontend: &mut Frontend, now| {
-                frontend.reload(&config, &deployment.secrets[&config.node], now).unwrap()
-            });
-        }
+        let directory = create_directory(&cluster, serial, group_index);
+        reload_frontends(&mut cluster, operator, directory);
     }
     std::rc::Rc::make_mut(&mut cluster.deployment).directories[0] = create_directory(&cluster, 1, 0);
     cluster.add_clients(1);
     cluster
 }
 
-/// Changes the client's network, and returns the group of A that gets its first request.
-fn change_network(cluster: &mut Cluster) -> usize {
+/// Changes the client's network, and returns the group of A that gets each of its requests in the next 10 s.
+///
+/// The frontends of `silent_operators` do not hear the client.
+fn change_network(cluster: &mut Cluster, silent_operators: &[Operator]) -> Vec<usize> {
     let (host, (sender, receiver)) = (cluster.clients[0].0, std::sync::mpsc::channel());
     let frontends = cluster.deployment.topologies[0].cells[0].frontends.clone();
     cluster.world.set_send_observer(move |sent| {
         frontends.iter().position(|frontend| frontend.public == sent.destination).map(|index| sender.send(index / 2));
     });
     cluster.world.with_node(host, |node: &mut ClientNode, now| node.handle_network_change(now.time));
-    cluster.world.run_for(SECOND / 2);
-    receiver.try_recv().unwrap()
+    for &operator in silent_operators {
+        cluster.world.partition_both_ways(&[host], &cluster.list_hosts(operator, Role::Frontend));
+    }
+    cluster.world.run_for(10 * SECOND);
+    receiver.try_iter().collect()
 }
 
 #[test]
-fn new_links_start_from_the_directory_that_the_other_operator_has() {
+fn new_links_fall_back_to_the_directory_that_the_other_operator_has() {
     // A offers: one for this client alone; another under the public serial; the public one; nothing new.
     let cases = [[(u32::MAX, 1), (1, 0)], [(2, 1), (2, 2)], [(2, 2), (2, 2)], [(1, 0), (2, 2)]];
     for directories @ [(_, offered_group), (_, confirmed_group)] in cases {
@@ -64,19 +77,50 @@ fn new_links_start_from_the_directory_that_the_other_operator_has() {
                 cluster.get_frontend_report(Operator::A, 2 * offered_group as usize).lease_count > 0;
         }
         assert!(has_joined_offered_group, "{directories:?}");
-        assert_eq!(change_network(&mut cluster), confirmed_group as usize, "{directories:?}");
+        let mut groups = change_network(&mut cluster, &Operator::BOTH);
+        groups.dedup();
+        let expected = if confirmed_group == 0 { vec![0] } else { vec![0, confirmed_group as usize] };
+        assert_eq!(groups, expected, "{directories:?}");
+    }
+}
+
+/// Returns the results of [`change_network`] for a device without and with a kept directory, as run lengths.
+fn compare_new_links(silent_operators: &[Operator]) -> [Vec<(usize, usize)>; 2] {
+    [0, 400].map(|online_seconds| {
+        let mut cluster = start_cluster([(2, 2); 2]);
+        cluster.world.run_for(online_seconds * SECOND);
+        let groups = change_network(&mut cluster, silent_operators);
+        groups.chunk_by(PartialEq::eq).map(|run| (run[0], run.len())).collect()
+    })
+}
+
+#[test]
+fn new_links_are_alike_with_and_without_a_kept_directory() {
+    for silent_operators in [&[][..], &[Operator::A], &[Operator::B]] {
+        for runs in compare_new_links(silent_operators) {
+            assert_eq!(Vec::from_iter(runs.iter().map(|run| run.0)), [0, 2], "silent_operators={silent_operators:?}");
+            // Two requests leave every 250 ms. The handshake, the status and the download each need one pair.
+            assert!((6..=16).contains(&runs[0].1), "runs={runs:?}");
+        }
     }
 }
 
 #[test]
-#[should_panic(expected = "the first request shows which directory the device has")]
-fn known_issue_905_new_links_are_alike_with_and_without_a_kept_directory() {
-    let [first, second] = [0, 400].map(|online_seconds| {
-        let mut cluster = start_cluster([(2, 2); 2]);
-        cluster.world.run_for(online_seconds * SECOND);
-        change_network(&mut cluster)
-    });
-    assert_eq!(first, second, "the first request shows which directory the device has");
+#[should_panic(expected = "the requests show which directory the device has")]
+fn known_issue_905_links_that_reach_neither_operator_are_alike_with_and_without_a_kept_directory() {
+    let [first, second] = compare_new_links(&Operator::BOTH).map(|runs| runs.last().unwrap().0);
+    assert_eq!(first, second, "the requests show which directory the device has");
+}
+
+#[test]
+fn new_links_spread_over_the_groups_that_the_configured_directory_lacks() {
+    let mut cluster = start_cluster([(1, 0); 2]);
+    let generation = cluster.deployment.directories[0].get_unverified().generation;
+    let directory = cluster.deployment.topologies[0].create_directory(generation, 2, u64::MAX);
+    let signed = Signed::sign(directory, &cluster.deployment.root_secrets[0]);
+    Operator::BOTH.into_iter().for_each(|operator| reload_frontends(&mut cluster, operator, signed.clone()));
+    let groups: BTreeSet<_> = (0..20).map(|_| *change_network(&mut cluster, &[]).last().unwrap()).collect();
+    assert_eq!(groups.len(), GROUP_COUNT);
 }
 
 #[test]
@@ -85,4 +129,16 @@ fn client_whose_file_lists_no_running_frontend_of_one_operator_learns_them_from_
     (0..2)
         .for_each(|index| cluster.world.crash_host(cluster.get_host(Operator::A, Role::Frontend, index), Crash::Kill));
     cluster.wait_until_ready(1, 10 * SECOND);
+}
+
+#[test]
+fn drained_group_reports_no_lease_while_clients_with_an_old_file_pass_through_it() {
+    let mut cluster = start_cluster([(2, 2); 2]);
+    change_network(&mut cluster, &[]);
+    cluster.world.with_node(cluster.clients[0].0, |node: &mut ClientNode, now| node.handle_network_change(now.time));
+    for _ in 0..50 {
+        cluster.world.run_for(SECOND / 10);
+        assert_eq!(cluster.get_frontend_report(Operator::A, 0).lease_count, 0);
+    }
+    assert!(cluster.get_frontend_report(Operator::A, 4).lease_count > 0);
 }
