@@ -381,6 +381,12 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1224: `allow` missed the entries of a missing feed](bug-1224-allow-misses-missing-feed.md)
 - [Bug 1225: an early export seeded a generation without later changes](bug-1225-early-export-skips-forwarding.md)
 - [Bug 1226: a second run of "Sign the first version" emptied `first.seed`](bug-1226-second-signature-empties-seed.md)
+- [Bug 1240: a key statement was written only once](bug-1240-unsaved-key-statement.md)
+- [Bug 1241: behind a NAT with an address pool, one lost tick ended all lookups](bug-1241-nat-address-pool.md)
+- [Bug 1242: a stalled read of the stored prefilter leaves checks without a result](bug-1242-stalled-read-hangs-checks.md)
+- [Bug 1243: a client stayed `protected` while a write stalled](bug-1243-stalled-write-stays-protected.md)
 - [Bug 1244: `check` printed an answer after its version had expired](bug-1244-check-prints-expired-answer.md)
+- [Bug 1300: each operator can end with another history if the signers of a jump restart (open)](bug-1300-restarted-signers-split-history.md)
 - [Bug 1340: a listed page kept the download of an empty document in its own tab](bug-1340-empty-document-keeps-download.md)
 - [Bug 1341: the extension's test suite could hang](bug-1341-extension-suite-hangs.md)
+- [Bug 1360: a client was refused because its address had the hash of a misbehaving one](bug-1360-address-hash-collision.md)
