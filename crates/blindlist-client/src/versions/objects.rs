@@ -77,7 +77,11 @@ impl VersionTracker {
 
     /// Returns the prefilter's next update and its largest size, unless the lanes are known not to carry it.
     fn select_filter_update(&self) -> Option<(ObjectName, usize)> {
-        let number = self.get_filter_number()?.checked_add(1)?;
+        // After a start of all nodes the number of the prefilter's child jumps.
+        let is_child = |number: &u64| {
+            self.manifests.get(number).is_some_and(|version| Some(version.manifest().parent) == self.get_filter_id())
+        };
+        let number = self.find_filter_successor().filter(is_child).or(self.get_filter_number()?.checked_add(1))?;
         let is_next = (self.is_nameable(number - 1) || self.is_nameable(number))
             && self.find_filter_successor().is_none_or(|successor| successor == number);
         let is_in_lane = !self.manifests.contains_key(&number) || self.get_lane_delta_size().is_some();

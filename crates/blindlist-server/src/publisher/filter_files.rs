@@ -1,5 +1,6 @@
 //! Writes the static prefilter files after each saved version, and a large delta also before its proposal.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use crate::replica::Replica;
 use crate::replica::list::{List, RECENT_VERSION_COUNT};
 
 /// The deltas kept for clients of release 0.2.0. One that is further behind fetches the snapshot.
-const LEGACY_DELTA_COUNT: u64 = 288;
+const LEGACY_DELTA_COUNT: usize = 288;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The next version waits this long for the files of an earlier one. One delta later covers the versions without files.
 const MAX_VERSION_DELAY: Duration = Duration::from_secs(15);
@@ -210,10 +211,12 @@ fn write_legacy_files(disk: &dyn Disk, versions: &[FilterVersion], filter: &Pref
     }
     let Some((newest, _)) = versions.last() else { return Ok(()) };
     save_file(FilterFile::SNAPSHOT_NAME, FilterFileKind::Snapshot, newest, &filter.encode())?;
-    let first_kept = newest.manifest.get_unverified().number.saturating_sub(LEGACY_DELTA_COUNT);
-    let is_old = |name: &&String| {
+    let parse_number = |name: &String| {
         let number = name.trim_matches(|character: char| !character.is_ascii_digit()).parse::<u64>();
-        number.is_ok_and(|number| **name == FilterFile::get_delta_name(number) && number < first_kept)
+        number.ok().filter(|&number| *name == FilterFile::get_delta_name(number))
     };
-    disk.list_files()?.iter().filter(is_old).try_for_each(|name| disk.remove_file(name))
+    // Version numbers have gaps, so the files are counted.
+    let numbers: BTreeSet<_> = disk.list_files()?.iter().filter_map(parse_number).collect();
+    let mut old_numbers = numbers.range(..newest.manifest.get_unverified().number).rev().skip(LEGACY_DELTA_COUNT);
+    old_numbers.try_for_each(|&number| disk.remove_file(&FilterFile::get_delta_name(number)))
 }
