@@ -8,6 +8,6 @@
 
 **Fix.** It installs the signed key, and then requests a new one.
 
-**Test.** The scenario `rotation_keeps_signed_stolen_key`.
+**Test.** The scenario `rotation_keeps_signed_stolen_key`. Since `init sign` refuses that request, only `repeated_rotation_discards_signed_key` reaches this fix.
 
 **Cost.** `--rotate` after the signature starts another rotation. The stolen key is valid until the next signature.

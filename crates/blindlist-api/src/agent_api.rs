@@ -255,13 +255,19 @@ impl CheckStream {
         Some(id)
     }
 
-    /// Queues the first check again, and returns `true`, if its answer has expired behind earlier ones or the caller.
-    fn discard_expired_answer(&mut self) -> bool {
-        let is_expired = |check: &&mut PendingCheck| check.valid_until.is_some_and(|time| read_clock().time >= time);
-        let Some(check) = self.pending.front_mut().filter(is_expired) else { return false };
-        check.is_suspected |= check.report.take().is_some_and(|report| report.status == CheckStatus::Listed);
-        check.valid_until = None;
-        self.unsent_ids.insert(self.first_id)
+    /// Queues every check with an expired answer again, and returns `true`, if the first is one of them.
+    fn discard_expired_answers(&mut self) -> bool {
+        let now = read_clock().time;
+        let is_expired = |check: &PendingCheck| check.valid_until.is_some_and(|time| now >= time);
+        if !self.pending.front().is_some_and(is_expired) {
+            return false;
+        }
+        for (id, check) in (self.first_id..).zip(&mut self.pending).filter(|(_, check)| is_expired(check)) {
+            check.is_suspected |= check.report.take().is_some_and(|report| report.status == CheckStatus::Listed);
+            check.valid_until = None;
+            self.unsent_ids.insert(id);
+        }
+        true
     }
 
     /// Sends the checks that fit the window, oldest first.
@@ -320,7 +326,7 @@ impl Iterator for CheckStream {
         let mut is_repeated = false;
         loop {
             // The second answer waits for nothing.
-            is_repeated = is_repeated || self.discard_expired_answer();
+            is_repeated = is_repeated || self.discard_expired_answers();
             self.fill_window();
             let is_answered = self.pending.front()?.report.is_some();
             let (false, Ok(connection)) = (is_answered, &mut self.connection) else { break };
@@ -339,5 +345,39 @@ impl Iterator for CheckStream {
             let reason = format!("agent_unavailable: the agent is not running or not reachable: {cause}");
             Some(CheckReport::from_refusal(request.url.to_text(), RefusalCode::AgentUnavailable, reason, is_suspected))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixListener;
+
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn expired_answers_are_repeated_together() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("agent.sock");
+        let listener = UnixListener::bind(&path).unwrap();
+        let agent = std::thread::spawn(move || {
+            let mut reader = BufReader::new(listener.accept().unwrap().0);
+            let hello = Event::Hello { queue_capacity: 1000, check_timeout_ms: 0, lookup_time_ms: 0 };
+            write_message(reader.get_mut(), &hello).unwrap();
+            for (version, valid_ms) in [(1, 0), (2, 600_000)] {
+                let requests = [(); 3].map(|()| read_message::<Request>(&mut reader).unwrap().unwrap());
+                for Request { id, .. } in requests.into_iter().rev() {
+                    let result = json!({
+                        "event": "result", "id": id, "valid_ms": valid_ms, "url": "", "status": "not_listed",
+                        "version": version,
+                    });
+                    write_message(reader.get_mut(), &result).unwrap();
+                }
+            }
+        });
+        let reports = CheckStream::from_urls(&path, ["a.test", "b.test", "c.test"]);
+        assert_eq!(Vec::from_iter(reports.map(|report| report.version)), [Some(2); 3]);
+        agent.join().unwrap();
     }
 }

@@ -41,7 +41,8 @@ impl Signable for KeyStatement {
     const CONTEXT: &'static str = "blindlist key statement v1";
 }
 
-fn get_key_id(verifying_key: &PublicKey) -> KeyId {
+/// Returns the ID by which a statement revokes `verifying_key`.
+pub fn get_key_id(verifying_key: &PublicKey) -> KeyId {
     ByteArray(std::array::from_fn(|index| verifying_key.0[index]))
 }
 

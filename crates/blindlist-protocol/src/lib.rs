@@ -39,7 +39,7 @@ pub use filter_files::{
     RangeEntry, SNAPSHOT_CHUNK_COUNT, ShortVersionId, SnapshotChunks, SnapshotEntry,
 };
 pub use generation::{CLIENT_DATAGRAM_SIZE, Generation};
-pub use key_statement::{KeyId, KeyStatement, RootRotation};
+pub use key_statement::{KeyId, KeyStatement, RootRotation, get_key_id};
 pub use keys::{PublicKey, SecretKey};
 pub use node_id::{NodeId, Operator, Party, Role, STORE_COUNT, STORE_QUORUM};
 pub use profile::{DEFAULT_PREFILTER_BITS, DefaultLoad, DeploymentSpec, Profile, WorkerLayout, add_spare_leases};

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use blindlist_api::ApiError;
-use blindlist_protocol::{Delegation, KeyId, KeyStatement, NodeId, Party, PublicKey, SecretKey, Signed};
+use blindlist_protocol::{Delegation, KeyId, KeyStatement, NodeId, Party, PublicKey, SecretKey, Signed, get_key_id};
 use serde::{Deserialize, Serialize};
 
 use super::node_keys::KeyRequest;
@@ -54,11 +54,27 @@ pub(super) struct KeyLedger<'a> {
 impl Site {
     /// Returns the keys that are valid at `unix_seconds` by the site's copy of the ledger.
     pub(super) fn read_valid_keys(&self, unix_seconds: u64) -> Result<Vec<DelegatedKey>, ApiError> {
-        let path = self.get_file("key-ledger");
-        let file: LedgerFile = path.exists().then(|| read_toml(&path)).transpose()?.unwrap_or_default();
+        let file = self.read_ledger_file()?;
         let is_valid =
             |entry: &&DelegatedKey| unix_seconds <= entry.not_after && !file.is_revoked(&entry.verifying_key);
         Ok(file.delegated_keys.iter().filter(is_valid).cloned().collect())
+    }
+
+    /// Adds the revocations in the ledger of `other`, of which a statement has only a part, to the site's copy.
+    pub(super) fn adopt_ledger_revocations(&self, other: &Self) -> Result<(), ApiError> {
+        let (mut file, other_file) = (self.read_ledger_file()?, other.read_ledger_file()?);
+        let previous = (file.revoked_keys.len(), file.revocation_serials.clone());
+        file.revoked_keys.extend(other_file.revoked_keys);
+        merge_serials(&mut file.revocation_serials, other_file.revocation_serials);
+        if (file.revoked_keys.len(), file.revocation_serials.clone()) == previous {
+            return Ok(());
+        }
+        replace_toml(&self.get_file("key-ledger"), &file)
+    }
+
+    fn read_ledger_file(&self) -> Result<LedgerFile, ApiError> {
+        let path = self.get_file("key-ledger");
+        path.exists().then(|| read_toml(&path)).transpose().map(Option::unwrap_or_default)
     }
 }
 
@@ -155,6 +171,17 @@ impl<'a> KeyLedger<'a> {
         });
         let is_other_key = |entry: &DelegatedKey| entry.verifying_key != delegation.verifying_key;
         entries.skip_while(|entry| is_other_key(entry)).any(is_other_key)
+    }
+
+    /// Returns the names that the hosts of `keys` have had, and that no host of `plan` has now.
+    pub fn list_former_host_names(&self, plan: &SitePlan, keys: &BTreeSet<PublicKey>) -> Vec<String> {
+        let entries = self.file.delegated_keys.iter().filter(|entry| keys.contains(&entry.verifying_key));
+        entries.map(|entry| entry.host.clone()).filter(|host| !plan.file.hosts.contains_key(host)).collect()
+    }
+
+    /// Prevents the renewal of `verifying_key`, without an entry in the statement.
+    pub fn revoke_expired_key(&mut self, verifying_key: &PublicKey) {
+        self.file.revoked_keys.insert(get_key_id(verifying_key));
     }
 
     /// Records that `hosts`, and `nodes` of the generation of `plan`, lose every key that precedes the statement.

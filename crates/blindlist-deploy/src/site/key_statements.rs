@@ -18,9 +18,9 @@ use crate::config::{create_invalid_file_error, get_key_statement_file, read_toml
 pub struct Revocation {
     /// These node keys.
     pub keys: BTreeSet<PublicKey>,
-    /// Every unexpired or requested key of these nodes, in the site's generation.
+    /// Every delegated or requested key of these nodes, in the site's generation.
     pub nodes: BTreeSet<NodeId>,
-    /// Every unexpired key that these hosts have had, in any generation.
+    /// Every key that these hosts have had, in any generation.
     pub hosts: Vec<String>,
     /// The root before the newest. The newest must have signed every delegation and the directory of the site.
     pub retires_previous_root: bool,
@@ -50,7 +50,7 @@ impl Site {
         revocation: Revocation,
         unix_seconds: u64,
     ) -> Result<BTreeSet<PublicKey>, ApiError> {
-        let Revocation { mut keys, nodes, hosts, retires_previous_root } = revocation;
+        let Revocation { mut keys, nodes, mut hosts, retires_previous_root } = revocation;
         let mut ledger = KeyLedger::open_with_delegations(self, key, plan)?;
         for &node in &nodes {
             if self.get_delegation_file(node).exists() {
@@ -62,6 +62,9 @@ impl Site {
                 keys.insert(read_toml::<KeyRequest>(&path)?.verifying_key);
             }
         }
+        let is_on_host = |&(_, host): &(NodeId, &str)| hosts.iter().any(|name| name == host);
+        let host_keys = plan.iter_nodes().filter(is_on_host).filter_map(|(node, _)| self.read_delegated_key(node).ok());
+        hosts.extend(ledger.list_former_host_names(plan, &host_keys.collect()));
         let is_repeated = keys.iter().all(|key| ledger.is_revoked(key));
         let is_elsewhere =
             |entry: &&DelegatedKey| entry.generation != plan.spec.generation.number && hosts.contains(&entry.host);
@@ -72,11 +75,13 @@ impl Site {
                 entry.host, entry.generation
             )));
         }
-        let selected = ledger.iter_valid_keys(unix_seconds).filter(|entry| {
+        let selected = ledger.iter_valid_keys(0).filter(|entry| {
             entry.generation == plan.spec.generation.number && nodes.contains(&entry.node)
                 || hosts.contains(&entry.host)
         });
-        keys.extend(selected.map(|entry| entry.verifying_key));
+        let (valid, expired): (Vec<_>, Vec<_>) = selected.cloned().partition(|entry| unix_seconds <= entry.not_after);
+        keys.extend(valid.iter().map(|entry| entry.verifying_key));
+        expired.iter().for_each(|entry| ledger.revoke_expired_key(&entry.verifying_key));
         if retires_previous_root {
             if ledger.statement.rotations.is_empty() {
                 return Err(ApiError::InvalidRequest(format!("party {} has no previous root", plan.file.party)));

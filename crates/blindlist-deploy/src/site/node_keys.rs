@@ -30,6 +30,7 @@ pub(super) struct KeyRequest {
     pub verifying_key: PublicKey,
     pub link_key: PublicKey,
     /// That of the party's statement when pending keys were created, if the party had one.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub statement_serial: Option<u16>,
 }
 
@@ -135,17 +136,19 @@ impl Site {
         Err(create_invalid_file_error(&path, format!("it delegates to keys that {node} does not have on this host")))
     }
 
-    /// Returns whether `signed` is valid at `unix_seconds`, and names keys that a later request has superseded.
-    pub(super) fn delegates_superseded_keys(
+    /// Returns whether `signed` is valid at `unix_seconds`, and names keys of the host that precede the pending ones.
+    pub(super) fn delegates_earlier_keys(
         &self,
         node: NodeId,
         signed: &Signed<Delegation>,
         unix_seconds: u64,
     ) -> Result<bool, ApiError> {
-        let [pending, _] = self.get_key_files(node);
-        let keys = pending.exists().then(|| read_secret_toml::<NodeKeys>(&pending)).transpose()?;
-        let mut superseded_keys = keys.iter().flat_map(|keys| &keys.superseded_keys);
-        Ok(superseded_keys.any(|keys| keys.matches_delegation(signed.get_unverified()))
+        let read_keys = |path: &PathBuf| path.exists().then(|| read_secret_toml::<NodeKeys>(path)).transpose();
+        let [pending, installed] = &self.get_key_files(node);
+        let Some(NodeKeys { mut superseded_keys, .. }) = read_keys(pending)? else { return Ok(false) };
+        // A rotation also replaces a damaged secret file.
+        superseded_keys.extend(read_keys(installed).unwrap_or_default());
+        Ok(superseded_keys.iter().any(|keys| keys.matches_delegation(signed.get_unverified()))
             && self.read_trust()?.1.verify_delegation(signed, unix_seconds).is_ok())
     }
 

@@ -113,7 +113,7 @@ impl Site {
         let signed = (self.has_trust_file() && path.exists()).then(|| read_toml::<Signed<Delegation>>(&path));
         let signed = signed.transpose()?;
         if let Some(signed) = &signed
-            && self.delegates_superseded_keys(node, signed, unix_seconds)?
+            && self.delegates_earlier_keys(node, signed, unix_seconds)?
         {
             self.install_delegation(node, unix_seconds)?;
         }
