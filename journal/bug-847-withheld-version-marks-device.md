@@ -13,4 +13,5 @@ A later version that the client has kept is named only once the links have fetch
 **Test.** `new_links_are_alike_with_and_without_a_version_that_was_listed_to_one_device` and `new_links_that_lack_the_clients_version_carry_only_dummies_and_are_degraded`.
 
 **Cost.** Each join takes two or three more requests, about 0.5 s, and up to 5 KB. A device that is one version behind no longer finishes its lookups in that version.
+See also [bug 1480](bug-1480-new-links-abandon-prefilter-version.md).
 One whose new group lists its version only after the join sends dummies until the lanes have carried that delta again.

@@ -27,7 +27,7 @@ const JOIN_BACKOFF_DIVISOR: u32 = 8;
 const BACKOFF_TIME: Duration = Duration::from_secs(2);
 /// A client joins for at least this long while any member has not admitted it, which would take two ticks afterwards.
 const MEMBER_JOIN_TIME: Duration = Duration::from_secs(2);
-/// It joins for at most this long to fetch a newer directory, and the prefilter update of its first version.
+/// It joins for at most this long to fetch a newer directory, and the prefilter updates of the listed versions.
 const DOWNLOAD_JOIN_TIME: Duration = Duration::from_secs(3);
 
 /// Whether the client holds leases.
@@ -92,8 +92,8 @@ impl ClientNode {
         // A first slot that follows at once also presents the ticket to both members.
         let is_complete =
             if reason == JoinReason::Start { OperatorLink::has_common_ticket } else { OperatorLink::is_connected };
-        let has_downloads =
-            self.versions.needs_first_update() || self.directories.iter().any(DirectoryTracker::is_fetching);
+        let has_downloads = self.versions.get_pending_update_number().is_some()
+            || self.directories.iter().any(DirectoryTracker::is_fetching);
         let is_joined = (self.links.iter().all(is_complete) || is_admitted && join_time >= MEMBER_JOIN_TIME)
             && (self.versions.is_current_served() && self.versions.get_nameable().is_some()
                 || self.versions.get_dummy_version().is_some())

@@ -65,7 +65,9 @@ impl ClientNode {
 
     pub(super) fn accept_download(&mut self, now: Now) {
         // An update may be complete before both operators list it. Rejecting it would repeat the download from one source.
-        if matches!(self.fetcher.get_name(), Some(ObjectName::FilterUpdate(number)) if !self.versions.is_common(number))
+        if let Some(ObjectName::FilterUpdate(number)) = self.fetcher.get_name()
+            && !self.versions.is_common(number)
+            && self.versions.get_pending_update_number() != Some(number)
         {
             return;
         }

@@ -358,12 +358,13 @@ impl VersionTracker {
     fn record_object(&mut self, name: ObjectName, version: &Arc<SavedVersion>) {
         if self.link_progress.is_none() {
             let number = version.id().number;
+            let kept_number = self.get_current_number().max(self.get_filter_number().unwrap_or(0));
+            let older_numbers = self.common.range(..number).map(|(&other, _)| other);
+            self.link_progress = Some(LinkProgress::new(Arc::clone(version), kept_number, older_numbers));
             self.common.retain(|&other, _| other >= number);
             self.common_range = self.common_range.map(|(_, last)| (number, last));
         }
-        let kept_number = self.get_current_number().max(self.get_filter_number().unwrap_or(0));
-        let create_progress = || LinkProgress::new(Arc::clone(version), kept_number);
-        self.link_progress.get_or_insert_with(create_progress).record_object(name, version);
+        self.link_progress.iter_mut().for_each(|progress| progress.record_object(name, version));
     }
 
     fn get_filter_id(&self) -> Option<VersionId> {
@@ -396,6 +397,7 @@ impl VersionTracker {
         let mut candidates: BTreeSet<_> = (first.iter_served_numbers(now))
             .filter(|&number| second.iter_served_numbers(now).any(|other| other == number))
             .collect();
+        self.link_progress.iter_mut().for_each(|progress| progress.retain_served_updates(&candidates));
         let first_number = self.link_progress.as_ref().map_or(0, |progress| progress.first_number);
         if candidates.last() >= Some(&first_number) {
             candidates = candidates.split_off(&first_number);
@@ -433,6 +435,11 @@ impl VersionTracker {
             {
                 (self.filter_version, self.filter_expiry) = (Some(Arc::clone(&file.version)), Time(0));
                 self.filter_updates.push(file);
+            } else if self.get_pending_update_number().is_some_and(|number| number < file.get_version_number())
+                && self.get_filter_number().is_some_and(|number| number < file.get_version_number())
+            {
+                // New links fetch the updates in descending order.
+                self.early_files.push(file);
             }
         }
     }

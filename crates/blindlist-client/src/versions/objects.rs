@@ -39,8 +39,8 @@ impl VersionTracker {
         let manifest = Some((ObjectName::Manifest(newest_number), CertifiedManifest::MAX_SIZE));
         let Some(progress) = &self.link_progress else { return manifest };
         let fetched_number = progress.newest.id().number;
-        if self.needs_first_update() {
-            Some(self.create_update_target(newest_number))
+        if let Some(number) = self.get_pending_update_number() {
+            Some(self.create_update_target(number))
         } else if !progress.is_behind_client() || newest_number <= fetched_number {
             None
         } else if self.get_filter_id().is_some()
@@ -53,9 +53,9 @@ impl VersionTracker {
         }
     }
 
-    /// Returns whether the links have yet to fetch the prefilter update of their first version.
-    pub fn needs_first_update(&self) -> bool {
-        self.link_progress.as_ref().is_some_and(|progress| progress.needs_first_update(self.get_newest_common_number()))
+    /// Returns the version whose prefilter update new links fetch next: their first, and then the older common ones.
+    pub fn get_pending_update_number(&self) -> Option<u64> {
+        self.link_progress.as_ref()?.get_pending_number(self.get_newest_common_number())
     }
 
     /// Returns what a client with nothing else to fetch asks for: the next update, whose first part then comes with its listing.

@@ -185,3 +185,38 @@ fn new_links_are_alike_with_and_without_a_version_that_was_listed_to_one_device(
         assert!(marked.iter().any(|frame| *frame == "Slot(2)"), "frames={marked:?}");
     }
 }
+
+#[test]
+fn new_links_are_alike_and_update_the_prefilter_however_many_listed_versions_it_lacks() {
+    let mut spec = create_spec(Profile::Fleet, 30_000, 8, 1);
+    (spec.settings.control_interval_ms, spec.settings.worker_lane_bytes) = (200, 30_000);
+    let mut cluster = Cluster::start(&spec, 43);
+    let frontend = replace_frontend(&mut cluster, Operator::B, false);
+    cluster.add_clients(3);
+    (0..3).for_each(|index| cluster.install_snapshot(index));
+    cluster.world.run_for(60 * SECOND);
+    let hosts = [0, 1, 2].map(|index| cluster.clients[index].0);
+    for &host in &hosts[..2] {
+        cluster.world.suspend_host(host);
+        cluster.publish_version();
+        cluster.world.run_for(120 * SECOND);
+    }
+    let get_filter_numbers = |cluster: &Cluster| [0, 1, 2].map(|index| cluster.get_client_status(index).filter_version);
+    assert_eq!(get_filter_numbers(&cluster), [1, 2, 3].map(Some));
+
+    let new_addresses = [1, 2, 3].map(|index| SocketAddr::from(([10, 9, 0, index], 2)));
+    hosts[..2].iter().for_each(|&host| cluster.world.resume_host(host));
+    for (host, address) in hosts.into_iter().zip(new_addresses) {
+        cluster.world.rebind_socket(host, 0, address);
+        cluster.world.with_node(host, |node: &mut ClientNode, now| node.handle_network_change(now.time));
+    }
+    cluster.world.run_for(100 * SECOND);
+    assert_eq!(get_filter_numbers(&cluster), [Some(3); 3]);
+    let MarkingFrontend { frames, .. } = cluster.world.get_node(frontend).unwrap();
+    let [oldest, older, newest] = new_addresses.map(|address| {
+        let mut frames = Vec::from_iter(frames.iter().filter(|frame| frame.0 == address).map(|frame| &frame.1));
+        frames.dedup();
+        frames
+    });
+    assert_eq!([&oldest, &older], [&newest; 2]);
+}
