@@ -17,5 +17,5 @@ that outage from two operators that have left the addresses of its file. Only a 
 **Test.** `new_links_are_alike_with_and_without_a_kept_directory` and `new_links_spread_over_the_groups_that_the_configured_directory_lacks`.
 `known_issue_905_links_that_reach_neither_operator_are_alike_with_and_without_a_kept_directory` is expected to fail.
 
-**Cost.** Until a client has a current file, each join takes about 1 s longer and begins at the file's frontends, even drained ones. If both operators have left those addresses, it takes 5 s longer.
+**Cost.** Until a client has a current file, each join takes about 1 s longer and begins at the file's frontends, even drained ones. If both operators have left those addresses, it takes 5 s longer, which causes [bug 1481](bug-1481-old-client-file-refuses-checks.md).
 With a tick of at most 250 ms there is no join, so such clients use added groups only when the others are full.
