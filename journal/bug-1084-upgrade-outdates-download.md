@@ -6,13 +6,8 @@
 
 **Cause.** The earlier state has only the held file's time, which counts as that of the last accepted file.
 
-**Fix.** The upgraded publisher reads the held file again. If the feed then has more entries than its last accepted file, the held one has added some, and no copy of the accepted
-file starts with its bytes. A file that does is the complete download. Disregarding the time in every case was rejected, since old copies would be applied without a fault.
+**Open.** The fault is reported, and ends with the next file or `feeds accept`. Disregarding that time was rejected: every old copy would then be applied without a fault.
 
-**Test.** The scenario `upgrade_outdates_complete_download`.
+A second attempt disregarded it only for a file that starts with a held file which has added entries. An old copy can do that too, so it was undone ([bug 1402](bug-1402-upgrade-applies-old-copy.md)).
 
-**Cost.** None.
-
-**Open.** Two cases stay `outdated` until the next file or `feeds accept`. The cut has added nothing, or the complete file replaces it while the publisher is stopped, so that its bytes are unknown.
-The earlier state is the same whether the last accepted file was older or newer than the present one, which is the complete download in the first case and an old copy in the second.
-The variant `--no-additions` of the test is the scenario `upgrade_outdates_download_without_additions`, which is expected to fail.
+**Test.** The scenario `upgrade_outdates_complete_download` is expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** The export found no next generation and started no forwarding. `init seed` accepted it nevertheless.
 
-**Fix.** `init seed --feed-state` requires the export's marker if an earlier generation has a publisher on the host. The export cannot refuse, since it may precede the site altogether.
+**Fix.** `init seed --feed-state` requires [an export that has found the site](bug-1404-failed-export-admits-early-export.md) if an earlier generation has a publisher on the host. The export cannot refuse, since it may precede the site altogether.
 
 **Test.** The scenario `early_export_skips_forwarding`.
 
-**Cost.** An export by an earlier release, or from another host, must be repeated on the publisher's host.
+**Cost.** An export by an earlier release must be repeated.

@@ -15,11 +15,12 @@ eval "$(print_block "Create the sites" | sed '/^done/q')" &>>commands.log || fai
 $is_control && send_operator_files
 blindlist init push --dir publisher/g2 &>>commands.log || fail_harness "the push has failed"
 run_sections "Seed the generation"
-[[ -s export.jsonl ]] || report_pass "the export is refused"
-site=g1 run_publisher_command allow listed-7.example || report_pass "the change is not confirmed"
+[[ -s export.jsonl ]] || fail_harness "the export has failed"
+site=g1 run_publisher_command allow listed-7.example &>>commands.log ||
+    report_refusal "but the next one has not confirmed it" "the change is not confirmed"
 send_operator_files
 blindlist init push --dir publisher/g2 &>>commands.log || fail_harness "the repeated push has failed"
-sign_seed || report_pass "the outdated export is refused"
+sign_seed 2>>commands.log || report_refusal "before generation 1 had recorded generation 2" "the outdated export is refused"
 run_sections "Start the servers" "Start an agent" || fail_harness "g2 is not ready"
 wait_until 60 has_status listed-8.example listed || fail_harness "the agent of generation 2 does not answer"
 has_status listed-7.example not_listed && report_pass "generation 2 has the change"

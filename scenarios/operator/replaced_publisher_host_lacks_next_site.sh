@@ -27,7 +27,10 @@ push_site() {
 }
 $is_control || { rm -r host && mkdir host && push_site g1; }
 site=g1 start_nodes publisher && wait_until 60 has_allowlist g1 || fail_harness "generation 1 has no publisher"
-site=g1 run_publisher_command allow listed-7.example || report_pass "the change is not confirmed"
+site=g1 run_publisher_command allow listed-7.example &>>commands.log || {
+    $is_control && report_refusal "but the next one has not confirmed it" "the change is not confirmed"
+    report_refusal "generation 2, which has no site on this host" "the change is not confirmed"
+}
 $is_control || push_site g2
 site=g2 start_nodes publisher && wait_until 60 has_allowlist g2 || fail_harness "generation 2 has no publisher"
 version=$(publish_url marker.example | jq .version)

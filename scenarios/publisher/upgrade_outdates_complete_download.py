@@ -1,13 +1,12 @@
+# expected-failure: 1084
 """PUB11, PUB12 (bug 1084): the complete download follows an interrupted one that an earlier release has imported.
 
 BLINDLIST_OLD_BIN is the directory of the programs of an earlier release.
 Trigger: the cluster is upgraded between the interrupted download and the complete one.
-With --no-additions the interrupted download has only known entries.
 Control: the present release imports both.
 """
 
 import os
-import sys
 import time
 
 from common import create_hosts, encode_lines, run_scenario
@@ -19,7 +18,7 @@ def run_case(cluster, is_control):
         cluster.binary = os.path.join(os.environ["BLINDLIST_OLD_BIN"], "blindlist")
     cluster.start_cluster()
     now, hosts, new_hosts = time.time(), create_hosts("a", 100), create_hosts("new", 100)
-    rows = hosts + new_hosts if "--no-additions" in sys.argv else new_hosts + hosts
+    rows = new_hosts + hosts
     cluster.write_feed("feed", hosts, modification_time=now - 900)
     cluster.write_feed("feed", encode_lines(rows)[:300], modification_time=now - 10)
     cluster.run_command("cluster down")

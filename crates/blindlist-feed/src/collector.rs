@@ -61,6 +61,7 @@ impl<'a> Collector<'a> {
             row_count: 0,
             cancelled_count: 0,
             has_trailer: false,
+            is_gzip: false,
             completeness: Completeness::Unknown,
             unterminated_line: None,
         };

@@ -147,11 +147,12 @@ fn import_sources(
     };
     for (path, reader) in sources {
         let import_source = || {
-            let text = input::open_text(reader?, options.max_file_bytes, &report_bytes)?;
+            let (text, is_gzip) = input::open_text(reader?, options.max_file_bytes, &report_bytes)?;
             let mut text = LastLineTracker::new(text);
             format::parse_feed(&mut text, &path, &mut collector)?;
             let summary = collector.files.last_mut().expect("parse_feed adds a summary");
             text.describe_ending(summary);
+            summary.is_gzip = is_gzip;
             let may_be_empty = options.allow_empty
                 || text.parse_trailer() == Some(0)
                 || (options.mode == ImportMode::Update && summary.format == FeedFormat::Json);

@@ -91,6 +91,9 @@ pub struct FileSummary {
     /// Whether the last line is a comment that states the right number of entries.
     #[serde(skip)]
     pub has_trailer: bool,
+    /// Whether the file is compressed.
+    #[serde(skip)]
+    pub is_gzip: bool,
     /// What the content shows about a truncation.
     #[serde(skip)]
     pub completeness: Completeness,

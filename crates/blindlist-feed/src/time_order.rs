@@ -10,15 +10,17 @@ const SAMPLE_TIME_COUNT: usize = 1000;
 
 /// Compares the times of one file. `3101260900` is a Unix time, but also 31 January 2026 at 09:00.
 pub(crate) struct TimeOrder {
-    /// Whether at least half of the times are such dates too. Few Unix times are.
+    /// Whether at least half of the times, and of the distinct ones, are such dates too. Few Unix times are.
     has_date_readings: bool,
 }
 
 impl TimeOrder {
     pub fn new(times: impl Iterator<Item = RowTime>) -> Self {
-        let readings = times.take(SAMPLE_TIME_COUNT).map(list_date_readings);
-        let (dates, others): (Vec<_>, Vec<_>) = readings.partition(|readings| readings.iter().any(Option::is_some));
-        Self { has_date_readings: dates.len() >= others.len() }
+        let mut times: Vec<_> = times.collect();
+        times.sort_unstable();
+        let has_date_majority = are_most_dates(&times);
+        times.dedup();
+        Self { has_date_readings: has_date_majority && are_most_dates(&times) }
     }
 
     /// Returns whether `earlier` precedes `later` in every reading that is valid for both.
@@ -29,6 +31,13 @@ impl TimeOrder {
         };
         earlier.0 == later.0 && earlier < later && !(self.has_date_readings && has_reversed_dates())
     }
+}
+
+/// Returns whether at least half of an evenly spaced sample of `times` can be read as dates.
+fn are_most_dates(times: &[RowTime]) -> bool {
+    let readings = times.iter().step_by(times.len() / SAMPLE_TIME_COUNT + 1).copied().map(list_date_readings);
+    let (dates, others): (Vec<_>, Vec<_>) = readings.partition(|readings| readings.iter().any(Option::is_some));
+    dates.len() >= others.len()
 }
 
 /// Returns a sort key for each reading of `time` that starts with the day or month and has a year of two or four digits.

@@ -24,8 +24,10 @@ enum ReservedKey {
     Feeds,
     Allowlist,
     Held,
-    /// The feeds of a state with [`FORMAT_MARKER`]. Earlier releases have used the key 3.
-    MigratedFeeds = 4,
+    /// The [`EarlierFlags`] of each feed.
+    EarlierFlags,
+    /// The feeds of a state with [`FORMAT_MARKER`].
+    MigratedFeeds,
     RequestedExpressions,
     LastReplacement,
     FeedHistories,
@@ -54,6 +56,11 @@ impl ReservedKey {
 
 pub(crate) fn is_reserved_key(key: &MetadataKey) -> bool {
     *key >= ReservedKey::Feeds.to_bytes()
+}
+
+/// Returns the generation that the list with `metadata` has been exported to.
+pub fn read_next_generation(metadata: &Metadata) -> Result<Option<u32>, SourceError> {
+    ReservedKey::NextGeneration.read_value(metadata)
 }
 
 /// Identifies the file that a feed was last imported from.
@@ -98,6 +105,14 @@ pub(crate) struct FeedEnding {
     pub truncation: Option<Truncation>,
 }
 
+/// What an earlier release has stored instead of a [`FeedHistory`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EarlierFlags {
+    /// Whether the last accepted file was provably complete.
+    pub is_complete: bool,
+    adds_entries: bool,
+}
+
 /// An entry count that a feed had until a file with the modification time `end_time`, in Unix seconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PastCount {
@@ -123,6 +138,9 @@ pub(crate) struct FeedState {
     /// The last imported files, oldest first. Stored under [`ReservedKey::RecentFiles`].
     #[serde(skip)]
     pub recent_files: Vec<RecentFile>,
+    /// Stored under [`ReservedKey::EarlierFlags`] until this release imports a file.
+    #[serde(skip)]
+    pub earlier_flags: Option<EarlierFlags>,
 }
 
 impl FeedState {
@@ -194,7 +212,9 @@ impl Catalog {
         let mut feeds: BTreeMap<String, FeedState> = feeds_key.read_value(metadata)?;
         let mut histories: BTreeMap<String, FeedHistory> = ReservedKey::FeedHistories.read_value(metadata)?;
         let mut recent_files: BTreeMap<String, Vec<RecentFile>> = ReservedKey::RecentFiles.read_value(metadata)?;
+        let earlier_flags: BTreeMap<String, EarlierFlags> = ReservedKey::EarlierFlags.read_value(metadata)?;
         for (name, feed) in &mut feeds {
+            feed.earlier_flags = earlier_flags.get(name).copied();
             feed.recent_files = recent_files.remove(name).unwrap_or_default();
             feed.history = histories.remove(name).unwrap_or_else(|| FeedHistory::from_earlier_state(feed));
         }
@@ -206,7 +226,7 @@ impl Catalog {
             held: ReservedKey::Held.read_value(metadata)?,
             requested_expressions: ReservedKey::RequestedExpressions.read_value(metadata)?,
             last_replacement: ReservedKey::LastReplacement.read_value(metadata)?,
-            next_generation: ReservedKey::NextGeneration.read_value(metadata)?,
+            next_generation: read_next_generation(metadata)?,
         })
     }
 
@@ -222,6 +242,7 @@ impl Catalog {
         }
         ReservedKey::Allowlist.write_change(output, &previous.allowlist, &self.allowlist);
         ReservedKey::Held.write_change(output, &previous.held, &self.held);
+        ReservedKey::EarlierFlags.write_change(output, &previous.list_earlier_flags(), &self.list_earlier_flags());
         let stored_feeds = if previous.is_migrated { &previous.feeds } else { &BTreeMap::new() };
         ReservedKey::MigratedFeeds.write_change(output, stored_feeds, &self.feeds);
         ReservedKey::RequestedExpressions.write_change(
@@ -233,6 +254,10 @@ impl Catalog {
         ReservedKey::FeedHistories.write_change(output, &previous.list_histories(), &self.list_histories());
         ReservedKey::RecentFiles.write_change(output, &previous.list_recent_files(), &self.list_recent_files());
         ReservedKey::NextGeneration.write_change(output, &previous.next_generation, &self.next_generation);
+    }
+
+    fn list_earlier_flags(&self) -> BTreeMap<&String, EarlierFlags> {
+        self.feeds.iter().filter_map(|(name, feed)| Some((name, feed.earlier_flags?))).collect()
     }
 
     fn list_recent_files(&self) -> BTreeMap<&String, &Vec<RecentFile>> {

@@ -240,6 +240,7 @@ impl FeedDirectory {
         tracing::info!("parsed {:?}: {} entries, {} skipped", file.path, import.changes.len(), import.skipped_count);
         let now = UNIX_EPOCH.elapsed().unwrap_or_default();
         let mut parsed = ParsedFile {
+            is_gzip: import.files[0].is_gzip,
             cancelled_count: import.files[0].cancelled_count,
             settings: SettingsVersion {
                 digest: blake3::hash(format!("{:?}", file.settings).as_bytes()).into(),

@@ -170,7 +170,6 @@ impl FeedState {
         let may_add = may_remove || (!is_ignored && file.cancelled_count >= self.history.cancelled_count);
 
         self.record_recent_file(file, if may_remove { difference.missing_last_entries.clone() } else { Vec::new() });
-        self.adopt_held_file(file, difference);
         if may_remove {
             let is_repeat = self.history.count_later_files(file).is_some_and(|count| count > 0);
             self.accept_file(file);

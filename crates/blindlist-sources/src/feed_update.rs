@@ -245,6 +245,7 @@ impl Sources<'_> {
             let feed = catalog.feeds.entry(name.clone()).or_insert_with(|| FeedState::new(next_id, history));
             if let Some(file) = action.get_file() {
                 feed.history.record_settings(file);
+                feed.convert_earlier_flags(file);
             }
             let mut verdict = Verdict::ACCEPTED;
             match action {

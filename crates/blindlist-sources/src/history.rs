@@ -101,12 +101,6 @@ impl FeedHistory {
         }
     }
 
-    /// Returns whether the state has the contents and time of an accepted file. That of an earlier release lacks them
-    /// while a file is held.
-    pub fn has_accepted_file(&self) -> bool {
-        !self.digests.is_empty()
-    }
-
     /// Returns how many files have been accepted since one with the entries of `file`.
     pub fn count_later_files(&self, file: &ParsedFile) -> Option<usize> {
         self.digests.iter().rev().position(|digest| *digest == shorten_digest(&file.version))
@@ -125,6 +119,13 @@ impl ParsedFile {
 }
 
 impl FeedState {
+    /// Moves `earlier_flags` into the history. They count any gzip file as complete, so the next `file` must show
+    /// whether the feed is compressed.
+    pub(crate) fn convert_earlier_flags(&mut self, file: &ParsedFile) {
+        self.history.has_end_marker |=
+            self.earlier_flags.take().is_some_and(|flags| flags.is_complete && !file.is_gzip);
+    }
+
     /// Returns why `file` is an old copy. The result depends only on the saved version, so every publisher agrees.
     pub(crate) fn find_outdated_cause(
         &self,

@@ -90,6 +90,7 @@ pub struct ParsedFile {
     pub(crate) ending: FileEnding,
     pub(crate) last_entry: Option<Hash>,
     pub(crate) is_rolling_window: bool,
+    pub(crate) is_gzip: bool,
     pub(crate) cancelled_count: u64,
     pub(crate) settings: SettingsVersion,
     pub(crate) import_time: FileTime,

@@ -65,20 +65,6 @@ impl FeedState {
         self.recent_files.drain(..self.recent_files.len().saturating_sub(MAX_RECENT_FILES));
     }
 
-    /// Lets a complete download follow a held file that an earlier release has imported, if that file has added entries.
-    /// The last accepted file's time is unknown, but no copy of it starts with bytes that have those entries.
-    pub(crate) fn adopt_held_file(&mut self, file: &ParsedFile, difference: &FeedDifference) {
-        let has_added_entries = difference.shared_count + difference.missing_count > self.get_accepted_count();
-        let is_held_file =
-            !self.history.has_accepted_file() && file.version.modification_time == self.file.modification_time;
-        if let [recent] = &mut self.recent_files[..]
-            && is_held_file
-            && has_added_entries
-        {
-            recent.previous_time = FileTime::default();
-        }
-    }
-
     /// Returns the latest modification time of the files before `file`, apart from times in the future.
     fn get_latest_time(&self, file: &ParsedFile) -> FileTime {
         let recent_times = self.recent_files.last().map(|recent| recent.previous_time);

@@ -1,15 +1,15 @@
 //! The next generation's site beside a publisher's own, and whether it has taken over the list.
 
 use std::cmp::Reverse;
-use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use blindlist_api::ApiError;
 use blindlist_api::error::wrap_file_error;
 use blindlist_api::local_socket::connect_socket;
 use blindlist_api::management::fetch_status;
-use blindlist_protocol::{MAX_PUBLISHERS, NodeId, Replication};
+use blindlist_protocol::{Digest, MAX_PUBLISHERS, NodeId, Replication};
 use blindlist_runtime::FileDisk;
 use blindlist_server::{SEED_FILE_NAME, list_version_files};
 
@@ -70,8 +70,17 @@ impl Successor {
                 self.site.directory.display()
             )));
         }
+        if self.get_export_marker().exists() { Ok(()) } else { self.write_export_marker(&[]) }
+    }
+
+    /// Records the `digest` of an export that has followed [`mark_export`](Self::mark_export).
+    pub fn record_export_digest(&self, digest: Digest) -> Result<(), ApiError> {
+        self.write_export_marker(&digest.0)
+    }
+
+    fn write_export_marker(&self, bytes: &[u8]) -> Result<(), ApiError> {
         let path = self.get_export_marker();
-        replace_file(&path, &[], PUBLIC_MODE).map_err(wrap_file_error("write", &path))
+        replace_file(&path, bytes, PUBLIC_MODE).map_err(wrap_file_error("write", &path))
     }
 
     /// Returns whether this host shows that the successor's list has been exported or seeded.
@@ -110,19 +119,20 @@ impl Successor {
 }
 
 impl Site {
-    /// Fails if an earlier generation than `generation` has a publisher on this host, and no export has found this site.
-    /// That publisher may have confirmed changes since the export.
-    pub fn check_export_marker(&self, generation: u32) -> Result<(), ApiError> {
+    /// Fails if an earlier generation than `generation` has a publisher on this host, and the export with `digest` has
+    /// not found this site. That publisher may have confirmed changes since the export.
+    pub fn check_export_marker(&self, generation: u32, digest: Digest) -> Result<(), ApiError> {
         let directory = self.directory.canonicalize().map_err(wrap_file_error("open", &self.directory))?;
         let has_publisher = |number| {
             let site = Site::new(&directory.with_file_name(format!("g{number}")));
             site.get_config_path(NodeId::new_publisher(0)).exists()
         };
-        let is_marked = parse_number(&directory) != Some(generation) || directory.join(EXPORT_MARKER_NAME).exists();
+        let is_marked = parse_number(&directory) != Some(generation)
+            || fs::read(directory.join(EXPORT_MARKER_NAME)).is_ok_and(|bytes| bytes == digest.0);
         match (0..generation).rev().filter(|_| !is_marked).find(|&number| has_publisher(number)) {
             Some(number) => Err(ApiError::InvalidRequest(format!(
-                "the export was made before this host had the configuration of generation {generation}, so it may lack \
-                 changes that generation {number} has confirmed since; repeat `export --feed-state` on this host"
+                "the export was made before generation {number} had recorded generation {generation}, so it may lack \
+                 changes that were confirmed since; repeat `export --feed-state` on the host of the leading publisher"
             ))),
             None => Ok(()),
         }

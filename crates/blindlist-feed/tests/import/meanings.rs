@@ -197,6 +197,16 @@ fn unix_times_that_equal_dates_keep_their_order_if_most_others_are_no_dates() {
 }
 
 #[test]
+fn rows_with_one_bulk_time_do_not_turn_unix_times_into_dates() {
+    for bulk_count in [1000, 5000] {
+        let bulk_rows = "b.test,block,1701001000\n".repeat(bulk_count);
+        let rows: String = (0..2000).map(|index| format!("c.test,block,{}\n", 1_701_010_000 + 431 * index)).collect();
+        let feed = format!("domain,action,date\n{bulk_rows}{rows}a.test,unblock,1701901000\na.test,block,1702101000\n");
+        assert!(is_listed(&feed, "a.test"), "{bulk_count}");
+    }
+}
+
+#[test]
 fn listing_is_newer_only_if_every_time_column_shows_it() {
     for (block_times, unblock_times, expected) in [
         ("2026-02-02,2026-02-03", "2026-01-01,2026-02-01", true),
@@ -256,7 +266,14 @@ fn category_with_a_withdrawing_clause_needs_a_row_filter() {
 #[test]
 fn withdrawal_with_a_remark_is_certain_only_with_a_reference() {
     let format_feed = |category| format!("domain,category\nb.test,kit\na.test,kit\na.test,{category}\n");
-    for category in ["removed (ticket 7)", "FP (case 7)", "false positive [ticket 7]", "benign - see ticket 7"] {
+    for category in [
+        "removed (ticket 7)",
+        "FP (case 7)",
+        "false positive [ticket 7]",
+        "benign - see ticket 7",
+        "removed #7",
+        "removed; ticket 7",
+    ] {
         assert!(!is_listed(&format_feed(category), "a.test"), "{category}");
         let message = get_refusal(format_feed(category).replace("category", "notes")).to_string();
         assert!(message.contains("row_filter"), "{category}");
@@ -269,6 +286,19 @@ fn withdrawal_with_a_remark_is_certain_only_with_a_reference() {
         ("cleared (2025); phishing (2026)", false),
         ("false positive (no longer hosted)", true),
         ("removed: reviewed by the owner", true),
+        ("false positive (no evidence)", true),
+        ("false positive (VT 0/90)", true),
+        ("false positive (2026-01-05 10:00)", true),
+        ("withdrawn (0 detections)", true),
+        ("removed: false positive", true),
+        ("clean: 0 detections", true),
+        ("false positive (not verified)", false),
+        ("false positive (approved: 0)", false),
+        ("whitelisted (no); phishing", false),
+        ("whitelisted (no longer)", false),
+        ("whitelisted (not active)", false),
+        ("whitelisted: false since 2025", false),
+        ("cleared (not malware but phishing)", false),
     ] {
         assert!(get_refusal(format_feed(category)).to_string().contains("row_filter"), "{category}");
         let import = import_with_settings(format_feed(category), "row_filter = ['category=kit']").unwrap();
@@ -277,6 +307,15 @@ fn withdrawal_with_a_remark_is_certain_only_with_a_reference() {
     assert!(is_listed(&format_feed("whitelisted: no"), "a.test"));
     for title in ["Safe - Login", "harmless: 60", "Allow (1)"] {
         assert!(is_listed(&format_feed(title).replace("category", "title"), "a.test"), "{title}");
+    }
+}
+
+#[test]
+fn withdrawal_whose_remark_only_negates_a_threat_is_certain() {
+    for category in ["false positive (not phishing)", "benign: not malicious", "clean - no malware found"] {
+        let feed = format!("domain,category\nb.test,kit\na.test,kit\na.test,{category}\n");
+        assert!(!is_listed(&feed, "a.test"), "{category}");
+        assert_expressions(&import_with_settings(&feed, "row_filter = ['category=kit']").unwrap(), &["b.test/"]);
     }
 }
 

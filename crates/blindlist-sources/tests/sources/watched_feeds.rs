@@ -305,6 +305,37 @@ fn open_release_state(name: &str) -> Publisher {
     publisher
 }
 
+/// In this state `trailer.txt` has had a trailer, and `plain.gz` has had none. Each has 20 hosts.
+#[test]
+fn upgrade_keeps_the_trailer_of_a_feed_and_expects_none_of_a_compressed_one() {
+    let mut publisher = open_release_state("releases/a0def54-complete");
+    let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(format_hosts("b", 1..20).as_bytes()).unwrap();
+    assert_eq!(publisher.update_feed("plain.gz", encoder.finish().unwrap()), "ok");
+    publisher.restart_watcher();
+    assert_eq!(publisher.update_feed("trailer.txt", format_hosts("a", 0..17)), "truncated");
+    publisher.expect_list(format_hosts("a", 0..20) + &format_hosts("b", 1..20));
+    publisher.accept_feed("trailer.txt");
+    assert_eq!(publisher.update_feed("trailer.txt", format_hosts("a", 1..17)), "ok");
+}
+
+#[test]
+fn old_copy_that_starts_with_the_held_file_of_an_earlier_release_is_outdated() {
+    let publisher = open_release_state("releases/a0def54-held");
+    let write_feed = |contents: &str, unix_seconds| {
+        publisher.write_file("feed", contents);
+        let file = File::open(publisher.get_directory().join("feed")).unwrap();
+        file.set_modified(UNIX_EPOCH + Duration::from_secs(unix_seconds)).unwrap();
+        publisher.watcher.poll_directory();
+    };
+    // The accepted file has had a-0 to a-39 and the time 1,700,001,000.
+    let old_copy = format_hosts("withdrawn", 0..1) + &format_hosts("a", 0..37);
+    write_feed(&old_copy[..100], 1_700_002_000);
+    write_feed(&old_copy, 1_700_000_000);
+    assert!(publisher.get_fault("feed").starts_with("outdated"), "{}", publisher.get_fault("feed"));
+    assert!(publisher.is_listed("a-39.example/"));
+}
+
 /// `fixtures/releases/create.sh` has the commands that these releases ran.
 #[test]
 fn state_of_each_release_opens_with_no_entry_changed() {

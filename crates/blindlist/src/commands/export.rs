@@ -96,9 +96,10 @@ fn start_forwarding(config_path: &Path) -> Result<()> {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let stores = arguments.stores.open_stores()?;
-    if let (Some(path), Some(_)) = (&arguments.stores.config, &arguments.feed_state)
-        && let Some(successor) = Successor::find(path, stores.trust.generation().number)?
-    {
+    let config_path = arguments.stores.config.as_ref().filter(|_| arguments.feed_state.is_some());
+    let successor =
+        config_path.map(|path| Successor::find(path, stores.trust.generation().number)).transpose()?.flatten();
+    if let (Some(path), Some(successor)) = (config_path, &successor) {
         successor.mark_export()?;
         match start_forwarding(path) {
             // A generation that can save no version must stay exportable. Its publisher records the marker later.
@@ -120,7 +121,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         None => {
             let contents = stores.read_contents(number)?;
             if let Some(path) = &arguments.feed_state {
-                write_feed_state(path, &contents).with_context(|| format!("cannot write {}", path.display()))?;
+                let digest =
+                    write_feed_state(path, &contents).with_context(|| format!("cannot write {}", path.display()))?;
+                if let Some(successor) = &successor {
+                    successor.record_export_digest(digest)?;
+                }
             }
             print_records(&contents.table)?;
             contents.version.manifest().clone()

@@ -230,3 +230,35 @@ fn export_is_refused_if_the_host_of_a_standby_lacks_the_next_generation() {
     run_script(&rehearsal, "run_command g1 export --version 1 --feed-state feed-state")
         .expect_error("no publisher at 127.0.3.2");
 }
+
+#[test]
+fn seed_needs_an_export_that_names_its_generation_or_has_found_its_site() {
+    let rehearsal = Rehearsal::new("");
+    let start_servers = ["Create the sites", "Sign the first version", "Start the servers"].map(get_commands).concat();
+    rehearsal.run_script(&[SMALL_PLAN, &start_servers].concat()).expect_exit_code(0);
+    let run_export = |name: &str, options: &str| {
+        run_script(&rehearsal, &format!("run_command g1 export {options} --feed-state {name}.state >{name}.jsonl"))
+    };
+    let run_seed = |name: &str| {
+        let files = format!("--export {name}.jsonl --feed-state {name}.state --output $(mktemp -u -p .)");
+        rehearsal.run_script(&format!("blindlist init seed --dir publisher/g2 {files}"))
+    };
+    run_export("early", "").expect_exit_code(0);
+    let version =
+        run_script(&rehearsal, "run_command g1 allow listed-7.example | jq .version").expect_exit_code(0).stdout;
+    let create_sites = [get_commands("Raise `max_records`"), SMALL_PLAN, get_commands("Create the sites")].concat();
+    rehearsal.run_script(&(create_sites + "site=g1 stop_nodes publisher")).expect_exit_code(0);
+    run_export("unrecorded", &format!("--version {}", version.trim())).expect_exit_code(0);
+    run_export("failed", "").expect_error("has not recorded the next generation");
+    run_seed("early").expect_error("before generation 1 had recorded generation 2");
+    run_seed("unrecorded").expect_exit_code(0);
+
+    rehearsal.run_script("site=g1 start_nodes publisher").expect_exit_code(0);
+    wait_until("the publisher leads", || {
+        rehearsal.get_reports("publisher/g1").values().any(|report| report.health.is_ready)
+    });
+    run_export("recorded", "").expect_exit_code(0);
+    // The export of a standby leaves its marker on another host.
+    rehearsal.run_script("rm publisher/g2/exported").expect_exit_code(0);
+    run_seed("recorded").expect_exit_code(0);
+}

@@ -17,6 +17,13 @@ const MAX_NEGATED_VERDICT_BYTES: usize = 32;
 
 const NEGATIONS: [&str; 5] = ["not", "non", "no", "never", "isnt"];
 
+/// The threat words that cannot describe a withdrawal, as `active` or `confirmed` can.
+const THREAT_NAMES: &str =
+    "malicious malware phishing phish unwanted scam fraud spam c2 threat suspicious harmful dangerous";
+
+/// Nouns whose negation is a reason for a withdrawal, in the singular.
+const EVIDENCE_NAMES: &str = "evidence detection hit sign indicator threat risk harm abuse issue payload kit content";
+
 /// The years of a row's time. Others come from placeholders such as `0001-01-01` and `9999-12-31`, or from another order
 /// of the digits.
 const PLAUSIBLE_YEARS: Range<u64> = 2001..2099;
@@ -143,14 +150,11 @@ impl Role {
     /// Returns whether `value`, in a row that the row filter rejects, cancels other rows although it is doubtful.
     /// The filter has decided that the row is no listing, so only a remark that contradicts the withdrawal counts.
     pub fn is_unselected_withdrawal(self, value: &str) -> bool {
-        let is_denial =
-            |word: &str| NEGATIONS.contains(&word) || parse_flag(word) == Some(false) || is_threat_word(word);
         matches!(self, Self::Type | Self::ThreatType | Self::Category)
             && split_remark(value).is_some_and(|(words, remark)| {
                 // These may describe the site and not the report, as in `legitimate (compromised)`.
                 let is_description = matches!(Keyword::new(words).as_str(), "legitimate" | "legit" | "good");
-                let remark = remark.to_ascii_lowercase().replace("no longer", "");
-                !is_description && !list_words(&remark).any(is_denial)
+                !is_description && !has_denial(remark)
             })
     }
 
@@ -163,7 +167,9 @@ impl Role {
             Self::Type | Self::ThreatType | Self::Category if is_withdrawal_with_reference(value) => {
                 Some(Verdict::Benign)
             }
-            Self::Type | Self::ThreatType | Self::Category if split_remark(value).is_some() => None,
+            Self::Type | Self::ThreatType | Self::Category if split_remark(value).is_some() => {
+                split_remark(value).filter(|(_, remark)| is_negated_threat_name(remark)).map(|_| Verdict::Benign)
+            }
             Self::Verdict | Self::Type | Self::ThreatType | Self::Category
                 if list_negated_words(value).next().is_some() =>
             {
@@ -268,7 +274,58 @@ fn split_remark(value: &str) -> Option<(&str, &str)> {
 }
 
 fn is_unset_member(text: &str) -> bool {
-    list_words(text).next().is_none_or(|word| parse_flag(word) == Some(false))
+    let value = text.split([',', ';', '}']).next().unwrap_or_default().trim_matches([' ', '"']);
+    list_words(value).next().is_none() || parse_flag(value) == Some(false)
+}
+
+/// Splits `remark` at its punctuation, and returns the words of each clause in lowercase, without articles.
+fn list_clauses(remark: &str) -> Vec<Vec<String>> {
+    let remark = remark.to_ascii_lowercase().replace('\'', "");
+    let remark = [" - ", ". ", " but "].iter().fold(remark, |text, separator| text.replace(separator, ","));
+    let clauses = remark.split([',', ';', ':', '|', '(', ')', '[', ']']).map(|clause| {
+        list_words(clause).filter(|word| !matches!(*word, "a" | "an" | "any")).map(str::to_owned).collect::<Vec<_>>()
+    });
+    clauses.filter(|words| !words.is_empty()).collect()
+}
+
+/// Returns whether `remark` states only that there is no threat, as `(not phishing)` or `- no malware found` does.
+fn is_negated_threat_name(remark: &str) -> bool {
+    let [words] = &list_clauses(remark)[..] else { return false };
+    let [negation, name, rest @ ..] = &words[..] else { return false };
+    NEGATIONS.contains(&negation.as_str())
+        && THREAT_NAMES.split(' ').any(|threat_name| threat_name == name)
+        && rest.iter().all(|word| matches!(word.as_str(), "found" | "detected" | "site" | "page"))
+}
+
+/// Returns whether `remark` may contradict its withdrawal, as `(no)`, `(not accepted)` or `(phishing again)` does.
+fn has_denial(remark: &str) -> bool {
+    let remark = remark.to_ascii_lowercase().replace("false positive", "fp").replace("false alarm", "fp");
+    let clauses = list_clauses(&remark);
+    let is_false = |word: &str| parse_flag(word) == Some(false);
+    // Any other 0 is a count or a part of a time.
+    let has_unset_flag = clauses.first().is_some_and(|words| words.iter().all(|word| is_false(word)))
+        || clauses.concat().windows(2).any(|pair| Role::from_key(&pair[0]) == Role::PositiveFlag && is_false(&pair[1]));
+    has_unset_flag
+        || clauses.iter().any(|words| {
+            let index = words.iter().position(|word| NEGATIONS.contains(&word.as_str())).unwrap_or(words.len());
+            words[..index].iter().any(|word| is_threat_word(word) || (is_false(word) && !word.starts_with('0')))
+                || words.get(index + 1..).is_some_and(|negated_words| !is_withdrawal_reason(negated_words))
+        })
+}
+
+/// Returns whether the `words` after a negation are about the site, as in `no evidence` or `no longer hosted`.
+fn is_withdrawal_reason(words: &[String]) -> bool {
+    let is_review = |word: &str| matches!(word, "verified" | "confirmed" | "approved" | "accepted" | "valid");
+    match words {
+        [] => false,
+        [first, rest @ ..] if first == "longer" => {
+            rest.first().is_some_and(|word| !is_review(word) && Verdict::from_value(word) <= Some(Verdict::Threat))
+        }
+        [first, ..] => {
+            EVIDENCE_NAMES.split(' ').any(|name| name == first.trim_end_matches('s'))
+                || (is_threat_word(first) && !is_review(first) && first != "active")
+        }
+    }
 }
 
 fn list_words(text: &str) -> impl Iterator<Item = &str> {
@@ -279,8 +336,10 @@ fn list_words(text: &str) -> impl Iterator<Item = &str> {
 fn is_withdrawal_with_reference(value: &str) -> bool {
     let is_label = |word| matches!(Keyword::new(word).as_str(), "ticket" | "case" | "issue" | "id" | "ref" | "see");
     let is_number = |word: &str| word.bytes().all(|byte| byte.is_ascii_digit());
-    split_remark(value).is_some_and(|(_, remark)| {
-        list_words(remark).next().is_some_and(is_label)
+    let index = value.find(['(', '[', ':', ',', ';', '#']).into_iter().chain(value.find(" - ")).min();
+    index.map(|index| value.split_at(index)).is_some_and(|(words, remark)| {
+        Verdict::from_value(words.trim_end()) > Some(Verdict::Threat)
+            && list_words(remark).next().is_some_and(|word| is_label(word) || remark.starts_with('#'))
             && list_words(remark).all(|word| is_label(word) || is_number(word))
     })
 }

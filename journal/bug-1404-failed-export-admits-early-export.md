@@ -1,0 +1,13 @@
+# Bug 1404: a failed export let an early one seed a generation
+
+**Found by.** An independent tester of the fixes of the list and of the move to a new generation.
+
+**How it showed.** After a second export had failed, `init seed` accepted the early export of [bug 1225](bug-1225-early-export-skips-forwarding.md). Generation 2 lacked a confirmed `allow`.
+
+**Cause.** `init seed` tested only that the marker exists, which an export writes before it can fail.
+
+**Fix.** `init seed` tests the export itself. Its feed state must name the new generation, or the marker must have its digest, which an export writes after the feed state.
+
+**Test.** `seed_needs_an_export_that_names_its_generation_or_has_found_its_site`.
+
+**Cost.** Of several exports with `--version` whose state does not name the generation, only the last can seed it.
