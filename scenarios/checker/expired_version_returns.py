@@ -1,9 +1,11 @@
 # variant: --revoked
+# variant: --one-operator
+# variant: --one-operator --revoked
 """FRE3, KEY6: restarted stores vouch again for a version that has expired, once the publisher saves its successor.
 
 The version expires because it exceeds max_version_age_seconds or, with --revoked, because its publisher key is revoked.
 The stores then restart, and the publisher returns. An agent that was paused throughout wakes. --control leaves out the
-restart of the stores.
+restart of the stores. --one-operator restarts only those of operator A, so that the next number does not jump.
 """
 
 import collections
@@ -52,7 +54,7 @@ def run_test():
         run_shell(
             "blindlist init push --dir publisher/$site --rotate publisher-0; sign_offline publisher; blindlist init push --dir publisher/$site"
         )
-    for name in [] if IS_CONTROL else deployment.get_names("store"):
+    for name in [] if IS_CONTROL else deployment.get_names("a-store" if "--one-operator" in sys.argv else "store"):
         deployment.inject_fault("kill", [name], 0)
     deployment.start_processes("publisher-0")
     assert wait_until(lambda: all(max(list_versions(name), default=0) > version for name in frontends), 40), (

@@ -12,6 +12,7 @@ use blindlist_table::{Change, Record, ThreatType};
 use blindlist_url::hash_expression;
 
 use super::deployment::{DEPLOYMENT, Subject};
+use super::recording::count_listed_sites;
 
 /// Version `n` of the recorded list has the sites 1 to `n`.
 fn get_expression(site: u8) -> String {
@@ -96,8 +97,11 @@ impl Process {
                 CheckUpdate::Final(CheckResult::NotListed { version }) => (version, false),
                 _ => continue,
             };
-            // The second version's number jumps, and it adds site 2.
-            assert_eq!(is_listed, (1..=version.min(2)).contains(&site), "site {site} in version {version}");
+            assert_eq!(
+                is_listed,
+                (1..=count_listed_sites(version)).contains(&site),
+                "site {site} in version {version}"
+            );
             client.answer_count += 1;
         }
     }

@@ -3,12 +3,13 @@
 //! A harness is deterministic, so replaying a script takes its node through the same states.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use blindlist_protocol::messages::Message;
 use blindlist_protocol::messages::keys::KeyFragmentHeader;
 use blindlist_protocol::messages::replication::ReplicaReport;
-use blindlist_protocol::{NodeId, SavedVersion};
+use blindlist_protocol::{MIN_RESTORE_DISTANCE, NodeId, SavedVersion, is_start_number};
 use blindlist_runtime::simulation::DiskImage;
 use blindlist_server::list_saved_versions;
 
@@ -19,12 +20,17 @@ const MAX_TICK_COUNT: usize = 400;
 /// The ticks in which a client's checks are answered.
 const CHECK_TICKS: usize = 10;
 
-/// Two runs: the first starts with empty disks and publishes version 1, the second restarts and publishes a jump.
+/// Two runs: the first starts with empty disks and publishes version 1, the second restarts and publishes a jump and its successor.
 pub static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
     let mut recording = Recording::default();
-    (1..=2).for_each(|version| recording.record_run(version));
+    [1..=1, 2..=3].into_iter().for_each(|sites| recording.record_run(sites));
     recording
 });
+
+/// Returns how many sites the recorded version `number` lists. Each version adds one, and the second one jumps.
+pub(super) fn count_listed_sites(number: u64) -> u64 {
+    if number < MIN_RESTORE_DISTANCE { number.min(1) } else { 2 + u64::from(!is_start_number(number)) }
+}
 
 /// What the runs produced.
 #[derive(Default)]
@@ -42,7 +48,7 @@ pub struct Recording {
 }
 
 impl Recording {
-    fn record_run(&mut self, version: u8) {
+    fn record_run(&mut self, sites: RangeInclusive<u8>) {
         let publisher = Subject::Server(NodeId::new_publisher(0));
         let mut run = Run::default();
         for subject in Subject::iter_all() {
@@ -52,15 +58,20 @@ impl Recording {
             run.members.insert(subject, (harness, Vec::new()));
             self.initial_disks.entry(subject).or_default().push(image);
         }
-        run.run_step(publisher, Step::Request(version));
-        let previous_number = self.versions.last().map(|saved| saved.id().number);
-        let is_published = (0..MAX_TICK_COUNT).any(|_| {
-            run.run_tick();
-            let number = run.members[&publisher].0.get_newest_version();
-            number > previous_number && run.members.values().all(|(harness, _)| harness.get_newest_version() == number)
-        });
-        assert!(is_published, "version {version} did not reach every process in {MAX_TICK_COUNT} ticks");
-        [version, version + 1].into_iter().for_each(|site| run.run_step(Subject::Client, Step::Request(site)));
+        let mut previous_number = self.versions.last().map(|saved| saved.id().number);
+        for site in sites.clone() {
+            run.run_step(publisher, Step::Request(site));
+            let is_published = (0..MAX_TICK_COUNT).any(|_| {
+                run.run_tick();
+                let number = run.members[&publisher].0.get_newest_version();
+                number > previous_number
+                    && run.members.values().all(|(harness, _)| harness.get_newest_version() == number)
+            });
+            assert!(is_published, "site {site} did not reach every process in {MAX_TICK_COUNT} ticks");
+            previous_number = run.members[&publisher].0.get_newest_version();
+            assert_eq!(previous_number.map(count_listed_sites), Some(site.into()));
+        }
+        [*sites.end(), sites.end() + 1].into_iter().for_each(|site| run.run_step(Subject::Client, Step::Request(site)));
         (0..CHECK_TICKS).for_each(|_| run.run_tick());
         for (subject, (harness, script)) in run.members {
             self.final_disks.insert(subject, harness.disk.get_image());

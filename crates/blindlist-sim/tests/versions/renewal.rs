@@ -104,6 +104,17 @@ fn age_limit_below_two_freshness_bounds_is_refused() {
     assert!(error.contains("max_version_age_seconds is 19; expected 20 to"), "{error}");
 }
 
+/// No store vouches for the parent of a jump, so only a consecutive successor reaches the check of the parent's age.
+#[test]
+fn expired_version_stays_expired_when_one_restarted_operator_saves_its_successor() {
+    let (mut cluster, frontend) = start_with_age_limit(9);
+    cluster.crash_hosts(&[PUBLISHER]);
+    cluster.run_for(MAX_AGE_SECONDS * SECOND);
+    cluster.restart_hosts(&[A[0], A[1], A[2], PUBLISHER]);
+    cluster.run_for(3 * SECOND);
+    assert_eq!([1, 2].map(|number| list_validities_ms(&cluster, frontend, number)), [[0; 3], [FRESHNESS_MS; 3]]);
+}
+
 #[test]
 fn expired_version_stays_expired_when_restarted_stores_save_its_successor() {
     let (mut cluster, frontend) = start_with_age_limit(9);

@@ -108,6 +108,43 @@ fn known_issue_1300_restarted_signers_keep_one_history_although_the_certificate_
     check_recovery(&mut cluster, 80);
 }
 
+/// All nodes restart after they have saved the jump and before they have updated their state files. One of them has its
+/// disk from before the restore.
+fn interrupt_restore(has_earlier_jump: bool) {
+    let mut cluster = start_cluster(3600, 81);
+    let backup = cluster.export_backup();
+    if has_earlier_jump {
+        cluster.restart_hosts(&REPLICAS);
+    }
+    cluster.publish_versions(1);
+    let old_image = cluster.copy_current_disk(SURVIVOR);
+    cluster.erase_deployment(&backup, &REPLICAS);
+    cluster.start_hosts(&REPLICAS);
+    cluster.wait_until("a store has signed", |cluster| STORES.iter().any(|&host| has_jump_receipt(cluster, host)));
+    let earlier_images = RESTORED_STORES.map(|host| cluster.world.get_disk(host).get_image());
+    cluster.run_for(SECOND);
+    cluster.crash_hosts(&REPLICAS);
+    for (host, earlier_image) in RESTORED_STORES.into_iter().zip(earlier_images) {
+        let mut image = cluster.world.get_disk(host).get_image();
+        image.extend(earlier_image.into_iter().filter(|(name, _)| name == "state"));
+        cluster.world.get_disk(host).restore_image(&image);
+    }
+    cluster.world.get_disk(SURVIVOR).restore_image(&old_image);
+    cluster.start_hosts(&REPLICAS);
+    check_recovery(&mut cluster, 81);
+}
+
+#[test]
+fn old_disk_yields_to_an_interrupted_restore() {
+    interrupt_restore(false);
+}
+
+#[test]
+#[should_panic(expected = "timeout before a version is saved")]
+fn known_issue_1443_old_disk_with_its_own_jump_yields_to_an_interrupted_restore() {
+    interrupt_restore(true);
+}
+
 /// `BLINDLIST_VERSION_SEEDS=START..END` runs other seeds.
 #[test]
 fn survivor_at_a_random_time_stops_no_version() {

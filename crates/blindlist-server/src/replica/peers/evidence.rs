@@ -108,10 +108,14 @@ impl Peers {
     /// (`is_intact`), since otherwise its own restore may be about to jump.
     pub fn has_later_history(&self, saved: u64, is_intact: bool, now: Now) -> bool {
         let later = self.iter_conflicting_peers(get_restore_prefix(saved) + 1, now);
-        let later = later.filter(|peer| peer.node.role == Role::Publisher || peer.has_continuity(Continuity::Stored));
+        // A certificate counts even from a store that has restarted before it could mark its disk as complete.
+        let has_proof = |peer: &Peer| is_intact && peer.has_skipped_version(saved);
+        let later = later.filter(|peer| {
+            peer.node.role == Role::Publisher || peer.has_continuity(Continuity::Stored) || has_proof(peer)
+        });
         let mut shared = self.iter_responsive_peers(now).filter(|peer| peer.process.lineage == Lineage::Shared);
         let is_blocking = count_quorums(later.clone()) > 0 || later.clone().any(Peer::is_leader);
-        has_two_parties(later.filter(|peer| is_blocking || is_intact && peer.has_skipped_version(saved)))
+        has_two_parties(later.filter(|peer| is_blocking || has_proof(peer)))
             && !shared.any(|peer| peer.has_continuity(Continuity::Live))
     }
 
