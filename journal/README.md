@@ -390,3 +390,21 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1340: a listed page kept the download of an empty document in its own tab](bug-1340-empty-document-keeps-download.md)
 - [Bug 1341: the extension's test suite could hang](bug-1341-extension-suite-hangs.md)
 - [Bug 1360: a client was refused because its address had the hash of a misbehaving one](bug-1360-address-hash-collision.md)
+- [Bug 1400: `false positive (not phishing)` cancelled no listing](bug-1400-reasoned-withdrawal-cancels-no-row.md)
+- [Bug 1401: the category `removed: false positive` was listed](bug-1401-removal-as-false-positive-is-listed.md)
+- [Bug 1402: an upgrade with a held file let an old copy pass](bug-1402-upgrade-applies-old-copy.md)
+- [Bug 1403: an upgrade forgot that a feed has a trailer](bug-1403-upgrade-forgets-feed-trailer.md)
+- [Bug 1404: a failed export let an early one seed a generation](bug-1404-failed-export-admits-early-export.md)
+- [Bug 1405: the export of a leading standby could not seed a generation](bug-1405-leading-standby-cannot-seed.md)
+- [Bug 1406: one bulk time turned Unix times into dates](bug-1406-bulk-time-unlists-relisted-entry.md)
+- [Bug 1420: a revoked host's expired key of another generation was renewed](bug-1420-expired-stolen-key-is-renewed.md)
+- [Bug 1421: a root key from a backup signed a stolen request](bug-1421-restored-root-signs-stolen-request.md)
+- [Bug 1422: after a pause, `check` stayed at one URL for each round trip](bug-1422-paused-check-repeats-serially.md)
+- [Bug 1423: a pending rotation made `init push` skip a renewal](bug-1423-pending-rotation-hides-renewal.md)
+- [Bug 1424: a revocation missed a renamed host's keys of another generation](bug-1424-renamed-host-keeps-stolen-key.md)
+- [Bug 1440: after a cold start a prefilter could not advance through the lanes](bug-1440-cold-start-expires-prefilter.md)
+- [Bug 1441: a cold start deleted the deltas for clients of 0.2.0](bug-1441-cold-start-removes-legacy-deltas.md)
+- [Bug 1442: after a cold start, lookups wait for a large update that was queued](bug-1442-cold-start-waits-for-large-update.md)
+- [Bug 1443: one old disk stopped all stores after a restart during a restore](bug-1443-old-disk-blocks-interrupted-restore.md)
+- [Bug 1480: new links left the prefilter's version, and then depended on a current mirror](bug-1480-new-links-abandon-prefilter-version.md)
+- [Bug 1481: with an old client file, each start refuses checks for 3 s](bug-1481-old-client-file-refuses-checks.md)
