@@ -6,6 +6,6 @@
 
 **Cause.** Since the fix of [bug 889](bug-889-late-workers-reuse-number.md), the first version jumps. It carries the waiting publication, and no store vouches for the parent of a jump.
 
-**Open.** The publisher could issue the jump as an unchanged version first. That is untried. The earlier fix stays, because it ends wrong answers.
+**Open.** The publisher could issue the jump as an unchanged version first: `may_write` would require that `restore_number` is `None`. With that line, eight tests of `versions` and the fuzz recording fail, probably because they expect the publication to be the jump. They have not been examined, so it is not merged. The earlier fix stays, because it ends wrong answers.
 
 **Test.** The scenario `cold_start_waits_for_large_update` is expected to fail.

@@ -25,18 +25,28 @@ Each tester ran the real programs as separate processes. The finds have their ow
 | Fixes of 1045 to 1085 | e22bbf1 | 1101 to 1108 | A move between generations with rotation, revocation and retirement. Of 13 first starts under kills, 4 waited for a dead store. It only read the fixes of 1061 to 1065 and 1083. |
 | Fixes of the extension | cd4c4c3 | 1121 to 1124 | 8 further downloads of listed pages, and 4 innocent ones |
 | Fixes of 1101 to 1105 | 008352b | 1141 to 1146 | Every procedure of the keys, most of them repeated or interrupted |
+| The core, with a checked record of requests | 865e882 | 1200, 1201 | No wrong or stale answer in about 530,000 checks, of which 301,000 at the 30 s tick broke no rule. `small` held on idle CPUs. Timeouts of accepted checks at a 1 s tick spanned several versions (bug 843). Two runs broke timing rules during up to 55% steal time; the one that was repeated then held. |
+| The operator's tools, and the fixes of 1061 to 1146 | 865e882 | 1220 to 1225 | 4,423 lookups through a rolling upgrade from a0def54; four restores; 136 confirmed changes to two generations through 23 faults; 3,600 malformed requests |
+| Clients and connectors | 865e882 | 1240 to 1244 | 311 sequences of faults on eight agents; 8,132 checks through the C ABI; eight proxy modes |
+| Fixes of the list | c5ddd89 | 1400 to 1406 | 45 random commands gave the same list in both generations |
+| Fixes of 1068, 1144, 1200, 1201, 1222 and 1244 | c5ddd89 | 1420 to 1424 | 74 random sequences of rotations, signatures and revocations signed no stolen key |
+| Fixes of 889, 1022, 1108 and 785 | c5ddd89 | 1440 to 1443 | 129 cold starts with faults; 65 restores with returning disks; upgrades from a0def54 and 0.2.0 |
+| Fixes of the extension | c5ddd89 | 1460 to 1464 | 15 kinds of listed download were deleted, and ten unlisted ones stayed |
+| Fixes of the client, with a checked record of requests | bd2c9ea | 1480 to 1482 | All 35 rules in 126,936 checks at the 30 s tick; 835 changes of network. At a 1 s tick, accepted checks timed out in 2 of 4 runs with stalls, and in the one run before those fixes. |
 
-The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test. Those of 1141 to 1146 have had no new tester.
+The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test.
 
 ## Leads
 
 - Confirmed: a gzip cut between members, a mismatched feed state, bug 401 with other keys, the clock step, the read-only disk and odd Safe Browsing values. The navigation flood gave bug 734, and other leads bugs 901 to 905, 921 and 922.
 - Not reproduced: lost slots in a rolling restart (60,575 of 60,575 on time).
 - At a round trip of 900 ms the checks at an agent's start are refused, after the documented 2.8 s. One caller's lookup ends all local answers from a retired prefilter, which is the cost of bug 202.
-- Seen once or only read: a second run of "Sign the first version" empties `first.seed`; `URL,SOCIAL_ENGINEERING` in a plain list stays unlisted; one revoked key request blocks `init sign`;
+- Seen once or only read: `URL,SOCIAL_ENGINEERING` in a plain list stays unlisted; one revoked key request blocks `init sign`;
   a listed download that is resumed after a restart of the browser may stay; an agent without links is never told of a change of network.
-- Only read: concurrent `init push --seed` reports a running node; `init revoke --host` fails for a host without a delegation; a second theft that revokes no new key keeps a pending one;
+- Only read: concurrent `init push --seed` reports a running node; 
   a restore in which one operator saves the jump and the other adopts a survivor's history; a restart of the extension's service worker relates all tabs.
+- Not tried: an abandoned `g2` directory may keep changes from `g3`; systemd may create `/var/lib/blindlist/g1` as root; `allow` ignores a failed poll; prefilter ranges before a jump never merge;
+  a stream once sent three 50 ms ticks together; "Save page" may report another size than its file has; the Safe Browsing endpoint once closed a connection on saturated CPUs.
 - Untested: the hourly rekey, an operator that forges protocol messages, and real systemd and SSH.
 
 Once, three scenarios of the stores timed out in `publish` together, on a saturated machine that was also compiling. All three ended within 4 ms of each other, which suggests a stalled disk.

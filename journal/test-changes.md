@@ -252,3 +252,19 @@ Independent testers of the fixes after 918f9d9 read these changes:
 | The model of `entry_model.rs` keeps a removal through a repeated rollback (bug 1067) | As strict, but its cases never reach the new rule. Only the scenario tests that fix |
 | `plain_download_races_verdict` runs its three sweeps side by side | As strict: the same 90 trials and assertions |
 | `stream_responses_burst` takes a new stream's tick size from the agent's other links | A first form did so for every link, which could be weaker. It now has the reader's form, which keeps every earlier verdict |
+
+An independent reader compared the tests of 865e882 with those of 77993e1. None was weaker than at a0def54. `old_disks.rs` and `restores.rs` were weaker than at 77993e1 while the jump at a cold start was undone.
+
+Independent testers of the fixes after 865e882 read these changes:
+
+| Change | Verdict |
+|---|---|
+| `entry_model.rs` models the guard on a reset, and `repeated_command_reaches_the_generation_that_missed_it` removes its feed later | As strict |
+| `replaced_publisher_host_lacks_next_site` and `early_export_skips_forwarding` accepted any failure | Weak. They now require the message |
+| `stolen_pending_key_of_other_generation` rotates if the signature is refused | As strict. It still fails on 865e882 |
+| Five tests of the stores compare parents, since a cold start jumps | As strict, except for the next row |
+| `expired_version_stays_expired_when_restarted_stores_save_its_successor` and `expired_version_returns` now meet a jump | **Weaker**: they no longer reached the checks of the parent. **Restored** by further cases that restart one operator |
+| The fuzz recording's second version jumps | **Weaker**: it had no consecutive successor. **Restored** by a third version |
+| The extension's tests have timeouts, and repeat a request to close a tab; `replaced_file_is_deleted` has a file of equal size | As strict or stricter |
+| The tests of stored directories expect the client file's first, and that of bug 412 counts distinct sequence numbers | As strict or stricter |
+| The new tests of bugs 905, 843 and 612 | Weak, and not yet improved: the first compares no request counts, the second would pass if every later caller were refused, and the third rests on one seed |
