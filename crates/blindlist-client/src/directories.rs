@@ -4,7 +4,7 @@
 //! that its own operator offers lasts only as long as the links, and one that the other operator names is kept.
 //!
 //! Even a kept directory shows when the device was last online. So new links start from the configured one, and fetch a
-//! newer one again. They fall back to the kept one only while its operator has no session and the other supplies none.
+//! newer one again. They fall back to the kept one only while its operator lists no version and the other supplies none.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -80,9 +80,15 @@ impl DirectoryTracker {
         self.offer.get_name().is_some() || self.confirmation.as_ref().is_some_and(|pending| pending.expected.is_some())
     }
 
-    /// Gives `link` the kept directory if it has no session, and the other operator is not being asked for a directory.
+    /// Returns whether `link` lists no version at or after `fallback_time`. A retired frontend may still give it a session.
+    fn is_link_overdue(&self, now: Time, link: &OperatorLink) -> bool {
+        now >= self.fallback_time && link.get_newest_listed_number().is_none()
+    }
+
+    /// Gives `link` the kept directory if it is overdue, and no pending confirmation can supply one that is as new.
     pub fn check_fallback(&mut self, now: Time, link: &mut OperatorLink) {
-        if now >= self.fallback_time && !link.has_session() && self.confirmation.is_none() {
+        let is_outdated = |pending: &Confirmation| pending.expected.is_some_and(|id| id.serial < self.kept.serial);
+        if self.is_link_overdue(now, link) && self.confirmation.as_deref().is_none_or(is_outdated) {
             self.add_confirmed(Arc::clone(&self.kept), link);
         }
     }
@@ -122,9 +128,9 @@ impl DirectoryTracker {
         let offered_name = link.find_newer_directory().map(ObjectName::Directory);
         self.offer.set_target(offered_name.zip(Some(Directory::MAX_SIZE)));
         self.has_had_session |= link.has_session();
+        let has_owner_failed = link.is_silent() || !self.has_had_session || self.is_link_overdue(now, link);
         let expired = self.confirmation.take_if(|confirmation| {
-            now >= confirmation.deadline
-                || confirmation.source == self.operator && (link.is_silent() || !self.has_had_session)
+            now >= confirmation.deadline || confirmation.source == self.operator && has_owner_failed
         });
         if let Some(expired) = expired.filter(|expired| expired.source == self.operator) {
             // Otherwise the operator could mark a device by withholding its directory.
