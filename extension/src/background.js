@@ -4,7 +4,7 @@ import { BROWSER_CALLER, fetchStatus, statusListeners } from "./agent.js";
 import { addReport, getReportKey, retainPage, takeDownloadSources } from "./download-source.js";
 import { hasRecentExternalDocument, pollExternalDocuments } from "./external-documents.js";
 import { canDelete, loadPendingDownloads } from "./downloads.js";
-import { findInitiators, mergeCandidates, selectReferrer } from "./initiator.js";
+import { findCreators, findInitiators, mergeCandidates, selectReferrer } from "./initiator.js";
 import { describeProtection } from "./protection.js";
 import { RedirectChain, findChain, isCheckable, isSameUrl } from "./redirect-chain.js";
 import { Tab, getOrigin } from "./tab.js";
@@ -46,7 +46,8 @@ function listRelatedPages(tab) {
 function findInitiatorChecks(tab, url, origin = getOrigin(url)) {
   const page = tab.getDownloadSource();
   const isByOwnLink = origin === tab.origin && isSameUrl(tab.linkUrl, getReportKey(url));
-  return isByOwnLink ? page.candidates : mergeCandidates(findInitiators(page, origin, listRelatedPages(tab)));
+  const findPages = url.startsWith("blob:") ? findCreators : findInitiators;
+  return isByOwnLink ? page.candidates : mergeCandidates(findPages(page, origin, listRelatedPages(tab)));
 }
 
 /** @param {Tab} tab @param {string} url */
@@ -97,7 +98,19 @@ function setEmptyDocumentOrigin(tab, origin) {
   tab.origin = origin;
   tab.previousPage = undefined;
   if (tab.activeWarning || !previousPage) return;
-  tab.setOpenerChecks(mergeCandidates(findInitiators(previousPage, origin, listRelatedPages(tab))));
+  tab.setOpenerChecks(mergeCandidates(findCreators(previousPage, origin, listRelatedPages(tab))));
+}
+
+/** Ends the opener relations of `tab`. If its new document still has `window.opener`, it reports that. @param {Tab} tab @param {string | undefined} previousOrigin */
+function disconnectTab(tab, previousOrigin) {
+  // The user's cross-site navigation starts a new browsing context group. Hosts of one site share their last two labels.
+  const [previousSite, site] = [previousOrigin, tab.origin].map(
+    (origin) => origin?.match(/^https?:.*?([^./]+\.[^.:]+)(:\d+)?$/)?.[1],
+  );
+  if (previousSite && site && previousSite !== site) tab.contextGroupId = crypto.randomUUID();
+  tab.hasOpenerReference = false;
+  tab.ancestorIds.clear();
+  tabs.forEach((other) => other.ancestorIds.delete(tab.id));
 }
 
 /** A separate warning outlasts its page, since a tab that was opened for a download closes by itself. @param {number} tabId */
@@ -157,6 +170,7 @@ chrome.webNavigation.onCreatedNavigationTarget.addListener(({ tabId, sourceTabId
 chrome.runtime.onConnect.addListener(({ name: url, sender: { tab, frameId, origin = "null" } = {} }) => {
   if (tab?.id === undefined) return;
   if (url === "about:blank" && frameId === 0) setEmptyDocumentOrigin(getTab(tab.id), origin);
+  else if (url === "#name") getTab(tab.id).hasName = true;
   else if (url === "#opener") getTab(tab.id).hasOpenerReference = true;
   else if (url.startsWith("#link ")) getTab(tab.id).linkUrl = getReportKey(url.slice("#link ".length));
   else if (url) addReport(getTab(tab.id), url);
@@ -244,6 +258,9 @@ chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url, transitionT
   tab.isInitial &&= isEmpty && !tab.hasCommitted;
   const needsCreator = isEmpty && !tab.isInitial && (hasPageTransition || mayBeByPage);
   tab.previousPage = needsCreator ? tab.getDownloadSource() : undefined;
+  // A history entry returns to its earlier browsing context group.
+  if (transitionQualifiers.includes("forward_back")) tab.contextGroupId = undefined;
+  const previousOrigin = tab.origin;
   if (!tab.isInitial) tab.origin = isEmpty ? undefined : getOrigin(url);
   tab.linkUrl = undefined;
   tab.hasCommitted = true;
@@ -267,7 +284,10 @@ chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url, transitionT
   chain.candidates = [[]];
   const isByUser = chain.requestId ? chain.caller === BROWSER_CALLER : !hasPageTransition;
   const isLast = (/** @type {UrlCheck} */ check) => Number(isSameUrl(check.url, url));
-  if (startedChain && isByUser && !mayBeByPage) tab.startEpoch(chain.earlierCheckCount);
+  if (startedChain && isByUser && !mayBeByPage) {
+    tab.startEpoch(chain.earlierCheckCount);
+    disconnectTab(tab, previousOrigin);
+  }
   if (/^https?:/.test(url) && !chain.isSubmission) tab.committedUrl = url;
   tab.isPdf = chain.isPdf;
   tab.setPageChecks(isCheckable(url) ? chain.checks.toSorted((a, b) => isLast(a) - isLast(b)) : []);

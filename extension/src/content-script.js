@@ -35,6 +35,12 @@ navigation.addEventListener("navigate", ({ isTrusted, downloadRequest, destinati
 });
 // No event tells a `noopener` tab from one that its opener can navigate.
 if (window === top && opener) reportDownload("#opener");
+// Every connected page can target an empty window that has a name. A script can set the name at any time.
+if (window === top && location.protocol === "about:") {
+  const reportName = () => window.name && reportDownload("#name");
+  reportName();
+  addEventListener("beforeunload", reportName, { capture: true });
+}
 // A document with an opaque origin and an initial `about:blank` get no `navigate` event.
 if (!navigation.currentEntry) {
   reportDownload("");

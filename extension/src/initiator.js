@@ -1,6 +1,8 @@
 // Finds the pages that can have started a navigation. The browser names only the initiator's origin.
 
+import { canDelete } from "./downloads.js";
 import { isSameUrl } from "./redirect-chain.js";
+import { Tab } from "./tab.js";
 
 /** Pages that create each other's documents in turn would multiply their candidates without end. */
 const MAX_CANDIDATE_COUNT = 64;
@@ -17,21 +19,46 @@ export function mergeCandidates(sources) {
 }
 
 /**
+ * Returns the frames of `owner` that have the origin of `page`. Their URLs have no checks, so that of the origin applies.
+ * @param {DownloadSource} owner @param {DownloadSource} page @returns {DownloadSource}
+ */
+function getFrameSource(owner, { candidates, origin = "" }) {
+  const pageCheck = candidates.flat().findLast(canDelete);
+  return { ...owner, candidates: [pageCheck ? [Tab.checkOrigin(pageCheck, origin)] : []] };
+}
+
+/**
  * Returns every page with `origin` that can have navigated the tab of `page`.
  * @param {DownloadSource} page The page that was open in that tab. @param {string} origin @param {DownloadSource[]} relatedPages
  */
 export function findInitiators(page, origin, relatedPages) {
   const hasOrigin = (/** @type {DownloadSource} */ other) =>
     other.origin === origin || other.unreportedOrigins.has(origin);
-  // The first navigation of a tab is its opener's, whose checks the initial document has.
-  if (page.isInitial && hasOrigin(page)) return [page];
+  // Unless the window has a name, its first navigation is its opener's, whose checks the initial document has.
+  if (page.isInitial && !(page.tab.hasName && page.tab.hasCommitted) && hasOrigin(page)) return [page];
   const pages = [page, ...relatedPages].filter(hasOrigin);
   const connectedPages = pages.filter(({ tab }) => tab.isConnected(page.tab));
+  if (page.origin === origin && /^https?:/.test(origin))
+    return connectedPages.map((other) => (other.origin === origin ? other : getFrameSource(other, page)));
   // Another tab's frame can navigate only a tab that has its origin, or whose opener has.
   const isFrameOrigin = !page.tab.isOpenedByFrame && connectedPages.every((other) => other.origin !== origin);
   if (isFrameOrigin && hasOrigin(page)) return [page];
   // A document without a content script reports no opener.
   return connectedPages.length > 0 ? connectedPages : pages;
+}
+
+/**
+ * Returns every page with `origin` that can have created the document which replaces `page`.
+ * @param {DownloadSource} page @param {string} origin @param {DownloadSource[]} relatedPages
+ */
+export function findCreators(page, origin, relatedPages) {
+  const initiators = findInitiators(page, origin, relatedPages);
+  // An ancestor that has cleared `window.opener` looks like one that has used `noopener`, but keeps the window.
+  const ancestors = relatedPages.filter((other) => other.origin === origin && page.tab.ancestorIds.has(other.tab.id));
+  if (ancestors.length === 0 || initiators.length === 0) return initiators;
+  // A superset of another candidate adds warnings, and neither causes nor prevents a deletion.
+  const checks = new Set([initiators[0], ...ancestors].flatMap(({ candidates }) => candidates.flat()));
+  return [...initiators, { ...page, candidates: [[...checks]] }];
 }
 
 /**

@@ -58,6 +58,12 @@ export class Tab {
   #opener;
   /** Whether a document has had `window.opener`, which a `noopener` link does not set. */
   hasOpenerReference = false;
+  /** @type {Set<number>} The opener and its openers, whose pages can hold this window even without `window.opener`. */
+  ancestorIds = new Set();
+  /** @type {string | undefined} Differs between tabs whose browsing context groups differ. Undefined if it is unknown. */
+  contextGroupId = "initial";
+  /** Whether an empty document has had a `window.name`. */
+  hasName = false;
   isOpenedByFrame = false;
   /** @type {Set<string>} The origins from which the page can start a download that no event or content script reports. */
   unreportedOrigins = new Set();
@@ -191,6 +197,8 @@ export class Tab {
   setOpener(opener) {
     this.groupId = opener.groupId;
     this.#opener = opener;
+    this.contextGroupId = opener.contextGroupId;
+    this.ancestorIds = new Set(opener.ancestorIds).add(opener.id);
     const { candidates } = opener.getDownloadSource();
     this.isInitial = this.pageChecks.length === 0;
     this.origin ??= opener.origin;
@@ -203,6 +211,7 @@ export class Tab {
 
   /** Returns whether `window.opener` links this tab to `other`, so that their pages can reach each other. @param {Tab} other */
   isConnected(other) {
+    if (this.contextGroupId && other.contextGroupId && this.contextGroupId !== other.contextGroupId) return false;
     const roots = [this.#findRootOpener(), other.#findRootOpener()];
     // A root with a reference has an unknown opener, as after a restart of the service worker.
     return roots[0] === roots[1] || roots.some((root) => root.hasOpenerReference);
@@ -258,6 +267,23 @@ export class Tab {
     const ownChecks = this.pageChecks.filter(({ isInherited }) => !isInherited);
     const candidates = this.creators.map((checks) => [...checks, ...ownChecks]);
     return { tab: this, candidates, origin, isInitial, unreportedOrigins };
+  }
+
+  /**
+   * Checks the root URL of `origin`, which is listed only if all its URLs are. That verdict opens no warning here.
+   * Its expressions are among those of `pageCheck`, with whose lookup it shares a caller.
+   * @param {UrlCheck} pageCheck @param {string} origin
+   */
+  static checkOrigin(pageCheck, origin) {
+    const url = `${origin}/`;
+    if (pageCheck.url === url) return pageCheck;
+    if (pageCheck.originCheck?.url === url) return pageCheck.originCheck;
+    /** @type {UrlCheck} */
+    const check = { ...pageCheck, url, verdict: undefined, downloads: [], openedTabs: [] };
+    const setVerdict = (/** @type {Verdict} */ verdict) =>
+      check.tab.#updateDownloads(Object.assign(check, { verdict }));
+    void checkUrl(url, check.caller, setVerdict).then(setVerdict);
+    return (pageCheck.originCheck = check);
   }
 
   /** Records a new frame or window. Its initial empty document has its creator's origin, and no content script. */

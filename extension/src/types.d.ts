@@ -49,6 +49,8 @@ interface CheckedNavigation {
 
 /** A check with what depends on its verdict. */
 interface UrlCheck extends CheckedNavigation {
+  /** See `Tab.checkOrigin`. */
+  originCheck?: UrlCheck;
   tab: import("./tab.js").Tab;
   /** The position among the checks of `tab`. */
   index: number;

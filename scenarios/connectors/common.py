@@ -9,6 +9,7 @@ import itertools
 import json
 import os
 import queue
+import signal
 import subprocess
 import sys
 import tempfile
@@ -292,3 +293,65 @@ def create_standard_response(host, path):
         return 302, {"location": path.split("?to=", 1)[1]}, ""
     if path.endswith(".txt"):
         return 200, {"content-disposition": "attachment", "content-type": "text/plain"}, "payload"
+
+
+class DelayedVerdictTest:
+    """A browser whose agent is stopped until `wait_for_verdict`, so that every page runs before its verdict."""
+
+    def __init__(self, directory, entries):
+        cluster = Cluster(directory, entries)
+        PageServer(create_standard_response)
+        self.browser = Browser(directory, cluster)
+        nodes = json.loads(cluster.run_command("cluster", "status", "--json").stdout)["nodes"]
+        self.agent_pid = next(node["pid"] for node in nodes if node["name"] == "agent")
+        os.kill(self.agent_pid, signal.SIGSTOP)
+
+    def run_script(self, tab_id, script):
+        return self.browser.evaluate_script(tab_id, script, has_gesture=True)
+
+    def find_tabs(self, url):
+        return [tab_id for tab_id, text in self.browser.describe_tabs().items() if text.startswith(url)]
+
+    def wait_for_tab(self, url):
+        tab_ids = wait_until(lambda: self.find_tabs(url), 15)
+        assert tab_ids, f"no tab has {url}"
+        script = f"location.href.startsWith('{url}') && document.readyState == 'complete'"
+        assert wait_until(lambda: self.browser.evaluate_script(tab_ids[0], script), 15), f"{url} did not load"
+        return tab_ids[0]
+
+    def open_page(self, url):
+        self.browser.open_tab(url)
+        return self.wait_for_tab(url)
+
+    def open_window(self, opener_tab_id, url):
+        self.run_script(opener_tab_id, f"void open('{url}')")
+        return self.wait_for_tab(url)
+
+    def open_empty_window(self, opener_tab_id, name, is_named_later=False):
+        def list_tab_ids():
+            return {target["targetId"] for target in self.browser.list_targets() if target["type"] == "page"}
+
+        earlier_ids = list_tab_ids()
+        self.run_script(opener_tab_id, f"void open('', '{'' if is_named_later else name}')")
+        tab_ids = wait_until(lambda: list_tab_ids() - earlier_ids, 15)
+        assert tab_ids, "no window was opened"
+        assert self.run_script(tab_ids.pop(), f"window.name = '{name}'") == name
+
+    def add_frame(self, tab_id, url):
+        frame = f"Object.assign(document.createElement('iframe'), {{src: '{url}', onload}})"
+        self.run_script(tab_id, f"new Promise((onload) => document.body.append({frame})).then(() => {{}})")
+
+    def list_downloads(self):
+        return os.listdir(self.browser.download_directory)
+
+    def wait_for_download(self, name):
+        assert wait_until(lambda: self.list_downloads() == [name], 15), f"{name} was not downloaded"
+
+    def wait_for_verdict(self):
+        assert not self.browser.has_warning(), "a warning preceded the verdict"
+        os.kill(self.agent_pid, signal.SIGCONT)
+        assert wait_until(lambda: self.browser.has_warning("listed"), 30), "no warning"
+
+    def observe_loss(self, find_items):
+        """Returns whether the result of `find_items` becomes empty after the verdict. No event reports that it stays."""
+        return bool(wait_until(lambda: not find_items(), 8))
