@@ -43,7 +43,7 @@ The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester,
 - At a round trip of 900 ms the checks at an agent's start are refused, after the documented 2.8 s. One caller's lookup ends all local answers from a retired prefilter, which is the cost of bug 202.
 - Seen once or only read: `URL,SOCIAL_ENGINEERING` in a plain list stays unlisted; one revoked key request blocks `init sign`;
   a listed download that is resumed after a restart of the browser may stay; an agent without links is never told of a change of network.
-- Only read: concurrent `init push --seed` reports a running node; 
+- Only read: concurrent `init push --seed` reports a running node;
   a restore in which one operator saves the jump and the other adopts a survivor's history; a restart of the extension's service worker relates all tabs.
 - Not tried: an abandoned `g2` directory may keep changes from `g3`; systemd may create `/var/lib/blindlist/g1` as root; `allow` ignores a failed poll; prefilter ranges before a jump never merge;
   a stream once sent three 50 ms ticks together; "Save page" may report another size than its file has; the Safe Browsing endpoint once closed a connection on saturated CPUs.
