@@ -8,6 +8,7 @@ import { connect } from "node:net";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { text } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { safebrowsing } from "@googleapis/safebrowsing";
 import protobuf from "protobufjs";
@@ -319,6 +320,9 @@ describe("Safe Browsing API with one slot in each tick", () => {
   });
 
   it("answers more simultaneous requests than it has connections", async () => {
+    // The first request of the burst reuses this connection, which has been idle for long enough to be evicted.
+    await findClusterMatches(cluster, ["idle.test"]);
+    await sleep(700);
     const requests = Array.from({ length: 100 }, (_, index) => findClusterMatches(cluster, [`host${index}.test`]));
     assert.deepEqual(await Promise.all(requests), Array(100).fill({}));
   });

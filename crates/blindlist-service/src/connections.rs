@@ -63,11 +63,15 @@ pub(super) struct ConnectionTable<S> {
     capacity: usize,
     /// A connection that has been idle for a shorter time is not evicted.
     min_idle_time: Duration,
+    /// For how long the table must have been full before it evicts a connection that has carried a request.
+    pub(super) burst_time: Duration,
+    /// The first and the latest of the recent times at which a new connection has found the table full.
+    full_times: Option<(Instant, Instant)>,
 }
 
 impl<S: AsFd> ConnectionTable<S> {
     pub(super) fn new(capacity: usize, min_idle_time: Duration) -> Self {
-        Self { connections: Vec::new(), capacity, min_idle_time }
+        Self { connections: Vec::new(), capacity, min_idle_time, burst_time: Duration::ZERO, full_times: None }
     }
 
     /// Adds `connection` until its last reference is dropped. Returns false if the table is full and none can be evicted.
@@ -85,13 +89,17 @@ impl<S: AsFd> ConnectionTable<S> {
     }
 
     /// Shuts down the one of `candidates` that has been idle longest, and returns whether there was one.
-    fn evict_idle_connection(&self, candidates: &[Arc<Connection<S>>]) -> bool {
+    fn evict_idle_connection(&mut self, candidates: &[Arc<Connection<S>>]) -> bool {
+        let now = Instant::now();
+        let recent_times = self.full_times.filter(|&(_, latest)| now - latest <= self.burst_time);
+        let (first_time, _) = *self.full_times.insert((recent_times.map_or(now, |(first, _)| first), now));
+        let may_evict_used = now - first_time >= self.burst_time;
         let ranked = candidates.iter().filter_map(|candidate| {
             let activity = lock(&candidate.activity);
             let idle_time = activity.last_progress_time.elapsed();
             let is_unused = !activity.has_sent_request && idle_time >= FIRST_REQUEST_TIMEOUT;
             let is_idle = activity.active_request_count == 0 && idle_time >= self.min_idle_time;
-            is_idle.then_some(((is_unused, idle_time), candidate))
+            (is_idle && (may_evict_used || !activity.has_sent_request)).then_some(((is_unused, idle_time), candidate))
         });
         let Some((_, evicted)) = ranked.max_by_key(|&(rank, _)| rank) else { return false };
         lock(&evicted.activity).is_evicted = true;

@@ -31,8 +31,10 @@ pub async fn serve_http(
     min_idle_time: Duration,
     max_line_size: usize,
 ) -> io::Result<()> {
-    let listener =
-        BoundedListener { listener, table: ConnectionTable::new(MAX_CONNECTIONS, min_idle_time), max_line_size };
+    let mut table = ConnectionTable::new(MAX_CONNECTIONS, min_idle_time);
+    // A client's burst of new connections can precede its requests on kept-alive ones.
+    table.burst_time = min_idle_time;
+    let listener = BoundedListener { listener, table, max_line_size };
     let router = router.layer(middleware::from_fn(track_request));
     axum::serve(listener, router.into_make_service_with_connect_info::<HttpConnection>()).await
 }
