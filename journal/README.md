@@ -389,6 +389,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1300: each operator can end with another history if the signers of a jump restart (open)](bug-1300-restarted-signers-split-history.md)
 - [Bug 1340: a listed page kept the download of an empty document in its own tab](bug-1340-empty-document-keeps-download.md)
 - [Bug 1341: the extension's test suite could hang](bug-1341-extension-suite-hangs.md)
+- [Bug 1342: a burst of Safe Browsing requests lost the one on a kept-alive connection](bug-1342-burst-evicts-kept-alive-connection.md)
 - [Bug 1360: a client was refused because its address had the hash of a misbehaving one](bug-1360-address-hash-collision.md)
 - [Bug 1400: `false positive (not phishing)` cancelled no listing](bug-1400-reasoned-withdrawal-cancels-no-row.md)
 - [Bug 1401: the category `removed: false positive` was listed](bug-1401-removal-as-false-positive-is-listed.md)
@@ -406,5 +407,17 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1441: a cold start deleted the deltas for clients of 0.2.0](bug-1441-cold-start-removes-legacy-deltas.md)
 - [Bug 1442: after a cold start, lookups wait for a large update that was queued](bug-1442-cold-start-waits-for-large-update.md)
 - [Bug 1443: one old disk stopped all stores after a restart during a restore](bug-1443-old-disk-blocks-interrupted-restore.md)
+- [Bug 1460: a listed host's download stayed if a connected page had a frame of that host](bug-1460-opener-frame-keeps-download.md)
+- [Bug 1461: an unlisted page's file was deleted if it targeted a listed page's empty window](bug-1461-named-empty-window-download.md)
+- [Bug 1462: a former opener stayed a candidate after the user had typed another address](bug-1462-former-opener-stays-candidate.md)
+- [Bug 1463: a listed page's frame got an unlisted host's own document replaced](bug-1463-listed-page-frame-replaces-document.md)
+- [Bug 1464: a listed page's document got no warning in a window without an opener reference](bug-1464-blob-in-reachable-window.md)
 - [Bug 1480: new links left the prefilter's version, and then depended on a current mirror](bug-1480-new-links-abandon-prefilter-version.md)
 - [Bug 1481: with an old client file, each start refuses checks for 3 s](bug-1481-old-client-file-refuses-checks.md)
+- [Bug 1482: one retired frontend kept new links from the stored directory](bug-1482-retired-frontend-holds-new-links.md)
+- [Bug 1500: a recreated generation was seeded from the export of its abandoned first attempt](bug-1500-abandoned-export-seeds-generation.md)
+- [Bug 1501: `cleared (no malware only phishing)` cancelled a listing](bug-1501-threat-after-negation.md)
+- [Bug 1502: a renamed host that had rotated its keys kept those of another generation](bug-1502-renamed-rotated-host.md)
+- [Bug 1503: a key that a wrong clock took for expired was never revoked](bug-1503-wrong-clock-hides-key.md)
+- [Bug 1504: another site's damaged ledger stopped the push of a revocation](bug-1504-damaged-ledger-blocks-revocation.md)
+- [Bug 1505: a bulk import with consecutive Unix times turns a file's times into dates](bug-1505-bulk-import-times.md)

@@ -6,8 +6,8 @@
 
 **Cause.** `init seed` tested only that the marker exists, which an export writes before it can fail.
 
-**Fix.** `init seed` tests the export itself. Its feed state must name the new generation, or the marker must have its digest, which an export writes after the feed state.
+**Fix.** `init seed` tests the export itself. The marker must have its digest, which an export writes after the feed state.
 
-**Test.** `seed_needs_an_export_that_names_its_generation_or_has_found_its_site`.
+**Test.** `seed_needs_an_export_that_has_found_its_site`.
 
-**Cost.** Of several exports with `--version` whose state does not name the generation, only the last can seed it.
+**Cost.** Of several exports, only the last can seed the generation.

@@ -6,8 +6,8 @@
 
 **Cause.** The fix of [bug 1225](bug-1225-early-export-skips-forwarding.md) required a marker, which was on the host of the standby.
 
-**Fix.** That of [bug 1404](bug-1404-failed-export-admits-early-export.md): a feed state that names the new generation needs no marker.
+**Fix.** The refusal and the runbook say to copy the marker with the feed state. Accepting any feed state that names the generation caused [bug 1500](bug-1500-abandoned-export-seeds-generation.md).
 
-**Test.** `seed_needs_an_export_that_names_its_generation_or_has_found_its_site`.
+**Test.** `seed_needs_an_export_that_has_found_its_site`.
 
-**Cost.** An export with `--version` whose state does not name it still seeds only on its own host.
+**Cost.** One more file to copy.

@@ -58,11 +58,6 @@ pub(crate) fn is_reserved_key(key: &MetadataKey) -> bool {
     *key >= ReservedKey::Feeds.to_bytes()
 }
 
-/// Returns the generation that the list with `metadata` has been exported to.
-pub fn read_next_generation(metadata: &Metadata) -> Result<Option<u32>, SourceError> {
-    ReservedKey::NextGeneration.read_value(metadata)
-}
-
 /// Identifies the file that a feed was last imported from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FileVersion {
@@ -226,7 +221,7 @@ impl Catalog {
             held: ReservedKey::Held.read_value(metadata)?,
             requested_expressions: ReservedKey::RequestedExpressions.read_value(metadata)?,
             last_replacement: ReservedKey::LastReplacement.read_value(metadata)?,
-            next_generation: read_next_generation(metadata)?,
+            next_generation: ReservedKey::NextGeneration.read_value(metadata)?,
         })
     }
 

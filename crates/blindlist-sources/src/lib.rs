@@ -29,7 +29,7 @@ mod state;
 use blindlist_feed::{Location, SkipReason, parse_location};
 
 pub use allowlist::{Exclusion, list_exempt_hashes};
-pub use catalog::{HeldEntry, HoldCause, read_next_generation};
+pub use catalog::{HeldEntry, HoldCause};
 pub use editor::{EditContext, Failure, ListEditor, Planner, PublishReport, Query, VersionWriter};
 pub use entry::Override;
 pub use feed_files::FeedDirectory;

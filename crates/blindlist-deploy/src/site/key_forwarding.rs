@@ -29,7 +29,6 @@ impl Site {
     /// Adopts the party's statement from the site of another generation, if that is newer.
     pub fn adopt_key_statement(&self, party: Party) -> Result<(), ApiError> {
         for (other, statement) in self.list_other_sites(party)? {
-            self.adopt_ledger_revocations(&other)?;
             let present = self.read_key_statement(party)?;
             if statement.extends(&present) && statement.get_serial() > present.get_serial() {
                 let signed: Signed<KeyStatement> = read_toml(&other.get_key_statement_file(party))?;
@@ -49,13 +48,16 @@ impl Site {
         let (signed, text) = (read_toml(&path)?, read_text(&path)?);
         let results = self.list_other_sites(party)?.into_iter().map(|(other, present)| {
             let result = other.receive_key_statement(&present, &signed, &text);
-            result.and_then(|()| other.adopt_ledger_revocations(self)).map_err(|error| {
-                ApiError::InvalidRequest(format!(
-                    "the generation in {} may still accept revoked keys: {error}\n\
+            result
+                .and_then(|()| other.adopt_ledger_revocations(self))
+                .and_then(|()| self.adopt_ledger_revocations(&other))
+                .map_err(|error| {
+                    ApiError::InvalidRequest(format!(
+                        "the generation in {} may still accept revoked keys: {error}\n\
                      Repeat this command, or first remove that directory if its generation is retired.",
-                    other.directory.display()
-                ))
-            })
+                        other.directory.display()
+                    ))
+                })
         });
         Vec::from_iter(results).into_iter().collect::<Result<(), _>>()?;
         self.check_missing_sites(party)

@@ -173,9 +173,16 @@ impl<'a> KeyLedger<'a> {
         entries.skip_while(|entry| is_other_key(entry)).any(is_other_key)
     }
 
-    /// Returns the names that the hosts of `keys` have had, and that no host of `plan` has now.
-    pub fn list_former_host_names(&self, plan: &SitePlan, keys: &BTreeSet<PublicKey>) -> Vec<String> {
-        let entries = self.file.delegated_keys.iter().filter(|entry| keys.contains(&entry.verifying_key));
+    /// Returns every key that has had a delegation, also if it is expired or revoked.
+    pub fn iter_keys(&self) -> impl Iterator<Item = &DelegatedKey> {
+        self.file.delegated_keys.iter()
+    }
+
+    /// Returns the other names under which the keys of `hosts` are recorded, and that no host of `plan` has now.
+    pub fn list_former_host_names(&self, plan: &SitePlan, hosts: &[String]) -> Vec<String> {
+        let host_entries = self.iter_keys().filter(|entry| hosts.contains(&entry.host));
+        let keys = BTreeSet::from_iter(host_entries.map(|entry| entry.verifying_key));
+        let entries = self.iter_keys().filter(|entry| keys.contains(&entry.verifying_key));
         entries.map(|entry| entry.host.clone()).filter(|host| !plan.file.hosts.contains_key(host)).collect()
     }
 

@@ -62,9 +62,7 @@ impl Site {
                 keys.insert(read_toml::<KeyRequest>(&path)?.verifying_key);
             }
         }
-        let is_on_host = |&(_, host): &(NodeId, &str)| hosts.iter().any(|name| name == host);
-        let host_keys = plan.iter_nodes().filter(is_on_host).filter_map(|(node, _)| self.read_delegated_key(node).ok());
-        hosts.extend(ledger.list_former_host_names(plan, &host_keys.collect()));
+        hosts.extend(ledger.list_former_host_names(plan, &hosts));
         let is_repeated = keys.iter().all(|key| ledger.is_revoked(key));
         let is_elsewhere =
             |entry: &&DelegatedKey| entry.generation != plan.spec.generation.number && hosts.contains(&entry.host);
@@ -75,7 +73,7 @@ impl Site {
                 entry.host, entry.generation
             )));
         }
-        let selected = ledger.iter_valid_keys(0).filter(|entry| {
+        let selected = ledger.iter_keys().filter(|entry| {
             entry.generation == plan.spec.generation.number && nodes.contains(&entry.node)
                 || hosts.contains(&entry.host)
         });

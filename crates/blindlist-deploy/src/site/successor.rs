@@ -131,8 +131,9 @@ impl Site {
             || fs::read(directory.join(EXPORT_MARKER_NAME)).is_ok_and(|bytes| bytes == digest.0);
         match (0..generation).rev().filter(|_| !is_marked).find(|&number| has_publisher(number)) {
             Some(number) => Err(ApiError::InvalidRequest(format!(
-                "the export was made before generation {number} had recorded generation {generation}, so it may lack \
-                 changes that were confirmed since; repeat `export --feed-state` on the host of the leading publisher"
+                "the export was made before generation {number} had recorded generation {generation}, or is not the \
+                 latest, so it may lack changes that were confirmed since; repeat `export --feed-state` on the host of \
+                 the leading publisher, and if that is a standby, copy its g{generation}/{EXPORT_MARKER_NAME} here"
             ))),
             None => Ok(()),
         }

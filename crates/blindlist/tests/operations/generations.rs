@@ -232,7 +232,7 @@ fn export_is_refused_if_the_host_of_a_standby_lacks_the_next_generation() {
 }
 
 #[test]
-fn seed_needs_an_export_that_names_its_generation_or_has_found_its_site() {
+fn seed_needs_an_export_that_has_found_its_site() {
     let rehearsal = Rehearsal::new("");
     let start_servers = ["Create the sites", "Sign the first version", "Start the servers"].map(get_commands).concat();
     rehearsal.run_script(&[SMALL_PLAN, &start_servers].concat()).expect_exit_code(0);
@@ -259,6 +259,8 @@ fn seed_needs_an_export_that_names_its_generation_or_has_found_its_site() {
     });
     run_export("recorded", "").expect_exit_code(0);
     // The export of a standby leaves its marker on another host.
-    rehearsal.run_script("rm publisher/g2/exported").expect_exit_code(0);
+    rehearsal.run_script("mv publisher/g2/exported .").expect_exit_code(0);
+    run_seed("recorded").expect_error("copy its g2/exported here");
+    rehearsal.run_script("mv exported publisher/g2").expect_exit_code(0);
     run_seed("recorded").expect_exit_code(0);
 }

@@ -12,7 +12,6 @@ use blindlist_deploy::site::{Site, has_first_version};
 use blindlist_protocol::{NodeId, NodeSecret};
 use blindlist_runtime::{FileDisk, OsRandom, read_clock};
 use blindlist_server::{Edit, FIRST_START_FILE_NAME, SEED_FILE_NAME, create_seed_file, verify_seed_file};
-use blindlist_sources::read_next_generation;
 use blindlist_table::{Change, Metadata, Record};
 use tempfile::NamedTempFile;
 
@@ -70,12 +69,8 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
     if let Some(path) = &arguments.feed_state {
         contents.metadata_changes =
             read_feed_state(path, summary).with_context(|| format!("cannot use {}", path.display()))?;
-        let (metadata, number) =
-            (Metadata::default().apply_changes(&contents.metadata_changes)?, trust.generation().number);
-        // From a version that names this generation on, every publisher forwards its changes.
-        if read_next_generation(&metadata)? != Some(number) {
-            site.check_export_marker(number, summary.compute_export_digest(metadata.compute_digest()))?;
-        }
+        let metadata = Metadata::default().apply_changes(&contents.metadata_changes)?;
+        site.check_export_marker(trust.generation().number, summary.compute_export_digest(metadata.compute_digest()))?;
     }
     // Versions may have followed an earlier seed file, and their numbers must not name this list.
     let (generation, is_first_seed) = (trust.generation(), site.is_new_generation());
