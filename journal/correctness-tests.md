@@ -33,6 +33,7 @@ Each tester ran the real programs as separate processes. The finds have their ow
 | Fixes of 889, 1022, 1108 and 785 | c5ddd89 | 1440 to 1443 | 129 cold starts with faults; 65 restores with returning disks; upgrades from a0def54 and 0.2.0 |
 | Fixes of the extension | c5ddd89 | 1460 to 1464 | 15 kinds of listed download were deleted, and ten unlisted ones stayed |
 | Fixes of the client, with a checked record of requests | bd2c9ea | 1480 to 1482 | All 35 rules in 126,936 checks at the 30 s tick; 835 changes of network. At a 1 s tick, accepted checks timed out in 2 of 4 runs with stalls, and in the one run before those fixes. |
+| Fixes of 1400 to 1443 | b7383e3 | 1500 to 1505 | Four further cold starts without a mirror; 31,527 checks through 26 faults and restores. It only read the fixes of 1421, 1423 and 1441. |
 
 The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test.
 
@@ -46,7 +47,7 @@ The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester,
 - Only read: concurrent `init push --seed` reports a running node;
   a restore in which one operator saves the jump and the other adopts a survivor's history; a restart of the extension's service worker relates all tabs.
 - Not tried: an abandoned `g2` directory may keep changes from `g3`; systemd may create `/var/lib/blindlist/g1` as root; `allow` ignores a failed poll; prefilter ranges before a jump never merge;
-  a stream once sent three 50 ms ticks together; "Save page" may report another size than its file has; the Safe Browsing endpoint once closed a connection on saturated CPUs.
+  `safe: no (phishing)` may refuse a feed; a recreated generation may repeat the numbers of its abandoned attempt; a stream once sent three 50 ms ticks together; "Save page" may report another size than its file has; the Safe Browsing endpoint once closed a connection on saturated CPUs.
 - Untested: the hourly rekey, an operator that forges protocol messages, and real systemd and SSH.
 
 Once, three scenarios of the stores timed out in `publish` together, on a saturated machine that was also compiling. All three ended within 4 ms of each other, which suggests a stalled disk.

@@ -268,3 +268,4 @@ Independent testers of the fixes after 865e882 read these changes:
 | The extension's tests have timeouts, and repeat a request to close a tab; `replaced_file_is_deleted` has a file of equal size | As strict or stricter |
 | The tests of stored directories expect the client file's first, and that of bug 412 counts distinct sequence numbers | As strict or stricter |
 | The new tests of bugs 905, 843 and 612 | Weak, and not yet improved: the first compares no request counts, the second would pass if every later caller were refused, and the third rests on one seed |
+| `upgrade_outdates_complete_download` is an expected failure again | The fix of bug 1084 is undone. Its case without additions has no scenario of its own |
