@@ -421,3 +421,11 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1503: a key that a wrong clock took for expired was never revoked](bug-1503-wrong-clock-hides-key.md)
 - [Bug 1504: another site's damaged ledger stopped the push of a revocation](bug-1504-damaged-ledger-blocks-revocation.md)
 - [Bug 1505: a bulk import with consecutive Unix times turns a file's times into dates](bug-1505-bulk-import-times.md)
+- [Bug 1520: an unlisted page's file was deleted after the user had typed into a third tab](bug-1520-middle-tab-disconnects-windows.md)
+- [Bug 1521: a file stayed although every open page was listed](bug-1521-listed-page-frame-keeps-download.md)
+- [Bug 1522: `cleared (no malware except phishing)` cancelled a listing](bug-1522-threat-after-other-conjunction.md)
+- [Bug 1523: `init revoke --host` can also revoke the machine that this host has replaced](bug-1523-revocation-hits-former-machine.md)
+- [Bug 1524: a new Safe Browsing connection was evicted before idle ones](bug-1524-new-connection-evicted-first.md)
+- [Bug 1525: a host that was renamed twice keeps its keys of another generation](bug-1525-twice-renamed-host.md)
+- [Bug 1526: a `blob:` document gets the warning of a page that its opener has gone to](bug-1526-later-opener-page-replaces-document.md)
+- [Bug 1527: a window that is named after `document.write` can lose an unlisted page's file](bug-1527-written-window-hides-name.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [bug 1400](bug-1400-reasoned-withdrawal-cancels-no-row.md) let a negation cover the rest of its clause.
 
-**Fix.** A word such as `only`, `still` or `and` ends a negation, as a comma does.
+**Fix.** That of [bug 1522](bug-1522-threat-after-other-conjunction.md). A first form ended a negation at six conjunctions.
 
 **Test.** The scenario `threat_after_negation_cancels_row`.
 

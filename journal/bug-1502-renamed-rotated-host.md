@@ -10,4 +10,4 @@
 
 **Test.** The scenario `renamed_rotated_host_keeps_stolen_key`.
 
-**Cost.** None.
+**Cost.** [Bug 1523](bug-1523-revocation-hits-former-machine.md).

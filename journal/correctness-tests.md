@@ -34,8 +34,9 @@ Each tester ran the real programs as separate processes. The finds have their ow
 | Fixes of the extension | c5ddd89 | 1460 to 1464 | 15 kinds of listed download were deleted, and ten unlisted ones stayed |
 | Fixes of the client, with a checked record of requests | bd2c9ea | 1480 to 1482 | All 35 rules in 126,936 checks at the 30 s tick; 835 changes of network. At a 1 s tick, accepted checks timed out in 2 of 4 runs with stalls, and in the one run before those fixes. |
 | Fixes of 1400 to 1443 | b7383e3 | 1500 to 1505 | Four further cold starts without a mirror; 31,527 checks through 26 faults and restores. It only read the fixes of 1421, 1423 and 1441. |
+| Fixes of 1342 and 1460 to 1504 | b77e469 | 1520 to 1527 | 12 agents beside retired frontends. It only read the fixes of 1500, 1503 and 1504, and did not test that of 1480. |
 
-The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test.
+The fixes of 1480, 1520 to 1522 and 1524 have had no new tester. The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test.
 
 ## Leads
 
@@ -57,6 +58,8 @@ A scenario also failed because `faketime` found the semaphore of another PID nam
 `known_14_join_storm` failed once, while other builds and tests ran on the machine: 86.5% of the joining clients were on time after 120 s, where it requires 98%. Its limits are unchanged.
 `shared_lookups_delay_requests` once reached its harness's timeout of 290 s: it analyzed its capture beside the running nodes, which have real-time priority. It now stops them first, and 16 concurrent runs took 63 to 68 s, where 10 had taken 138 to 173 s. Its measurement and limit are unchanged.
 The extension's tests hung once at `replaces a suspected page that it cannot pause`. [Bug 1341](bug-1341-extension-suite-hangs.md) has the probable cause.
+In one run beside other builds, at a load average of up to 120 on 32 CPUs, `.ci/checks/downloads` got its result before the prefilter had loaded, and `known_16_clients_start_during_outage` had late slots, with 87% on time.
+Each then passed three times, the second on CPUs of its own and with the same figures as 865e882.
 
 ## The testers' original scripts
 

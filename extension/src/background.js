@@ -108,6 +108,7 @@ function disconnectTab(tab, previousOrigin) {
     (origin) => origin?.match(/^https?:.*?([^./]+\.[^.:]+)(:\d+)?$/)?.[1],
   );
   if (previousSite && site && previousSite !== site) tab.contextGroupId = crypto.randomUUID();
+  tabs.forEach((other) => other.skipOpener(tab));
   tab.hasOpenerReference = false;
   tab.ancestorIds.clear();
   tabs.forEach((other) => other.ancestorIds.delete(tab.id));

@@ -20,18 +20,20 @@ export function mergeCandidates(sources) {
 
 /**
  * Returns the frames of `owner` that have the origin of `page`. Their URLs have no checks, so that of the origin applies.
- * @param {DownloadSource} owner @param {DownloadSource} page @returns {DownloadSource}
+ * @param {DownloadSource} owner @param {DownloadSource} page @param {boolean} includesOwner @returns {DownloadSource}
  */
-function getFrameSource(owner, { candidates, origin = "" }) {
+function getFrameSource(owner, { candidates, origin = "" }, includesOwner) {
   const pageCheck = candidates.flat().findLast(canDelete);
-  return { ...owner, candidates: [pageCheck ? [Tab.checkOrigin(pageCheck, origin)] : []] };
+  const originChecks = pageCheck ? [Tab.checkOrigin(pageCheck, origin)] : [];
+  const ownerCandidates = includesOwner ? owner.candidates : [[]];
+  return { ...owner, candidates: ownerCandidates.map((checks) => [...checks, ...originChecks]) };
 }
 
 /**
  * Returns every page with `origin` that can have navigated the tab of `page`.
  * @param {DownloadSource} page The page that was open in that tab. @param {string} origin @param {DownloadSource[]} relatedPages
  */
-export function findInitiators(page, origin, relatedPages) {
+export function findInitiators(page, origin, relatedPages, isRequest = true) {
   const hasOrigin = (/** @type {DownloadSource} */ other) =>
     other.origin === origin || other.unreportedOrigins.has(origin);
   // Unless the window has a name, its first navigation is its opener's, whose checks the initial document has.
@@ -39,7 +41,7 @@ export function findInitiators(page, origin, relatedPages) {
   const pages = [page, ...relatedPages].filter(hasOrigin);
   const connectedPages = pages.filter(({ tab }) => tab.isConnected(page.tab));
   if (page.origin === origin && /^https?:/.test(origin))
-    return connectedPages.map((other) => (other.origin === origin ? other : getFrameSource(other, page)));
+    return connectedPages.map((other) => (other.origin === origin ? other : getFrameSource(other, page, isRequest)));
   // Another tab's frame can navigate only a tab that has its origin, or whose opener has.
   const isFrameOrigin = !page.tab.isOpenedByFrame && connectedPages.every((other) => other.origin !== origin);
   if (isFrameOrigin && hasOrigin(page)) return [page];
@@ -52,7 +54,7 @@ export function findInitiators(page, origin, relatedPages) {
  * @param {DownloadSource} page @param {string} origin @param {DownloadSource[]} relatedPages
  */
 export function findCreators(page, origin, relatedPages) {
-  const initiators = findInitiators(page, origin, relatedPages);
+  const initiators = findInitiators(page, origin, relatedPages, false);
   // An ancestor that has cleared `window.opener` looks like one that has used `noopener`, but keeps the window.
   const ancestors = relatedPages.filter((other) => other.origin === origin && page.tab.ancestorIds.has(other.tab.id));
   if (ancestors.length === 0 || initiators.length === 0) return initiators;

@@ -217,6 +217,11 @@ export class Tab {
     return roots[0] === roots[1] || roots.some((root) => root.hasOpenerReference);
   }
 
+  /** Links this tab to the opener of `tab`, if `tab` has opened it and is losing its reference. @param {Tab} tab */
+  skipOpener(tab) {
+    if (this.#opener === tab && tab.hasOpenerReference) this.#opener = tab.#opener;
+  }
+
   #findRootOpener() {
     /** @type {Tab} */
     let tab = this;

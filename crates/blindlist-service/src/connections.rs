@@ -63,7 +63,7 @@ pub(super) struct ConnectionTable<S> {
     capacity: usize,
     /// A connection that has been idle for a shorter time is not evicted.
     min_idle_time: Duration,
-    /// For how long the table must have been full before it evicts a connection that has carried a request.
+    /// For how long the table must have been full before it evicts a connection within its first request's timeout, or after a request.
     pub(super) burst_time: Duration,
     /// The first and the latest of the recent times at which a new connection has found the table full.
     full_times: Option<(Instant, Instant)>,
@@ -99,7 +99,7 @@ impl<S: AsFd> ConnectionTable<S> {
             let idle_time = activity.last_progress_time.elapsed();
             let is_unused = !activity.has_sent_request && idle_time >= FIRST_REQUEST_TIMEOUT;
             let is_idle = activity.active_request_count == 0 && idle_time >= self.min_idle_time;
-            (is_idle && (may_evict_used || !activity.has_sent_request)).then_some(((is_unused, idle_time), candidate))
+            (is_idle && (may_evict_used || is_unused)).then_some(((is_unused, idle_time), candidate))
         });
         let Some((_, evicted)) = ranked.max_by_key(|&(rank, _)| rank) else { return false };
         lock(&evicted.activity).is_evicted = true;

@@ -300,17 +300,19 @@ fn is_negated_threat_name(remark: &str) -> bool {
 /// Returns whether `remark` may contradict its withdrawal, as `(no)`, `(not accepted)` or `(phishing again)` does.
 fn has_denial(remark: &str) -> bool {
     let remark = remark.to_ascii_lowercase().replace("false positive", "fp").replace("false alarm", "fp");
-    let clauses = list_clauses(&remark);
+    let clauses = list_clauses(&remark.replace(['–', '—'], ","));
     let is_false = |word: &str| parse_flag(word) == Some(false);
-    let ends_negation = |word: &String| matches!(word.as_str(), "and" | "but" | "just" | "only" | "still" | "yet");
+    let continues_negation =
+        |word: &str| NEGATIONS.contains(&word) || matches!(word, "longer" | "of" | "or") || is_threat_word(word);
     // Any other 0 is a count or a part of a time.
     let has_unset_flag = clauses.first().is_some_and(|words| words.iter().all(|word| is_false(word)))
         || clauses.concat().windows(2).any(|pair| Role::from_key(&pair[0]) == Role::PositiveFlag && is_false(&pair[1]));
     has_unset_flag
-        || clauses.iter().flat_map(|words| words.split(ends_negation)).any(|words| {
+        || clauses.iter().any(|words| {
             let index = words.iter().position(|word| NEGATIONS.contains(&word.as_str())).unwrap_or(words.len());
             words[..index].iter().any(|word| is_threat_word(word) || (is_false(word) && !word.starts_with('0')))
                 || words.get(index + 1..).is_some_and(|negated_words| !is_withdrawal_reason(negated_words))
+                || words[index..].windows(2).any(|pair| is_threat_word(&pair[1]) && !continues_negation(&pair[0]))
         })
 }
 
