@@ -6,8 +6,8 @@
 
 **Cause.** During the wait of [bug 1342](bug-1342-burst-evicts-kept-alive-connection.md), only connections without a request were candidates.
 
-**Fix.** Such a connection has its first request's timeout of 1 s during that wait.
+**Fix.** Such a connection is evicted early only after its first request's timeout, which that wait extends. Without the extension, the tester's script still failed.
 
-**Test.** The scenario `new_connection_evicted_before_idle_ones`.
+**Test.** `burst_evicts_the_longest_idle_connection_after_its_wait_and_no_new_one`.
 
 **Cost.** None.

@@ -97,7 +97,7 @@ impl<S: AsFd> ConnectionTable<S> {
         let ranked = candidates.iter().filter_map(|candidate| {
             let activity = lock(&candidate.activity);
             let idle_time = activity.last_progress_time.elapsed();
-            let is_unused = !activity.has_sent_request && idle_time >= FIRST_REQUEST_TIMEOUT;
+            let is_unused = !activity.has_sent_request && idle_time >= FIRST_REQUEST_TIMEOUT + self.burst_time;
             let is_idle = activity.active_request_count == 0 && idle_time >= self.min_idle_time;
             (is_idle && (may_evict_used || is_unused)).then_some(((is_unused, idle_time), candidate))
         });
@@ -114,6 +114,22 @@ mod tests {
     use std::os::unix::net::UnixStream;
 
     use super::*;
+
+    #[test]
+    fn burst_evicts_the_longest_idle_connection_after_its_wait_and_no_new_one() {
+        let (mut table, burst_time) = (ConnectionTable::new(2, Duration::ZERO), Duration::from_secs(20));
+        table.burst_time = burst_time;
+        let connections = [(); 3].map(|()| Connection::new(UnixStream::pair().unwrap().0));
+        assert!(connections[..2].iter().all(|connection| table.try_insert(connection)));
+        drop(connections[0].begin_request());
+        for (index, idle_seconds) in [(0, 4), (1, 2)] {
+            lock(&connections[index].activity).last_progress_time -= Duration::from_secs(idle_seconds);
+        }
+        assert!(!table.try_insert(&connections[2]));
+        table.full_times.as_mut().unwrap().0 -= burst_time;
+        assert!(table.try_insert(&connections[2]));
+        assert_eq!(connections.each_ref().map(|entry| lock(&entry.activity).is_evicted), [true, false, false]);
+    }
 
     #[test]
     fn unused_and_then_idle_connections_are_evicted_and_active_ones_never() {
