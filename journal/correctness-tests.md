@@ -60,6 +60,8 @@ A scenario also failed because `faketime` found the semaphore of another PID nam
 The extension's tests hung once at `replaces a suspected page that it cannot pause`. [Bug 1341](bug-1341-extension-suite-hangs.md) has the probable cause.
 In one run beside other builds, at a load average of up to 120 on 32 CPUs, `.ci/checks/downloads` got its result before the prefilter had loaded, and `known_16_clients_start_during_outage` had late slots, with 87% on time.
 Each then passed three times, the second on CPUs of its own and with the same figures as 865e882.
+`download_in_new_tab_has_no_warning` once failed in its harness, which removed a file that the extension had just deleted. The harness now tolerates that, and still reports the file.
+`every_slot_is_on_time_while_all_nodes_of_an_operator_restart` once missed 161 of 3,379 slots, all within 20 s in which the load generator's own links were up to 979 ms late. Steal time is suspected, but was not recorded. Its limits are unchanged.
 
 ## The testers' original scripts
 

@@ -17,4 +17,14 @@ The figures are the CPU seconds during `load`, in the order of the runs.
 
 The ranges overlap in every row. No run had a wrong answer, a refusal or a missed slot. The median wait for a listed URL was 5.0 to 5.2 s before, and 5.0 to 5.1 s after.
 
+A later comparison had three runs each:
+
+| Processes | a0def54 | 5c618b1 | Change of the median |
+|---|---|---|---|
+| Workers | 213.0, 226.9, 241.1 | 223.6, 218.4, 226.2 | -1% |
+| Frontends | 8.11, 8.65, 8.66 | 8.84, 8.57, 8.98 | +2% |
+| Clients | 21.5, 22.4, 23.3 | 24.5, 23.7, 24.9 | +9% |
+
+The clients' ranges do not overlap; their time includes the joins, which now fetch more. The median wait for a listed URL was 4.9 to 5.0 s before, and 5.0 to 5.3 s after. No run had a wrong answer, a refusal or a missed slot.
+
 This load is far below saturation, on a sixteenth of the planned list. The capacity at 16 million records was not measured again.
