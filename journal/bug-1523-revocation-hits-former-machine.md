@@ -6,6 +6,8 @@
 
 **Cause.** The ledger records a site's delegations under the present host name, so a move looks like the renaming of [bug 1502](bug-1502-renamed-rotated-host.md).
 
-**Open.** The command could spare names that another site still has, or ask for the former names. That is untried. The earlier fix stays, since a stolen key that stays valid is worse.
+**Fix.** The command reads the sites beside its own. A name that one of them gives to another address is another machine, and is not followed.
 
-**Test.** The scenario `revocation_hits_former_machine` is expected to fail.
+**Test.** The scenario `revocation_hits_former_machine`, and `revocation_of_a_former_machine_spares_the_one_that_the_other_generation_has_moved_to`.
+
+**Cost.** `init revoke --host` fails if a site beside its own is unreadable, as `init push` does. Without that site, the ledger still cannot tell a move from a renaming, and both machines lose their keys.

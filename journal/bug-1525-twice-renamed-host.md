@@ -6,6 +6,10 @@
 
 **Cause.** `list_former_host_names` follows one step.
 
-**Open.** Following all steps would widen [bug 1523](bug-1523-revocation-hits-former-machine.md), so both need one fix. That is untried.
+**Fix.** It follows all steps, up to a name that another machine has now ([bug 1523](bug-1523-revocation-hits-former-machine.md)).
+The same mistake missed a host whose former name another host has taken, and one that two sites name differently.
+So the command also selects the nodes that a site beside its own assigns to that name or address.
 
-**Test.** The scenario `twice_renamed_host_keeps_stolen_key` is expected to fail.
+**Test.** The scenario `twice_renamed_host_keeps_stolen_key`, and three tests of `revocation.rs` that call `revoke_edited_host`.
+
+**Cost.** If a new machine takes over the address in one site before the other site revokes the former machine, it loses its keys too.

@@ -18,8 +18,9 @@ A node ignores a certificate whose publisher key and whose receipts of one opera
 reached its version. Two of them have staged a genuine version, and so save it first. Older versions were already bound by the parent links.
 
 **Open.** The rule ends when two of those stores have lost their data. A forged certificate then has the same bytes as
-one that the keys signed before their revocation, which must be accepted. Naming the newest version in each revocation would not help then, because
-only the other operator knows it. A thief with a valid store's link can also make the other stores of that operator stage a version.
+one that the keys signed before their revocation, which must be accepted. A revocation could name the digest of its newest version, but not of
+those that the keys sign until it has spread. A node could accept these only below a version with valid keys, and if all disks are lost before there is one,
+it would refuse confirmed versions. That needs a new statement format, which clients of a0def54 would refuse, and has not been attempted. A thief with a valid store's link can also make the other stores of that operator stage a version.
 
 **Test.** `sessions_end_with_their_delegations`, `revoked_node_of_each_role_reports_its_revocation_without_a_reload` and
 `revoked_keys_forge_no_version_while_the_stores_of_their_operator_run`; two tests named `known_issue_411_*`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# expected-failure: 1523
 # KEY5 (bug 1523): `init revoke --host` revokes the keys of that host, and leaves those of another machine valid.
 # Trigger: generation 2 is signed for host a-1, and then moved to the new machine a-new, which creates its own keys.
 # Generation 1 stays on a-1. Then a-new is revoked. Control: generation 2 is placed on a-new before its first signature.

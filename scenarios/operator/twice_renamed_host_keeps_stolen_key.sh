@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# expected-failure: 1525
 # KEY5 (bug 1525): `init revoke --host` also revokes the host's keys of other generations.
 # Trigger: since the last signature of generation 2 the host has been renamed, has rotated its keys of generation 1, and has been
 # renamed again. Control: it is renamed only once.

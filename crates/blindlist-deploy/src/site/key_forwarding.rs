@@ -104,7 +104,7 @@ impl Site {
     }
 
     /// Returns the other sites of `party` with the same first root, and their statements.
-    fn list_other_sites(&self, party: Party) -> Result<Vec<(Self, KeyStatement)>, ApiError> {
+    pub(super) fn list_other_sites(&self, party: Party) -> Result<Vec<(Self, KeyStatement)>, ApiError> {
         if !self.get_root_file(party).exists() {
             return Ok(Vec::new());
         }

@@ -178,12 +178,12 @@ impl<'a> KeyLedger<'a> {
         self.file.delegated_keys.iter()
     }
 
-    /// Returns the other names under which the keys of `hosts` are recorded, and that no host of `plan` has now.
-    pub fn list_former_host_names(&self, plan: &SitePlan, hosts: &[String]) -> Vec<String> {
+    /// Returns the other names under which the keys of `hosts` are recorded.
+    pub fn list_former_host_names(&self, hosts: &[String]) -> Vec<String> {
         let host_entries = self.iter_keys().filter(|entry| hosts.contains(&entry.host));
         let keys = BTreeSet::from_iter(host_entries.map(|entry| entry.verifying_key));
         let entries = self.iter_keys().filter(|entry| keys.contains(&entry.verifying_key));
-        entries.map(|entry| entry.host.clone()).filter(|host| !plan.file.hosts.contains_key(host)).collect()
+        entries.map(|entry| entry.host.clone()).filter(|host| !hosts.contains(host)).collect()
     }
 
     /// Prevents the renewal of `verifying_key`, without an entry in the statement.

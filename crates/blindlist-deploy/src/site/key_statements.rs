@@ -50,7 +50,7 @@ impl Site {
         revocation: Revocation,
         unix_seconds: u64,
     ) -> Result<BTreeSet<PublicKey>, ApiError> {
-        let Revocation { mut keys, nodes, mut hosts, retires_previous_root } = revocation;
+        let Revocation { mut keys, nodes, hosts, retires_previous_root } = revocation;
         let mut ledger = KeyLedger::open_with_delegations(self, key, plan)?;
         for &node in &nodes {
             if self.get_delegation_file(node).exists() {
@@ -62,10 +62,10 @@ impl Site {
                 keys.insert(read_toml::<KeyRequest>(&path)?.verifying_key);
             }
         }
-        hosts.extend(ledger.list_former_host_names(plan, &hosts));
+        let hosts = self.select_hosts(plan, &ledger, hosts)?;
         let is_repeated = keys.iter().all(|key| ledger.is_revoked(key));
         let is_elsewhere =
-            |entry: &&DelegatedKey| entry.generation != plan.spec.generation.number && hosts.contains(&entry.host);
+            |entry: &&DelegatedKey| entry.generation != plan.spec.generation.number && hosts.contains_key(entry);
         if let Some(entry) = ledger.iter_valid_keys(unix_seconds).find(is_elsewhere).filter(|_| is_repeated) {
             return Err(ApiError::InvalidRequest(format!(
                 "this site's keys of host {} are revoked already, and its valid keys of generation {} may be those of a \
@@ -74,8 +74,7 @@ impl Site {
             )));
         }
         let selected = ledger.iter_keys().filter(|entry| {
-            entry.generation == plan.spec.generation.number && nodes.contains(&entry.node)
-                || hosts.contains(&entry.host)
+            entry.generation == plan.spec.generation.number && nodes.contains(&entry.node) || hosts.contains_key(entry)
         });
         let (valid, expired): (Vec<_>, Vec<_>) = selected.cloned().partition(|entry| unix_seconds <= entry.not_after);
         keys.extend(valid.iter().map(|entry| entry.verifying_key));
@@ -93,7 +92,7 @@ impl Site {
         if !nodes.is_empty() && ledger.statement.get_serial() == previous_serial {
             ledger.statement.revoke_key(&SecretKey::generate(&mut OsRandom).derive_verifying_key());
         }
-        ledger.record_revocation(plan, &nodes, &hosts);
+        ledger.record_revocation(plan, &nodes, &hosts.names);
         ledger.save_files(&key.root_key).map(|()| keys)
     }
 

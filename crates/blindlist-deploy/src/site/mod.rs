@@ -6,6 +6,7 @@
 mod addresses;
 mod configure;
 mod creation;
+mod host_selection;
 mod inventory;
 mod key_forwarding;
 mod key_ledger;

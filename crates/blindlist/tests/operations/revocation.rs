@@ -88,6 +88,46 @@ fn revocation_of_a_host_covers_installed_and_pending_keys_and_other_generations(
     assert!((0..3).all(|index| !statement.is_revoked(&read_store_key(&rehearsal, "g1", index))));
 }
 
+/// Edits the site files with `script`, revokes `host` in generation 1, and returns which stores of generation 2 lost their key.
+fn revoke_edited_host(script: &str, host: &str) -> [bool; 3] {
+    let rehearsal = Rehearsal::configure("");
+    create_second_generation(&rehearsal);
+    rehearsal.run_script(script).expect_exit_code(0);
+    revoke_keys(&rehearsal, "g1", &format!("--host {host}"));
+    let statement = read_statement(&rehearsal, "g1");
+    [0, 1, 2].map(|index| statement.is_revoked(&read_store_key(&rehearsal, "g2", index)))
+}
+
+#[test]
+fn revocation_of_a_host_follows_all_its_former_names_without_the_other_site() {
+    let script = "sed -i 's/^a-1 = /a-new = /' a/g[12]/site.toml
+                  blindlist init push --dir a/g1 --rotate --host a-new; sign_offline a
+                  sed -i 's/^a-new = /a-final = /' a/g1/site.toml; rm a/g2/site.toml";
+    assert_eq!(revoke_edited_host(script, "a-final"), [false, true, false]);
+}
+
+#[test]
+fn revocation_of_a_host_covers_its_keys_under_a_name_that_another_host_has_taken() {
+    let script = "sed -i -e 's/^a-1 = /a-new = /' -e 's/^a-2 = /a-1 = /' a/g[12]/site.toml";
+    assert_eq!(revoke_edited_host(script, "a-new"), [false, true, false]);
+}
+
+#[test]
+fn revocation_of_a_host_covers_its_address_under_another_name() {
+    let script = "sed -i 's/^a-1 = /a-new = /' a/g2/site.toml
+                  blindlist init push --dir a/g2 --rotate --host a-new; find . -name 'key-ledger*' -delete
+                  rm a/g2/delegations/a-store-1.toml; site=g2 sign_offline a";
+    assert_eq!(revoke_edited_host(script, "a-1"), [false, true, false]);
+}
+
+#[test]
+fn revocation_of_a_former_machine_spares_the_one_that_the_other_generation_has_moved_to() {
+    let script = r#"rm -r a/g2/nodes/a-store-1
+                    sed -i -e 's/^a-1 = /a-new = /' -e "s/\"$network.1.2\"/\"$network.1.9\"/" a/g2/site.toml
+                    blindlist init push --dir a/g2; site=g2 sign_offline a"#;
+    assert_eq!(revoke_edited_host(script, "a-1"), [false; 3]);
+}
+
 #[test]
 fn second_revocation_of_a_host_keeps_the_new_keys_of_the_other_generation() {
     let rehearsal = Rehearsal::configure("");

@@ -1,0 +1,66 @@
+//! Decides which entries of the key ledger belong to given hosts, which may have been renamed or have lost nodes.
+
+use std::collections::BTreeSet;
+
+use blindlist_api::ApiError;
+use blindlist_protocol::NodeId;
+
+use super::key_ledger::{DelegatedKey, KeyLedger};
+use super::{Site, SitePlan};
+
+/// Some machines of a party, as all its generations know them.
+pub(super) struct HostSelection {
+    /// Their present and former names.
+    pub names: Vec<String>,
+    /// The nodes that the other sites assign to them, with their generations.
+    nodes: BTreeSet<(u32, NodeId)>,
+}
+
+impl HostSelection {
+    pub fn contains_key(&self, entry: &DelegatedKey) -> bool {
+        self.names.contains(&entry.host) || self.nodes.contains(&(entry.generation, entry.node))
+    }
+}
+
+impl Site {
+    /// Selects the machines that `plan` calls `names`. A host of another site is one of them if it has the name or the address.
+    pub(super) fn select_hosts(
+        &self,
+        plan: &SitePlan,
+        ledger: &KeyLedger,
+        mut names: Vec<String>,
+    ) -> Result<HostSelection, ApiError> {
+        let collect_addresses = |is_selected: bool| {
+            let nodes = plan.iter_nodes().filter(|&(_, host)| names.iter().any(|name| name == host) == is_selected);
+            BTreeSet::from_iter(nodes.map(|(node, _)| plan.get_host_ip(node)))
+        };
+        let (addresses, other_addresses) = (collect_addresses(true), collect_addresses(false));
+        let mut other_names = BTreeSet::from_iter(plan.file.hosts.keys().cloned());
+        let (mut nodes, mut aliases) = (BTreeSet::new(), Vec::new());
+        let sites = if names.is_empty() { Vec::new() } else { self.list_other_sites(plan.file.party)? };
+        for (site, _) in sites {
+            let other_plan = site.read_plan()?;
+            for (node, host) in other_plan.iter_nodes() {
+                let address = other_plan.get_host_ip(node);
+                // An address that several hosts share, as in a test on loopback, identifies none of them.
+                let has_address = addresses.contains(&address) && !other_addresses.contains(&address);
+                if has_address || names.iter().any(|name| name == host) {
+                    nodes.insert((other_plan.spec.generation.number, node));
+                    aliases.push(host.to_owned());
+                } else if !addresses.contains(&address) {
+                    other_names.insert(host.to_owned());
+                }
+            }
+        }
+        names.extend(aliases.into_iter().filter(|alias| !other_names.contains(alias)));
+        // A key with two names shows a renaming, or a move of its node if another machine has one of them now.
+        loop {
+            let mut former_names = ledger.list_former_host_names(&names);
+            former_names.retain(|name| !other_names.contains(name));
+            if former_names.is_empty() {
+                return Ok(HostSelection { names, nodes });
+            }
+            names.append(&mut former_names);
+        }
+    }
+}
