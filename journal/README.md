@@ -429,3 +429,6 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1525: a host that was renamed twice keeps its keys of another generation](bug-1525-twice-renamed-host.md)
 - [Bug 1526: a `blob:` document gets the warning of a page that its opener has gone to](bug-1526-later-opener-page-replaces-document.md)
 - [Bug 1527: a window that is named after `document.write` can lose an unlisted page's file](bug-1527-written-window-hides-name.md)
+- [Bug 1642: with a root key from a backup, a revocation missed the host's keys of another generation](bug-1642-restored-root-misses-other-generation.md)
+- [Bug 1643: another site's damaged key statement stopped the push of a revocation](bug-1643-damaged-statement-blocks-revocation.md)
+- [Bug 1644: a revoked host stopped the renewal of all other keys](bug-1644-revoked-host-blocks-renewal.md)

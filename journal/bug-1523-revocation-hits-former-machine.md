@@ -10,4 +10,4 @@
 
 **Test.** The scenario `revocation_hits_former_machine`, and `revocation_of_a_former_machine_spares_the_one_that_the_other_generation_has_moved_to`.
 
-**Cost.** `init revoke --host` fails if a site beside its own is unreadable, as `init push` does. Without that site, the ledger still cannot tell a move from a renaming, and both machines lose their keys.
+**Cost.** `init revoke --host` reads the other sites. Without them, the ledger still cannot tell a move from a renaming, and both machines lose their keys.

@@ -6,7 +6,7 @@ use blindlist_api::ApiError;
 use blindlist_protocol::NodeId;
 
 use super::key_ledger::{DelegatedKey, KeyLedger};
-use super::{Site, SitePlan};
+use super::{RootKey, Site, SitePlan};
 
 /// Some machines of a party, as all its generations know them.
 pub(super) struct HostSelection {
@@ -14,6 +14,8 @@ pub(super) struct HostSelection {
     pub names: Vec<String>,
     /// The nodes that the other sites assign to them, with their generations.
     nodes: BTreeSet<(u32, NodeId)>,
+    /// Why a site could not be read, so that some of their keys may be missing.
+    pub site_error: Option<ApiError>,
 }
 
 impl HostSelection {
@@ -24,10 +26,13 @@ impl HostSelection {
 
 impl Site {
     /// Selects the machines that `plan` calls `names`. A host of another site is one of them if it has the name or the address.
+    ///
+    /// It adds the keys of the other sites to `ledger`, since the copy beside `key` may come from a backup.
     pub(super) fn select_hosts(
         &self,
+        key: &RootKey,
         plan: &SitePlan,
-        ledger: &KeyLedger,
+        ledger: &mut KeyLedger,
         mut names: Vec<String>,
     ) -> Result<HostSelection, ApiError> {
         let collect_addresses = |is_selected: bool| {
@@ -36,10 +41,15 @@ impl Site {
         };
         let (addresses, other_addresses) = (collect_addresses(true), collect_addresses(false));
         let mut other_names = BTreeSet::from_iter(plan.file.hosts.keys().cloned());
-        let (mut nodes, mut aliases) = (BTreeSet::new(), Vec::new());
+        let (mut nodes, mut aliases, mut site_error) = (BTreeSet::new(), Vec::new(), None);
         let sites = if names.is_empty() { Vec::new() } else { self.list_other_sites(plan.file.party)? };
-        for (site, _) in sites {
-            let other_plan = site.read_plan()?;
+        for site in sites {
+            let result = site.and_then(|(site, _)| {
+                let other_plan = site.read_plan()?;
+                ledger.adopt_keys(KeyLedger::open_with_delegations(&site, key, &other_plan)?, &other_plan);
+                Ok(other_plan)
+            });
+            let Ok(other_plan) = result.map_err(|error| site_error = Some(error)) else { continue };
             for (node, host) in other_plan.iter_nodes() {
                 let address = other_plan.get_host_ip(node);
                 // An address that several hosts share, as in a test on loopback, identifies none of them.
@@ -58,7 +68,7 @@ impl Site {
             let mut former_names = ledger.list_former_host_names(&names);
             former_names.retain(|name| !other_names.contains(name));
             if former_names.is_empty() {
-                return Ok(HostSelection { names, nodes });
+                return Ok(HostSelection { names, nodes, site_error });
             }
             names.append(&mut former_names);
         }

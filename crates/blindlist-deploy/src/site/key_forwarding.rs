@@ -21,6 +21,9 @@ use crate::map_in_parallel;
 const RELOAD_TIMEOUT: Duration = Duration::from_secs(20);
 const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The site of another generation with its key statement, unless it is unreadable.
+type OtherSite = Result<(Site, KeyStatement), ApiError>;
+
 fn is_replica(node: NodeId) -> bool {
     matches!(node.role, Role::Store | Role::Publisher)
 }
@@ -28,7 +31,8 @@ fn is_replica(node: NodeId) -> bool {
 impl Site {
     /// Adopts the party's statement from the site of another generation, if that is newer.
     pub fn adopt_key_statement(&self, party: Party) -> Result<(), ApiError> {
-        for (other, statement) in self.list_other_sites(party)? {
+        // `forward_key_statement` reports an unreadable site, after this site's hosts have their statement.
+        for (other, statement) in self.list_other_sites(party)?.into_iter().flatten() {
             let present = self.read_key_statement(party)?;
             if statement.extends(&present) && statement.get_serial() > present.get_serial() {
                 let signed: Signed<KeyStatement> = read_toml(&other.get_key_statement_file(party))?;
@@ -46,7 +50,8 @@ impl Site {
             return Ok(());
         }
         let (signed, text) = (read_toml(&path)?, read_text(&path)?);
-        let results = self.list_other_sites(party)?.into_iter().map(|(other, present)| {
+        let results = self.list_other_sites(party)?.into_iter().map(|site| {
+            let (other, present) = site?;
             let result = other.receive_key_statement(&present, &signed, &text);
             result
                 .and_then(|()| other.adopt_ledger_revocations(self))
@@ -66,8 +71,8 @@ impl Site {
     /// Fails if the ledger has a valid key of a store or publisher of a generation whose site is not beside this one.
     fn check_missing_sites(&self, party: Party) -> Result<(), ApiError> {
         let mut generations = vec![self.read_plan()?.spec.generation.number];
-        for (other, _) in self.list_other_sites(party)? {
-            generations.push(other.read_plan()?.spec.generation.number);
+        for site in self.list_other_sites(party)? {
+            generations.push(site?.0.read_plan()?.spec.generation.number);
         }
         let mut keys = self.read_valid_keys(read_clock().unix_seconds)?;
         // A revocation in another site reaches this site's statement, but not its ledger.
@@ -103,8 +108,8 @@ impl Site {
         }
     }
 
-    /// Returns the other sites of `party` with the same first root, and their statements.
-    pub(super) fn list_other_sites(&self, party: Party) -> Result<Vec<(Self, KeyStatement)>, ApiError> {
+    /// Returns the other sites of `party` with the same first root, and their statements or read errors.
+    pub(super) fn list_other_sites(&self, party: Party) -> Result<Vec<OtherSite>, ApiError> {
         if !self.get_root_file(party).exists() {
             return Ok(Vec::new());
         }
@@ -116,12 +121,13 @@ impl Site {
             if !has_party || !other.get_root_file(party).exists() {
                 continue;
             }
-            // A copy of this site, such as a backup, stays as it is.
-            let is_other_generation = get_site_name(&other.read_plan()?.spec) != get_site_name(&own_plan.spec);
-            let statement = other.read_key_statement(party)?;
-            if is_other_generation && statement.first_root == first_root {
-                sites.push((other, statement));
-            }
+            let read_site = || {
+                // A copy of this site, such as a backup, stays as it is.
+                let is_other_generation = get_site_name(&other.read_plan()?.spec) != get_site_name(&own_plan.spec);
+                let statement = other.read_key_statement(party)?;
+                Ok((is_other_generation && statement.first_root == first_root).then_some((other, statement)))
+            };
+            sites.extend(read_site().transpose());
         }
         Ok(sites)
     }

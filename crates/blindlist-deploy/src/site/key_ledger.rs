@@ -60,6 +60,11 @@ impl Site {
         Ok(file.delegated_keys.iter().filter(is_valid).cloned().collect())
     }
 
+    /// Returns whether the site's copy of the ledger revokes `verifying_key`.
+    pub(super) fn is_revoked_in_ledger(&self, verifying_key: &PublicKey) -> Result<bool, ApiError> {
+        Ok(self.read_ledger_file()?.is_revoked(verifying_key))
+    }
+
     /// Adds the revocations in the ledger of `other`, of which a statement has only a part, to the site's copy.
     pub(super) fn adopt_ledger_revocations(&self, other: &Self) -> Result<(), ApiError> {
         let (mut file, other_file) = (self.read_ledger_file()?, other.read_ledger_file()?);
@@ -136,6 +141,15 @@ impl<'a> KeyLedger<'a> {
             }
         }
         Ok(ledger)
+    }
+
+    /// Adds the keys that `other` has for the generation of `other_plan`, in its order, and its revocations.
+    pub fn adopt_keys(&mut self, other: KeyLedger, other_plan: &SitePlan) {
+        let is_selected = |entry: &DelegatedKey| entry.generation == other_plan.spec.generation.number;
+        let own_entries = Vec::from_iter(self.file.delegated_keys.extract_if(.., |entry| is_selected(entry)));
+        let entries = other.file.delegated_keys.into_iter().filter(is_selected).chain(own_entries);
+        entries.for_each(|entry| self.add_entry(entry));
+        self.file.revoked_keys.extend(other.file.revoked_keys);
     }
 
     pub fn add_delegation(&mut self, plan: &SitePlan, delegation: &Delegation) {

@@ -62,7 +62,7 @@ impl Site {
                 keys.insert(read_toml::<KeyRequest>(&path)?.verifying_key);
             }
         }
-        let hosts = self.select_hosts(plan, &ledger, hosts)?;
+        let hosts = self.select_hosts(key, plan, &mut ledger, hosts)?;
         let is_repeated = keys.iter().all(|key| ledger.is_revoked(key));
         let is_elsewhere =
             |entry: &&DelegatedKey| entry.generation != plan.spec.generation.number && hosts.contains_key(entry);
@@ -93,7 +93,13 @@ impl Site {
             ledger.statement.revoke_key(&SecretKey::generate(&mut OsRandom).derive_verifying_key());
         }
         ledger.record_revocation(plan, &nodes, &hosts.names);
-        ledger.save_files(&key.root_key).map(|()| keys)
+        ledger.save_files(&key.root_key)?;
+        hosts.site_error.map_or(Ok(keys), |error| {
+            Err(ApiError::InvalidRequest(format!(
+                "the host may keep keys of another generation, whose site is unreadable: {error}\n\
+                 Its known keys are revoked. Push this site, repair that one, and revoke the host with its --dir too."
+            )))
+        })
     }
 
     /// Writes a new root key to `secret_path`, and makes it the successor of `key`.
@@ -113,10 +119,13 @@ impl Site {
         })
     }
 
-    /// Fails unless roots that are valid under `statement` have signed every delegation and the directory of the site.
+    /// Fails unless roots that are valid under `statement` have signed the directory of the site and every delegation of a key that is not revoked.
     pub(super) fn check_signers(&self, plan: &SitePlan, statement: &KeyStatement) -> Result<(), ApiError> {
         for (node, _) in plan.iter_nodes() {
-            check_signer::<Delegation>(&self.get_delegation_file(node), statement)?;
+            let path = self.get_delegation_file(node);
+            if path.exists() && !self.is_revoked_in_ledger(&self.read_delegated_key(node)?)? {
+                check_signer::<Delegation>(&path, statement)?;
+            }
         }
         check_signer::<Directory>(&self.get_directory_file(statement.party), statement)
     }

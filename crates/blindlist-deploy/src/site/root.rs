@@ -133,6 +133,18 @@ impl Site {
         Ok(directory)
     }
 
+    /// Returns the nodes that await a new key: the requested one is revoked, as is every other that they have had.
+    pub fn list_revoked_nodes(&self, key: &RootKey, plan: &SitePlan) -> Result<Vec<NodeId>, ApiError> {
+        let ledger = KeyLedger::open_with_delegations(self, key, plan)?;
+        let is_revoked = |&node: &NodeId| {
+            let request = read_toml::<KeyRequest>(&self.get_request_file(node));
+            let mut valid_keys = ledger.iter_valid_keys(0);
+            request.is_ok_and(|request| ledger.is_revoked(&request.verifying_key))
+                && !valid_keys.any(|entry| (entry.generation, entry.node) == (plan.spec.generation.number, node))
+        };
+        Ok(plan.iter_nodes().map(|(node, _)| node).filter(is_revoked).collect())
+    }
+
     /// Signs the key request of each of `nodes`. Signs none if one is missing, invalid, revoked or older than a revocation of its node or host.
     ///
     /// It revokes each publisher key that a new one replaces, since that key alone could change the list.

@@ -129,6 +129,34 @@ fn revocation_of_a_former_machine_spares_the_one_that_the_other_generation_has_m
 }
 
 #[test]
+fn revocation_of_a_host_is_saved_but_fails_beside_an_unreadable_site() {
+    let rehearsal = Rehearsal::configure("");
+    create_second_generation(&rehearsal);
+    let script = "truncate -s 100 a/g2/key-ledger.toml
+                  blindlist init revoke --dir a/g1 --root-key a/offline/root.toml --host a-1";
+    rehearsal.run_script(script).expect_error("g2/key-ledger.toml");
+    let statement = read_statement(&rehearsal, "g1");
+    assert!(["g1", "g2"].iter().all(|site| statement.is_revoked(&read_store_key(&rehearsal, site, 1))));
+}
+
+#[test]
+fn root_is_replaced_while_a_revoked_host_awaits_its_keys() {
+    let rehearsal = Rehearsal::configure("");
+    revoke_keys(&rehearsal, "g1", "--host a-1");
+    let revoked_key = read_store_key(&rehearsal, "g1", 1);
+    let script =
+        "blindlist init rotate-root --dir a/g1 --root-key a/offline/root.toml --new-root-key a/offline/next.toml
+                  mv a/offline/next.toml a/offline/root.toml";
+    rehearsal.run_script(script).expect_exit_code(0);
+    let sign = "blindlist init sign --dir a/g1 --root-key a/offline/root.toml";
+    rehearsal.run_script(sign).expect_error("its key is revoked");
+    revoke_keys(&rehearsal, "g1", "--previous-root");
+    rehearsal.run_script(sign).expect_error("its key is revoked");
+    rehearsal.run_script(&format!("blindlist init push --dir a/g1 --rotate --host a-1 && {sign}")).expect_exit_code(0);
+    assert_ne!(read_store_key(&rehearsal, "g1", 1), revoked_key);
+}
+
+#[test]
 fn second_revocation_of_a_host_keeps_the_new_keys_of_the_other_generation() {
     let rehearsal = Rehearsal::configure("");
     create_second_generation(&rehearsal);

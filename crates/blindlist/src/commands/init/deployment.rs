@@ -82,9 +82,19 @@ pub fn sign_site(site: &Site, arguments: SignArguments) -> Result<()> {
             site.create_root_key(plan.file.party, key_path)?
         ))?;
     }
-    let (key, nodes) = (RootKey::read(key_path)?, Vec::from_iter(plan.iter_nodes().map(|(node, _)| node)));
+    let key = RootKey::read(key_path)?;
+    let revoked_nodes = site.list_revoked_nodes(&key, &plan)?;
+    let nodes = Vec::from_iter(plan.iter_nodes().map(|(node, _)| node).filter(|node| !revoked_nodes.contains(node)));
     let delegations = site.sign_delegations(&key, &plan, &nodes, not_after)?;
     let path = site.sign_public_file(&key, &plan, arguments.validity.get_not_after(DEFAULT_DIRECTORY_DAYS)?)?;
+    ensure!(
+        revoked_nodes.is_empty(),
+        "{}: its key is revoked; once its host is trustworthy, create another with `init push --rotate`\n\
+         The other {} nodes and {} are signed.",
+        Vec::from_iter(revoked_nodes.iter().map(ToString::to_string)).join(", "),
+        delegations.len(),
+        path.display()
+    );
     delegations.iter().try_for_each(|delegation| print_delegation("signed", delegation))?;
     print_line(format_args!("wrote {}", path.display()))
 }
