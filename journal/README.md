@@ -432,3 +432,4 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1642: with a root key from a backup, a revocation missed the host's keys of another generation](bug-1642-restored-root-misses-other-generation.md)
 - [Bug 1643: another site's damaged key statement stopped the push of a revocation](bug-1643-damaged-statement-blocks-revocation.md)
 - [Bug 1644: a revoked host stopped the renewal of all other keys](bug-1644-revoked-host-blocks-renewal.md)
+- [Bug 1646: the export of a paused node omitted confirmed versions](bug-1646-paused-node-exports-old-version.md)

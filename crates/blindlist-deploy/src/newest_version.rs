@@ -1,24 +1,36 @@
 //! Evidence that the data directory of a store or publisher has the newest saved version.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use blindlist_api::ApiError;
 use blindlist_api::management::fetch_status;
-use blindlist_protocol::{Operator, Role, STORE_QUORUM};
+use blindlist_protocol::{NodeId, Operator, Replication, Role, STORE_QUORUM};
 
 use crate::StoreDirectories;
-use crate::config::NodeFile;
+use crate::config::{NodeFile, read_toml};
 use crate::reports::StatusReport;
 
 /// A healthy node writes its files within this time after a version is saved, and hears its peers after a start.
 const TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A status can precede a stall of the node, and the next ones can show datagrams that were queued during it. So a
+/// peer's report counts as later than the first query once this many statuses have shown different datagram counts.
+const CURRENT_OBSERVATION_COUNT: u32 = 5;
+
+/// For each peer, its latest datagram count and how many different ones the statuses have shown.
+type PeerObservations = BTreeMap<NodeId, (u64, u32)>;
 
 /// Returns the newest version in `stores`, the directory of the node `file`, once no confirmed version is newer.
 pub fn confirm_newest_version(file: &NodeFile, stores: &StoreDirectories) -> Result<u64, ApiError> {
-    let (deadline, mut required) = (Instant::now() + TIMEOUT, Err(String::new()));
+    let replication = file.replication_file.as_deref().map(read_toml::<Replication>).transpose()?;
+    let interval = Duration::from_millis(replication.map_or(0, |replication| replication.interval_ms).into());
+    let deadline = Instant::now() + TIMEOUT + CURRENT_OBSERVATION_COUNT * interval;
+    let (mut lowest_bound, mut observations) = (None, PeerObservations::new());
     loop {
-        required = required.or_else(|_| fetch_confirmed_version(file, stores.trust.generation().number));
+        let bound = fetch_confirmed_version(file, stores.trust.generation().number, &mut observations);
+        lowest_bound = lowest_bound.into_iter().chain(bound.clone().ok()).min();
+        let required = lowest_bound.map_or(bound, Ok);
         let newest = stores.list_versions().last().map(|version| version.id().number);
         let cause = match (&required, newest) {
             (Ok(required), Some(newest)) if newest >= *required => return Ok(newest),
@@ -37,14 +49,24 @@ pub fn confirm_newest_version(file: &NodeFile, stores: &StoreDirectories) -> Res
 }
 
 /// Returns a number that no confirmed version exceeds. Any quorum of an operator's stores has one that holds each.
-fn fetch_confirmed_version(file: &NodeFile, generation: u32) -> Result<u64, String> {
+fn fetch_confirmed_version(
+    file: &NodeFile,
+    generation: u32,
+    observations: &mut PeerObservations,
+) -> Result<u64, String> {
     let address = file.management_address.ok_or("the node's file has no management_address to ask")?;
     let report: StatusReport = fetch_status(address).map_err(|error| error.to_string())?;
     let server = report.details.process.as_server().filter(|server| server.generation == generation);
     let replica = server.and_then(|server| server.role.get_replica());
     let replica = replica.ok_or(format!("{address} is not a store or publisher of generation {generation}"))?;
     let own_version = report.health.version.unwrap_or(0) + replica.versions_behind;
-    let peers = replica.peers.iter().filter(|peer| peer.is_caught_up);
+    for traffic in &replica.peer_traffic {
+        let (received_count, observation_count) = observations.entry(traffic.peer).or_default();
+        *observation_count += u32::from(*received_count != traffic.received_count);
+        *received_count = traffic.received_count;
+    }
+    let is_current = |node| observations.get(&node).is_some_and(|&(_, count)| count >= CURRENT_OBSERVATION_COUNT);
+    let peers = replica.peers.iter().filter(|peer| peer.is_caught_up && is_current(peer.node));
     let own_node = report.name.get_node().filter(|_| report.health.is_ready);
     let versions: Vec<_> = (peers.map(|peer| (peer.node, peer.saved_version.unwrap_or(0))))
         .chain(own_node.map(|node| (node, own_version)))
