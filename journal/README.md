@@ -433,3 +433,4 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1643: another site's damaged key statement stopped the push of a revocation](bug-1643-damaged-statement-blocks-revocation.md)
 - [Bug 1644: a revoked host stopped the renewal of all other keys](bug-1644-revoked-host-blocks-renewal.md)
 - [Bug 1646: the export of a paused node omitted confirmed versions](bug-1646-paused-node-exports-old-version.md)
+- [Bug 1647: an export right after a publication omitted it if the disk was full](bug-1647-immediate-export-omits-version.md)
