@@ -8,6 +8,6 @@
 
 **Fix.** Such a connection is evicted early only after its first request's timeout, which that wait extends. Without the extension, the tester's script still failed.
 
-**Test.** `burst_evicts_the_longest_idle_connection_after_its_wait_and_no_new_one`.
+**Test.** `burst_evicts_the_longest_idle_connection_after_its_wait_and_no_new_one`, and the scenario `new_connection_evicted_before_idle_ones`, which 5c618b1 had removed.
 
 **Cost.** None.
