@@ -14,7 +14,7 @@ A drained group leaves joining clients out of its `lease_count`, which would oth
 **Open.** Links that reach neither operator for 5 s fall back to the stored directory, and show it when the network returns. No complete fix is possible: the client cannot tell
 that outage from two operators that have left the addresses of its file. Only a stored directory then leads to them, and its addresses show which one it is.
 
-**Test.** `new_links_are_alike_with_and_without_a_kept_directory` and `new_links_spread_over_the_groups_that_the_configured_directory_lacks`.
+**Test.** `new_links_are_alike_with_and_without_a_kept_directory`, `new_links_send_as_many_requests_to_each_group_with_and_without_a_kept_directory` and `new_links_spread_over_the_groups_that_the_configured_directory_lacks`.
 `known_issue_905_links_that_reach_neither_operator_are_alike_with_and_without_a_kept_directory` is expected to fail.
 
 **Cost.** Until a client has a current file, each join takes about 1 s longer and begins at the file's frontends, even drained ones. If both operators have left those addresses, it takes 5 s longer, which causes [bug 1481](bug-1481-old-client-file-refuses-checks.md).

@@ -1,10 +1,12 @@
 //! Which fetched directories outlast a change of network.
 
 use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 
-use blindlist_client::ClientNode;
+use blindlist_client::{ClientNode, ClientOptions};
 use blindlist_protocol::{Directory, NodeId, Operator, Profile, Role, Signed};
 use blindlist_runtime::simulation::Crash;
+use blindlist_runtime::{InlineExecutor, Random, SeededRandom, lock};
 use blindlist_server::Frontend;
 
 use crate::cluster::{Cluster, SECOND, create_spec};
@@ -101,6 +103,51 @@ fn new_links_are_alike_with_and_without_a_kept_directory() {
             assert_eq!(Vec::from_iter(runs.iter().map(|run| run.0)), [0, 2], "silent_operators={silent_operators:?}");
             // Two requests leave every 250 ms. The handshake, the status and the download each need one pair.
             assert!((6..=16).contains(&runs[0].1), "runs={runs:?}");
+        }
+    }
+}
+
+/// A generator that the test seeds again while a client uses it.
+#[derive(Clone)]
+struct SharedRandom(Arc<Mutex<SeededRandom>>);
+
+impl Random for SharedRandom {
+    fn fill_bytes(&mut self, destination: &mut [u8]) {
+        lock(&self.0).fill_bytes(destination);
+    }
+
+    fn fork(&mut self) -> Box<dyn Random> {
+        lock(&self.0).fork()
+    }
+}
+
+/// Returns the runs of [`change_network`] for a device that draws its random values from `seed` after the change.
+fn record_seeded_links(has_kept_directory: bool, silent_operators: &[Operator], seed: u64) -> Vec<(usize, usize)> {
+    let (mut cluster, random) = (start_cluster([(2, 2); 2]), SharedRandom(Arc::new(SeededRandom::new(0).into())));
+    let (config, client_random) = (cluster.deployment.get_client_config(), random.clone());
+    let host = cluster.world.add_host(&[([10, 2, 0, 1], 1).into()], move |context| {
+        let (options, random) = (ClientOptions::default(), Box::new(client_random.clone()));
+        Ok(ClientNode::new(&config, options, Arc::new(InlineExecutor), random, context.now).unwrap().0)
+    });
+    cluster.world.crash_host(std::mem::replace(&mut cluster.clients[0].0, host), Crash::Kill);
+    cluster.world.run_for(5 * SECOND);
+    cluster.world.start_host(host);
+    cluster.world.set_drop_filter(move |sent, _, _| sent.host == host && !has_kept_directory);
+    cluster.world.run_for(15 * SECOND);
+    cluster.world.set_drop_filter(|_, _, _| false);
+    *lock(&random.0) = SeededRandom::new(seed);
+    change_network(&mut cluster, silent_operators).chunk_by(PartialEq::eq).map(|run| (run[0], run.len())).collect()
+}
+
+#[test]
+fn new_links_send_as_many_requests_to_each_group_with_and_without_a_kept_directory() {
+    let [without_kept, with_kept] = [false, true].map(|has_kept| record_seeded_links(has_kept, &Operator::BOTH, 0));
+    assert_eq!([without_kept.len(), with_kept.len()], [1, 2], "only one device must have a directory to fall back to");
+    for silent_operators in [&[][..], &[Operator::A], &[Operator::B]] {
+        for seed in 1..5 {
+            let [without_kept, with_kept] =
+                [false, true].map(|has_kept| record_seeded_links(has_kept, silent_operators, seed));
+            assert_eq!(without_kept, with_kept, "silent_operators={silent_operators:?} seed={seed}");
         }
     }
 }
