@@ -6,6 +6,10 @@
 
 **Cause.** The fix of [bug 1006](bug-1006-unordered-time-cancels-withdrawal.md) doubts the order if most distinct times can be dates.
 
-**Open.** Counting one time for each hundred seconds, and requiring minutes below 60, would narrow it. That is untried. The earlier fix stays, since it keeps a listing from beating a later withdrawal.
+**Fix.** A time counts as a date only if no time of the file has the same first eight digits and a last field above 60. Consecutive seconds pass that value, and minutes never do.
 
-**Test.** The scenario `bulk_import_unlists_relisted_entry` is expected to fail.
+Counting one time for each hundred seconds was rejected: a few scattered Unix times would then outvote many real dates of a few hours, and a listing would beat its later withdrawal.
+
+**Tests.** The scenario `bulk_import_unlists_relisted_entry`, and `consecutive_seconds_of_a_bulk_import_are_no_dates_but_consecutive_minutes_are`.
+
+**Cost.** None. If most times are valid dates in every digit, the file has both readings, and the withdrawal still wins and is reported.

@@ -1,4 +1,3 @@
-# expected-failure: 1505
 """PUB7 (bug 1505): a listing beats its earlier withdrawal in a long file with Unix times.
 
 Trigger: the last 2,000 of 3,000 rows are from one bulk import of a row per second, whose times can be read as DDMMYYhhmm.

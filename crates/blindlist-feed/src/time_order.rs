@@ -8,6 +8,9 @@ const FIELD_INDICES: [(usize, usize); 2] = [(0, 2), (2, 0)];
 /// The times of a file that decide whether they may be dates.
 const SAMPLE_TIME_COUNT: usize = 1000;
 
+/// The highest last field of a date with ten digits. It is the minute or the hour, and may be rounded up.
+const MAX_LAST_FIELD: u64 = 60;
+
 /// Compares the times of one file. `3101260900` is a Unix time, but also 31 January 2026 at 09:00.
 pub(crate) struct TimeOrder {
     /// Whether at least half of the times, and of the distinct ones, are such dates too. Few Unix times are.
@@ -33,11 +36,20 @@ impl TimeOrder {
     }
 }
 
-/// Returns whether at least half of an evenly spaced sample of `times` can be read as dates.
+/// Returns whether at least half of an evenly spaced sample of the sorted `times` can be read as dates.
 fn are_most_dates(times: &[RowTime]) -> bool {
-    let readings = times.iter().step_by(times.len() / SAMPLE_TIME_COUNT + 1).copied().map(list_date_readings);
-    let (dates, others): (Vec<_>, Vec<_>) = readings.partition(|readings| readings.iter().any(Option::is_some));
+    let is_date =
+        |time: &RowTime| list_date_readings(*time).iter().any(Option::is_some) && !counts_seconds(times, *time);
+    let sample = times.iter().step_by(times.len() / SAMPLE_TIME_COUNT + 1).copied();
+    let (dates, others): (Vec<_>, Vec<_>) = sample.partition(is_date);
     dates.len() >= others.len()
+}
+
+/// Returns whether one of the sorted `times` differs from `number` only by a last field that no date has.
+/// Consecutive seconds share their first eight digits, and so would all count as dates.
+fn counts_seconds(times: &[RowTime], (notation, number): RowTime) -> bool {
+    let find_index = |field| times.partition_point(|time| *time <= (notation, number / 100 * 100 + field));
+    notation == Notation::UnixSeconds && find_index(MAX_LAST_FIELD) < find_index(99)
 }
 
 /// Returns a sort key for each reading of `time` that starts with the day or month and has a year of two or four digits.

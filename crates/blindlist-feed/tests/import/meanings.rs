@@ -207,6 +207,20 @@ fn rows_with_one_bulk_time_do_not_turn_unix_times_into_dates() {
 }
 
 #[test]
+fn consecutive_seconds_of_a_bulk_import_are_no_dates_but_consecutive_minutes_are() {
+    for other_count in [0, 1000] {
+        for (times_per_hundred, expected) in [(100, true), (60, false)] {
+            let bulk_times =
+                (0..2400).filter(|index| index % 100 < times_per_hundred).map(|index| 1_702_200_000 + index);
+            let times = bulk_times.chain((0..other_count).map(|index| 1_701_010_000 + 431 * index));
+            let rows: String = times.map(|time| format!("b.test,block,{time}\n")).collect();
+            let feed = format!("domain,action,date\n{rows}a.test,unblock,1701901000\na.test,block,1702101000\n");
+            assert_eq!(is_listed(&feed, "a.test"), expected, "{other_count} {times_per_hundred}");
+        }
+    }
+}
+
+#[test]
 fn listing_is_newer_only_if_every_time_column_shows_it() {
     for (block_times, unblock_times, expected) in [
         ("2026-02-02,2026-02-03", "2026-01-01,2026-02-01", true),
