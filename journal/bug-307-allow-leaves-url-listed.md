@@ -13,18 +13,17 @@ A first search of the raw text missed a URL in two columns and the end of a long
 
 The search also missed the entries of a feed whose file was missing, outdated, held, or changed since the last poll. `allow` now polls first, and fails with the fault of such a feed.
 
-**Still open.** The search misses every entry whose text the publisher lacks.
+Entries of `publish` and of a first list have no file to search. Their state now has a tag, five bytes of a SHA-256, for each host and directory that covers them. `allow` counts the listed entries
+with the tags of its argument, and fails. The tags travel with a rollback, a forwarded request and `--feed-state`. Storing the text was rejected: it has no useful bound, and operators could read the URLs.
 
-| Entry | Can it be fixed? |
-|---|---|
-| Already saved, sent through the socket, or seeded from an export | No. The publisher has only its SHA-256, and cannot tell the hash of `host/PATH` from that of another site without guessing the path |
-| From a later `publish` or first list | Yes, by storing its text or host in each version. That is not built |
+A rollback can list an entry whose feed has withdrawn it, and which has neither text nor tags. While there is one, `allow` of a host fails, as it does for a missing file.
 
-The text fits the state's limit of 320 bytes per record only with short details; OpenPhish's URLs have 42 bytes on average. Each entry of `publish`, which has no state now, would
-replicate over 70 more bytes, and operators could read the URLs. A file on the publisher's host would be lost in a failover.
-Failing every `allow HOST` on a list with such entries would make its exit status meaningless.
+**Still open.** An entry that came as a bare hash is missed: through the socket, from an export without feed state, or from an earlier release. No search can find it. The publisher has only its SHA-256,
+and cannot tell the hash of `host/PATH` from that of another site without guessing the path. Failing every `allow HOST` on such a list would make the exit status meaningless. Publishing the file again adds the tags.
 
-**Tests.** `entries_of_feeds_below_an_allowed_host_are_found`, `entries_below_an_allowed_host_are_found_in_two_columns_and_in_a_long_line`, `entry_that_covers_only_the_requested_path_of_an_allowlisted_url_is_held`, `search_below_an_allowed_host_fails_while_a_feed_lists_entries_that_its_file_lacks`, and two scenarios.
-`known_issue_307_published_entry_below_an_allowed_host_is_found` is expected to fail.
+**Tests.** `narrower_entries.rs` of `blindlist-sources`, `entries_of_feeds_below_an_allowed_host_are_found`, `entries_below_an_allowed_host_are_found_in_two_columns_and_in_a_long_line`, `entry_that_covers_only_the_requested_path_of_an_allowlisted_url_is_held`, `search_below_an_allowed_host_fails_while_a_feed_lists_entries_that_its_file_lacks`, and three scenarios.
+`known_issue_307_entry_that_was_sent_as_a_hash_is_found` is expected to fail.
 
-**Cost.** `allow` of a host imports the changed feeds and parses every feed once, after its version is saved. It fails while a feed lists entries that its file lacks.
+**Cost.** `allow` of a host imports the changed feeds, parses every feed and reads the state of every entry, after its version is saved. It fails while a feed lists entries that its file lacks.
+A tagged entry takes 36 bytes and 5 for each tag, which is 41 for `host.example/page`. The first `publish` of an existing list replicates that once. Operators can test a guessed host against the tags.
+With 16 million tags, one `allow HOST` in 70,000 fails for another host's entry. A publisher of an earlier release refuses a request with tags.

@@ -7,7 +7,9 @@ use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use blindlist_sources::{BlockedEntries, EntryCounts, Exclusion, FeedsReport, FileEnding, RollbackState};
+use blindlist_sources::{
+    BlockedEntries, EntryCounts, Exclusion, FeedsReport, FileEnding, ParentIndex, RollbackState, SourceError,
+};
 pub use blindlist_sources::{PublishReport, SizeOverrides};
 use blindlist_table::{Change, Record, ThreatType};
 use serde::de::DeserializeOwned;
@@ -64,6 +66,9 @@ pub struct RequestHeader {
     /// The size of the encoded [`RollbackState`] of that version, which follows the changes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub state_size: Option<u64>,
+    /// The size of the encoded [`ParentIndex`] of the changes, which follows them and that state.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub parent_index_size: Option<u64>,
     /// Leaves out additions that cover the whole of a popular site.
     pub hold_popular_sites: bool,
     /// What the guard is told. Without it the guard judges by the size alone.
@@ -143,7 +148,7 @@ pub enum Command {
 #[derive(Clone, Debug)]
 pub enum Request {
     /// Changes to the list.
-    Publish(RequestHeader, Vec<Change>, Option<RollbackState>),
+    Publish(RequestHeader, Vec<Change>, Option<RollbackState>, ParentIndex),
     /// Any other request.
     Command(Command),
 }
@@ -180,7 +185,7 @@ pub struct AllowResult {
     /// The first entries of feeds that stay listed below an allowed host or directory.
     #[serde(default)]
     pub still_listed: Vec<String>,
-    /// Why `still_listed` may be incomplete. The change is saved nevertheless.
+    /// Why entries other than `still_listed` may stay listed. The change is saved nevertheless.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub search_error: Option<String>,
 }
@@ -211,15 +216,24 @@ pub fn publish_changes(
         size_overrides,
         ..GuardInput::default()
     });
-    let header =
-        RequestHeader { replace, dry_run, change_count, rollback: false, state_size: None, hold_popular_sites, guard };
+    let header = RequestHeader {
+        replace,
+        dry_run,
+        change_count,
+        rollback: false,
+        state_size: None,
+        parent_index_size: None,
+        hold_popular_sites,
+        guard,
+    };
     let PublicationResult { report, blocked } = send_publication(socket_path, &header, changes, &[], timeout)?;
     let allowlisted = blocked.allowlisted.first().map(|expression| format!("{expression} is on the allowlist"));
     let cause = blocked.held.first().map(ToString::to_string).or(allowlisted);
     cause.map_or(Ok(report), |cause| Err(ApiError::InvalidRequest(format!("the publisher omits an entry: {cause}"))))
 }
 
-/// Like [`publish_changes`], with all fields of the `header`. `state` has `state_size` bytes.
+/// Like [`publish_changes`], with all fields of the `header`. `state` has `state_size` bytes, and then
+/// `parent_index_size` bytes.
 pub fn send_publication(
     socket_path: &Path,
     header: &RequestHeader,
@@ -290,16 +304,17 @@ pub fn read_request(reader: &mut impl BufRead, max_change_count: u64) -> io::Res
         return Err(io::Error::other(message));
     }
     let changes = (0..header.change_count).map(|_| read_change(reader)).collect::<io::Result<_>>()?;
-    let state = header.state_size.map(|size| read_rollback_state(reader, size)).transpose()?;
-    Ok(Request::Publish(header, changes, state))
+    let state = header.state_size.map(|size| read_section(reader, size, RollbackState::decode)).transpose()?;
+    let parent_index = read_section(reader, header.parent_index_size.unwrap_or(0), ParentIndex::decode)?;
+    Ok(Request::Publish(header, changes, state, parent_index))
 }
 
-fn read_rollback_state(reader: &mut impl Read, size: u64) -> io::Result<RollbackState> {
+fn read_section<T>(reader: &mut impl Read, size: u64, decode: fn(&[u8]) -> Result<T, SourceError>) -> io::Result<T> {
     let mut bytes = Vec::new();
     if reader.take(size).read_to_end(&mut bytes)? as u64 != size {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
-    RollbackState::decode(&bytes).map_err(io::Error::other)
+    decode(&bytes).map_err(io::Error::other)
 }
 
 /// Writes the hash, the code, the size of the detail and the detail.
@@ -340,7 +355,9 @@ mod tests {
         write_message(&mut bytes, &serde_json::json!({ "replace": true, "dry_run": false, "change_count": 2, "rollback": false, "hold_popular_sites": true }))
             .unwrap();
         changes.iter().for_each(|change| write_change(&mut bytes, change).unwrap());
-        assert!(matches!(read_request(&mut &bytes[..], 2), Ok(Request::Publish(_, actual, None)) if actual == changes));
+        assert!(
+            matches!(read_request(&mut &bytes[..], 2), Ok(Request::Publish(_, actual, None, _)) if actual == changes)
+        );
         assert!(read_request(&mut &bytes[..], 1).is_err());
         for size in 0..bytes.len() {
             assert!(read_request(&mut &bytes[..size], 2).is_err(), "size={size}");

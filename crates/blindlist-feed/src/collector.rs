@@ -11,7 +11,7 @@ use crate::entry::{Counts, EntryBuffer, Exceptions, MAX_ERROR_TEXT_LINKS, Positi
 use crate::entry_set::EntrySet;
 use crate::{
     Completeness, FeedFormat, FileSummary, Import, ImportError, ImportMode, ImportOptions, MAX_LAST_ENTRIES,
-    RefusalReason, SkipReason, SkippedEntry,
+    ParentTags, RefusalReason, SkipReason, SkippedEntry,
 };
 
 /// Bytes of one parallel parse. At most two batches are in memory.
@@ -28,6 +28,7 @@ pub(crate) struct Collector<'a> {
     pub options: &'a ImportOptions,
     entries: EntrySet,
     covered_expressions: Vec<String>,
+    parent_tags: Vec<([u8; 32], ParentTags)>,
     skipped: Vec<SkippedEntry>,
     pub files: Vec<FileSummary>,
 }
@@ -38,6 +39,7 @@ impl<'a> Collector<'a> {
             options,
             entries: EntrySet::default(),
             covered_expressions: Vec::new(),
+            parent_tags: Vec::new(),
             skipped: Vec::new(),
             files: Vec::new(),
         }
@@ -103,6 +105,7 @@ impl<'a> Collector<'a> {
             duplicate_count: self.files.iter().map(|file| file.entry_count).sum::<u64>() - changes.len() as u64,
             changes,
             covered_expressions: self.covered_expressions,
+            parent_tags: self.parent_tags,
             skipped: self.skipped,
             skipped_count: self.files.iter().map(|file| file.skipped_count).sum(),
             files: self.files,
@@ -259,6 +262,7 @@ impl<Item: Send + Sync + 'static> FileCollector<'_, '_, Item> {
         }
         self.summary.last_entries = last_entries;
         self.collector.covered_expressions.append(&mut buffer.covered_expressions);
+        self.collector.parent_tags.append(&mut buffer.parent_tags);
         if buffer.options.searched_expressions.is_empty() {
             self.entries.append_entries(buffer.entries);
         }

@@ -10,7 +10,7 @@ use crate::location::{
     covers_public_suffix, get_site, has_private_address, is_local_host, parse_location, trim_padding,
 };
 use crate::time_order::TimeOrder;
-use crate::{ImportMode, ImportOptions, LastEntry, Location, Operation, RefusalReason, SkipReason};
+use crate::{ImportMode, ImportOptions, LastEntry, Location, Operation, ParentTags, RefusalReason, SkipReason};
 
 /// The most links that error text is assumed to have.
 pub(crate) const MAX_ERROR_TEXT_LINKS: usize = 20;
@@ -165,6 +165,7 @@ pub(crate) struct EntryBuffer {
     counted_position: Option<Position>,
     pub entries: Vec<Entry>,
     pub covered_expressions: Vec<String>,
+    pub parent_tags: Vec<([u8; 32], ParentTags)>,
     pub last_entry: Option<LastEntry>,
     /// The sites of the first [`MAX_ERROR_TEXT_LINKS`] entries of a plain list.
     pub first_sites: Vec<String>,
@@ -184,6 +185,7 @@ impl EntryBuffer {
             counted_position: None,
             entries: Vec::new(),
             covered_expressions: Vec::new(),
+            parent_tags: Vec::new(),
             last_entry: None,
             first_sites: Vec::new(),
             skipped: Vec::new(),
@@ -306,7 +308,10 @@ impl EntryBuffer {
             self.covered_expressions
                 .extend(location.list_urls().filter(is_covered).map(CanonicalUrl::get_entry_expression));
         }
-        for hash in location.list_hashes() {
+        for (url, hash) in location.list_urls().zip(location.list_hashes()) {
+            let tags =
+                (self.options.collects_parent_tags && threat_type.is_some()).then(|| ParentTags::from_entry(url));
+            self.parent_tags.extend(tags.filter(|tags| !tags.is_empty()).map(|tags| (hash, tags)));
             self.last_entry = Some(LastEntry { hash, line: self.position.line });
             self.entries.push(Entry { hash, threat_type, detail: detail.into(), has_operation, occurrence_count: 1 });
         }

@@ -22,6 +22,7 @@ mod format;
 mod input;
 mod list_line;
 mod location;
+mod parent_tags;
 mod report;
 mod settings;
 mod time_order;
@@ -38,6 +39,7 @@ pub use entry::get_specificity;
 pub use error::{ImportError, RefusalReason};
 pub use list_line::{ListLine, Operation};
 pub use location::{Location, list_url_columns, parse_location};
+pub use parent_tags::ParentTags;
 pub use report::{Completeness, FileSummary, Import, LastEntry, SkipReason, SkippedEntry, UnterminatedLine};
 pub use settings::{ColumnName, FeedFormat, FeedSettings, RowCondition, RowConditionError, SettingHint};
 pub use url_lines::read_url_lines;
@@ -84,6 +86,8 @@ pub struct ImportOptions {
     pub max_skipped_samples: usize,
     /// With any of these expressions, the import yields [`Import::covered_expressions`] and no changes. Default: none.
     pub searched_expressions: Vec<String>,
+    /// Fills [`Import::parent_tags`]. Default: `false`.
+    pub collects_parent_tags: bool,
 }
 
 impl ImportOptions {
@@ -98,6 +102,7 @@ impl ImportOptions {
             max_file_bytes: DEFAULT_MAX_FILE_BYTES,
             max_skipped_samples: 1000,
             searched_expressions: Vec::new(),
+            collects_parent_tags: false,
         }
     }
 }

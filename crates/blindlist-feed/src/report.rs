@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use blindlist_table::Change;
 use serde::Serialize;
 
-use crate::FeedFormat;
+use crate::{FeedFormat, ParentTags};
 
 /// What the content of a file shows about a truncation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +48,9 @@ pub struct Import {
     /// The entries that one of [`searched_expressions`](crate::ImportOptions::searched_expressions) covers, cancelled
     /// ones included.
     pub covered_expressions: Vec<String>,
+    /// With [`collects_parent_tags`](crate::ImportOptions::collects_parent_tags), the hash and tags of each upsert that
+    /// has any, duplicates and cancelled ones included.
+    pub parent_tags: Vec<([u8; 32], ParentTags)>,
     /// The first skipped entries, in input order, at most `max_skipped_samples`.
     pub skipped: Vec<SkippedEntry>,
     /// Number of skipped entries, including those not in `skipped`.

@@ -26,8 +26,8 @@ const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 /// The first version of a cluster.
 #[derive(Clone, Debug)]
 pub enum InitialList {
-    /// These changes, applied to the empty list.
-    Changes(Vec<Change>),
+    /// These changes, applied to the empty list, and its encoded metadata.
+    Changes(Vec<Change>, Vec<u8>),
     /// This many [synthetic](crate::synthetic) records. Each host derives the seed file at its first start.
     Synthetic(u64),
 }
@@ -54,7 +54,7 @@ impl Default for ClusterOptions {
         Self {
             base_port: None,
             has_agent: true,
-            initial_list: InitialList::Changes(Vec::new()),
+            initial_list: InitialList::Changes(Vec::new(), Vec::new()),
             placement: None,
             worker: WorkerSection::default(),
             feed_directory: None,
@@ -115,7 +115,7 @@ pub(crate) fn write_configuration(
     }
     let synthetic_count = match options.initial_list {
         InitialList::Synthetic(count) => Some(count),
-        InitialList::Changes(_) => None,
+        InitialList::Changes(..) => None,
     };
     Ok(ClusterFile { format_version: FORMAT_VERSION, creation_time, synthetic_count, processes })
 }

@@ -2,16 +2,20 @@
 
 use std::borrow::Cow;
 
-use blindlist_feed::get_specificity;
+use blindlist_feed::{ParentTags, get_specificity};
 use blindlist_table::{MAX_DETAIL_SIZE, Record, ThreatType};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::catalog::is_reserved_key;
 use crate::{Hash, SourceError, Sources};
 
 /// A longer detail that equals that of the entry's record is stored only in the table. That halves the replicated bytes
 /// of such an entry, and costs a table lookup whenever it is decoded.
 const MAX_REPEATED_DETAIL_SIZE: usize = 32;
+
+/// Starts a value with [`ParentTags`]. It is a padded integer, and so starts no encoding of listings.
+const TAGS_MARKER: &[u8] = &[0x80, 0x00];
 
 /// One feed's record for an entry.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,25 +135,47 @@ impl Statements {
 ///
 /// Its metadata value has the listings and the [`Override`], then the IDs of the feeds whose detail is that of the
 /// record, then the [`Statements`], and then `is_delete_retained`. Trailing parts are omitted if they follow from the
-/// table, so the usual entry without a feed has no value at all.
+/// table, so the usual entry without a feed has none. [`TAGS_MARKER`] and any `parent_tags` precede these parts.
 #[derive(Default)]
 pub(crate) struct Entry<'a> {
     pub listings: Vec<Listing<'a>>,
     pub statements: Statements,
+    /// Stored while a statement has a record. The entries of feeds are searched in their files.
+    pub parent_tags: ParentTags,
+}
+
+/// Returns the tags in the metadata `value` of an entry, and its other parts.
+pub(crate) fn split_value(value: &[u8]) -> Result<(ParentTags, &[u8]), SourceError> {
+    let tagged_value = value.strip_prefix(TAGS_MARKER);
+    Ok(tagged_value.map(postcard::take_from_bytes).transpose()?.unwrap_or((ParentTags::default(), value)))
+}
+
+/// Undoes [`split_value`].
+pub(crate) fn join_value(tags: &ParentTags, other_parts: Vec<u8>) -> Vec<u8> {
+    if tags.is_empty() {
+        return other_parts;
+    }
+    [TAGS_MARKER, &postcard::to_stdvec(tags).expect("a Vec has no size limit"), &other_parts].concat()
+}
+
+/// Returns whether the metadata `value` of `key` is that of an entry, and has more than tags.
+pub(crate) fn has_entry_state(&(key, value): &(&Hash, &[u8])) -> bool {
+    !is_reserved_key(key) && !split_value(value).is_ok_and(|(_, other_parts)| other_parts.is_empty())
 }
 
 impl<'a> Entry<'a> {
     /// Returns the listings in `value`, in which long details may be empty.
     pub fn decode_listings(value: &'a [u8]) -> Result<Vec<Listing<'a>>, SourceError> {
-        Ok(take_part(&mut { value })?.unwrap_or_default())
+        Ok(take_part(&mut split_value(value)?.1)?.unwrap_or_default())
     }
 
     /// `default_origin` is that of a record with neither a feed nor an override.
     pub fn decode(
-        mut value: &'a [u8],
+        value: &'a [u8],
         default_origin: Origin,
         get_record: impl FnOnce() -> Option<Record>,
     ) -> Result<Self, SourceError> {
+        let (parent_tags, mut value) = split_value(value)?;
         let (mut listings, kind): (Vec<Listing<'_>>, Option<Override>) = take_part(&mut value)?.unwrap_or_default();
         let feed_ids: Vec<u32> = take_part(&mut value)?.unwrap_or_default();
         let record = (listings.is_empty() || kind.is_some() || !feed_ids.is_empty()).then(get_record).flatten();
@@ -161,12 +187,19 @@ impl<'a> Entry<'a> {
         let mut statements = take_part(&mut value)?
             .unwrap_or_else(|| Statements::infer(kind, listings.is_empty().then_some(default_origin), record.as_ref()));
         statements.is_delete_retained = take_part(&mut value)?.unwrap_or_default();
-        Ok(Self { listings, statements })
+        Ok(Self { listings, statements, parent_tags })
     }
 
     /// Returns the value for a table in which the entry has `record`.
-    pub fn encode(self, default_origin: Origin, record: Option<&Record>) -> Vec<u8> {
-        let Self { mut listings, mut statements } = self;
+    pub fn encode(mut self, default_origin: Origin, record: Option<&Record>) -> Vec<u8> {
+        let has_base_record = self.statements.base.as_ref().is_some_and(|base| base.value.is_some());
+        let tags = std::mem::take(&mut self.parent_tags);
+        let tags = if has_base_record || self.statements.has_record() { tags } else { ParentTags::default() };
+        join_value(&tags, self.encode_state(default_origin, record))
+    }
+
+    fn encode_state(self, default_origin: Origin, record: Option<&Record>) -> Vec<u8> {
+        let Self { mut listings, mut statements, .. } = self;
         statements.is_delete_retained &= statements.has_delete();
         let default_origin = listings.is_empty().then_some(default_origin);
         if listings.is_empty() && statements == Statements::infer(None, default_origin, record) {

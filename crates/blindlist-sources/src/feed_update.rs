@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use blindlist_table::{Change, METADATA_SHARD_COUNT, ThreatType, get_metadata_shard_index};
 use rayon::prelude::*;
 
-use crate::catalog::{FeedState, is_reserved_key};
-use crate::entry::{Entry, Listing};
+use crate::catalog::FeedState;
+use crate::entry::{Entry, Listing, has_entry_state};
 use crate::feed_guard::{FeedDifference, Verdict};
 use crate::history::MAX_HELD_ADDITIONS;
 use crate::rewrite::{Effect, Item, Scope};
@@ -165,7 +165,7 @@ impl Sources<'_> {
             let mut records = records.filter(|record| record.feed_index == feed_index).peekable();
             let [mut shared_count, mut retyped_count, mut missing_count] = [0; 3];
             let mut added_hashes = Vec::new();
-            for (hash, value) in self.metadata.iter_shard(index).filter(|(key, _)| !is_reserved_key(key)) {
+            for (hash, value) in self.metadata.iter_shard(index).filter(has_entry_state) {
                 let listings = Entry::decode_listings(value).unwrap_or_default();
                 let Some(listing) = listings.iter().find(|listing| listing.feed_id == feed_id) else { continue };
                 while let Some(record) = records.next_if(|record| record.hash < *hash) {

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use blindlist_runtime::lock;
-use blindlist_url::hash_expression;
+use blindlist_url::{CanonicalUrl, hash_expression};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::FeedState;
@@ -265,7 +265,8 @@ impl FeedWatcher {
     }
 
     /// Returns listed entries of the feeds' files that are below the hosts and directories among `urls`. Without any, it
-    /// fails if a feed may list entries that its file lacks. It imports the changed files, unless `dry_run` is set.
+    /// fails if another source lists such an entry, or if a feed may list entries that its file lacks. It imports the
+    /// changed files, unless `dry_run` is set.
     pub fn find_narrower_entries(&self, urls: &[String], dry_run: bool) -> Result<Vec<String>, Failure> {
         let locations: Vec<_> = urls.iter().flat_map(|url| parse_argument(url)).collect();
         let urls: Vec<_> = locations.iter().flat_map(|location| location.list_urls()).collect();
@@ -277,6 +278,17 @@ impl FeedWatcher {
         if !dry_run {
             self.poll_directory();
         }
+        let listed = self.search_feeds(&urls, &parents)?;
+        if !listed.is_empty() {
+            return Ok(listed);
+        }
+        let hashes: Vec<_> = locations.iter().flat_map(|location| location.list_hashes()).collect();
+        let cause = self.editor.query_list(move |sources| sources.describe_unnamed_entries(&parents, &hashes))?;
+        cause.map_or(Ok(listed), |cause| Err(Failure::Unavailable(cause)))
+    }
+
+    /// Returns listed entries of the feeds' files, other than `urls`, that are below the expressions `parents`.
+    fn search_feeds(&self, urls: &[&CanonicalUrl], parents: &[String]) -> Result<Vec<String>, Failure> {
         let (mut expressions, mut errors) = (BTreeSet::new(), Vec::new());
         let files = match self.directory.list_files() {
             Ok(files) => files,
@@ -284,7 +296,7 @@ impl FeedWatcher {
             Err(error) => return Err(Failure::Unavailable(format!("feed_directory cannot be searched: {error}"))),
         };
         for (name, file) in files {
-            match file.and_then(|file| self.directory.search_file(&file, parents.clone())) {
+            match file.and_then(|file| self.directory.search_file(&file, parents.to_vec())) {
                 Ok(found) => expressions.extend(found),
                 Err(error) => errors.push((name, error.to_string())),
             }

@@ -11,7 +11,7 @@ use crate::catalog::FileVersion;
 use crate::history::{FileTime, SettingsVersion};
 use crate::recent_files::PrefixDigests;
 use crate::state::get_upsert;
-use crate::{Hash, RollbackState, SourceError};
+use crate::{Hash, ParentIndex, RollbackState, SourceError};
 
 /// A last line without a line terminator.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -146,6 +146,8 @@ pub struct ManualOptions {
     pub hold_popular_sites: bool,
     /// What a rollback restores beside the records. Without it, each changed record gets a temporary override.
     pub rollback_state: Option<Arc<RollbackState>>,
+    /// The tags of the entries whose text the requester has, or has had.
+    pub parent_index: ParentIndex,
     /// Whether feeds are expected, even if none has been imported yet.
     pub has_feed_directory: bool,
     /// The guards of the list's size that are lifted.

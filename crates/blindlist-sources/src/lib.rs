@@ -19,6 +19,7 @@ mod guard;
 mod history;
 mod input;
 mod manual;
+mod parent_index;
 mod popular_sites;
 mod provenance;
 mod recent_files;
@@ -38,6 +39,7 @@ pub use feed_watcher::{FEED_DIRECTORY_NAME, FeedReport, FeedWatcher, FeedsReport
 pub use guard::check_first_list;
 pub use input::{FileEnding, LastLine, ManualMode, ManualOptions, ParsedFile, SizeOverrides};
 pub use manual::BlockedEntries;
+pub use parent_index::ParentIndex;
 pub use popular_sites::PopularHosts;
 pub use provenance::{EntryCounts, EntrySources, FeedDigests, FeedIndex, FeedListing, UrlSources};
 pub use rollback::RollbackState;

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{PublishedFile, is_reserved_key};
-use crate::entry::{BaseStatement, Entry, Origin, RecordValue, Statements};
+use crate::entry::{BaseStatement, Entry, Origin, RecordValue, Statements, has_entry_state};
 use crate::rewrite::{Effect, Item, Resolver, Scope};
 use crate::state::{find_change, get_upsert};
 use crate::{Hash, HeldEntry, ManualMode, ManualOptions, RollbackState, SourceError, Sources, Update};
@@ -107,6 +107,9 @@ impl Sources<'_> {
             if blocked_hashes.contains(hash) && !catalog.allowlist.contains_key(hash) && !has_record {
                 return Effect::Unchanged;
             }
+            if let Some(tags) = options.parent_index.find_tags(hash) {
+                entry.parent_tags.clone_from(tags);
+            }
             let record = changes.last().and_then(get_upsert);
             let value = record.map(RecordValue::from);
             // The earlier override, which stays if this publication states nothing about the entry.
@@ -169,7 +172,7 @@ impl Sources<'_> {
         is_selected: fn(&Option<RecordValue>) -> bool,
     ) -> Result<Vec<Change>, SourceError> {
         let values = (0..METADATA_SHARD_COUNT).into_par_iter().flat_map_iter(|index| self.metadata.iter_shard(index));
-        let deletes = values.filter(|(key, _)| !is_reserved_key(key)).map(|(hash, value)| {
+        let deletes = values.filter(has_entry_state).map(|(hash, value)| {
             let temporary = self.decode_entry(hash, value)?.statements.temporary;
             Ok(temporary.filter(is_selected).map(|_| Change::Delete(*hash)))
         });

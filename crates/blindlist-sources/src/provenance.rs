@@ -7,8 +7,8 @@ use blindlist_url::hash_expression;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Catalog, is_reserved_key};
-use crate::entry::{Entry, Origin};
+use crate::catalog::Catalog;
+use crate::entry::{Entry, Origin, has_entry_state};
 use crate::{Hash, HoldCause, Override, SourceError, Sources, parse_argument};
 
 /// By feed name, a digest of the records that the feed has, whether or not they are listed.
@@ -143,7 +143,7 @@ impl Sources<'_> {
     pub(crate) fn compute_feed_digests(&self) -> Result<FeedDigests, SourceError> {
         let digest_shard = |index| {
             let mut digests = BTreeMap::<u32, u64>::new();
-            for (hash, value) in self.metadata.iter_shard(index).filter(|(key, _)| !is_reserved_key(key)) {
+            for (hash, value) in self.metadata.iter_shard(index).filter(has_entry_state) {
                 for listing in self.decode_entry(hash, value)?.listings {
                     let mut hasher = blake3::Hasher::new();
                     hasher.update(hash).update(&[listing.threat_type as u8]).update(listing.detail.as_bytes());
@@ -166,7 +166,7 @@ impl Sources<'_> {
     pub fn count_entries(&self) -> Result<EntryCounts, SourceError> {
         let count_shard = |index| {
             let (mut counts, mut attributed_count) = (EntryCounts::default(), 0);
-            for (hash, value) in self.metadata.iter_shard(index).filter(|(key, _)| !is_reserved_key(key)) {
+            for (hash, value) in self.metadata.iter_shard(index).filter(has_entry_state) {
                 let statements = self.decode_entry(hash, value)?.statements;
                 let manual_override = statements.get_override();
                 // Every other entry follows its feeds, which saves a random read of the table for each.

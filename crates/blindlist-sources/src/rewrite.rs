@@ -7,7 +7,7 @@ use blindlist_url::{CanonicalUrl, hash_expression};
 use rayon::prelude::*;
 
 use crate::catalog::{Catalog, is_reserved_key};
-use crate::entry::Entry;
+use crate::entry::{Entry, has_entry_state};
 use crate::{Hash, HeldEntry, HoldCause, SourceError, Sources, Update};
 
 /// Returns the expressions that a visit to the allowlisted `expression` looks up.
@@ -114,7 +114,7 @@ impl<'a> Resolver<'a> {
             let old_value = stored.next_if(|(key, _)| **key == hash).map_or(&[][..], |(_, value)| value);
             let entry_items;
             (entry_items, items) = items.split_at(items.iter().take_while(|item| item.get_hash() == hash).count());
-            if scope == Scope::Items && entry_items.is_empty() {
+            if entry_items.is_empty() && (scope == Scope::Items || !has_entry_state(&(&hash, old_value))) {
                 continue;
             }
             let mut entry = self.sources.decode_entry(&hash, old_value)?;

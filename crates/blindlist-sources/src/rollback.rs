@@ -6,8 +6,8 @@ use std::fmt;
 use blindlist_table::{METADATA_SHARD_COUNT, Metadata, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Catalog, PublishedFile, is_reserved_key};
-use crate::entry::{Entry, Statements};
+use crate::catalog::{Catalog, PublishedFile};
+use crate::entry::{Entry, Statements, has_entry_state};
 use crate::{Hash, SourceError};
 
 /// What the sources other than feeds and the allowlist stated in one version.
@@ -31,7 +31,7 @@ impl RollbackState {
     pub fn new(table: &Table, metadata: &Metadata) -> Result<Self, SourceError> {
         let (catalog, mut statements, mut stored_hashes) = (Catalog::decode(metadata)?, BTreeMap::new(), Vec::new());
         let values = (0..METADATA_SHARD_COUNT).flat_map(|index| metadata.iter_shard(index));
-        for (hash, value) in values.filter(|(key, _)| !is_reserved_key(key)) {
+        for (hash, value) in values.filter(has_entry_state) {
             let entry = Entry::decode(value, catalog.get_default_origin(), || table.get_record(hash))?;
             statements.extend((entry.statements != Statements::default()).then_some((*hash, entry.statements)));
             stored_hashes.push(hash);

@@ -7,8 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use blindlist_deploy::config::NodeFile;
 use blindlist_feed::{FeedSettings, Import, ImportMode, ImportOptions, import_files, parse_location, read_url_lines};
-use blindlist_sources::{FileEnding, PopularHosts, check_first_list};
-use blindlist_table::{Change, PopularSites};
+use blindlist_server::Edit;
+use blindlist_sources::{FileEnding, ParentIndex, PopularHosts, check_first_list};
+use blindlist_table::PopularSites;
 use blindlist_url::{CanonicalUrl, hash_expression};
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -37,6 +38,7 @@ impl ImportArguments {
         let mut options = ImportOptions::new(mode, max_records);
         options.settings = self.settings.clone();
         options.allow_public_suffixes = self.allow_public_suffixes;
+        options.collects_parent_tags = true;
         options
     }
 
@@ -61,13 +63,8 @@ pub struct InitialImportArguments {
 }
 
 impl InitialImportArguments {
-    /// Returns the records of `paths`, and names on stderr those that it leaves out.
-    pub fn import_records(
-        &self,
-        paths: &[PathBuf],
-        max_records: u64,
-        popular_hosts: &PopularHosts,
-    ) -> Result<Vec<Change>> {
+    /// Returns the records of `paths` with their metadata, and names on stderr those that it leaves out.
+    pub fn import_records(&self, paths: &[PathBuf], max_records: u64, popular_hosts: &PopularHosts) -> Result<Edit> {
         let options = self.import.create_options(ImportMode::Replace, max_records);
         let import = import_with_progress(paths, &options)?;
         check_first_list(&self.import.describe_endings(&import), import.changes.len() as u64)?;
@@ -81,7 +78,8 @@ impl InitialImportArguments {
                 false
             });
         }
-        Ok(changes)
+        let metadata_changes = ParentIndex::new(import.parent_tags).encode_first_metadata(&changes);
+        Ok(Edit { metadata_changes, ..changes.into() })
     }
 }
 

@@ -15,6 +15,7 @@ use blindlist_api::publisher_api::{PublishOptions, PublishReport, publish_change
 use blindlist_deploy::StoreDirectories;
 use blindlist_deploy::config::{create_invalid_file_error, read_toml};
 use blindlist_protocol::{ClientConfig, DeploymentSpec, NodeId, Operator, Role, Trust};
+use blindlist_server::Edit;
 use blindlist_service::ProcessState;
 use blindlist_table::Change;
 
@@ -48,8 +49,8 @@ impl LocalCluster {
         let _lock = layout.begin_creation()?;
         let write = || {
             let cluster = Self::new(layout.clone(), write_configuration(&layout, spec, &options)?);
-            if let InitialList::Changes(changes) = options.initial_list {
-                cluster.write_seed_file(changes, &layout.get_seed_file())?;
+            if let InitialList::Changes(changes, metadata_changes) = options.initial_list {
+                cluster.write_seed_file(Edit { metadata_changes, ..changes.into() }, &layout.get_seed_file())?;
             }
             layout.finish_creation(&cluster.file).map(|()| cluster)
         };

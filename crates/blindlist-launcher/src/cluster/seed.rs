@@ -8,7 +8,7 @@ use blindlist_deploy::config::NodeFile;
 use blindlist_deploy::durable_file::{PUBLIC_MODE, link_file, replace_file};
 use blindlist_protocol::{NodeId, Role, Trust};
 use blindlist_runtime::SeededRandom;
-use blindlist_server::{FIRST_START_FILE_NAME, SEED_FILE_NAME, create_seed_file};
+use blindlist_server::{Edit, FIRST_START_FILE_NAME, SEED_FILE_NAME, create_seed_file};
 use blindlist_table::Change;
 
 use super::LocalCluster;
@@ -17,12 +17,12 @@ use crate::error::wrap_file_error;
 use crate::synthetic::create_synthetic_record;
 
 impl LocalCluster {
-    /// Writes the seed file of `changes` to `path`. It depends on nothing else but the cluster directory.
-    pub(super) fn write_seed_file(&self, changes: Vec<Change>, path: &Path) -> Result<(), ClusterError> {
+    /// Writes the seed file of `contents` to `path`. It depends on nothing else but the cluster directory.
+    pub(super) fn write_seed_file(&self, contents: Edit, path: &Path) -> Result<(), ClusterError> {
         let publisher = NodeFile::load(&self.get_config_path(NodeId::new_publisher(0)))?;
         let (trust, time) = (Trust::new(&publisher.config.trust)?, self.file.creation_time);
         let number = trust.generation().get_first_version_number();
-        let bytes = create_seed_file(&trust, &publisher.secret, number, changes, &mut SeededRandom::new(time), time)
+        let bytes = create_seed_file(&trust, &publisher.secret, number, contents, &mut SeededRandom::new(time), time)
             .map_err(|error| ApiError::Refused(error.to_string()))?;
         replace_file(path, &bytes, PUBLIC_MODE).map_err(wrap_file_error("write", path))
     }
@@ -44,7 +44,8 @@ impl LocalCluster {
         let source = match self.file.synthetic_count {
             Some(count) => {
                 let path = self.layout.get_data_root().join(SEED_FILE_NAME);
-                self.write_seed_file((0..count).map(create_synthetic_record).map(Change::Upsert).collect(), &path)?;
+                let changes: Vec<_> = (0..count).map(create_synthetic_record).map(Change::Upsert).collect();
+                self.write_seed_file(changes.into(), &path)?;
                 path
             }
             None => self.layout.get_seed_file(),

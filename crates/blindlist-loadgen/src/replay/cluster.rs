@@ -23,7 +23,7 @@ pub(super) fn start_cluster(
     let cluster_options = ClusterOptions {
         base_port: options.base_port,
         has_agent: false,
-        initial_list: InitialList::Changes(workload.sources[0].changes.clone()),
+        initial_list: InitialList::Changes(workload.sources[0].changes.clone(), Vec::new()),
         ..ClusterOptions::default()
     };
     tracing::info!("starting a cluster in {}", directory.display());

@@ -3,10 +3,10 @@
 use std::fs::{self, File};
 use std::time::{Duration, UNIX_EPOCH};
 
-use blindlist_sources::{EditContext, ManualMode, SizeOverrides, Update};
+use blindlist_sources::{EditContext, SizeOverrides, Update};
 use blindlist_table::Change;
 
-use crate::harness::{Publisher, create_options, format_hosts, parse_records};
+use crate::harness::{Publisher, format_hosts, parse_records};
 
 fn write_dated_file(publisher: &Publisher, name: &str, contents: &str, day: u64) {
     publisher.write_file(name, contents);
@@ -270,13 +270,4 @@ fn search_below_an_allowed_host_fails_while_a_feed_lists_entries_that_its_file_l
             Err(failure) => assert!(failure.to_string().contains(&format!("searched: {fault}")), "{failure}"),
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "the published entry is not found")]
-fn known_issue_307_published_entry_below_an_allowed_host_is_found() {
-    let publisher = Publisher::new();
-    publisher.publish_text("shop.example/kit\n", create_options(ManualMode::Update)).unwrap();
-    let entries = publisher.watcher.find_narrower_entries(&["shop.example".into()], false).unwrap();
-    assert!(!entries.is_empty(), "the published entry is not found");
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use blindlist_feed::{Import, ImportError, ImportMode, ImportOptions, import_readers};
 use blindlist_sources::{
-    EditContext, Failure, FeedDirectory, FeedWatcher, ListEditor, ManualMode, ManualOptions, Planner, PopularHosts,
-    PublishReport, Query, VersionWriter,
+    EditContext, Failure, FeedDirectory, FeedWatcher, ListEditor, ManualMode, ManualOptions, ParentIndex, Planner,
+    PopularHosts, PublishReport, Query, VersionWriter,
 };
 use blindlist_table::{Change, Geometry, Metadata, Record, Seed, Table};
 use blindlist_url::hash_expression;
@@ -50,7 +50,8 @@ pub fn format_hosts(prefix: &str, indices: Range<usize>) -> String {
 }
 
 pub fn import_text(contents: &[u8], mode: ImportMode) -> Result<Import, ImportError> {
-    import_readers([("list.txt", contents)], &ImportOptions::new(mode, u32::MAX.into()), &|_| {})
+    let options = ImportOptions { collects_parent_tags: true, ..ImportOptions::new(mode, u32::MAX.into()) };
+    import_readers([("list.txt", contents)], &options, &|_| {})
 }
 
 pub fn parse_records(contents: &[u8]) -> BTreeSet<Record> {
@@ -62,6 +63,7 @@ pub fn create_options(mode: ManualMode) -> ManualOptions {
     ManualOptions {
         mode,
         rollback_state: None,
+        parent_index: Default::default(),
         hold_popular_sites: true,
         has_feed_directory: true,
         size_overrides: Default::default(),
@@ -143,7 +145,9 @@ impl Publisher {
     pub fn publish_text(&self, contents: impl AsRef<[u8]>, options: ManualOptions) -> Result<PublishReport, String> {
         let mode = if options.mode == ManualMode::Update { ImportMode::Update } else { ImportMode::Replace };
         let import = import_text(contents.as_ref(), mode).map_err(|error| error.to_string())?;
-        let options = ManualOptions { files: import.files.iter().map(Into::into).collect(), ..options };
+        let (files, parent_index) =
+            (import.files.iter().map(Into::into).collect(), ParentIndex::new(import.parent_tags));
+        let options = ManualOptions { files, parent_index, ..options };
         let [dry_result, result] = [true, false].map(|dry_run| {
             let (changes, options) = (import.changes.clone(), options.clone());
             let context = EditContext { dry_run, ..EditContext::default() };

@@ -5,6 +5,7 @@ mod editor;
 mod entry_model;
 mod feed_faults;
 mod harness;
+mod narrower_entries;
 mod operations;
 mod publications;
 mod watched_feeds;

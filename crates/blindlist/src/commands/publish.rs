@@ -7,7 +7,7 @@ use anyhow::Result;
 use blindlist_api::publisher_api::{GuardInput, PublicationResult, RequestHeader, send_publication};
 use blindlist_deploy::StoreDirectories;
 use blindlist_feed::{FileSummary, ImportMode, SkippedEntry};
-use blindlist_sources::{HoldCause, ManualMode, RollbackState, SizeOverrides};
+use blindlist_sources::{HoldCause, ManualMode, ParentIndex, RollbackState, SizeOverrides};
 use blindlist_table::Change;
 use serde::Serialize;
 
@@ -93,18 +93,22 @@ impl CommonArguments {
         guard: Option<GuardInput>,
         changes: &[Change],
         rollback_state: Option<&[u8]>,
+        parent_index: ParentIndex,
     ) -> Result<Summary<PublicationResult>> {
+        let index = parent_index.encode();
+        drop(parent_index);
         let header = RequestHeader {
             replace: mode != ManualMode::Update,
             dry_run: self.write.dry_run,
             change_count: changes.len() as u64,
             rollback: mode == ManualMode::Rollback,
             state_size: rollback_state.map(|state| state.len() as u64),
+            parent_index_size: Some(index.len() as u64).filter(|size| *size > 0),
             hold_popular_sites: !self.allow_popular_sites,
             guard,
         };
-        let send =
-            || send_publication(&client.socket, &header, changes, rollback_state.unwrap_or_default(), client.timeout);
+        let state = [rollback_state.unwrap_or_default(), &index].concat();
+        let send = || send_publication(&client.socket, &header, changes, &state, client.timeout);
         let summary = client.write_version(header.dry_run, send, |result| result.report)?;
         let blocked = &summary.result.blocked;
         let held = blocked.held.iter().map(|held| match held.cause {
@@ -145,8 +149,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         files,
     };
     let mode = if arguments.update { ManualMode::Update } else { ManualMode::Replace };
+    let parent_index = ParentIndex::new(import.parent_tags);
     print_json(&ImportSummary {
-        summary: arguments.common.submit_changes(&client, mode, Some(guard), &import.changes, None)?,
+        summary: arguments.common.submit_changes(&client, mode, Some(guard), &import.changes, None, parent_index)?,
         skipped: import.skipped_count,
         duplicates: import.duplicate_count,
         files: &import.files,
@@ -165,7 +170,15 @@ pub fn run_rollback(arguments: RollbackArguments) -> Result<ExitCode> {
     let contents = stores.read_contents(Some(arguments.to))?;
     let state = RollbackState::new(&contents.table, &contents.metadata)?.encode();
     let changes: Vec<_> = contents.table.iter_records().map(Change::Upsert).collect();
+    let parent_index = ParentIndex::from_metadata(&contents.metadata)?;
     drop(contents);
-    print_json(&arguments.common.submit_changes(&client, ManualMode::Rollback, None, &changes, Some(&state))?)?;
+    print_json(&arguments.common.submit_changes(
+        &client,
+        ManualMode::Rollback,
+        None,
+        &changes,
+        Some(&state),
+        parent_index,
+    )?)?;
     Ok(ExitCode::SUCCESS)
 }

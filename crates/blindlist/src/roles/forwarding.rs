@@ -135,7 +135,7 @@ impl RequestForwarder {
                 Request::Command(Command::AcceptFeed { feed, dry_run, is_removal: Some(!has_feed) })
             }
             // The next generation may have feeds that exceed the `max_records` of this one.
-            Request::Publish(mut header, mut changes, state) if header.replace => {
+            Request::Publish(mut header, mut changes, state, parent_index) if header.replace => {
                 let guard = header.guard.get_or_insert_default();
                 // A request that is itself forwarded already starts with such deletes.
                 let restored_count = guard.restored_count.unwrap_or(0) + previous_overrides.len();
@@ -143,7 +143,7 @@ impl RequestForwarder {
                 changes.splice(..0, previous_overrides);
                 changes.extend(self.editor.query_list(|sources| sources.list_temporary_deletes())?);
                 header.change_count = changes.len() as u64;
-                Request::Publish(header, changes, state)
+                Request::Publish(header, changes, state, parent_index)
             }
             request => request,
         })
@@ -195,10 +195,13 @@ fn send_request(
         Ok(expected.keys().chain(actual.keys()).find(|&name| expected.get(name) != actual.get(name)).cloned())
     };
     match request {
-        Request::Publish(header, changes, state) => {
-            let state = state.as_ref().map(RollbackState::encode).unwrap_or_default();
+        Request::Publish(header, changes, state, parent_index) => {
+            let (mut state, index) =
+                (state.as_ref().map(RollbackState::encode).unwrap_or_default(), parent_index.encode());
             let different_feed = find_different_feed()?;
             let mut header = header.clone();
+            header.parent_index_size = Some(index.len() as u64).filter(|size| *size > 0);
+            state.extend(index);
             if let Some(guard) = &mut header.guard {
                 guard.has_different_feeds = different_feed.is_some();
             }

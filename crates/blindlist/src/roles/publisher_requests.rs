@@ -12,8 +12,8 @@ use blindlist_api::publisher_api::{
 };
 use blindlist_runtime::lower_thread_priority;
 use blindlist_sources::{
-    EditContext, Failure, FeedWatcher, ListEditor, ManualMode, ManualOptions, RollbackState, SizeOverrides,
-    SourceError, Sources, Update,
+    EditContext, Failure, FeedWatcher, ListEditor, ManualMode, ManualOptions, ParentIndex, RollbackState,
+    SizeOverrides, SourceError, Sources, Update,
 };
 use blindlist_table::Change;
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -46,7 +46,9 @@ impl RequestHandler {
         let _guard = connection.begin_request();
         let result = match request {
             Ok(request) => self.forwarder.run_request(request, context.clone(), |request| match request {
-                Request::Publish(header, changes, state) => self.publish_changes(header, changes, state, context),
+                Request::Publish(header, changes, state, parent_index) => {
+                    self.publish_changes(header, changes, state, parent_index, context)
+                }
                 Request::Command(command) => self.run_command(command, context),
             }),
             Err(error) => Err(Failure::Refused(format!("invalid request: {error}"))),
@@ -64,6 +66,7 @@ impl RequestHandler {
         header: RequestHeader,
         mut changes: Vec<Change>,
         rollback_state: Option<RollbackState>,
+        parent_index: ParentIndex,
         context: EditContext,
     ) -> Result<Value, Failure> {
         let mode = match header {
@@ -79,6 +82,7 @@ impl RequestHandler {
         let options = ManualOptions {
             mode,
             rollback_state: rollback_state.map(Arc::new),
+            parent_index,
             hold_popular_sites: header.hold_popular_sites,
             has_feed_directory: self.has_feed_directory,
             size_overrides: select_overrides(guard.accept_size, guard.size_overrides),

@@ -9,6 +9,7 @@ use blindlist_deploy::config::WorkerSection;
 use blindlist_launcher::{ClusterOptions, InitialList, LocalCluster};
 use blindlist_protocol::{DeploymentSpec, Profile};
 use blindlist_runtime::count_cpus;
+use blindlist_server::Edit;
 use blindlist_table::MAX_RECORDS;
 
 use crate::capacity::find_scan_shortfall;
@@ -112,10 +113,10 @@ impl CreationArguments {
             let count = self.synthetic.unwrap_or(0);
             return Ok((InitialList::Synthetic(count), count));
         }
-        let changes =
+        let Edit { changes, metadata_changes, .. } =
             self.import.import_records(&self.list, self.max_records.unwrap_or(MAX_RECORDS), &Default::default())?;
         let count = changes.len() as u64;
-        Ok((InitialList::Changes(changes), count))
+        Ok((InitialList::Changes(changes, metadata_changes), count))
     }
 }
 

@@ -51,10 +51,10 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
     trust.verify_delegation(&secret.delegation, now)?;
     let max_records = trust.generation().max_records;
     let mut summary = RecordSummary::default();
-    let changes = match &arguments.export {
-        Some(path) => {
-            read_export(path, max_records, &mut summary).with_context(|| format!("cannot use {}", path.display()))?
-        }
+    let mut contents = match &arguments.export {
+        Some(path) => read_export(path, max_records, &mut summary)
+            .map(Edit::from)
+            .with_context(|| format!("cannot use {}", path.display()))?,
         None => {
             let file = NodeFile::read(&site.get_config_path(NodeId::new_publisher(0)))?;
             arguments.import.import_records(&arguments.list, max_records, &load_popular_sites(&file)?.0)?
@@ -65,7 +65,6 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
         "an export has neither the allowlist nor the state of the feeds; pass --feed-state FILE to `export` and to this \
          command, or --without-feed-state to discard both"
     );
-    let mut contents = Edit::from(changes);
     if let Some(path) = &arguments.feed_state {
         contents.metadata_changes =
             read_feed_state(path, summary).with_context(|| format!("cannot use {}", path.display()))?;

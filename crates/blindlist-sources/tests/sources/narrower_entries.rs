@@ -1,0 +1,116 @@
+//! `allow` of a host or directory detects the listed entries below it that no feed's file shows.
+
+use std::sync::Arc;
+
+use blindlist_feed::ImportMode;
+use blindlist_sources::{EditContext, ManualMode, ManualOptions, ParentIndex, RollbackState, SizeOverrides};
+use blindlist_table::{Change, Metadata, Table};
+
+use crate::harness::{Publisher, Version, create_options, import_text, parse_records};
+
+/// Returns the failure of the search below `urls`, or `none` if it finds nothing.
+fn search_entries(publisher: &Publisher, urls: &[&str]) -> String {
+    let urls: Vec<_> = urls.iter().map(|&url| url.to_owned()).collect();
+    match publisher.watcher.find_narrower_entries(&urls, true) {
+        Ok(entries) if entries.is_empty() => "none".into(),
+        Ok(entries) => entries.join(" "),
+        Err(failure) => failure.to_string(),
+    }
+}
+
+fn has_published_entry(publisher: &Publisher, parent: &str) -> bool {
+    search_entries(publisher, &[parent]).contains("`publish` or the first list has listed entries below")
+}
+
+fn restore_version(publisher: &Publisher, version: &Version) {
+    let options = ManualOptions {
+        rollback_state: Some(Arc::new(RollbackState::new(&version.table, &version.metadata).unwrap())),
+        parent_index: ParentIndex::decode(&ParentIndex::from_metadata(&version.metadata).unwrap().encode()).unwrap(),
+        ..create_options(ManualMode::Rollback)
+    };
+    let changes = version.table.iter_records().map(Change::Upsert).collect();
+    let operation = move |sources: &blindlist_sources::Sources<'_>| sources.publish_manually(changes, &options);
+    publisher.editor.edit_list(EditContext::default(), operation).unwrap();
+}
+
+fn create_seeded_publisher(contents: &str) -> Publisher {
+    let (publisher, import) = (Publisher::new(), import_text(contents.as_bytes(), ImportMode::Replace).unwrap());
+    let empty_table = publisher.get_version().table;
+    let table = Table::build(empty_table.geometry(), empty_table.seed(), parse_records(contents.as_bytes())).unwrap();
+    let encoded = ParentIndex::new(import.parent_tags).encode_first_metadata(&import.changes);
+    publisher.set_version(Version { number: 1, table, metadata: Metadata::default().apply_changes(&encoded).unwrap() });
+    publisher
+}
+
+#[test]
+fn published_entry_is_found_below_exactly_the_expressions_that_cover_it() {
+    let contents = "a.shop.example/x/y/kit?id=/\nwww.lure.example\n192.0.2.1/kit\nother.example/z/kit\nbare.example\n";
+    for mode in [None, Some(ManualMode::Update), Some(ManualMode::Replace)] {
+        let publisher = if mode.is_some() { Publisher::new() } else { create_seeded_publisher(contents) };
+        if let Some(mode) = mode {
+            publisher.publish_text(contents, create_options(mode)).unwrap();
+        }
+        publisher.update_feed("feed", "feed.example\n");
+        for parent in ["shop.example", "a.shop.example/x/", "shop.example/x/y/", "lure.example", "192.0.2.1"] {
+            assert!(has_published_entry(&publisher, parent), "mode={mode:?} parent={parent}");
+        }
+        for parent in ["b.shop.example", "shop.example/z/", "shop.example/y/", "www.lure.example", "bare.example"] {
+            assert_eq!(search_entries(&publisher, &[parent]), "none", "mode={mode:?} parent={parent}");
+        }
+        assert_eq!(search_entries(&publisher, &["other.example", "other.example/z/kit"]), "none");
+    }
+}
+
+#[test]
+fn published_entry_is_found_only_while_it_is_listed_and_again_after_a_rollback() {
+    let publisher = Publisher::new();
+    publisher.publish_text("shop.example/kit\n", create_options(ManualMode::Replace)).unwrap();
+    let version = publisher.get_version();
+    publisher.allow_urls(&["shop.example/kit"]).unwrap();
+    assert_eq!(search_entries(&publisher, &["shop.example"]), "none");
+    let urls = ["shop.example/kit".to_owned()];
+    publisher.editor.edit_list(EditContext::default(), move |sources| Ok((sources.disallow_urls(&urls)?, ()))).unwrap();
+    assert!(has_published_entry(&publisher, "shop.example"));
+    publisher.publish_text("other.example\n", create_options(ManualMode::Replace)).unwrap();
+    assert_eq!(search_entries(&publisher, &["shop.example"]), "none");
+    restore_version(&publisher, &version);
+    assert!(has_published_entry(&publisher, "shop.example"));
+}
+
+#[test]
+fn tags_leave_the_entries_of_a_first_list_unattributed() {
+    let publisher = create_seeded_publisher("shop.example/kit\nlure.example/kit\n");
+    publisher.update_feed("feed", "lure.example/kit\n");
+    assert_eq!(publisher.editor.query_list(|sources| sources.count_entries()).unwrap().unattributed, 1);
+    assert_eq!(search_entries(&publisher, &["lure.example"]), "lure.example/kit");
+    publisher.watcher.reset_list(EditContext::default(), SizeOverrides::ALL).unwrap();
+    publisher.expect_list("lure.example/kit\n");
+    assert!(ParentIndex::from_metadata(&publisher.get_version().metadata).unwrap().encode().is_empty());
+}
+
+#[test]
+fn search_fails_while_a_rollback_lists_an_entry_that_its_feed_has_withdrawn() {
+    let publisher = Publisher::new();
+    publisher.update_feed("feed", "shop.example/kit\na.example\n");
+    let version = publisher.get_version();
+    publisher.update_feed("feed", "a.example\n");
+    restore_version(&publisher, &version);
+    assert!(publisher.is_listed("shop.example/kit"));
+    assert!(search_entries(&publisher, &["shop.example"]).contains("a rollback has restored"));
+    publisher.watcher.reset_list(EditContext::default(), SizeOverrides::ALL).unwrap();
+    assert_eq!(search_entries(&publisher, &["shop.example"]), "none");
+}
+
+/// `journal/bug-307-allow-leaves-url-listed.md` shows why no search can find it.
+#[test]
+#[should_panic(expected = "the entry is not found")]
+fn known_issue_307_entry_that_was_sent_as_a_hash_is_found() {
+    let publisher = Publisher::new();
+    let changes = parse_records(b"shop.example/kit\n").into_iter().map(Change::Upsert).collect();
+    let options = create_options(ManualMode::Update);
+    publisher
+        .editor
+        .edit_list(EditContext::default(), move |sources| sources.publish_manually(changes, &options))
+        .unwrap();
+    assert!(search_entries(&publisher, &["shop.example"]) != "none", "the entry is not found");
+}
