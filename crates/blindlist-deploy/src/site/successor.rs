@@ -34,27 +34,35 @@ pub struct Successor {
 }
 
 impl Successor {
-    /// Looks beside the site of `config_path`, which is `gGENERATION/nodes/NODE/config.toml` on a host.
+    /// Returns the first of [`list_candidates`](Self::list_candidates).
     pub fn find(config_path: &Path, generation: u32) -> Result<Option<Self>, ApiError> {
+        Ok(Self::list_candidates(config_path, generation)?.into_iter().next())
+    }
+
+    /// Returns the later generations in ascending order. It looks beside the site of `config_path`, which is
+    /// `gGENERATION/nodes/NODE/config.toml` on a host.
+    pub fn list_candidates(config_path: &Path, generation: u32) -> Result<Vec<Self>, ApiError> {
         let find = || -> io::Result<_> {
             let previous_path = config_path.canonicalize()?;
             let Some(site) = previous_path.ancestors().nth(3).filter(|site| parse_number(site) == Some(generation))
             else {
-                return Ok(None);
+                return Ok(Vec::new());
             };
             let is_previous_standby = previous_path != Site::new(site).get_config_path(NodeId::new_publisher(0));
             let entries = site.with_file_name("").read_dir()?.collect::<io::Result<Vec<_>>>()?;
             let sites = entries.iter().filter_map(|entry| Some((parse_number(&entry.path())?, entry.path())));
             let mut later_sites: Vec<_> = sites.filter(|(number, _)| *number > generation).collect();
             later_sites.sort();
+            let mut candidates = Vec::new();
             for (generation, site) in later_sites.iter().map(|(number, directory)| (*number, Site::new(directory))) {
                 let paths = (0..MAX_PUBLISHERS).map(|index| site.get_config_path(NodeId::new_publisher(index)));
                 let config_paths: Vec<_> = paths.filter(|path| path.exists()).collect();
                 if !config_paths.is_empty() {
-                    return Ok(Some(Self { generation, site, config_paths, previous_path, is_previous_standby }));
+                    let previous_path = previous_path.clone();
+                    candidates.push(Self { generation, site, config_paths, previous_path, is_previous_standby });
                 }
             }
-            Ok(None)
+            Ok(candidates)
         };
         find().map_err(wrap_file_error("list the sites beside", config_path))
     }

@@ -109,13 +109,13 @@ impl RequestForwarder {
         result: &Result<Value, Failure>,
     ) -> Result<bool, Failure> {
         match self.get_next_generation()? {
-            Some(number) if local_generation.is_none_or(|local| local > number) => Err(Failure::Unavailable(format!(
+            Some(number) if local_generation != Some(number) => Err(Failure::Unavailable(format!(
                 "generation {} has {}, but cannot forward it to {}; then repeat the command",
                 self.generation,
                 describe_result(result),
                 describe_missing_site(number)
             ))),
-            number => Ok(number == local_generation),
+            number => Ok(number.is_some()),
         }
     }
 

@@ -13,8 +13,23 @@ fn convert_error(error: ApiError) -> Failure {
 }
 
 impl RequestForwarder {
+    fn list_candidates(&self) -> Result<Vec<Successor>, Failure> {
+        Successor::list_candidates(&self.config_path, self.generation).map_err(convert_error)
+    }
+
+    /// Returns the first later generation on this host that is recorded or has a list, or else the first one.
+    /// A site without a list has no publisher that could pass a change on.
     pub(super) fn find_successor(&self) -> Result<Option<Successor>, Failure> {
-        Successor::find(&self.config_path, self.generation).map_err(convert_error)
+        let mut candidates = self.list_candidates()?;
+        if candidates.len() > 1 {
+            let recorded = self.get_next_generation()?;
+            for (index, candidate) in candidates.iter().enumerate() {
+                if recorded == Some(candidate.generation) || candidate.has_list().map_err(convert_error)? {
+                    return Ok(Some(candidates.swap_remove(index)));
+                }
+            }
+        }
+        Ok(candidates.into_iter().next())
     }
 
     /// Returns the recorded next generation. The state that a generation is seeded with names that generation itself.
@@ -68,7 +83,7 @@ impl RequestForwarder {
         let Some(number) = self.get_next_generation()? else {
             return Err(Failure::NothingToChange("no next generation is recorded".into()));
         };
-        if self.find_successor()?.is_some_and(|successor| successor.generation == number) {
+        if self.list_candidates()?.iter().any(|candidate| candidate.generation == number) {
             return Err(Failure::Refused(format!(
                 "generation {number} has a site on this host; stop its nodes, and remove that site from the host of \
                  every publisher first"
