@@ -14,5 +14,10 @@ that is reported only as `host/#/pages/login` is now skipped. `host/,phishing` i
 Each of the two has a `known_issue_308` test. Of the 425,934 distinct URLs in the history of OpenPhish, 150 are a host or directory with a fragment of at most one word, and are listed;
 42 have a longer route, and are skipped.
 
+No rule separates either from its opposite:
+
+- A lookup drops the fragment, so `host/#/login` has no expression that `host/about` lacks. Every table lists both or neither. The sample requires both for a line that differs from a shared host's only in its names.
+- `https://host/,phishing` is a valid URL of one page. The file of an author who means that page has the same bytes as that of one who means the host and a label. Import takes the narrower reading, and reports the line with its cause.
+
 Tests: `tests/import/meanings.rs` of `blindlist-feed`, and one scenario for each line. `line_that_may_have_columns_is_one_entry_and_is_reported` asserted
 the second bug for two suffixes, which now have a word that is no threat label.

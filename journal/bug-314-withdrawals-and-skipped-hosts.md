@@ -16,5 +16,6 @@ Three remain, each with a `known_issue_314` test:
   lack; the same holds for paths. Every table therefore lists too little or too much. Import lists the exact name, and reports the rest.
 - A withdrawal whose column and value are both unknown words. An attempt refused every table with an unknown column of two to eight unknown words. It caught
   `Betrug` and `Fehlalarm`, but also the sample `csv-type-indicator.csv`, whose `AppA` and `AppB` must import. Only the meaning of the words separates the two, so it was undone.
+  No rule without a dictionary can: exchanging two unknown words turns a file that withdraws one row into a file that withdraws the other, and leaves its structure as it is.
 
 The first two need a new kind of record or expression in every client. All tests are in `tests/import/meanings.rs` of `blindlist-feed`.

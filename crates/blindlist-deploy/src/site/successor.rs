@@ -82,8 +82,9 @@ impl Successor {
     }
 
     /// Records the `digest` of an export that has followed [`mark_export`](Self::mark_export).
+    /// A generation that has data can confirm changes which the export lacks, so it gets no digest.
     pub fn record_export_digest(&self, digest: Digest) -> Result<(), ApiError> {
-        self.write_export_marker(&digest.0)
+        self.write_export_marker(if self.has_data()? { &[] } else { &digest.0 })
     }
 
     fn write_export_marker(&self, bytes: &[u8]) -> Result<(), ApiError> {
@@ -96,10 +97,16 @@ impl Successor {
         let mut has_list = self.get_export_marker().exists();
         // A host that replaces another has neither that marker nor data.
         has_list |= self.site.has_trust_file() && !self.site.is_new_generation();
+        Ok(has_list || self.has_data()?)
+    }
+
+    /// Returns whether one of its publishers on this host has a seed file or a version.
+    fn has_data(&self) -> Result<bool, ApiError> {
+        let mut has_data = false;
         for directory in self.read_files()?.iter().map(|file| &file.data_directory).filter(|path| path.exists()) {
-            has_list = has_list || has_first_version(directory).map_err(wrap_file_error("list", directory))?;
+            has_data = has_data || has_first_version(directory).map_err(wrap_file_error("list", directory))?;
         }
-        Ok(has_list)
+        Ok(has_data)
     }
 
     fn read_files(&self) -> Result<Vec<NodeFile>, ApiError> {
@@ -139,11 +146,22 @@ impl Site {
             || fs::read(directory.join(EXPORT_MARKER_NAME)).is_ok_and(|bytes| bytes == digest.0);
         match (0..generation).rev().filter(|_| !is_marked).find(|&number| has_publisher(number)) {
             Some(number) => Err(ApiError::InvalidRequest(format!(
-                "the export was made before generation {number} had recorded generation {generation}, or is not the \
-                 latest, so it may lack changes that were confirmed since; repeat `export --feed-state` on the host of \
-                 the leading publisher, and if that is a standby, copy its g{generation}/{EXPORT_MARKER_NAME} here"
+                "the export was made before generation {number} had recorded generation {generation}, is not the latest, \
+                 or precedes an earlier start of that generation, so it may lack changes that were confirmed since; \
+                 repeat `export --feed-state` on the host of the leading publisher, and if that is a standby, copy its \
+                 g{generation}/{EXPORT_MARKER_NAME} here"
             ))),
             None => Ok(()),
+        }
+    }
+
+    /// Keeps the last export from seeding this site again. Once it has a seed, changes can be confirmed that the export lacks.
+    pub fn clear_export_digest(&self) -> Result<(), ApiError> {
+        let path = self.directory.join(EXPORT_MARKER_NAME);
+        if path.exists() {
+            replace_file(&path, &[], PUBLIC_MODE).map_err(wrap_file_error("write", &path))
+        } else {
+            Ok(())
         }
     }
 }

@@ -313,6 +313,10 @@ fn withdrawal_with_a_remark_is_certain_only_with_a_reference() {
         ("whitelisted (not active)", false),
         ("whitelisted: false since 2025", false),
         ("cleared (not malware but phishing)", false),
+        ("cleared (not malware -- phishing)", false),
+        ("cleared (not malware->phishing)", false),
+        ("cleared (not malware! phishing)", false),
+        ("cleared (no malware/phishing)", true),
     ] {
         assert!(get_refusal(format_feed(category)).to_string().contains("row_filter"), "{category}");
         let import = import_with_settings(format_feed(category), "row_filter = ['category=kit']").unwrap();

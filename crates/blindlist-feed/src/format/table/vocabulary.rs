@@ -300,7 +300,11 @@ fn is_negated_threat_name(remark: &str) -> bool {
 /// Returns whether `remark` may contradict its withdrawal, as `(no)`, `(not accepted)` or `(phishing again)` does.
 fn has_denial(remark: &str) -> bool {
     let remark = remark.to_ascii_lowercase().replace("false positive", "fp").replace("false alarm", "fp");
-    let clauses = list_clauses(&remark.replace(['–', '—'], ","));
+    // Only these characters can join the words of one clause, and a hyphen only without a space.
+    let is_separator = |character: char| !character.is_alphanumeric() && !" \t\u{a0}-_/&+.#'’\"“”".contains(character);
+    let remark =
+        ["--", " -", "- "].iter().fold(remark.replace(is_separator, ","), |text, dash| text.replace(dash, ","));
+    let clauses = list_clauses(&remark);
     let is_false = |word: &str| parse_flag(word) == Some(false);
     let continues_negation =
         |word: &str| NEGATIONS.contains(&word) || matches!(word, "longer" | "of" | "or") || is_threat_word(word);

@@ -85,6 +85,7 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
     };
     let directory = NodeFile::read(&site.get_config_path(NodeId::new_publisher(0)))?.data_directory;
     let mark_first_start = || -> Result<()> {
+        site.clear_export_digest()?;
         if is_first_seed {
             site.remove_new_generation_marker()?;
             let path = directory.join(FIRST_START_FILE_NAME);
