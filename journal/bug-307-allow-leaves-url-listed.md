@@ -21,7 +21,7 @@ A rollback can list an entry whose feed has withdrawn it, and which has neither 
 **Still open.** An entry that came as a bare hash is missed: through the socket, from an export without feed state, or from an earlier release. No search can find it. The publisher has only its SHA-256,
 and cannot tell the hash of `host/PATH` from that of another site without guessing the path. Failing every `allow HOST` on such a list would make the exit status meaningless. Publishing the file again adds the tags.
 
-**Tests.** `narrower_entries.rs` of `blindlist-sources`, `entries_of_feeds_below_an_allowed_host_are_found`, `entries_below_an_allowed_host_are_found_in_two_columns_and_in_a_long_line`, `entry_that_covers_only_the_requested_path_of_an_allowlisted_url_is_held`, `search_below_an_allowed_host_fails_while_a_feed_lists_entries_that_its_file_lacks`, and three scenarios.
+**Tests.** `narrower_entries.rs` of `blindlist-sources`, `entries_of_feeds_below_an_allowed_host_are_found`, `entries_below_an_allowed_host_are_found_in_two_columns_and_in_a_long_line`, `entry_that_covers_only_the_requested_path_of_an_allowlisted_url_is_held`, `search_below_an_allowed_host_fails_while_a_feed_lists_entries_that_its_file_lacks`, and four scenarios.
 `known_issue_307_entry_that_was_sent_as_a_hash_is_found` is expected to fail.
 
 **Cost.** `allow` of a host imports the changed feeds, parses every feed and reads the state of every entry, after its version is saved. It fails while a feed lists entries that its file lacks.
