@@ -7,6 +7,7 @@
 **Cause.** The fix of [bug 1006](bug-1006-unordered-time-cancels-withdrawal.md) doubts the order if most distinct times can be dates.
 
 **Fix.** A time counts as a date only if no time of the file has the same first eight digits and a last field above 60. Consecutive seconds pass that value, and minutes never do.
+A time with such a field has no date reading in a comparison either.
 
 Counting one time for each hundred seconds was rejected: a few scattered Unix times would then outvote many real dates of a few hours, and a listing would beat its later withdrawal.
 

@@ -25,5 +25,5 @@ and cannot tell the hash of `host/PATH` from that of another site without guessi
 `known_issue_307_entry_that_was_sent_as_a_hash_is_found` is expected to fail.
 
 **Cost.** `allow` of a host imports the changed feeds, parses every feed and reads the state of every entry, after its version is saved. It fails while a feed lists entries that its file lacks.
-A tagged entry takes 36 bytes and 5 for each tag, which is 41 for `host.example/page`. The first `publish` of an existing list replicates that once. Operators can test a guessed host against the tags.
+A tagged entry takes 36 bytes and 5 for each tag, which is 41 for `host.example/page`. In one run, the seed file of 500,000 URLs with three tags and no detail grew from 17 to 43 MB. The first `publish` of an existing list replicates that once. Operators can test a guessed host against the tags.
 With 16 million tags, one `allow HOST` in 70,000 fails for another host's entry. A publisher of an earlier release refuses a request with tags.

@@ -56,6 +56,7 @@ fn counts_seconds(times: &[RowTime], (notation, number): RowTime) -> bool {
 fn list_date_readings((notation, number): RowTime) -> Vec<Option<[u64; 4]>> {
     // A number loses the leading zero of its day or month.
     let width = match notation {
+        Notation::UnixSeconds if number % 100 > MAX_LAST_FIELD => return Vec::new(),
         Notation::UnixSeconds => 10,
         Notation::Number { digit_count: digit_count @ (13 | 16 | 19) } => usize::from(digit_count) + 1,
         Notation::Number { .. } | Notation::Iso => return Vec::new(),

@@ -173,6 +173,8 @@ fn withdrawal_wins_unless_the_listing_is_certainly_newer() {
         ("3012026090000", "1022026090000", false),
         ("1002260900", "1001260900", true),
         ("1802009000", "1801120900", true),
+        ("1702101099", "1701901000", true),
+        ("1702101059", "1701901000", false),
         ("2026-01-01", "0000-00-00 00:00:00", false),
         ("2026-01-01", "0001-01-01T00:00:00Z", false),
         ("2026-01-01", "1970-01-01T00:00:00Z", false),
@@ -194,6 +196,12 @@ fn unix_times_that_equal_dates_keep_their_order_if_most_others_are_no_dates() {
         let feed = format!("domain,action,date\n{rows}a.test,block,1802000000\na.test,unblock,1801120900\n");
         assert_eq!(is_listed(&feed, "a.test"), expected, "{feed}");
     }
+}
+
+#[test]
+fn time_whose_last_field_is_no_minute_keeps_its_order_among_dates() {
+    let rows = "b.test,block,1701010000\nc.test,block,1701010431\na.test,unblock,1701901000\n";
+    assert!(is_listed(&format!("domain,action,date\n{rows}a.test,block,1702101099\n"), "a.test"));
 }
 
 #[test]
