@@ -6,6 +6,8 @@
 
 **Cause.** Since the fix of [bug 889](bug-889-late-workers-reuse-number.md), the first version jumps. It carries the waiting publication, and no store vouches for the parent of a jump.
 
-**Open.** The publisher could issue the jump as an unchanged version first: `may_write` would require that `restore_number` is `None`. With that line, eight tests of `versions` and the fuzz recording fail, probably because they expect the publication to be the jump. They have not been examined, so it is not merged. The earlier fix stays, because it ends wrong answers.
+**Fix.** A starting publisher issues its jump without changes, and queued publications follow it. Later jumps, for a number that a frontend or worker reports, may still carry one: their parent stays valid, and false reports must not starve publications.
 
-**Test.** The scenario `cold_start_waits_for_large_update` is expected to fail.
+**Test.** The scenario `cold_start_waits_for_large_update`, which now has its first answer after 2 s. Eight tests of `versions` expected the publication to be the jump. They now expect the same parent before an unchanged jump (`get_number_before_jump`), and the fuzz recording has one more version.
+
+**Cost.** A publication that is queued during a cold start is confirmed one version later.

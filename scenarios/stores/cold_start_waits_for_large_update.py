@@ -1,4 +1,3 @@
-# expected-failure: 1442
 # seconds: 60
 """docs/versions.md "Live versions" (bug 1442): lookups use an older version until the workers have the new one.
 

@@ -14,7 +14,7 @@ use blindlist_url::hash_expression;
 use super::deployment::{DEPLOYMENT, Subject};
 use super::recording::count_listed_sites;
 
-/// Version `n` of the recorded list has the sites 1 to `n`.
+/// A version of the recorded list has the sites from 1 to [`count_listed_sites`].
 fn get_expression(site: u8) -> String {
     format!("site{site}.test/")
 }

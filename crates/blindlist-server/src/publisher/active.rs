@@ -46,7 +46,9 @@ impl Publisher {
         let is_renewal =
             has_room && !is_dry_run_next && self.renewal_timer.poll_renewal(is_unvouched.then_some(saved), now.time);
         // A renewal restarts the least interval between versions, so a publication that it left waiting could starve.
-        let may_write = is_renewal || has_passed(generation.min_version_interval_ms);
+        let is_write_due = is_renewal || has_passed(generation.min_version_interval_ms);
+        // No store vouches for the parent of a restore's jump, so lookups would wait for any changes to reach the workers.
+        let may_write = is_write_due && !(restore_number.is_some() && self.is_restoring == Some(true));
         let (id, request) = match self.queue.pop_front_if(|_| may_write || is_dry_run_next) {
             Some((id, request)) => (Some(id), request),
             None if is_renewal || (saved > 0 && has_passed(generation.publish_interval_ms)) => {

@@ -262,6 +262,21 @@ impl Cluster {
         self.get_manifest(host.unwrap(), number).parent.number
     }
 
+    /// Checks that the parent of the saved version `number` is a jump without changes, and returns that jump's parent.
+    #[track_caller]
+    pub fn get_number_before_jump(&self, number: u64) -> u64 {
+        let get_manifest = |number| {
+            self.get_manifest(
+                STORES.into_iter().find(|&host| self.list_numbers(host).contains(&number)).unwrap(),
+                number,
+            )
+        };
+        let jump = get_manifest(self.get_parent_number(number));
+        assert!(is_start_number(jump.number) && number == jump.number + 1, "number={number} parent={}", jump.number);
+        assert_eq!(jump.roots, get_manifest(jump.parent.number).roots, "version {} has changes", jump.number);
+        jump.parent.number
+    }
+
     pub fn list_file_names(&self, host: HostId, suffix: &str) -> Vec<String> {
         self.world.get_disk(host).list_files().unwrap().into_iter().filter(|name| name.ends_with(suffix)).collect()
     }

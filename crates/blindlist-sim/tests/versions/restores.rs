@@ -111,10 +111,10 @@ fn numbers_jump_after_a_restart_of_every_node_but_not_while_one_operator_keeps_r
     cluster.restart_hosts(&REPLICAS);
     let next_number = cluster.publish_versions(1);
     assert!(next_number >= number + MIN_RESTORE_DISTANCE);
-    assert_eq!(cluster.get_parent_number(next_number), number + 1);
+    assert_eq!(cluster.get_number_before_jump(next_number), number + 1);
 }
 
-/// Starts twice from the file of `init seed`. The first start has the marker, and the second if `has_marker_again`.
+/// Starts twice from a first seed file. The first start has the marker of a local cluster, and the second if `has_marker_again`.
 fn restore_first_seed_file(has_marker_again: bool) {
     let mut cluster = Cluster::new(&create_spec(), 31);
     let (secret, changes) =
@@ -180,7 +180,7 @@ fn stores_from_before_pruned_jumps_follow_the_publisher() {
         STORES.into_iter().zip(&images).for_each(|(host, image)| cluster.start_with_disk(host, image));
         cluster.start_hosts(&[PUBLISHER]);
         let next_number = cluster.publish(Vec::new()).version;
-        assert_eq!(cluster.get_parent_number(next_number), number, "seed={seed}");
+        assert_eq!(cluster.get_number_before_jump(next_number), number, "seed={seed}");
         cluster.wait_for_stores(&STORES, next_number);
         assert!(cluster.export_records(B[0], next_number).unwrap() == cluster.records, "seed={seed}");
     }
@@ -310,7 +310,9 @@ fn quorums_of_abandoned_disks_refill_and_keep_their_files_with_and_without_a_lea
             cluster.restart_hosts(&REPLICAS);
         }
         let number = publish_with_supervisor(&mut cluster, &format!("a version is saved with seed={seed}"));
-        assert_eq!(cluster.get_parent_number(number), restored_number);
+        let previous_number =
+            if has_leader { cluster.get_parent_number(number) } else { cluster.get_number_before_jump(number) };
+        assert_eq!(previous_number, restored_number, "seed={seed}");
         cluster.wait_until("every store has refilled", |cluster| {
             cluster.start_hosts(&STORES);
             hosts
@@ -480,7 +482,7 @@ fn proposal_whose_number_a_jump_skips_is_removed() {
     let number = cluster.publish_versions(1);
     cluster.run_for(SECOND);
     assert!(number > MIN_RESTORE_DISTANCE);
-    assert_eq!(cluster.get_parent_number(number), 1);
+    assert_eq!(cluster.get_number_before_jump(number), 1);
     assert!(!cluster.list_file_names(PUBLISHER, ".delta").contains(&name), "{name} remains");
 }
 
@@ -501,7 +503,7 @@ fn abandoned_quorums_and_publisher_displace_no_restored_version() {
     });
     cluster.wipe_hosts(&[PUBLISHER]);
     let number = publish_with_supervisor(&mut cluster, "a version is saved");
-    assert_eq!(cluster.get_parent_number(number), restored_number);
+    assert_eq!(cluster.get_number_before_jump(number), restored_number);
 }
 
 /// Both histories have jumped since the backup, so only the clocks order them.
