@@ -25,7 +25,9 @@ returns while no store vouches. The returning snapshot then has the higher numbe
 the one current disk among old ones, which the others must take
 (`known_issue_101_unlinked_disk_from_before_a_restore_without_a_jump_moves_no_other_node`). P3 covers that other case: one store of the operator has
 been down, a second one and the publisher have old disks, and the other operator denies the later versions. So any rule that refuses the snapshot fails
-`only_current_disk_keeps_its_versions_although_no_certificate_links_them`. The first [cold start](bug-889-late-workers-reuse-number.md) of this release
+`only_current_disk_keeps_its_versions_although_no_certificate_links_them`. Times do not separate the two cases: P3 assumes no clock, so that case can have any issue
+and save times. Waiting for an operator instead would also stop the ordinary recovery from the publisher, which keeps only 16 versions, or from a store that is still refilling.
+The first [cold start](bug-889-late-workers-reuse-number.md) of this release
 ends the risk, because its jump skips the numbers of the lost history.
 
 **Failed attempts.** The first version counted a late download of older, unlinked certificates as a conflict, so that an empty node could exit while

@@ -20,17 +20,17 @@ Slots that named a lost number were answered from the other list and failed veri
 The identifier would not have given an order, and the installed clients decided the rest. The number is the seconds since 2025 times 65,536, by the
 median of seven clocks, or above the highest number that a frontend, a worker, the prefilter directory or a returning disk knows. A survivor that
 appears later causes another jump. A starting publisher jumps unless two stores of one operator have kept running. So a copied seed
-file is a restore, and so are [copies of every disk](bug-889-late-workers-reuse-number.md), but the refill of one node is not. The only exception is a [first start](bug-781-restore-from-first-seed.md).
+file is a restore, and so are [copies of every disk](bug-889-late-workers-reuse-number.md), but the refill of one node is not. A site's first start jumps too, because a copy of its disk would also have the marker of [bug 781](bug-781-restore-from-first-seed.md).
 
-**Test.** `tests/versions/restores.rs`, the unit tests of `version_number.rs`, and the scenario `replaced_version_valid_again`.
+**Test.** `tests/versions/restores.rs`, the unit tests of `version_number.rs`, and the scenarios `replaced_version_valid_again` and
+`copy_from_before_first_start_reuses_numbers`.
 
-**Cost.** Numbers have 13 digits after a restore and 15 from generation 2 on. Both need this release on all stores. Two new frames use room that the
+**Cost.** Numbers have 13 digits after a seed file and 15 from generation 2 on. Both need this release on all stores. Two new frames use room that the
 links already had. A running generation 2 of an earlier release keeps its small numbers, and generation 65 repeats those of generation 1.
 
-**Open.** Numbers repeat if the publisher's disk returns to a copy from before its first start, while no store, frontend, worker or prefilter
-directory survives. Every input except the clock then equals that of the first start, which may take place at any time. So only a first start that
-jumps too could end it (`known_issue_104_copies_from_before_the_first_start_reuse_no_number`). By the same argument a jump without a survivor needs
-most clocks to have advanced since the previous one.
+**Open.** A local `cluster` still counts from 1 at its first start, so that tests and earlier releases see consecutive numbers. They repeat if its directory
+returns to a copy from before that start (`known_issue_104_copies_from_before_the_first_start_reuse_no_number`). Without a survivor, every input except the clock
+equals that of the previous start, so a jump needs most clocks to have advanced since.
 
 **Failed attempts.** The publisher first chose the number as soon as it led. In 3 of 160 simulated runs with wrong clocks that preceded the workers'
 reports, so one version got a number below the lost ones before the second jump. It now waits 20 replication ticks.

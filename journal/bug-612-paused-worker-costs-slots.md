@@ -8,6 +8,6 @@
 
 **Fix.** A key that has only three batches left is repeated as soon as its worker has been silent for one.
 
-**Test.** `paused_pool_worker_costs_no_slot_at_a_short_deadline`.
+**Test.** `paused_pool_worker_costs_no_slot_at_a_short_deadline`, which loses two slots if the earlier repetition is disabled.
 
 **Cost.** A lost status can repeat keys that are about to time out.

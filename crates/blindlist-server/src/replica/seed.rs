@@ -18,7 +18,7 @@ use super::files::{
 
 /// The file that a store, publisher or worker without a version imports from its data directory, and later removes.
 pub const SEED_FILE_NAME: &str = "seed";
-/// The empty file beside a publisher's seed file that shows that the generation has never had a version. It is removed
+/// The empty file beside the seed file of a local cluster's publisher that shows that the generation has never had a version. It is removed
 /// with the seed file, and nothing creates it again, so a later import of the same seed file is a restore.
 pub const FIRST_START_FILE_NAME: &str = "first-start";
 const FORMAT: &str = "seed";

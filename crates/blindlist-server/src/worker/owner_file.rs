@@ -5,6 +5,7 @@ use std::io;
 use blindlist_protocol::{Digest, Roots, Signable, TrustAnchors, decode, encode};
 use blindlist_runtime::Disk;
 
+use super::table_files::read_table_generation;
 use crate::replica::files::{open_file, seal_file};
 
 /// The name of the file, and of its format.
@@ -20,9 +21,10 @@ fn read_owner(disk: &dyn Disk) -> Option<(Digest, Roots)> {
 
 /// Fails if `disk` holds the table of another deployment or generation than that of `anchors`.
 pub(super) fn check_owner(disk: &dyn Disk, anchors: &TrustAnchors) -> io::Result<()> {
-    let (Some((stored_generation, stored)), (generation, roots)) = (read_owner(disk), create_owner(anchors)) else {
-        return Ok(());
-    };
+    let (generation, roots) = create_owner(anchors);
+    // Without the file, only the table's manifest tells anything, and it does not name the roots.
+    let owner = read_owner(disk).or_else(|| Some((read_table_generation(disk)?, roots.clone())));
+    let Some((stored_generation, stored)) = owner else { return Ok(()) };
     // A configuration may pin the new root of a party that has replaced it.
     let has_same_roots = stored.publisher == roots.publisher || (stored.a, stored.b) == (roots.a, roots.b);
     if stored_generation == generation && has_same_roots

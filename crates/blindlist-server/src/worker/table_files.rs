@@ -79,6 +79,15 @@ fn get_patch_name(version: VersionId) -> String {
     format!("{}.patches", get_stem(version))
 }
 
+/// Returns the generation of the table on `disk`, if a file has a manifest that matches the version in its header.
+pub(super) fn read_table_generation(disk: &dyn Disk) -> Option<Digest> {
+    let name = disk.list_files().ok()?.into_iter().find(|name| name.ends_with(".slice0"))?;
+    let contents = disk.read_file(&name).ok()?;
+    let ((version, _), body) = decode_prefix::<FileHeader>(contents.strip_prefix(MAGIC)?).ok()?;
+    let manifest = SliceObject::decode(body)?.manifest;
+    (manifest.compute_id() == version).then_some(manifest.generation)
+}
+
 impl TableFiles {
     pub fn new(
         disk: Arc<dyn Disk>,

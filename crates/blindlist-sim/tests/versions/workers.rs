@@ -210,11 +210,12 @@ fn reload_adds_and_removes_cells() {
     );
 }
 
-#[test]
-#[should_panic(expected = "the worker has replaced the other deployment's table")]
-fn known_issue_117_worker_keeps_a_foreign_table_of_a_release_without_owner_files() {
-    let [(mut cluster, worker), (other, _)] = [20, 21].map(|seed| {
-        let (mut cluster, node) = (start_with_worker_lane(seed), NodeId::new(Operator::A, Role::Worker, 0));
+/// Starts a worker on the files, except `owner`, of a deployment with other root keys and `generation_number`.
+fn start_on_foreign_table(generation_number: u32) {
+    let [(mut cluster, worker), (other, _)] = [(20, 1), (21, generation_number)].map(|(seed, number)| {
+        let mut spec = create_spec();
+        (spec.settings.worker_lane_bytes, spec.generation.number) = (55_000, number);
+        let (mut cluster, node) = (Cluster::start(&spec, seed), NodeId::new(Operator::A, Role::Worker, 0));
         let worker = add_server(&mut cluster.world, &cluster.deployment, node, ServerSetup::start_worker);
         cluster.start_hosts(&[worker]);
         cluster.wait_until("the worker has a table", |cluster| !cluster.list_file_names(worker, ".slice0").is_empty());
@@ -228,4 +229,15 @@ fn known_issue_117_worker_keeps_a_foreign_table_of_a_release_without_owner_files
     cluster.run_for(TIMEOUT);
     let [actual, expected] = [cluster, other].map(|cluster| cluster.list_file_names(worker, ".slice0"));
     assert_eq!(actual, expected, "the worker has replaced the other deployment's table");
+}
+
+#[test]
+fn worker_keeps_another_generations_table_of_a_release_without_owner_files() {
+    start_on_foreign_table(2);
+}
+
+#[test]
+#[should_panic(expected = "the worker has replaced the other deployment's table")]
+fn known_issue_117_worker_keeps_a_foreign_table_of_a_release_without_owner_files() {
+    start_on_foreign_table(1);
 }

@@ -44,7 +44,7 @@ fn second_first_version_of_a_generation_is_numbered_above_the_lost_versions() {
     rehearsal.run_script(ERASE_DATA).expect_exit_code(0);
     let outcome = rehearsal.run_sections(&["Sign the first version", "Start the servers"]);
     assert!(!outcome.stderr.contains("signed version 1 "), "{outcome:?}");
-    assert!(lost_number < 10 && publish_version() > 1 << 32, "lost_number={lost_number}");
+    assert!(lost_number > 1 << 32 && publish_version() >= lost_number + (1 << 15), "lost_number={lost_number}");
 }
 
 #[test]

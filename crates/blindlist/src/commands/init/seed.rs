@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use blindlist_api::local_socket::read_message;
 use blindlist_deploy::config::{NodeFile, read_secret_toml};
-use blindlist_deploy::durable_file::{PUBLIC_MODE, create_file, replace_file};
+use blindlist_deploy::durable_file::{PUBLIC_MODE, create_file};
 use blindlist_deploy::site::{Site, has_first_version};
 use blindlist_protocol::{NodeId, NodeSecret};
 use blindlist_runtime::{FileDisk, OsRandom, read_clock};
-use blindlist_server::{Edit, FIRST_START_FILE_NAME, SEED_FILE_NAME, create_seed_file, verify_seed_file};
+use blindlist_server::{Edit, SEED_FILE_NAME, create_seed_file, verify_seed_file};
 use blindlist_table::{Change, Metadata, Record};
 use tempfile::NamedTempFile;
 
@@ -84,18 +84,16 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
         create_file(path, &bytes, PUBLIC_MODE).with_context(|| format!("cannot create {}", path.display()))
     };
     let directory = NodeFile::read(&site.get_config_path(NodeId::new_publisher(0)))?.data_directory;
-    let mark_first_start = || -> Result<()> {
+    let record_signature = || -> Result<()> {
         site.clear_export_digest()?;
         if is_first_seed {
             site.remove_new_generation_marker()?;
-            let path = directory.join(FIRST_START_FILE_NAME);
-            replace_file(&path, &[], PUBLIC_MODE).with_context(|| format!("cannot create {}", path.display()))?;
         }
         Ok(())
     };
     if let Some(path) = &arguments.output {
         write_file(path)?;
-        mark_first_start()?;
+        record_signature()?;
         return print_line(format_args!("wrote {}", path.display()));
     }
     // A running publisher would not read the file.
@@ -103,7 +101,7 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
     let is_empty = !has_first_version(&directory)?;
     ensure!(is_empty, "{} already has a seed file or data; a generation has one first version", directory.display());
     print_bytes(&bytes)?;
-    mark_first_start()?;
+    record_signature()?;
     write_file(&directory.join(SEED_FILE_NAME))
 }
 
