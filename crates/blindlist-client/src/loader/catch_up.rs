@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use blindlist_protocol::{
-    DeltaEntry, FilterFile, FilterPointer, MAX_DELTA_SPAN, MAX_LIVE_VERSIONS, MIN_RESTORE_DISTANCE, Manifest,
+    DeltaEntry, FileId, FilterFile, FilterPointer, MAX_DELTA_SPAN, MAX_LIVE_VERSIONS, MIN_RESTORE_DISTANCE, Manifest,
     SnapshotChunks, SnapshotEntry, VersionId, get_restore_prefix,
 };
 use blindlist_runtime::{Now, Time};
@@ -74,15 +74,22 @@ pub(super) struct CatchUp {
     pub missing_since: Option<Time>,
     /// Whether the last of those answers was a damaged file, which each retry would charge to the budget.
     has_invalid_file: bool,
+    /// The delta that a source has last answered without. A route that avoids it is preferred.
+    pub failed_delta: Option<FileId>,
     /// Whether the prefilter of the last step was beyond [`MAX_FILTER_LAG_SECONDS`].
     is_filter_old: bool,
     immediate_retry_count: u8,
 }
 
 impl CatchUp {
-    /// Keeps only the prefilter that has been reached, and `missing_since`.
+    /// Keeps only the prefilter that has been reached, `missing_since` and `failed_delta`.
     pub fn restart(&mut self) {
-        *self = Self { newest: self.newest.take(), missing_since: self.missing_since, ..Self::default() };
+        *self = Self {
+            newest: self.newest.take(),
+            missing_since: self.missing_since,
+            failed_delta: self.failed_delta,
+            ..Self::default()
+        };
     }
 
     /// Fetches one snapshot or one batch of deltas.
@@ -101,7 +108,7 @@ impl CatchUp {
         let target = select_target(&pointer, need, self.is_pointer_old);
         let plan = self.plan_step(download, need, &pointer, target, now).and_then(|plan| {
             if let Some(StepPlan::Deltas(_, batch)) = &plan {
-                download.fetch_deltas(batch.iter().map(|delta| (delta.get_name(), delta.file)).collect())?;
+                self.fetch_batch(download, batch)?;
                 batch.last().map_or(Ok(()), |entry| download.verify_delta_receipts(&pointer, entry))?;
             }
             Ok(plan)
@@ -133,6 +140,19 @@ impl CatchUp {
         Ok(if filter.get_number() >= target { StepOutcome::Complete(filter) } else { StepOutcome::Advanced(filter) })
     }
 
+    fn fetch_batch(&mut self, download: &mut Download<'_>, batch: &[DeltaEntry]) -> Result<(), DownloadError> {
+        let result = download.fetch_deltas(batch.iter().map(|delta| (delta.get_name(), delta.file)).collect());
+        if result.as_ref().is_err_and(DownloadError::is_answer) {
+            let mut files = batch.iter().map(|delta| delta.file);
+            self.failed_delta = files.find(|file| !download.progress.deltas.contains_key(file));
+        }
+        result
+    }
+
+    fn has_failed_delta(&self, route: &[DeltaEntry]) -> bool {
+        route.iter().any(|delta| Some(delta.file) == self.failed_delta)
+    }
+
     /// Returns `None` if the files of `pointer` lead no closer to the version `target`.
     fn plan_step(
         &self,
@@ -159,7 +179,9 @@ impl CatchUp {
         starts.sort_by_key(|start| Reverse(start.get_number()));
         let is_overdue = self.is_delta_overdue(now);
         download.progress.is_replacing_delta = self.missing_since.is_some() && self.has_invalid_file;
-        let numbers: Vec<_> = starts.iter().flat_map(|start| [start.get_number(), target]).collect();
+        let snapshot = select_snapshot(download, pointer, target);
+        let mut numbers: Vec<_> = starts.iter().flat_map(|start| [start.get_number(), target]).collect();
+        numbers.extend(snapshot.filter(|_| is_overdue).map(|snapshot| snapshot.version.number));
         let deltas = pointer.list_deltas(&numbers, |name, file| match download.fetch_index(name, file) {
             Err(error) if is_overdue && error.is_answer() => Ok(Vec::new()),
             result => result,
@@ -168,17 +190,15 @@ impl CatchUp {
             let mut named = deltas.iter().flat_map(|delta| [delta.parent, delta.version]).chain([pointer.version]);
             named.any(|other| other.number == id.number && other != id.into())
         };
-        let snapshot = select_snapshot(download, pointer, target);
         let Some(snapshot) = snapshot.filter(|_| !need.served_id.is_some_and(is_of_other_history)) else {
             return Ok(None);
         };
         starts.retain(|start| !is_of_other_history(start.version.id()));
         // A publisher that has missed versions has no file that leads to them.
         let end_number = deltas.iter().map(|delta| delta.version.number).filter(|&number| number <= target).max();
-        let find_route = |start: &VersionedFilter| {
-            DeltaEntry::find_route(&deltas, start.version.id().into(), end_number.unwrap_or(target))
-        };
-        let Some((start, route)) = starts.iter().find_map(|&start| Some((start.clone(), find_route(start)?))) else {
+        let find_route = |start| DeltaEntry::find_route(&deltas, start, end_number.unwrap_or(target));
+        let routes = starts.iter().filter_map(|&start| Some((start.clone(), find_route(start.version.id().into())?)));
+        let Some((start, route)) = routes.min_by_key(|(_, route)| self.has_failed_delta(route)) else {
             let is_new = starts.iter().all(|start| snapshot.version != start.version.id().into());
             // Its download would leave no budget for the snapshot that the served version needs.
             let is_useless = need.held_number.zip(need.served_number).is_some_and(|(held_number, served_number)| {
@@ -191,7 +211,11 @@ impl CatchUp {
         let is_large = replaced_size > (snapshot.file.size / 2).max(MIN_LARGE_ROUTE_BYTES)
             // Another failure would leave no budget for the snapshot.
             || download.progress.is_replacing_delta && !download.budget.allows_snapshot(snapshot.file.size + replaced_size);
-        let is_useful = start.get_number() < snapshot.version.number && (is_overdue || is_large);
+        // The merged deltas after an older snapshot may skip the failed one.
+        let is_bypass = is_overdue
+            && self.has_failed_delta(&route)
+            && find_route(snapshot.version).is_some_and(|route| !self.has_failed_delta(&route));
+        let is_useful = is_bypass || start.get_number() < snapshot.version.number && (is_overdue || is_large);
         Ok(Some(match route[..] {
             [] => StepPlan::Keep(start),
             _ if is_useful && download.allows_snapshot(snapshot.file.size) => StepPlan::Snapshot(snapshot),

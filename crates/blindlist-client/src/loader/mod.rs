@@ -8,7 +8,7 @@
 //! | `Retry-After` | Leaves that source alone for one to two times the value, of which an hour counts |
 //! | An interrupted or corrupt snapshot | Resumes at the first unverified chunk: at any source, on a new network or after a restart |
 //! | No prefilter, a damaged one, or one that no delta follows | Fetches a snapshot |
-//! | A named delta is missing or invalid for ten minutes, or the deltas exceed half a snapshot | Fetches a newer snapshot, if there is one |
+//! | A named delta is missing or invalid for ten minutes, or the deltas exceed half a snapshot | Fetches a newer snapshot or, for such a delta, an older one whose merged deltas skip it |
 //! | Without links, such a delta follows a prefilter that is a day behind the pointer | Tries all sources once more at once, and then fetches that snapshot |
 //! | The pointer lacks a served version whose delta exceeds the lane, after half the freshness bound | Fetches the delta that the publisher wrote before it proposed that version |
 //! | A change of network | Cancels the download, forgets its connections, backoff and unapplied deltas, and continues |
@@ -376,7 +376,7 @@ impl FilterLoader {
     /// Discards the times and the sets of files that a mirror has chosen, by which it could recognise the device.
     fn forget_network(&mut self) {
         self.sources.iter_mut().for_each(|source| source.available_time = Time(0));
-        self.catch_up.missing_since = None;
+        (self.catch_up.missing_since, self.catch_up.failed_delta) = (None, None);
         self.restart_catch_up();
     }
 

@@ -13,6 +13,16 @@ use crate::{Checker, ClientNode, ClientOptions, FilterLoader, SystemFetcher};
 
 /// Writes an empty list as the versions 1 and `number`.
 fn write_mirror(deployment: &Deployment, directory: &Path, (number, epoch, issue_time): (u64, u64, u64)) {
+    write_history(deployment, directory, (number > 1).then_some(number), (epoch, issue_time));
+}
+
+/// Writes an empty list as version 1, and then as each of `numbers`.
+fn write_history(
+    deployment: &Deployment,
+    directory: &Path,
+    numbers: impl IntoIterator<Item = u64>,
+    (epoch, issue_time): (u64, u64),
+) {
     let (trust, secret) =
         (Arc::new(Trust::new(&deployment.trust).unwrap()), &deployment.secrets[&NodeId::new_publisher(0)]);
     let (format, zero) = (trust.generation().get_prefilter_format().unwrap(), Digest::default());
@@ -35,9 +45,13 @@ fn write_mirror(deployment: &Deployment, directory: &Path, (number, epoch, issue
             popular_sites: zero,
         }),
     };
-    let second = Manifest { number, epoch, issue_time, parent: first.compute_id(), ..first.clone() };
+    let mut manifests = vec![first];
+    for number in numbers {
+        let parent = &manifests[manifests.len() - 1];
+        manifests.push(Manifest { number, epoch, issue_time, parent: parent.compute_id(), ..parent.clone() });
+    }
     let mut writer = FilterWriter::new(Arc::new(FileDisk::open(directory).unwrap()), trust, secret.clone());
-    for manifest in [first].into_iter().chain((number > 1).then_some(second)) {
+    for manifest in manifests {
         let receipt = Receipt { version: manifest.compute_id(), incarnation: 0 };
         let sign_receipt = |node| Delegated::sign(receipt.clone(), &deployment.secrets[&node]);
         let certificate =
@@ -156,5 +170,41 @@ fn first_update_of_a_process_replaces_a_damaged_delta_if_the_prefilter_is_a_day_
         checker.get_shared().set_needs_filter_file(true);
         loader.update_filter(&checker, || Now { time: Time(0), unix_seconds: issue_time });
         assert_eq!(checker.get_filter_number(), Some(expected), "issue_time={issue_time}");
+    }
+}
+
+#[test]
+fn older_snapshot_replaces_a_damaged_delta_only_if_its_route_avoids_that_delta() {
+    let (deployment, create_random) = (create_deployment(), || Box::new(SeededRandom::new(0)));
+    // The snapshot has version 1. The delta to 6 is within the merged one from 4 to 8, and every route has that to 9.
+    for (damaged_prefix, expected_number, expects_snapshot) in [("6-", 9, true), ("9-", 5, false)] {
+        let root = tempfile::tempdir().unwrap();
+        let (config, executor) = (deployment.get_client_config(), Arc::new(InlineExecutor));
+        let (_node, checker) =
+            ClientNode::new(&config, ClientOptions::default(), executor, create_random(), Now::default()).unwrap();
+        let [mut first_loader, mut loader] = [5, 9].map(|last_number| {
+            let directory = root.path().join(last_number.to_string());
+            write_history(&deployment, &directory, 2..=last_number, (0, 0));
+            let (sources, fetcher) = (vec![directory.display().to_string()], Arc::new(SystemFetcher::default()));
+            FilterLoader { has_links: false, ..FilterLoader::new(sources, fetcher, create_random()) }
+        });
+        checker.get_shared().set_needs_filter_file(true);
+        first_loader.update_filter(&checker, Now::default);
+        for entry in std::fs::read_dir(root.path().join("9")).unwrap().map(Result::unwrap) {
+            if entry.file_name().to_string_lossy().starts_with(damaged_prefix) {
+                std::fs::write(entry.path(), vec![0; entry.metadata().unwrap().len() as usize]).unwrap();
+            }
+        }
+        let mut has_fetched_snapshot = false;
+        for minute in 0..13 {
+            checker.get_shared().set_needs_filter_file(true);
+            loader.has_new_network.store(minute % 5 == 0, std::sync::atomic::Ordering::Relaxed);
+            loader.update_filter(&checker, || Now { time: Time(minute * 60_000_000_000), unix_seconds: minute * 60 });
+            assert!(minute >= 10 || checker.get_filter_number() == Some(5), "minute={minute}");
+            // Only verified snapshots are left out of the stored budget.
+            has_fetched_snapshot |= loader.budget.is_some_and(|budget| budget != budget.to_stored());
+        }
+        let actual = (checker.get_filter_number(), has_fetched_snapshot);
+        assert_eq!(actual, (Some(expected_number), expects_snapshot), "damaged_prefix={damaged_prefix}");
     }
 }
