@@ -12,5 +12,7 @@ With a file that lists two cells, of which one was removed, 5 of 24 starts took 
 on every network that takes that long to come up, because the client cannot tell such a network from removed frontends. The leak is worse than the refusals.
 Not tried: storing that the file's frontends are gone, with evidence that an outage of the network cannot produce; and, if the file still lists
 a running cell, trying its other groups within the first 2 s. A current client file avoids the bug.
+Both have a known defect. Whoever drops the traffic to the file's addresses can produce any such evidence, and the device would then show its stored directory on later networks too.
+Another group of the file may be in the removed cell as well, and repeated trials would end the handshakes on a network with a long round trip.
 
 **Test.** The scenario `old_client_file_refuses_checks_at_start` is expected to fail.

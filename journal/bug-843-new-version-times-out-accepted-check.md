@@ -12,8 +12,12 @@ Admission reserves those slots too, except against the shares of the first two c
 
 **Open.** If both of those shares are nearly full, a check can still time out. Its refusal is `suspected`. No rule keeps the shares, the timeout and every accepted check:
 a timeout has nine slots, one caller's five lookups can need eight, and a second caller's share is two.
+Versions that follow every four slots restart a check of five lookups until its timeout, and admission cannot foresee them.
+
+**Failed attempt.** Reserving the repeated slots against the second caller too made every accepted check of two callers finish at one new version. But one page could then keep a URL of five matches queued,
+and every lookup of another caller got `queue_full`, with or without a new version. That is worse, so it was withdrawn.
 
 **Test.** `later_callers_leave_the_slots_that_a_new_version_repeats` and `checks_of_a_full_queue_finish_despite_a_new_version`.
-`known_issue_843_full_shares_of_two_callers_finish_despite_a_new_version` is expected to fail.
+`largest_check_of_one_caller_leaves_the_share_of_a_second` fails with that attempt. The two tests `known_issue_843_*` try every position of the new versions, and are expected to fail.
 
 **Cost.** A later caller waits behind a check of several lookups more often, and a third caller gets `queue_full` sooner.

@@ -200,22 +200,48 @@ fn checks_of_a_full_queue_finish_despite_a_new_version() {
 }
 
 #[test]
-#[should_panic(expected = "an accepted check has timed out")]
-fn known_issue_843_full_shares_of_two_callers_finish_despite_a_new_version() {
+fn largest_check_of_one_caller_leaves_the_share_of_a_second() {
     let (mut fixture, tick) = (Fixture::new(5), TIMEOUT / 10);
     fixture.queue.slot_rate = SlotRate { request_interval: tick, slots_per_request: 1, deadline: tick / 10 };
-    for (id, caller, url) in [(0, 0, "a.b.test/c"), (1, 0, "d.test"), (2, 1, "e.test/f")] {
-        fixture.submit(id, caller, url);
-    }
+    fixture.submit(0, 0, "a.test/b/c/d/e");
+    fixture.submit(1, 1, "f.test");
+    assert_eq!((fixture.take_outcomes(), fixture.queue.count_queued_lookups()), (Vec::new(), 6));
+}
+
+/// Submits `checks`, each a caller and a URL, to a queue like that of `fleet`, and asserts that every accepted one is answered.
+///
+/// A new version follows each slot in `change_indices`.
+fn assert_accepted_checks_finish(checks: &[(u64, &str)], change_indices: &[u32]) {
+    let (mut fixture, tick) = (Fixture::new(5), TIMEOUT / 10);
+    fixture.queue.slot_rate = SlotRate { request_interval: tick, slots_per_request: 1, deadline: tick / 10 };
+    (0..).zip(checks).for_each(|(id, &(caller, url))| fixture.submit(id, caller, url));
+    let accepted_count = checks.len() - fixture.take_outcomes().len();
+    assert_ne!(accepted_count, 0);
     for slot_index in 0..10 {
         fixture.now += tick;
         fixture.queue.expire_checks(fixture.now);
         let lookups = fixture.take_lookups(1);
         fixture.answer(&lookups);
-        fixture.set_version(1 + u64::from(slot_index >= 2));
+        fixture.set_version(1 + change_indices.iter().filter(|&&index| index <= slot_index).count() as u64);
     }
-    let has_timeout = fixture.take_outcomes().iter().any(|&(_, outcome)| outcome == Err(Refusal::Timeout));
-    assert!(!has_timeout, "an accepted check has timed out");
+    let answer_count = fixture.take_outcomes().iter().filter(|(_, outcome)| outcome.is_ok()).count();
+    assert_eq!(answer_count, accepted_count, "an accepted check has timed out: change_indices={change_indices:?}");
+}
+
+#[test]
+#[should_panic(expected = "an accepted check has timed out")]
+fn known_issue_843_full_shares_of_two_callers_finish_despite_a_new_version() {
+    for change_index in 0..10 {
+        assert_accepted_checks_finish(&[(0, "a.b.test/c"), (0, "d.test"), (1, "e.test/f")], &[change_index]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "an accepted check has timed out")]
+fn known_issue_843_accepted_checks_finish_despite_a_new_version_every_four_slots() {
+    for first_index in 0..4 {
+        assert_accepted_checks_finish(&[(0, "a.test/b/c/d/e")], &[first_index, first_index + 4, first_index + 8]);
+    }
 }
 
 #[test]
