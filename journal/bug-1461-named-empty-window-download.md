@@ -7,6 +7,7 @@
 **Cause.** The fix of bug 1124 gave every navigation of an initial empty document to its opener, but any connected page can target a window by its name.
 
 **Fix.** The content script reports the name of an empty window, as it starts and again before it navigates. A named window has the same candidates as any other tab.
+[Bug 1527](bug-1527-written-window-hides-name.md) has the present rule.
 
 **Test.** The scenario `named_empty_window_download_is_deleted`, also with a name that is set later.
 

@@ -7,6 +7,7 @@
 **Cause.** Only `window.opener` connected two tabs, but the opener keeps its reference to the window. The second case has the cause of [bug 1461](bug-1461-named-empty-window-download.md).
 
 **Fix.** A `blob:` or empty document also gets the warning of its tab's opener, and of that tab's openers, if they have its origin. A navigation by the user in either tab ends that. Deletions do not change.
+The rule of [bug 1526](bug-1526-later-opener-page-replaces-document.md) has replaced this one.
 
 **Test.** The scenario `blob_in_reachable_window_gets_no_verdict`, with both cases.
 

@@ -6,6 +6,9 @@
 
 **Cause.** The ancestors of [bug 1464](bug-1464-blob-in-reachable-window.md) are tabs, not documents.
 
-**Open.** Each commit could remove a tab from the others' ancestors. That is untried. The earlier fix stays, since it closes a way past the warning.
+**Fix.** The ancestors are gone. Pages of one origin that can reach each other share a renderer process, whose ID `webNavigation` reports, and a `noopener` tab gets its own. That also removes the cost of bug 1464.
+Dropping an ancestor at its next commit would have let a later listed page target the window by its name without a warning.
 
-**Test.** The scenario `later_opener_page_replaces_document` is expected to fail.
+**Test.** The scenario `later_opener_page_replaces_document`, also with a listed opener.
+
+**Cost.** That of [bug 1740](bug-1740-cleared-opener-download.md).

@@ -15,7 +15,11 @@ If the debugger cannot attach or the user cancels it, a warning replaces the pag
 
 **Open.** A page that arrives before the agent's `suspected` and the attachment runs until then. Manifest V3 lets an ordinary extension delay neither a request nor a response.
 A content script precedes the page's scripts, and a synchronous request to the extension was tried as a way to block it. In Chromium 156 that request bypasses the extension's service worker,
-which therefore cannot hold it, and a page forbids it with `Permissions-Policy: sync-xhr=()`. The scenario `suspected_page_runs_before_pause` is expected to fail.
+which therefore cannot hold it, and a page forbids it with `Permissions-Policy: sync-xhr=()`.
+Two more ways were built as prototypes. A `declarativeNetRequest` rule redirected each navigation to a URL that the extension's service worker held, and then back with status 307. That delays the request and keeps its body,
+but the server receives `Origin: null`, `Sec-Fetch-Site: cross-site` and a shortened referrer for a same-origin form, which fails the usual checks against forged requests on every site.
+A content script that loops until the extension sets a cookie held an ordinary page, but `Content-Security-Policy: sandbox allow-scripts` denies it the cookies, and that page ran at once.
+The scenario `suspected_page_runs_before_pause` is expected to fail.
 
 **Tests.** Four cases of the suite "extension with hostile pages". "leaves the response of a suspected submission on request" waited for the covered page to finish loading, and now waits for its commit.
 

@@ -14,9 +14,11 @@ For a download that stays unreported, the candidates are the pages with a frame,
 A verdict deletes the file only if it applies to all of them, and never one from the downloads API of an extension. [Bug 827](bug-827-ambiguous-download-is-kept.md) is the remainder.
 
 Another extension's popup causes no event, so its `data:` link was still taken for that of a listed page with a frame. The debugger's list of targets shows such documents without a session.
-A download of unknown origin now stays if one is open or was within 2 s. The list is polled every 250 ms while a page with unreported downloads is not cleared, because a popup can close before its download's event.
+Polling that list every 250 ms missed a document that closes at once, as an offscreen document of an exporting extension does.
+So an unreported download of unknown or opaque origin now stays whenever another extension is enabled, which `chrome.management` tells without a race. The polling is gone.
 
-**Test.** The scenarios `extension_popup_download_is_deleted` and `unrelated_download_is_deleted`, and the suite "extension with downloads in several tabs", with eight kinds of download.
+**Test.** The scenarios `extension_popup_download_is_deleted`, whose variant `--instant` has the short-lived document, and `unrelated_download_is_deleted`, and the suite "extension with downloads in several tabs", with eight kinds of download.
 
 **Cost.** A content script runs in every frame, so the service worker now checks the sender of each message.
-An open popup or offscreen document of another extension widens bug 827. A popup that opens, downloads and closes between two polls can be missed.
+The extension needs the permission `management`. Any other enabled extension widens the remainder of bug 827, as any other page with a frame did before.
+Such a download is still attributed by exclusion, so a `data:` file of the browser's own interface, such as a QR code, may be taken for a listed page's. That has not been reproduced.

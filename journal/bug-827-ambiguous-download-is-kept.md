@@ -7,7 +7,12 @@
 **Cause.** In Chromium 156 such a download causes no event of `webRequest`, `webNavigation` or the Navigation API, and its `DownloadItem` has no tab and no referrer.
 The extension receives the same events whichever page started it.
 
-**Fix.** Open. Deleting the file in both cases is bug 821, which loses the user's data. The debugger's `Page.downloadWillBegin` names the frame, but needs a session with every tab, and so a permanent bar.
-A detached link has no event path to a content script. Replacing `click` in the page's own world would change every site, and a page could take the original from a frame without a content script.
+**Fix.** In a document without `navigate` events, a script in the page's own world wraps `click` and `dispatchEvent` of links, and so reports a detached one. Other documents are not changed.
 
-**Test.** The scenario `ambiguous_download_is_kept` is expected to fail.
+**Open.** A page can evade that with the method of another document, or by exceeding the limit of 20 reports. Its file then stays if another page with a frame is open, or if another extension is enabled.
+Wrapping the methods everywhere would not help, since a frame that is still loading has no content script. Deleting the file regardless is bug 821, which loses the user's data.
+The debugger's `Page.downloadWillBegin` names the frame, but needs a session before the page's first script, and so a bar for every navigation.
+
+**Test.** The scenario `ambiguous_download_is_kept`. `inherited_click_keeps_download` is expected to fail.
+
+**Cost.** A second content script runs in every frame. A page can detect the extension by the two methods.

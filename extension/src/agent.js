@@ -3,6 +3,8 @@
 const HOST_NAME = "org.blindlist.agent";
 /** How much longer than its own check timeout the agent may be silent. */
 const RESPONSE_MARGIN_MS = 2000;
+/** The browser stops a service worker that has had no event or API call for 30 s. */
+const KEEPALIVE_INTERVAL_MS = 20_000;
 /** The agent refuses a longer URL. */
 const MAX_URL_LENGTH = 2 * 1024 * 1024;
 /** Half the backlog at which the agent stops reading, so that pages cannot delay a check until it times out. */
@@ -144,6 +146,8 @@ class Connection {
 
 // Opened ahead of the first check. An open port also keeps the service worker running.
 let connection = new Connection();
+// A stop during an outage of the agent would lose the refused checks and their timers.
+setInterval(() => connection.isClosed && chrome.runtime.getPlatformInfo(), KEEPALIVE_INTERVAL_MS);
 
 /**
  * Returns the final verdict for `url`. Every failure is a refusal.

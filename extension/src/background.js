@@ -2,9 +2,9 @@
 
 import { BROWSER_CALLER, fetchStatus, statusListeners } from "./agent.js";
 import { addReport, getReportKey, retainPage, takeDownloadSources } from "./download-source.js";
-import { hasRecentExternalDocument, pollExternalDocuments } from "./external-documents.js";
+import { canHaveExternalDocument } from "./external-documents.js";
 import { canDelete, loadPendingDownloads } from "./downloads.js";
-import { findCreators, findInitiators, mergeCandidates, selectReferrer } from "./initiator.js";
+import { findInitiators, findOpaqueInitiators, mergeCandidates, selectReferrer } from "./initiator.js";
 import { describeProtection } from "./protection.js";
 import { RedirectChain, findChain, isCheckable, isSameUrl } from "./redirect-chain.js";
 import { Tab, getOrigin } from "./tab.js";
@@ -42,12 +42,25 @@ function listRelatedPages(tab) {
   return relatedTabs.map((other) => other.getDownloadSource());
 }
 
-/** Returns the pages with `origin` that can have navigated `tab` to `url`. @param {Tab} tab @param {string} url @param {string} origin */
-function findInitiatorChecks(tab, url, origin = getOrigin(url)) {
-  const page = tab.getDownloadSource();
-  const isByOwnLink = origin === tab.origin && isSameUrl(tab.linkUrl, getReportKey(url));
-  const findPages = url.startsWith("blob:") ? findCreators : findInitiators;
-  return isByOwnLink ? page.candidates : mergeCandidates(findPages(page, origin, listRelatedPages(tab)));
+/**
+ * Returns the pages that can have navigated `tab` to `url`. A `report` only removes pages, so its absence deletes nothing.
+ * @param {Tab} tab @param {string} url @param {NavigationReport} report
+ * @param {string} [initiator] The origin of a request's initiator.
+ */
+function findInitiatorChecks(tab, url, report, initiator) {
+  const [page, relatedPages] = [tab.getDownloadSource(), listRelatedPages(tab)];
+  // Only a page with the origin of a `blob:` URL can navigate to it, and only one with the tab's causes a `navigate` event.
+  const isBlob = url.startsWith("blob:");
+  const isReported = isSameUrl(report.url, getReportKey(url));
+  const origin = isBlob ? getOrigin(url) : (initiator ?? (isReported ? tab.origin : undefined));
+  if (isReported && report.isByOwnLink && origin === tab.origin) return page.candidates;
+  // Every connected page can target a window by its name, but the first navigation is the opener's.
+  page.isInitial &&= Boolean(report.isUnnamed) || !(tab.hasCommitted || tab.previousNavigation);
+  return mergeCandidates(
+    origin && (isBlob || origin !== "null")
+      ? findInitiators(page, origin, relatedPages, !isBlob)
+      : findOpaqueInitiators(page, origin, relatedPages),
+  );
 }
 
 /** @param {Tab} tab @param {string} url */
@@ -75,7 +88,8 @@ function findCreatorChecks(tab, url, isTraversal) {
   if (url.startsWith("about:")) return tab.hasCommitted ? [[]] : tab.creators;
   if (!url.startsWith("blob:")) return [[]];
   const chain = [tab.navigation, tab.previousNavigation].find((chain) => chain?.startUrl === url);
-  return tab.getBlobChecks(url) ?? (isTraversal ? [[]] : (chain?.candidates ?? findInitiatorChecks(tab, url)));
+  const findChecks = () => chain?.candidates ?? findInitiatorChecks(tab, url, tab.takeNavigationReport());
+  return tab.getBlobChecks(url) ?? (isTraversal ? [[]] : findChecks());
 }
 
 /** Checks the URL that the current document of `tab` has taken. @param {Tab} tab @param {string} url @param {string} [caller] */
@@ -98,7 +112,7 @@ function setEmptyDocumentOrigin(tab, origin) {
   tab.origin = origin;
   tab.previousPage = undefined;
   if (tab.activeWarning || !previousPage) return;
-  tab.setOpenerChecks(mergeCandidates(findCreators(previousPage, origin, listRelatedPages(tab))));
+  tab.setOpenerChecks(mergeCandidates(findInitiators(previousPage, origin, listRelatedPages(tab), false)));
 }
 
 /** Ends the opener relations of `tab`. If its new document still has `window.opener`, it reports that. @param {Tab} tab @param {string | undefined} previousOrigin */
@@ -110,8 +124,6 @@ function disconnectTab(tab, previousOrigin) {
   if (previousSite && site && previousSite !== site) tab.contextGroupId = crypto.randomUUID();
   tabs.forEach((other) => other.skipOpener(tab));
   tab.hasOpenerReference = false;
-  tab.ancestorIds.clear();
-  tabs.forEach((other) => other.ancestorIds.delete(tab.id));
 }
 
 /** A separate warning outlasts its page, since a tab that was opened for a download closes by itself. @param {number} tabId */
@@ -156,13 +168,33 @@ async function checkPendingDownloads() {
   }
 }
 
+/**
+ * Returns a copy of `chain` whose answers are requested again. Its warnings get their own tab, since the page is gone.
+ * @param {RedirectChain} chain
+ */
+function renewChain({ tab: { acceptedSeverities }, startUrl, urls, caller, checks, candidates }) {
+  const tab = Object.assign(new Tab(chrome.tabs.TAB_ID_NONE), { acceptedSeverities });
+  const renewCheck = (/** @type {UrlCheck} */ check) => {
+    const { url, caller, isRedirect, isSubmission, verdict } = check;
+    const hasAnswer = verdict?.status === "listed" || verdict?.status === "not_listed";
+    return hasAnswer ? tab.checkNavigation({ url, caller, isRedirect, isSubmission }) : check;
+  };
+  return Object.assign(new RedirectChain(tab, startUrl), {
+    urls: [...urls],
+    caller,
+    checks: checks.map(renewCheck),
+    candidates: candidates.map((checks) => checks.filter(canDelete).map(renewCheck)),
+  });
+}
+
 // The button's state for tabs without a verdict.
 statusListeners.add(({ protection }) => {
   void chrome.action.setBadgeText({ text: protection.state === "off" ? "off" : "" });
   void chrome.action.setTitle({ title: `Blindlist: ${describeProtection(protection).title}` });
 });
 
-chrome.webNavigation.onCreatedNavigationTarget.addListener(({ tabId, sourceTabId, sourceFrameId }) => {
+chrome.webNavigation.onCreatedNavigationTarget.addListener(({ tabId, sourceTabId, sourceFrameId, sourceProcessId }) => {
+  getTab(tabId).processId ??= sourceProcessId;
   getTab(tabId).isOpenedByFrame = sourceFrameId !== 0;
   getTab(tabId).setOpener(getTab(sourceTabId));
 });
@@ -171,9 +203,14 @@ chrome.webNavigation.onCreatedNavigationTarget.addListener(({ tabId, sourceTabId
 chrome.runtime.onConnect.addListener(({ name: url, sender: { tab, frameId, origin = "null" } = {} }) => {
   if (tab?.id === undefined) return;
   if (url === "about:blank" && frameId === 0) setEmptyDocumentOrigin(getTab(tab.id), origin);
-  else if (url === "#name") getTab(tab.id).hasName = true;
+  else if (url === "#document") getTab(tab.id).isObserved = true;
+  else if (url === "#named" || url === "#unnamed") getTab(tab.id).navigationReport.isUnnamed = url === "#unnamed";
   else if (url === "#opener") getTab(tab.id).hasOpenerReference = true;
-  else if (url.startsWith("#link ")) getTab(tab.id).linkUrl = getReportKey(url.slice("#link ".length));
+  else if (/^#(link|script) /.test(url))
+    getTab(tab.id).navigationReport = {
+      url: getReportKey(url.slice(url.indexOf(" ") + 1)),
+      isByOwnLink: url.startsWith("#link "),
+    };
   else if (url) addReport(getTab(tab.id), url);
   else getTab(tab.id).unreportedOrigins.add(origin);
 });
@@ -182,15 +219,19 @@ chrome.runtime.onConnect.addListener(({ name: url, sender: { tab, frameId, origi
 chrome.webNavigation.onBeforeNavigate.addListener(({ tabId, frameId, url }) => {
   if (url.startsWith(WARNING_URL)) return;
   const tab = getTab(tabId);
-  addReport(tab, url);
-  if (frameId !== 0) return tab.addEmptyDocument();
+  if (frameId !== 0) {
+    addReport(tab, url);
+    return tab.addEmptyDocument();
+  }
   WarningTab.releaseTab(tabId);
   tab.leaveWarning();
   const { navigation } = tab;
   const chain = navigation?.hasUrl(url) && !navigation.hasStartEvent ? navigation : startNavigation(tab, url);
   chain.hasStartEvent = true;
-  // Only a page with the origin of a `blob:` URL can navigate to it.
-  if (url.startsWith("blob:")) chain.candidates = findInitiatorChecks(tab, url);
+  chain.report = tab.takeNavigationReport();
+  // No request follows for a `blob:` or `data:` URL, or for one that a site's service worker answers.
+  if (!chain.requestId) chain.candidates = findInitiatorChecks(tab, url, chain.report);
+  addReport(tab, url, chain.candidates);
 });
 
 // Reports each hop of a redirect chain, with its initiator, as the request starts. Requests other than a tab's
@@ -208,9 +249,7 @@ chrome.webRequest.onBeforeRequest.addListener(
         ? (tab.navigation ?? startNavigation(tab, url))
         : new RedirectChain(tab, url).registerChain();
       Object.assign(chain, { requestId, isPrerender, isNavigation, caller: getCaller(initiator) });
-      if (isNavigation && initiator && initiator !== "null")
-        chain.candidates = findInitiatorChecks(tab, url, initiator);
-      if (isNavigation) tab.linkUrl = undefined;
+      if (isNavigation && initiator) chain.candidates = findInitiatorChecks(tab, url, chain.report, initiator);
     }
     chain.isSubmission ||= method !== "GET";
     chain.addUrl(url);
@@ -247,53 +286,58 @@ chrome.webRequest.onResponseStarted.addListener(
 );
 
 // Also covers pages that arrive without a request: from the back/forward cache, a service worker, a blob or a prerender.
-chrome.webNavigation.onCommitted.addListener(({ tabId, frameId, url, transitionType, transitionQualifiers }) => {
-  const tab = getTab(tabId);
-  if (frameId !== 0) return void (isCheckable(url) && tab.unreportedOrigins.add(getOrigin(url)));
-  const creators = findCreatorChecks(tab, url, transitionQualifiers.includes("forward_back"));
-  retainPage(tab);
-  const isEmpty = url.startsWith("about:");
-  const mayBeByPage =
-    transitionType === "reload" || transitionQualifiers.some((name) => PAGE_QUALIFIERS.includes(name));
-  const hasPageTransition = PAGE_TRANSITIONS.includes(transitionType);
-  tab.isInitial &&= isEmpty && !tab.hasCommitted;
-  const needsCreator = isEmpty && !tab.isInitial && (hasPageTransition || mayBeByPage);
-  tab.previousPage = needsCreator ? tab.getDownloadSource() : undefined;
-  // A history entry returns to its earlier browsing context group.
-  if (transitionQualifiers.includes("forward_back")) tab.contextGroupId = undefined;
-  const previousOrigin = tab.origin;
-  if (!tab.isInitial) tab.origin = isEmpty ? undefined : getOrigin(url);
-  tab.linkUrl = undefined;
-  tab.hasCommitted = true;
-  tab.unreportedOrigins = new Set();
-  if (/^(file|data|chrome-extension):/.test(url) && !url.startsWith(location.origin)) addUnobservedPage(tab, url);
-  tab.creators = creators.map((checks) => checks.filter(({ verdict }) => verdict?.status !== "not_listed"));
-  if (url.startsWith("blob:")) tab.storeBlobChecks(url);
-  if (tab.activeWarning) {
-    tab.navigation?.checkUrls();
-    return tab.handleWarningCommit(tab.activeWarning, url);
-  }
-  const startedChain = takeNavigation(tab, url);
-  const chain = startedChain ?? new RedirectChain(tab, url);
-  if (!chain.requestId) {
-    findChain((other) => other.isPrerender && other.hasUrl(url))?.urls.forEach((url) => chain.addUrl(url));
-    chain.isSubmission = transitionType === "form_submit";
-  }
-  chain.addUrl(url);
-  chain.checkUrls();
-  // If the user saves this page, the previous one has not started that download.
-  chain.candidates = [[]];
-  const isByUser = chain.requestId ? chain.caller === BROWSER_CALLER : !hasPageTransition;
-  const isLast = (/** @type {UrlCheck} */ check) => Number(isSameUrl(check.url, url));
-  if (startedChain && isByUser && !mayBeByPage) {
-    tab.startEpoch(chain.earlierCheckCount);
-    disconnectTab(tab, previousOrigin);
-  }
-  if (/^https?:/.test(url) && !chain.isSubmission) tab.committedUrl = url;
-  tab.isPdf = chain.isPdf;
-  tab.setPageChecks(isCheckable(url) ? chain.checks.toSorted((a, b) => isLast(a) - isLast(b)) : []);
-  tab.setOpenerChecks(tab.creators);
-});
+chrome.webNavigation.onCommitted.addListener(
+  ({ tabId, frameId, processId, url, transitionType, transitionQualifiers }) => {
+    const tab = getTab(tabId);
+    if (frameId !== 0) return void (isCheckable(url) && tab.unreportedOrigins.add(getOrigin(url)));
+    const creators = findCreatorChecks(tab, url, transitionQualifiers.includes("forward_back"));
+    retainPage(tab);
+    const isEmpty = url.startsWith("about:");
+    const mayBeByPage =
+      transitionType === "reload" || transitionQualifiers.some((name) => PAGE_QUALIFIERS.includes(name));
+    const hasPageTransition = PAGE_TRANSITIONS.includes(transitionType);
+    tab.isInitial &&= isEmpty && !tab.hasCommitted;
+    const needsCreator = isEmpty && !tab.isInitial && (hasPageTransition || mayBeByPage);
+    tab.previousPage = needsCreator ? tab.getDownloadSource() : undefined;
+    // A history entry returns to its earlier browsing context group.
+    if (transitionQualifiers.includes("forward_back")) tab.contextGroupId = undefined;
+    const previousOrigin = tab.origin;
+    if (!tab.isInitial) tab.origin = isEmpty ? undefined : getOrigin(url);
+    tab.navigationReport = {};
+    tab.hasCommitted = true;
+    tab.processId = processId;
+    tab.isObserved = isEmpty || url.startsWith(location.origin);
+    tab.unreportedOrigins = new Set();
+    if (/^(file|data|chrome-extension):/.test(url) && !url.startsWith(location.origin)) addUnobservedPage(tab, url);
+    tab.creators = creators.map((checks) => checks.filter(({ verdict }) => verdict?.status !== "not_listed"));
+    if (url.startsWith("blob:")) tab.storeBlobChecks(url);
+    if (tab.activeWarning) {
+      tab.navigation?.checkUrls();
+      return tab.handleWarningCommit(tab.activeWarning, url);
+    }
+    const startedChain = takeNavigation(tab, url);
+    const chain = startedChain ?? new RedirectChain(tab, url);
+    if (!chain.requestId) {
+      findChain((other) => other.isPrerender && other.hasUrl(url))?.urls.forEach((url) => chain.addUrl(url));
+      chain.isSubmission = transitionType === "form_submit";
+    }
+    chain.addUrl(url);
+    chain.checkUrls();
+    // If the user saves this page, the previous one has not started that download.
+    chain.candidates = [[]];
+    chain.hasEnded = true;
+    const isByUser = chain.requestId ? chain.caller === BROWSER_CALLER : !hasPageTransition;
+    const isLast = (/** @type {UrlCheck} */ check) => Number(isSameUrl(check.url, url));
+    if (startedChain && isByUser && !mayBeByPage) {
+      tab.startEpoch(chain.earlierCheckCount);
+      disconnectTab(tab, previousOrigin);
+    }
+    if (/^https?:/.test(url) && !chain.isSubmission) tab.committedUrl = url;
+    tab.isPdf = chain.isPdf;
+    tab.setPageChecks(isCheckable(url) ? chain.checks.toSorted((a, b) => isLast(a) - isLast(b)) : []);
+    tab.setOpenerChecks(tab.creators);
+  },
+);
 
 chrome.webNavigation.onHistoryStateUpdated.addListener(({ tabId, frameId, url }) => {
   if (frameId === 0) checkDocumentUrl(getTab(tabId), url, getCaller(getOrigin(url)));
@@ -308,18 +352,21 @@ chrome.webNavigation.onErrorOccurred.addListener(({ tabId, frameId, url }) => {
   else if (tab?.navigation?.hasUrl(url)) tab.navigation.checkUrls();
   // No earlier event reports a page's navigation to its own `blob:` URL, and `downloads.onCreated` follows this one.
   else if (tab && url.startsWith("blob:"))
-    new RedirectChain(tab, url).registerChain().candidates = findInitiatorChecks(tab, url);
+    new RedirectChain(tab, url).registerChain().candidates = findInitiatorChecks(tab, url, tab.takeNavigationReport());
 });
 
 chrome.downloads.onCreated.addListener(async (download) => {
   // The browser also reports the downloads of earlier sessions as it loads its history.
   if (download.state !== "in_progress") return;
-  const knownChain = findChain((chain) => isSameUrl(chain.urls[0], download.url));
+  const latestChain = findChain((chain) => isSameUrl(chain.urls[0], download.url));
+  // "Retry" and "Save page as" cause no request of a tab, and can follow the first request at any time.
+  const knownChain = latestChain?.hasEnded ? renewChain(latestChain) : latestChain;
   const { sources, isAnonymous } = takeDownloadSources(download, [...tabs.values()]);
   const isOwner = (/** @type {DownloadSource} */ { tab }) =>
     sources.length === 1 || tab.isAccepted(download.url, { status: "listed" });
   const tab = sources.find(isOwner)?.tab ?? new Tab(chrome.tabs.TAB_ID_NONE);
   const chain = knownChain ?? new RedirectChain(tab, download.url);
+  chain.hasEnded = true;
   chain.addUrl(download.finalUrl);
   chain.checkUrls();
   if (chain.checks.length > 0) Tab.addDownload(download.id, [chain.checks]);
@@ -328,10 +375,20 @@ chrome.downloads.onCreated.addListener(async (download) => {
   const candidates = chain.isNavigation
     ? selectReferrer(chain.candidates, download.referrer, listRelatedPages(chain.tab))
     : (knownChain?.candidates ?? mergeCandidates(sources));
-  if (isAnonymous && (await hasRecentExternalDocument())) return;
+  chain.candidates = candidates;
+  if (isAnonymous && (await canHaveExternalDocument())) return;
   // The browser sets `byExtensionId` only after this event.
   const [item] = await chrome.downloads.search({ id: download.id });
   if (!item?.byExtensionId) Tab.addDownload(download.id, candidates);
+});
+
+// A resumed download can follow a new redirect, which causes no request of a tab.
+chrome.downloads.onChanged.addListener(({ id, finalUrl: { previous = "", current = "" } = {} }) => {
+  if (!isCheckable(current)) return;
+  const tab = new Tab(chrome.tabs.TAB_ID_NONE);
+  tab.acceptedSeverities = findChain((chain) => chain.hasUrl(previous))?.tab.acceptedSeverities ?? new Map();
+  const check = tab.checkNavigation({ url: current, caller: tab.opaqueCaller, isRedirect: true, isSubmission: false });
+  Tab.addDownload(id, [[check]]);
 });
 
 chrome.tabs.onActivated.addListener(({ tabId }) => tabs.get(tabId)?.warningTab.activateTab());
@@ -374,11 +431,5 @@ chrome.runtime.onMessage.addListener((/** @type {PageMessage} */ message, sender
 
 // Content scripts need no access to the stored URLs. Older versions of Chromium cannot deny it.
 chrome.storage.local.setAccessLevel({ accessLevel: "TRUSTED_CONTEXTS" }).catch(() => {});
-// Only the verdict of a page with unreported downloads can delete that of a document outside the tabs.
-pollExternalDocuments(() =>
-  [...tabs.values()].some(
-    (tab) => tab.unreportedOrigins.size > 0 && [...tab.openerChecks, ...tab.pageChecks].some(canDelete),
-  ),
-);
 void checkOpenTabs();
 void checkPendingDownloads();

@@ -6,6 +6,10 @@ const MAX_REPORT_LENGTH = 1024;
 /** Each report takes time of the browser's main thread, and a page can cause any number. */
 const MAX_REPORTS_PER_SECOND = 20;
 
+const isEmptyWindow = window === top && location.protocol === "about:";
+/** A document with an opaque origin and an initial `about:blank` get no `navigate` event. */
+const hasNavigateEvents = Boolean(navigation.currentEntry);
+
 let intervalStart = 0;
 let reportCount = 0;
 
@@ -26,34 +30,62 @@ function reportActivation({ isTrusted }) {
   reportDownload("");
 }
 
+/** Reports a `url` that the page has chosen, unless it would pass for another kind of report. @param {string} url */
+function reportUrl(url) {
+  if (URL.canParse(url) && !url.startsWith("about:")) reportDownload(url);
+}
+
+/** @param {Event} event */
+function reportLink(event) {
+  const link = event.composedPath().find((target) => target instanceof HTMLAnchorElement);
+  if (link?.hasAttribute("download")) reportUrl(link.href);
+}
+
+/** Every connected page can target an empty window that has a name. A script can set it at any time. @param {Event} event */
+function reportName({ isTrusted }) {
+  if (isTrusted) reportDownload(window.name ? "#named" : "#unnamed");
+}
+
+/** "Save image as" causes no `navigate` event. */
+function reportContextMenu() {
+  reportDownload("");
+}
+
+/** @param {PageTransitionEvent} event */
+function reportRestoration(event) {
+  if (event.persisted) reportActivation(event);
+}
+
+function addWindowListeners() {
+  if (isEmptyWindow) addEventListener("beforeunload", reportName, { capture: true });
+  if (!hasNavigateEvents) addEventListener("click", reportLink, { capture: true });
+  addEventListener("contextmenu", reportContextMenu, { capture: true });
+  // A page from the back/forward cache or a prerender commits after its frames, and a commit resets their reports.
+  addEventListener("pageshow", reportRestoration, { capture: true });
+  addEventListener("prerenderingchange", reportActivation, { capture: true });
+}
+
 navigation.addEventListener("navigate", ({ isTrusted, downloadRequest, destination, sourceElement }) => {
   if (!isTrusted) return;
-  if (downloadRequest !== null) reportDownload(destination.url);
   // The link or form can also be that of another tab with this origin.
-  else if (sourceElement?.ownerDocument.defaultView?.top === window && !destination.sameDocument)
-    reportDownload(`#link ${destination.url}`);
+  const isByOwnLink = sourceElement?.ownerDocument.defaultView?.top === window;
+  if (downloadRequest !== null) reportDownload(destination.url);
+  else if (window === top && !destination.sameDocument)
+    reportDownload(`${isByOwnLink ? "#link" : "#script"} ${destination.url}`);
 });
+if (window === top) reportDownload("#document");
 // No event tells a `noopener` tab from one that its opener can navigate.
 if (window === top && opener) reportDownload("#opener");
-// Every connected page can target an empty window that has a name. A script can set the name at any time.
-if (window === top && location.protocol === "about:") {
-  const reportName = () => window.name && reportDownload("#name");
-  reportName();
-  addEventListener("beforeunload", reportName, { capture: true });
-}
-// A document with an opaque origin and an initial `about:blank` get no `navigate` event.
-if (!navigation.currentEntry) {
+if (!hasNavigateEvents) {
   reportDownload("");
-  const reportLink = (/** @type {Event} */ event) => {
-    const link = event.composedPath().find((target) => target instanceof HTMLAnchorElement);
-    if (link?.hasAttribute("download")) reportDownload(link.href);
-  };
-  addEventListener("click", reportLink, { capture: true });
+  // `detached-links.js` dispatches it.
+  navigation.addEventListener("detacheddownload", (event) => {
+    const { detail } = /** @type {CustomEvent<unknown>} */ (event);
+    if (typeof detail === "string") reportUrl(detail);
+  });
 }
-// Neither does "Save image as" cause one.
-addEventListener("contextmenu", () => reportDownload(""), { capture: true });
 // No event has the origin of an empty document, which identifies the page that can write into it.
-if (window === top && location.protocol === "about:") reportDownload("about:blank");
-// A page from the back/forward cache or a prerender commits after its frames, and a commit resets their reports.
-addEventListener("pageshow", (event) => event.persisted && reportActivation(event), { capture: true });
-addEventListener("prerenderingchange", reportActivation, { capture: true });
+if (isEmptyWindow) reportDownload("about:blank");
+addWindowListeners();
+// `document.open()` removes the window's listeners and the root element.
+new MutationObserver(addWindowListeners).observe(document, { childList: true });

@@ -1,7 +1,7 @@
 // Finds the page that started a download without a request of a tab, as of a `blob:` or `data:` URL.
 
 /** A download can start this long after its page was paused or left. */
-export const DOWNLOAD_START_MARGIN_MS = 2000;
+const DOWNLOAD_START_MARGIN_MS = 2000;
 /** The browser truncates the `data:` URL of a complete download to 1,024 characters. */
 const COMPARED_URL_LENGTH = 1000;
 const MAX_REPORT_COUNT = 1024;
@@ -21,9 +21,14 @@ function findOrigin(url) {
   return url.match(/^(?:blob:|filesystem:)?(null|[\w-]+:\/\/[^/]*)/)?.[1];
 }
 
-/** Records that a download of `url` would come from the current page of `tab`. @param {import("./tab.js").Tab} tab @param {string} url */
-export function addReport(tab, url) {
-  if (reports.push({ key: getReportKey(url), source: tab.getDownloadSource() }) <= MAX_REPORT_COUNT) return;
+/**
+ * Records that a download of `url` in `tab` would come from one of `candidates`, by default from the current page.
+ * @param {import("./tab.js").Tab} tab @param {string} url @param {Candidates} [candidates]
+ */
+export function addReport(tab, url, candidates) {
+  const page = tab.getDownloadSource();
+  page.candidates = candidates ?? page.candidates;
+  if (reports.push({ key: getReportKey(url), source: page }) <= MAX_REPORT_COUNT) return;
   const [{ key, source }] = reports.splice(0, 1);
   source.unreportedOrigins.add(findOrigin(key) ?? source.origin ?? "null");
 }
@@ -37,7 +42,7 @@ export function retainPage(tab) {
 
 /**
  * Consumes the report of `download` and returns its page. Without one, returns every page that can have started it.
- * `isAnonymous` is set if not even its origin is known.
+ * `isAnonymous` is set if its origin is unknown or opaque.
  * @param {chrome.downloads.DownloadItem} download @param {import("./tab.js").Tab[]} tabs
  */
 export function takeDownloadSources({ url, referrer }, tabs) {
@@ -46,8 +51,12 @@ export function takeDownloadSources({ url, referrer }, tabs) {
   if (reportIndex >= 0) return { sources: [reports.splice(reportIndex, 1)[0].source], isAnonymous: false };
   const origin = findOrigin(url.startsWith("data:") ? referrer : url);
   const runningTabs = tabs.filter((tab) => Date.now() < tab.pagePause.startTime + DOWNLOAD_START_MARGIN_MS);
-  const sources = [...runningTabs.map((tab) => tab.getDownloadSource()), ...recentPages].filter(
-    ({ unreportedOrigins }) => (origin ? unreportedOrigins.has(origin) : unreportedOrigins.size > 0),
-  );
-  return { sources, isAnonymous: !origin };
+  const isAnonymous = !origin || origin === "null";
+  const pages = [...runningTabs.map((tab) => tab.getDownloadSource()), ...recentPages];
+  const hasOrigin = (/** @type {DownloadSource} */ { unreportedOrigins }) =>
+    origin ? unreportedOrigins.has(origin) : unreportedOrigins.size > 0;
+  // A page without a content script can prevent a deletion, but is no evidence for one.
+  const canBeSource = (/** @type {DownloadSource} */ page) =>
+    hasOrigin(page) || (!page.isObserved && (isAnonymous || page.origin === origin));
+  return { sources: pages.some(hasOrigin) ? pages.filter(canBeSource) : [], isAnonymous };
 }

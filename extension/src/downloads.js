@@ -30,6 +30,9 @@ async function deleteFile(id) {
 async function removeDownload(id) {
   cancelledIds.add(id);
   await chrome.downloads.cancel(id);
+  // A cancellation ignores an interrupted download, which keeps its partial file and can be resumed after a restart.
+  const [download] = await chrome.downloads.search({ id });
+  if (download?.state === "interrupted" && download.canResume) await chrome.downloads.erase({ id });
   // It fails if the file is gone.
   await (latestDeletion = latestDeletion.then(() => deleteFile(id)).catch(() => {}));
 }

@@ -30,16 +30,32 @@ function getFrameSource(owner, { candidates, origin = "" }, includesOwner) {
 }
 
 /**
+ * Returns those of `pages` that can reach the tab of `page`. A script can clear `window.opener` and keep the window, so
+ * only another renderer process excludes a page with the origin of a connected one.
+ * @param {DownloadSource} page @param {DownloadSource[]} pages
+ */
+function selectConnectedPages(page, pages) {
+  const connectedPages = [page, ...pages].filter(({ tab }) => tab.isConnected(page.tab));
+  const canShareProcess = (/** @type {DownloadSource} */ other) =>
+    other.tab.canShareContextGroup(page.tab) &&
+    connectedPages.some(
+      ({ origin, processId }) => other.origin === origin && (other.processId ?? processId) === processId,
+    );
+  return pages.filter((other) => connectedPages.includes(other) || canShareProcess(other));
+}
+
+/**
  * Returns every page with `origin` that can have navigated the tab of `page`.
  * @param {DownloadSource} page The page that was open in that tab. @param {string} origin @param {DownloadSource[]} relatedPages
+ * @param {boolean} isRequest False if the initiator has created the document, as an empty or `blob:` one.
  */
-export function findInitiators(page, origin, relatedPages, isRequest = true) {
+export function findInitiators(page, origin, relatedPages, isRequest) {
   const hasOrigin = (/** @type {DownloadSource} */ other) =>
     other.origin === origin || other.unreportedOrigins.has(origin);
-  // Unless the window has a name, its first navigation is its opener's, whose checks the initial document has.
-  if (page.isInitial && !(page.tab.hasName && page.tab.hasCommitted) && hasOrigin(page)) return [page];
+  // The initial document has the checks of its opener.
+  if (page.isInitial && hasOrigin(page)) return [page];
   const pages = [page, ...relatedPages].filter(hasOrigin);
-  const connectedPages = pages.filter(({ tab }) => tab.isConnected(page.tab));
+  const connectedPages = selectConnectedPages(page, pages);
   if (page.origin === origin && /^https?:/.test(origin))
     return connectedPages.map((other) => (other.origin === origin ? other : getFrameSource(other, page, isRequest)));
   // Another tab's frame can navigate only a tab that has its origin, or whose opener has.
@@ -50,17 +66,15 @@ export function findInitiators(page, origin, relatedPages, isRequest = true) {
 }
 
 /**
- * Returns every page with `origin` that can have created the document which replaces `page`.
- * @param {DownloadSource} page @param {string} origin @param {DownloadSource[]} relatedPages
+ * Returns every page that can have navigated the tab of `page` from an opaque or unknown origin.
+ * @param {DownloadSource} page @param {string | undefined} origin "null" if it is opaque. @param {DownloadSource[]} relatedPages
  */
-export function findCreators(page, origin, relatedPages) {
-  const initiators = findInitiators(page, origin, relatedPages, false);
-  // An ancestor that has cleared `window.opener` looks like one that has used `noopener`, but keeps the window.
-  const ancestors = relatedPages.filter((other) => other.origin === origin && page.tab.ancestorIds.has(other.tab.id));
-  if (ancestors.length === 0 || initiators.length === 0) return initiators;
-  // A superset of another candidate adds warnings, and neither causes nor prevents a deletion.
-  const checks = new Set([initiators[0], ...ancestors].flatMap(({ candidates }) => candidates.flat()));
-  return [...initiators, { ...page, candidates: [[...checks]] }];
+export function findOpaqueInitiators(page, origin, relatedPages) {
+  if (page.isInitial) return [page];
+  // A sandboxed document can navigate no other tab than one that it has opened.
+  const canNavigate = (/** @type {DownloadSource} */ { tab, unreportedOrigins }) =>
+    !origin || (unreportedOrigins.has(origin) && page.tab.isOpenedBy(tab));
+  return [page, ...selectConnectedPages(page, relatedPages).filter(canNavigate)];
 }
 
 /**

@@ -43,6 +43,10 @@ export class RedirectChain {
   isPdf = false;
   /** Whether `webNavigation` has reported the start, which in a new tab can follow the request. */
   hasStartEvent = false;
+  /** Whether it has become a document or a download. */
+  hasEnded = false;
+  /** @type {NavigationReport} */
+  report = {};
 
   /** @param {import("./tab.js").Tab} tab @param {string} url */
   constructor(tab, url) {

@@ -52,18 +52,18 @@ export class Tab {
   origin;
   /** @type {DownloadSource | undefined} The page that the current empty document has replaced, until its origin is known. */
   previousPage;
-  /** @type {string | undefined} The `getReportKey` of the URL to which a link or form of the page is navigating this tab. */
-  linkUrl;
+  /** @type {NavigationReport} That of the navigation that is about to start. */
+  navigationReport = {};
+  /** False from a commit until the document's content script has reported, which it never does on some pages. */
+  isObserved = true;
   /** @type {Tab | undefined} */
   #opener;
   /** Whether a document has had `window.opener`, which a `noopener` link does not set. */
   hasOpenerReference = false;
-  /** @type {Set<number>} The opener and its openers, whose pages can hold this window even without `window.opener`. */
-  ancestorIds = new Set();
+  /** @type {number | undefined} The document's renderer process. Pages of one origin that can reach each other share it. */
+  processId;
   /** @type {string | undefined} Differs between tabs whose browsing context groups differ. Undefined if it is unknown. */
   contextGroupId = "initial";
-  /** Whether an empty document has had a `window.name`. */
-  hasName = false;
   isOpenedByFrame = false;
   /** @type {Set<string>} The origins from which the page can start a download that no event or content script reports. */
   unreportedOrigins = new Set();
@@ -198,7 +198,6 @@ export class Tab {
     this.groupId = opener.groupId;
     this.#opener = opener;
     this.contextGroupId = opener.contextGroupId;
-    this.ancestorIds = new Set(opener.ancestorIds).add(opener.id);
     const { candidates } = opener.getDownloadSource();
     this.isInitial = this.pageChecks.length === 0;
     this.origin ??= opener.origin;
@@ -209,9 +208,19 @@ export class Tab {
     this.addEmptyDocument();
   }
 
+  /** @param {Tab} other */
+  isOpenedBy(other) {
+    return this.#opener === other;
+  }
+
+  /** @param {Tab} other */
+  canShareContextGroup(other) {
+    return !this.contextGroupId || !other.contextGroupId || this.contextGroupId === other.contextGroupId;
+  }
+
   /** Returns whether `window.opener` links this tab to `other`, so that their pages can reach each other. @param {Tab} other */
   isConnected(other) {
-    if (this.contextGroupId && other.contextGroupId && this.contextGroupId !== other.contextGroupId) return false;
+    if (!this.canShareContextGroup(other)) return false;
     const roots = [this.#findRootOpener(), other.#findRootOpener()];
     // A root with a reference has an unknown opener, as after a restart of the service worker.
     return roots[0] === roots[1] || roots.some((root) => root.hasOpenerReference);
@@ -268,10 +277,17 @@ export class Tab {
 
   /** @returns {DownloadSource} */
   getDownloadSource() {
-    const { origin, isInitial, unreportedOrigins } = this;
+    const { origin, processId, isInitial, isObserved, unreportedOrigins } = this;
     const ownChecks = this.pageChecks.filter(({ isInherited }) => !isInherited);
     const candidates = this.creators.map((checks) => [...checks, ...ownChecks]);
-    return { tab: this, candidates, origin, isInitial, unreportedOrigins };
+    return { tab: this, candidates, origin, processId, isInitial, isObserved, unreportedOrigins };
+  }
+
+  /** Consumes `navigationReport`, which is no evidence for a later navigation. */
+  takeNavigationReport() {
+    const report = this.navigationReport;
+    this.navigationReport = {};
+    return report;
   }
 
   /**

@@ -83,12 +83,24 @@ interface DownloadSource {
   candidates: Candidates;
   /** See the fields of `Tab`. */
   origin: string | undefined;
+  processId: number | undefined;
   isInitial: boolean;
+  isObserved: boolean;
   unreportedOrigins: Set<string>;
 }
 
+/** What the content script has reported of one navigation of its tab. A page can suppress any part. */
+interface NavigationReport {
+  /** The `getReportKey` of the destination of a `navigate` event. */
+  url?: string;
+  /** Whether a link or form of the tab's own page has caused that event. */
+  isByOwnLink?: boolean;
+  /** Whether the empty document had no `window.name` as the navigation started. */
+  isUnnamed?: boolean;
+}
+
 /** The used part of the Navigation API. */
-declare const navigation: {
+declare const navigation: EventTarget & {
   currentEntry: { index: number } | null;
   addEventListener(
     type: "navigate",

@@ -1,4 +1,3 @@
-# expected-failure: 827
 """CLI18: a listed page's data: download from an empty frame stays on disk if an unlisted page also has a frame.
 
 --control: the unlisted page has no frame.

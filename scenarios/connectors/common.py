@@ -301,10 +301,10 @@ def create_standard_response(host, path):
 class DelayedVerdictTest:
     """A browser whose agent is stopped until `wait_for_verdict`, so that every page runs before its verdict."""
 
-    def __init__(self, directory, entries):
+    def __init__(self, directory, entries, browser_options=()):
         cluster = Cluster(directory, entries)
         PageServer(create_standard_response)
-        self.browser = Browser(directory, cluster)
+        self.browser = Browser(directory, cluster, options=browser_options)
         nodes = json.loads(cluster.run_command("cluster", "status", "--json").stdout)["nodes"]
         self.agent_pid = next(node["pid"] for node in nodes if node["name"] == "agent")
         os.kill(self.agent_pid, signal.SIGSTOP)

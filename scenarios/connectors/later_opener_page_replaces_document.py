@@ -1,15 +1,20 @@
-# expected-failure: 1526
+# variant: --listed-opener
 """CLI18: an unlisted page's own blob: document gets the warning of a page to which its `noopener` opener has since gone.
 
 That listed page has neither opened the tab nor a reference to it. --control: the user opens the second tab.
+--listed-opener: the listed page itself opens the tab with `noopener`.
 """
+
+import sys
 
 from common import IS_CONTROL, DelayedVerdictTest, run_isolated
 
 
 def run_test(directory):
     test = DelayedVerdictTest(directory, ["files.test/bad/"])
-    first_tab_id, editor_url = test.open_page("http://files.test/inbox"), "http://files.test/editor"
+    listed_url, editor_url = "http://files.test/bad/", "http://files.test/editor"
+    has_listed_opener = "--listed-opener" in sys.argv
+    first_tab_id = test.open_page(listed_url if has_listed_opener else "http://files.test/inbox")
 
     def click_link(url, target):
         link = f"<a href='{url}' target={target}>Link</a>"
@@ -18,7 +23,8 @@ def run_test(directory):
 
     editor_tab_id = test.open_page(editor_url) if IS_CONTROL else click_link(editor_url, "_blank")
     assert test.run_script(editor_tab_id, "opener === null"), "the tab has an opener"
-    click_link("http://files.test/bad/", "_self")
+    if not has_listed_opener:
+        click_link(listed_url, "_self")
     test.run_script(editor_tab_id, "location = URL.createObjectURL(new Blob(['Draft'], {type: 'text/html'}))")
     test.wait_for_tab("blob:")
     test.wait_for_verdict()

@@ -1,0 +1,11 @@
+# Bug 1626: a listed file stays if the user removes it from the list of downloads before the verdict
+
+**Found by.** An independent tester of the extension.
+
+**How it shows.** After "Delete from history" for a complete download, the warning appears and the file stays.
+
+**Cause.** `chrome.downloads.removeFile` is an extension's only way to delete a file, and it needs the entry in that list.
+
+**Open.** The native messaging host could delete the file, given its stored path, size and times. That lets the extension delete the user's files outside the browser's control, and is untried.
+
+**Test.** The scenario `erased_download_is_kept` is expected to fail.
