@@ -332,6 +332,27 @@ fn quorums_of_abandoned_disks_refill_and_keep_their_files_with_and_without_a_lea
     }
 }
 
+/// A seed file has no certificates of earlier jumps, so nothing links it to the older disk.
+#[test]
+fn disk_from_before_a_jump_that_the_backup_includes_blocks_no_restore() {
+    for (seed, host) in (51..).zip([A[2], PUBLISHER]) {
+        let mut cluster = start_cluster(3600, seed);
+        cluster.publish_versions(1);
+        let image = cluster.copy_current_disk(host);
+        cluster.restart_hosts(&REPLICAS);
+        let backup = cluster.export_backup();
+        cluster.erase_deployment(&backup, &REPLICAS);
+        cluster.start_with_disk(host, &image);
+        cluster.start_hosts(&REPLICAS);
+        cluster.wait_until("the node exits", |cluster| cluster.world.get_exit_reason(host).is_some());
+        if host == PUBLISHER {
+            cluster.wipe_hosts(&[host]);
+        }
+        let number = publish_with_supervisor(&mut cluster, "a version is saved");
+        assert_eq!(cluster.get_number_before_jump(number), backup.number);
+    }
+}
+
 #[test]
 fn restore_continues_without_one_store_only_if_the_other_five_have_the_seed_file() {
     for seeded_hosts in [&REPLICAS[..], &REPLICAS[1..]] {

@@ -1,0 +1,68 @@
+# variant: --publisher
+# seconds: 60
+"""OPS8, docs/operations.md "Restore": a store that returns with its earlier disk refills, and a publisher exits.
+
+The disk of b-store-2 is older than the backup, and a cold start lies between the two. Its host has missed
+`init push --seed`, and starts together with the other nodes. With --publisher it is the disk of publisher-0.
+With --control there is no cold start.
+"""
+
+import shutil
+import sys
+from pathlib import Path
+
+from common import IS_CONTROL, STORES, Cluster, log_message, run_checked, run_test, wait_until
+
+REPLICAS = [*STORES, "publisher-0"]
+RETURNING_NAME = "publisher-0" if "--publisher" in sys.argv else "b-store-2"
+# The restore continues without a silent store after 30 s.
+RESTORE_TIMEOUT_SECONDS = 45
+
+
+def run_scenario(root: Path) -> str | None:
+    cluster = Cluster(root, ["generation.min_version_interval_ms=100"])
+    cluster.start_with_list(REPLICAS)
+    first_version = cluster.publish_update({"first.example": "first"})
+    wait_until(lambda: cluster.get_version(RETURNING_NAME) == first_version, 20, f"{RETURNING_NAME} lags")
+    data_directory = cluster.get_data_directory(RETURNING_NAME)
+    cluster.stop_node(RETURNING_NAME)
+    shutil.copytree(data_directory, root / "earlier-disk")
+    cluster.start_node(RETURNING_NAME)
+    if not IS_CONTROL:
+        for name in REPLICAS:
+            cluster.stop_node(name)
+        cluster.start_nodes(REPLICAS)
+    cluster.wait_until_ready()
+    cluster.publish_update({"backup.example": "backup"})
+    run_checked("export", "--config", cluster.get_config("publisher-0"), "--seed-file", root / "backup")
+
+    for name in REPLICAS:
+        cluster.stop_node(name)
+        cluster.erase_data(name)
+        if name != RETURNING_NAME:
+            shutil.copy(root / "backup", cluster.get_data_directory(name) / "seed")
+    shutil.copytree(root / "earlier-disk", data_directory, dirs_exist_ok=True)
+    cluster.start_nodes(REPLICAS)
+
+    def supervise_nodes() -> bool:
+        """Restarts nodes like the unit, and erases a publisher that has exited for good, like the runbook."""
+        for name in REPLICAS:
+            exit_code = cluster.processes[name].poll()
+            if exit_code == 2 and name == RETURNING_NAME == "publisher-0":
+                cluster.erase_data(name)
+                cluster.start_node(name)
+            elif exit_code == 75:
+                cluster.start_node(name)
+        return all(map(cluster.is_ready, REPLICAS))
+
+    if wait_until(supervise_nodes, RESTORE_TIMEOUT_SECONDS):
+        version = cluster.publish_update({"new.example": "new"})
+        has_backup = "backup" in cluster.export_details("publisher-0", version)
+        return None if has_backup else f"version {version} lacks the backup's record"
+    for name in REPLICAS:
+        status = cluster.get_status(name) or {}
+        log_message(f"{name}: cause={status.get('cause')} version={status.get('version')}")
+    return f"after {RESTORE_TIMEOUT_SECONDS} s the restore has saved no version, and {RETURNING_NAME} still runs"
+
+
+run_test(run_scenario)
