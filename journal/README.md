@@ -386,7 +386,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1242: a stalled read of the stored prefilter leaves checks without a result](bug-1242-stalled-read-hangs-checks.md)
 - [Bug 1243: a client stayed `protected` while a write stalled](bug-1243-stalled-write-stays-protected.md)
 - [Bug 1244: `check` printed an answer after its version had expired](bug-1244-check-prints-expired-answer.md)
-- [Bug 1300: each operator can end with another history if the signers of a jump restart (open)](bug-1300-restarted-signers-split-history.md)
+- [Bug 1300: each operator can end with another history if the signers of a jump restart](bug-1300-restarted-signers-split-history.md)
 - [Bug 1340: a listed page kept the download of an empty document in its own tab](bug-1340-empty-document-keeps-download.md)
 - [Bug 1341: the extension's test suite could hang](bug-1341-extension-suite-hangs.md)
 - [Bug 1342: a burst of Safe Browsing requests lost the one on a kept-alive connection](bug-1342-burst-evicts-kept-alive-connection.md)
@@ -429,8 +429,24 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1525: a host that was renamed twice keeps its keys of another generation](bug-1525-twice-renamed-host.md)
 - [Bug 1526: a `blob:` document gets the warning of a page that its opener has gone to](bug-1526-later-opener-page-replaces-document.md)
 - [Bug 1527: a window that is named after `document.write` can lose an unlisted page's file](bug-1527-written-window-hides-name.md)
+- [Bug 1600: a disk from before a jump that the backup includes blocked a restore](bug-1600-disk-before-jump-blocks-restore.md)
+- [Bug 1620: an interrupted listed download could be resumed after a restart](bug-1620-resumed-download.md)
+- [Bug 1621: a download from an outage of the agent was not checked again](bug-1621-idle-worker-ends-retry.md)
+- [Bug 1622: a page from an outage of the agent kept its later downloads](bug-1622-idle-worker-drops-page-check.md)
+- [Bug 1623: "Retry" of a download got the first attempt's verdict](bug-1623-retried-download.md)
+- [Bug 1624: `cleared (not malware -- phishing)` cancelled a listing](bug-1624-threat-after-punctuation.md)
+- [Bug 1625: the redirect of a resumed download was not checked](bug-1625-resumed-download-redirect.md)
+- [Bug 1626: a listed file stays if the user removes it from the list of downloads before the verdict](bug-1626-erased-download-is-kept.md)
+- [Bug 1627: a damaged delta after the newest snapshot stopped a client's updates](bug-1627-damaged-delta-after-snapshot.md)
+- [Bug 1640: a recreated generation repeated the numbers of its abandoned attempt](bug-1640-recreated-generation-reuses-numbers.md)
+- [Bug 1641: an unseeded site ended the forwarding to a later generation](bug-1641-unseeded-site-ends-forwarding.md)
 - [Bug 1642: with a root key from a backup, a revocation missed the host's keys of another generation](bug-1642-restored-root-misses-other-generation.md)
 - [Bug 1643: another site's damaged key statement stopped the push of a revocation](bug-1643-damaged-statement-blocks-revocation.md)
 - [Bug 1644: a revoked host stopped the renewal of all other keys](bug-1644-revoked-host-blocks-renewal.md)
+- [Bug 1645: a second attempt at a generation was seeded from the first one's export](bug-1645-reused-export-seeds-generation.md)
 - [Bug 1646: the export of a paused node omitted confirmed versions](bug-1646-paused-node-exports-old-version.md)
 - [Bug 1647: an export right after a publication omitted it if the disk was full](bug-1647-immediate-export-omits-version.md)
+- [Bug 1740: an unlisted page's file was deleted after it had cleared a window's `opener`](bug-1740-cleared-opener-download.md)
+- [Bug 1741: an unlisted page's file was deleted if it targeted a listed page's loading window](bug-1741-loading-window-download.md)
+- [Bug 1742: a navigation without an initiator's origin belonged to the navigated page](bug-1742-unknown-initiator-download.md)
+- [Bug 1743: the download of a page without a content script was deleted](bug-1743-unobserved-page-download.md)

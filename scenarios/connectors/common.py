@@ -4,7 +4,6 @@ Environment: BLINDLIST_BIN (directory of the programs), BLINDLIST_SRC (checkout)
 Exit status: 1 if the bug shows, 0 if the promise holds, 2 if the harness failed.
 """
 
-import contextlib
 import http.server
 import itertools
 import json
@@ -284,9 +283,7 @@ class Browser:
         """Returns the names of the downloaded files, and removes the files."""
         names = os.listdir(self.download_directory)
         for name in names:
-            # The extension may delete a file after the listing, which still reports it.
-            with contextlib.suppress(FileNotFoundError):
-                os.remove(f"{self.download_directory}/{name}")
+            os.remove(f"{self.download_directory}/{name}")
         return names
 
 

@@ -3,6 +3,8 @@
 The tab closes when the download starts, and the file is later deleted without any notice. --control leaves out target=_blank.
 """
 
+import os
+
 from common import IS_CONTROL, Browser, Cluster, PageServer, create_standard_response, run_isolated, wait_until
 
 
@@ -16,7 +18,8 @@ def run_test(directory):
         )
         has_warning = wait_until(browser.has_warning, 10)
         assert wait_until(lambda: f"listed{index}.test/payload.txt" in server.requests, 2)
-        print(f"trial {index}: tabs {list(browser.describe_tabs().values())}, files {browser.take_downloads()}")
+        file_names = os.listdir(browser.download_directory)
+        print(f"trial {index}: tabs {list(browser.describe_tabs().values())}, files {file_names}")
         failure_count += not has_warning
         browser.close_tabs()
     print(f"{failure_count} of {trial_count} listed downloads gave no warning")

@@ -23,8 +23,12 @@ def run_scenario(root: Path) -> str | None:
         filler = fill_disk(data_directory)
         confirmed_version = cluster.publish_update({f"confirmed-{index}.example": "confirmed"})
         time.sleep(1 if IS_CONTROL else 0)
-        result = run_command("export", "--config", cluster.get_config("publisher-0"), "--seed-file", root / "backup.seed")
-        log_message(f"version {confirmed_version} is confirmed; export exits with {result.returncode}: {result.stderr.strip()}")
+        result = run_command(
+            "export", "--config", cluster.get_config("publisher-0"), "--seed-file", root / "backup.seed"
+        )
+        log_message(
+            f"version {confirmed_version} is confirmed; export exits with {result.returncode}: {result.stderr.strip()}"
+        )
         if result.returncode == 0 and int(result.stderr.split()[2]) < confirmed_version:
             return f"export exits with 0 and omits version {confirmed_version}"
         filler.unlink()
