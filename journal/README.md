@@ -450,3 +450,9 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1741: an unlisted page's file was deleted if it targeted a listed page's loading window](bug-1741-loading-window-download.md)
 - [Bug 1742: a navigation without an initiator's origin belonged to the navigated page](bug-1742-unknown-initiator-download.md)
 - [Bug 1743: the download of a page without a content script was deleted](bug-1743-unobserved-page-download.md)
+- [Bug 1800: quotation marks or a percent sign in a remark kept a withdrawn entry listed](bug-1800-punctuation-in-remark-keeps-listing.md)
+- [Bug 1820: another site's damaged ledger kept a revocation from that generation](bug-1820-damaged-ledger-stops-forwarding.md)
+- [Bug 1821: an outdated copy of another site spared a renamed host's keys](bug-1821-moved-host-keeps-stolen-key.md)
+- [Bug 1822: some revoked nodes still stopped the renewal of the others](bug-1822-revoked-request-blocks-renewal.md)
+- [Bug 1823: a restored offline machine without the other site missed that generation's keys](bug-1823-restored-offline-machine-misses-generation.md)
+- [Bug 1824: the export of a node that still runs 0.2.0 needs `--version`](bug-1824-export-rejects-node-of-0.2.0.md)

@@ -42,6 +42,8 @@ impl Site {
         let (addresses, other_addresses) = (collect_addresses(true), collect_addresses(false));
         let mut other_names = BTreeSet::from_iter(plan.file.hosts.keys().cloned());
         let (mut nodes, mut aliases, mut site_error) = (BTreeSet::new(), Vec::new(), None);
+        let mut own_names = names.clone();
+        own_names.extend(self.list_names_of_current_keys(plan, ledger, &names));
         let sites = if names.is_empty() { Vec::new() } else { self.list_other_sites(plan.file.party)? };
         for site in sites {
             let result = site.and_then(|(site, _)| {
@@ -57,7 +59,7 @@ impl Site {
                 if has_address || names.iter().any(|name| name == host) {
                     nodes.insert((other_plan.spec.generation.number, node));
                     aliases.push(host.to_owned());
-                } else if !addresses.contains(&address) {
+                } else if !addresses.contains(&address) && !own_names.iter().any(|name| name == host) {
                     other_names.insert(host.to_owned());
                 }
             }
@@ -72,5 +74,13 @@ impl Site {
             }
             names.append(&mut former_names);
         }
+    }
+
+    /// Returns the names under which `ledger` has the delegated keys of the hosts `names`. Another site that gives one
+    /// of them to another address may be an outdated copy.
+    fn list_names_of_current_keys(&self, plan: &SitePlan, ledger: &KeyLedger, names: &[String]) -> Vec<String> {
+        let nodes = plan.iter_nodes().filter(|&(_, host)| names.iter().any(|name| name == host));
+        let keys = BTreeSet::from_iter(nodes.filter_map(|(node, _)| self.read_delegated_key(node).ok()));
+        ledger.iter_keys().filter(|entry| keys.contains(&entry.verifying_key)).map(|entry| entry.host.clone()).collect()
     }
 }

@@ -66,10 +66,26 @@ impl Site {
     }
 
     /// Adds the revocations in the ledger of `other`, of which a statement has only a part, to the site's copy.
+    ///
+    /// Fails if a host's revocation is new to this site, and has missed the key that the site has delegated there.
     pub(super) fn adopt_ledger_revocations(&self, other: &Self) -> Result<(), ApiError> {
         let (mut file, other_file) = (self.read_ledger_file()?, other.read_ledger_file()?);
         let previous = (file.revoked_keys.len(), file.revocation_serials.clone());
         file.revoked_keys.extend(other_file.revoked_keys);
+        let plan = self.read_plan()?;
+        for (node, host) in plan.iter_nodes() {
+            let name = format_host_name(host);
+            if other_file.revocation_serials.get(&name) > file.revocation_serials.get(&name)
+                && self.get_delegation_file(node).exists()
+                && !file.is_revoked(&self.read_delegated_key(node)?)
+            {
+                return Err(ApiError::InvalidRequest(format!(
+                    "the revocation of host {host} has missed the key of {node} in generation {}; revoke the host with \
+                     the --dir of that generation too",
+                    plan.spec.generation.number
+                )));
+            }
+        }
         merge_serials(&mut file.revocation_serials, other_file.revocation_serials);
         if (file.revoked_keys.len(), file.revocation_serials.clone()) == previous {
             return Ok(());

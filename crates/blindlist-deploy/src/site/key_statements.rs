@@ -122,9 +122,10 @@ impl Site {
     /// Fails unless roots that are valid under `statement` have signed the directory of the site and every delegation of a key that is not revoked.
     pub(super) fn check_signers(&self, plan: &SitePlan, statement: &KeyStatement) -> Result<(), ApiError> {
         for (node, _) in plan.iter_nodes() {
-            let path = self.get_delegation_file(node);
-            if path.exists() && !self.is_revoked_in_ledger(&self.read_delegated_key(node)?)? {
-                check_signer::<Delegation>(&path, statement)?;
+            if let Err(error) = check_signer::<Delegation>(&self.get_delegation_file(node), statement)
+                && !self.is_revoked_in_ledger(&self.read_delegated_key(node)?)?
+            {
+                return Err(error);
             }
         }
         check_signer::<Directory>(&self.get_directory_file(statement.party), statement)

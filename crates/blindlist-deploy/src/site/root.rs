@@ -133,14 +133,17 @@ impl Site {
         Ok(directory)
     }
 
-    /// Returns the nodes that await a new key: the requested one is revoked, as is every other that they have had.
+    /// Returns the nodes that await a new key: their request is revoked or precedes a revocation, and the site
+    /// is not a backup that lacks a later key.
     pub fn list_revoked_nodes(&self, key: &RootKey, plan: &SitePlan) -> Result<Vec<NodeId>, ApiError> {
-        let ledger = KeyLedger::open_with_delegations(self, key, plan)?;
+        let ledger = KeyLedger::open(self, key, plan.file.party)?;
         let is_revoked = |&node: &NodeId| {
-            let request = read_toml::<KeyRequest>(&self.get_request_file(node));
-            let mut valid_keys = ledger.iter_valid_keys(0);
-            request.is_ok_and(|request| ledger.is_revoked(&request.verifying_key))
-                && !valid_keys.any(|entry| (entry.generation, entry.node) == (plan.spec.generation.number, node))
+            let Ok(request) = read_toml::<KeyRequest>(&self.get_request_file(node)) else { return false };
+            let entries = ledger
+                .iter_keys()
+                .filter(|entry| (entry.generation, entry.node) == (plan.spec.generation.number, node));
+            (ledger.is_revoked(&request.verifying_key) || ledger.precedes_revocation(plan, node, &request))
+                && entries.last().is_none_or(|entry| ledger.is_revoked(&entry.verifying_key))
         };
         Ok(plan.iter_nodes().map(|(node, _)| node).filter(is_revoked).collect())
     }

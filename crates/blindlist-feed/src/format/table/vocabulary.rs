@@ -301,7 +301,9 @@ fn is_negated_threat_name(remark: &str) -> bool {
 fn has_denial(remark: &str) -> bool {
     let remark = remark.to_ascii_lowercase().replace("false positive", "fp").replace("false alarm", "fp");
     // Only these characters can join the words of one clause, and a hyphen only without a space.
-    let is_separator = |character: char| !character.is_alphanumeric() && !" \t\u{a0}-_/&+.#'’\"“”".contains(character);
+    let is_separator = |character: char| {
+        !character.is_alphanumeric() && !" \t\u{a0}-\u{2010}\u{2011}_/&+.#%*`'‘’\"“”„«»".contains(character)
+    };
     let remark =
         ["--", " -", "- "].iter().fold(remark.replace(is_separator, ","), |text, dash| text.replace(dash, ","));
     let clauses = list_clauses(&remark);
