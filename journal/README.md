@@ -451,8 +451,16 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1742: a navigation without an initiator's origin belonged to the navigated page](bug-1742-unknown-initiator-download.md)
 - [Bug 1743: the download of a page without a content script was deleted](bug-1743-unobserved-page-download.md)
 - [Bug 1800: quotation marks or a percent sign in a remark kept a withdrawn entry listed](bug-1800-punctuation-in-remark-keeps-listing.md)
+- [Bug 1801: two restores of a seed file from a wrong clock got one number](bug-1801-seed-clock-repeats-restore-number.md)
+- [Bug 1802: after a rollback restores the only, removed feed, `allow HOST` fails and its remedy is refused](bug-1802-rollback-of-removed-feed-blocks-allow.md)
+- [Bug 1803: an export from while the next generation's publisher had an empty disk can seed it later](bug-1803-export-before-refill-seeds-generation.md)
 - [Bug 1820: another site's damaged ledger kept a revocation from that generation](bug-1820-damaged-ledger-stops-forwarding.md)
 - [Bug 1821: an outdated copy of another site spared a renamed host's keys](bug-1821-moved-host-keeps-stolen-key.md)
 - [Bug 1822: some revoked nodes still stopped the renewal of the others](bug-1822-revoked-request-blocks-renewal.md)
 - [Bug 1823: a restored offline machine without the other site missed that generation's keys](bug-1823-restored-offline-machine-misses-generation.md)
 - [Bug 1824: the export of a node that still runs 0.2.0 needs `--version`](bug-1824-export-rejects-node-of-0.2.0.md)
+- [Bug 1825: a backup of another site made a revocation hit another machine](bug-1825-backup-site-widens-revocation.md)
+- [Bug 1826: a push ignored another site's damaged statement if its own site had none](bug-1826-push-ignores-damaged-first-statement.md)
+- [Bug 1841: a thread for the prefilter's reads caused false warnings, a hang and slow checks (also 1842 to 1844)](bug-1841-read-thread-warns-of-unlisted-urls.md)
+- [Bug 1880: an intact publisher with the newest version yielded to one old disk](bug-1880-intact-publisher-yields.md)
+- [Bug 1881: after a cold start, late workers wait for a large update](bug-1881-late-workers-skip-cold-start-jump.md)

@@ -8,7 +8,7 @@
 
 **Fix.** It follows all steps, up to a name that another machine has now ([bug 1523](bug-1523-revocation-hits-former-machine.md)).
 The same mistake missed a host whose former name another host has taken, and one that two sites name differently.
-So the command also selects the nodes that a site beside its own assigns to that name or address.
+So the command also selects the keys that a site beside its own has delegated to that name or address.
 
 **Test.** The scenario `twice_renamed_host_keeps_stolen_key`, and three tests of `revocation.rs` that call `revoke_edited_host`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The first `init seed` of a site took the generation's lowest number. A new site shows nothing of an earlier one.
 
-**Fix.** After generation 1, every `init seed` takes its number from the clock, as a repeated one already did.
+**Fix.** That of [bug 104](bug-104-reused-version-numbers.md): a site's first start jumps, and the seed's own version is not served. A first fix numbered the seed by its host's clock, caused [bug 1801](bug-1801-seed-clock-repeats-restore-number.md), and is undone.
 
 **Test.** The scenario `recreated_generation_reuses_numbers`.
 
-**Cost.** The order of two attempts rests on the clock of the host that runs `init seed`.
+**Cost.** None of its own.

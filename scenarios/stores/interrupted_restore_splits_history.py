@@ -1,4 +1,3 @@
-# variant: --split
 # seconds: 40
 """OPS8, DUR3 (bugs 1443, 1300): the nodes agree on one history if all of them restart during a restore's first version.
 

@@ -133,7 +133,6 @@ impl Shared {
 
     pub fn stop_threads(&self) {
         self.is_stopped.store(true, Ordering::Relaxed);
-        lock(&self.view).filter_reader = None;
         [&self.link_thread, &self.queue_worker, &self.filter_worker, &self.filter_loader]
             .into_iter()
             .for_each(Notifier::notify_thread);

@@ -11,7 +11,7 @@ use blindlist_runtime::{
     DriverCounters, OsRandom, PartitionSwitch, SocketDriver, Wakeup, raise_thread_priority, read_clock,
 };
 
-use super::filter_threads::{LoaderTask, WorkerExecutor, spawn_filter_reader, spawn_queue_worker, spawn_worker};
+use super::filter_threads::{LoaderTask, WorkerExecutor, spawn_queue_worker, spawn_worker};
 use super::generation_store::GenerationStore;
 use super::proxy::select_proxy;
 use super::snapshot_file::TemporaryStore;
@@ -38,7 +38,7 @@ pub(super) struct Connection {
     pub filter_sources: Vec<String>,
     pub shared: Arc<Shared>,
     pub store: Option<Arc<GenerationStore>>,
-    /// The filter worker, the queue worker, the loader, the prefilter's reader and the link thread.
+    /// The filter worker, the queue worker, the loader and the link thread.
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -150,7 +150,6 @@ impl Connection {
         let sources: Vec<_> = self.filter_sources.iter().map(expand_source).collect();
         shared.filter_sources.get_or_init(|| (sources.clone(), Arc::<SystemFetcher>::downgrade(&fetcher)));
         self.threads.push(LoaderTask { shared, store, sources, fetcher, has_new_network }.spawn_thread()?);
-        self.threads.push(spawn_filter_reader(&self.shared)?);
         Ok(true)
     }
 }

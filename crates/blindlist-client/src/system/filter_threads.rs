@@ -14,7 +14,6 @@ use super::SystemFetcher;
 use super::generation_store::GenerationStore;
 use crate::prefilter::VersionedFilter;
 use crate::shared::{Notifier, Shared};
-use crate::view::FilterReader;
 use crate::{Checker, FilterLoader};
 
 const RESTART_DELAY: Duration = Duration::from_secs(3);
@@ -58,16 +57,6 @@ pub(super) fn spawn_queue_worker(shared: &Arc<Shared>) -> io::Result<JoinHandle<
             drop(state);
             park_until(deadline);
         }
-    })
-}
-
-/// Starts the thread that reads the prefilter for checks.
-pub(super) fn spawn_filter_reader(shared: &Arc<Shared>) -> io::Result<JoinHandle<()>> {
-    let (thread_shared, (reader, serve_requests)) = (Arc::clone(shared), FilterReader::new(shared.timeout));
-    lock(&shared.view).filter_reader = Some(reader);
-    thread::Builder::new().name("blindlist-read".into()).spawn(move || {
-        let _guard = StopGuard(&thread_shared);
-        serve_requests();
     })
 }
 

@@ -1,16 +1,12 @@
 //! The version and the prefilter that checks are planned against. [`ListView::plan_check`] is the only reader of the
 //! prefilter's contents.
 
-mod filter_reader;
-
 use std::time::Duration;
 
 use blindlist_protocol::{Manifest, SlotKind, VersionId};
 use blindlist_runtime::{Now, Time};
 use blindlist_table::Location;
 
-pub(crate) use self::filter_reader::FilterReader;
-use self::filter_reader::locate_hashes;
 use crate::answered_version::AnsweredVersion;
 use crate::prefilter::VersionedFilter;
 use crate::queue::{Check, FreshVersion, Hash, LookupTarget};
@@ -51,8 +47,6 @@ pub(crate) struct ListView {
     /// Whether a scrub, and so no check, has found a damaged block in `filter`.
     is_filter_damaged: bool,
     pub answered_version: AnsweredVersion,
-    /// Without one, the thread of a check reads the prefilter itself.
-    pub filter_reader: Option<FilterReader>,
 }
 
 impl ListView {
@@ -153,7 +147,11 @@ impl ListView {
     ///
     /// The link thread must not call this: a read from the disk would delay it according to the URL.
     pub fn plan_check(&self, now: Now, check: &mut Check) -> CheckPlan {
-        let locations = self.read_locations(check.get_hashes());
+        // A damaged block may hold any prefix. A repair now would show this check, so that is left to the scrub.
+        let locations = check.get_hashes().iter().map(|hash| {
+            let locate = |filter: &VersionedFilter| filter.contents.filter.locate(hash).unwrap_or(Location::Unknown);
+            self.filter.as_ref().map_or(Location::Absent, locate)
+        });
         let (matches, unmatched): (Vec<_>, Vec<_>) =
             check.get_hashes().iter().copied().zip(locations).partition(|(_, location)| *location != Location::Absent);
         if let Some(filter) = &self.filter {
@@ -185,17 +183,6 @@ impl ListView {
             self.add_targets(&mut targets, hash, location);
         }
         if targets.is_empty() { CheckPlan::NotListed { version: self.version } } else { CheckPlan::Lookups(targets) }
-    }
-
-    /// Returns where the prefilter has each of `hashes`. A read that has timed out counts as one of damaged blocks.
-    fn read_locations(&self, hashes: &[Hash]) -> Vec<Location> {
-        match (&self.filter, &self.filter_reader) {
-            (None, _) => vec![Location::Absent; hashes.len()],
-            (Some(filter), None) => locate_hashes(filter, hashes),
-            (Some(filter), Some(reader)) => {
-                reader.read_locations(filter, hashes).unwrap_or_else(|| vec![Location::Unknown; hashes.len()])
-            }
-        }
     }
 
     /// Adds the lookups that decide whether `hash`, which the prefilter has at `location`, is listed.

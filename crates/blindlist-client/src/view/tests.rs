@@ -1,7 +1,6 @@
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, mpsc};
-use std::thread;
+use std::sync::{Arc, mpsc};
 
 use blindlist_protocol::*;
 use blindlist_table::{Prefilter, SnapshotStorage};
@@ -170,44 +169,4 @@ fn refusal_of_a_url_in_an_unreadable_block_is_suspected() {
     check.send_refusal(Time(1), Refusal::Timeout);
     let expected = CheckUpdate::Final(CheckResult::Refused { reason: Refusal::Timeout, suspected: true });
     assert_eq!(events.try_iter().last().unwrap().update, expected);
-}
-
-#[test]
-fn stalled_read_makes_checks_use_slots_until_it_ends() {
-    struct StallingStorage(Vec<u8>, Mutex<()>);
-
-    impl SnapshotStorage for StallingStorage {
-        fn get_size(&self) -> io::Result<u64> {
-            self.0.get_size()
-        }
-
-        fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-            drop(self.1.lock());
-            self.0.read_bytes(offset, buffer)
-        }
-    }
-
-    let bytes = Prefilter::build(40, [hash_expression("listed.test/")]).unwrap().encode();
-    let (storage, mut filter) = (Arc::new(StallingStorage(bytes, Mutex::new(()))), create_filter(1, b"").unwrap());
-    filter.contents =
-        FilterContents::open(&filter.version, Snapshot { id: 0, storage: storage.clone() }, &[]).unwrap().into();
-    let (reader, serve_requests) = FilterReader::new(Duration::ZERO);
-    let (thread, mut view) =
-        (thread::spawn(serve_requests), ListView { filter_reader: Some(reader), ..ListView::default() });
-    view.replace_filter(Some(filter), false);
-    set_version(&mut view, create_id(1, b""), false);
-    let plan_unlisted_check = || {
-        let target = CheckTarget::parse(b"unlisted.test/page").unwrap();
-        let mut check = Check::new(0, CallerId(0), target, Time(1), mpsc::channel().0);
-        (view.plan_check(Now { time: Time(1), ..Now::default() }, &mut check), check.filter_matches.len())
-    };
-    let stall = storage.1.lock();
-    for _ in 0..100 {
-        assert!(matches!(plan_unlisted_check(), (CheckPlan::Lookups(targets), 2) if targets.len() == 2));
-    }
-    drop(stall);
-    let mut plans = (0..6000).map(|_| plan_unlisted_check()).inspect(|_| thread::sleep(Duration::from_millis(10)));
-    assert!(plans.any(|plan| matches!(plan, (CheckPlan::NotListed { .. }, 0))));
-    drop(view);
-    thread.join().unwrap();
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use blindlist_api::ApiError;
-use blindlist_protocol::NodeId;
+use blindlist_protocol::PublicKey;
 
 use super::key_ledger::{DelegatedKey, KeyLedger};
 use super::{RootKey, Site, SitePlan};
@@ -12,15 +12,15 @@ use super::{RootKey, Site, SitePlan};
 pub(super) struct HostSelection {
     /// Their present and former names.
     pub names: Vec<String>,
-    /// The nodes that the other sites assign to them, with their generations.
-    nodes: BTreeSet<(u32, NodeId)>,
+    /// The keys that the other sites have delegated to them.
+    keys: BTreeSet<PublicKey>,
     /// Why a site could not be read, so that some of their keys may be missing.
     pub site_error: Option<ApiError>,
 }
 
 impl HostSelection {
     pub fn contains_key(&self, entry: &DelegatedKey) -> bool {
-        self.names.contains(&entry.host) || self.nodes.contains(&(entry.generation, entry.node))
+        self.names.contains(&entry.host) || self.keys.contains(&entry.verifying_key)
     }
 }
 
@@ -41,7 +41,7 @@ impl Site {
         };
         let (addresses, other_addresses) = (collect_addresses(true), collect_addresses(false));
         let mut other_names = BTreeSet::from_iter(plan.file.hosts.keys().cloned());
-        let (mut nodes, mut aliases, mut site_error) = (BTreeSet::new(), Vec::new(), None);
+        let (mut keys, mut aliases, mut site_error) = (BTreeSet::new(), Vec::new(), None);
         let mut own_names = names.clone();
         own_names.extend(self.list_names_of_current_keys(plan, ledger, &names));
         let sites = if names.is_empty() { Vec::new() } else { self.list_other_sites(plan.file.party)? };
@@ -49,15 +49,15 @@ impl Site {
             let result = site.and_then(|(site, _)| {
                 let other_plan = site.read_plan()?;
                 ledger.adopt_keys(KeyLedger::open_with_delegations(&site, key, &other_plan)?, &other_plan);
-                Ok(other_plan)
+                Ok((site, other_plan))
             });
-            let Ok(other_plan) = result.map_err(|error| site_error = Some(error)) else { continue };
+            let Ok((site, other_plan)) = result.map_err(|error| site_error = Some(error)) else { continue };
             for (node, host) in other_plan.iter_nodes() {
                 let address = other_plan.get_host_ip(node);
                 // An address that several hosts share, as in a test on loopback, identifies none of them.
                 let has_address = addresses.contains(&address) && !other_addresses.contains(&address);
                 if has_address || names.iter().any(|name| name == host) {
-                    nodes.insert((other_plan.spec.generation.number, node));
+                    keys.extend(site.read_delegated_key(node).ok());
                     aliases.push(host.to_owned());
                 } else if !addresses.contains(&address) && !own_names.iter().any(|name| name == host) {
                     other_names.insert(host.to_owned());
@@ -70,7 +70,7 @@ impl Site {
             let mut former_names = ledger.list_former_host_names(&names);
             former_names.retain(|name| !other_names.contains(name));
             if former_names.is_empty() {
-                return Ok(HostSelection { names, nodes, site_error });
+                return Ok(HostSelection { names, keys, site_error });
             }
             names.append(&mut former_names);
         }

@@ -47,7 +47,8 @@ impl Site {
     pub fn forward_key_statement(&self, party: Party) -> Result<(), ApiError> {
         let path = self.get_key_statement_file(party);
         if !path.exists() {
-            return Ok(());
+            // An unreadable site may have the party's first statement.
+            return self.list_other_sites(party)?.into_iter().try_for_each(|site| site.map(drop));
         }
         let (signed, text) = (read_toml(&path)?, read_text(&path)?);
         let results = self.list_other_sites(party)?.into_iter().map(|site| {

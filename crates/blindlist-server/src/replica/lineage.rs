@@ -4,15 +4,13 @@
 //! so only the parent links tell the two histories apart. Nodes of different histories ignore each other's reports, and
 //! the one that the other parties contradict leaves its history.
 
-use std::ops::Range;
-
 use blindlist_protocol::messages::replication::{Continuity, ReplicaReport};
-use blindlist_protocol::{CertifiedManifest, Manifest, Operator, Role, STORE_COUNT, STORE_QUORUM, is_start_number};
+use blindlist_protocol::{CertifiedManifest, Operator, Role, STORE_COUNT, STORE_QUORUM, is_start_number};
 use blindlist_runtime::{Now, Task};
 
 use super::Replica;
 use super::abandonment::abandon_history;
-use super::history::{Entry, History};
+use super::history::History;
 
 /// Without the certificates in between, versions this far apart belong to different histories. The numbers that a known
 /// jump skips do not count. One history needs ten years for it at a version in five minutes.
@@ -100,20 +98,6 @@ impl Replica {
             || peers.has_unanimous_restore(saved, now)
             || !is_intact && peers.has_interrupted_restore(saved, now)
             || has_taken_survivor && peers.has_completed_restore(saved, now)
-            || self.find_skipped_numbers().is_some_and(|numbers| peers.has_bypassed_jump(numbers, is_intact, now))
-    }
-
-    /// Returns the numbers that the newest versions skip, if those are jumps that change no record and have no successor.
-    fn find_skipped_numbers(&self) -> Option<Range<u64>> {
-        let (history, saved) = (self.history(), self.pipeline.saved);
-        let is_unchanged_jump = |manifest: &&Manifest| {
-            is_start_number(manifest.number)
-                && history
-                    .get_entry(manifest.parent.number)
-                    .is_some_and(|parent| parent.manifest().roots == manifest.roots)
-        };
-        let first_jump = history.iter_ancestors(saved).map(Entry::manifest).take_while(is_unchanged_jump).last()?;
-        self.get_staged_id().is_none().then_some(first_jump.parent.number + 1..saved)
     }
 
     /// Returns whether the publisher's and an operator's keys in `certified` are revoked, and no store of that operator

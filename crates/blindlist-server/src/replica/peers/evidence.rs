@@ -1,6 +1,5 @@
 //! What the peers' reports, summaries and certificates show about restores and other histories.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use blindlist_protocol::messages::replication::{Continuity, Recovery, ReplicaReport, ReplicaSummary};
@@ -148,22 +147,6 @@ impl Peers {
         count_quorums(holders.filter(|peer| peer.has_continuity(Continuity::Stored) && peer.has_skipped_version(saved)))
             > 0
             && !self.has_continuous_quorum(Continuity::Stored)
-    }
-
-    /// Returns whether most parties have lost data and then saved versions in `skipped_numbers`, and neither operator
-    /// has a quorum of this history with complete disks. `is_intact` is whether this node has lost no data.
-    pub fn has_bypassed_jump(&self, skipped_numbers: Range<u64>, is_intact: bool, now: Now) -> bool {
-        let has_lost_data = |peer: &Peer| !peer.has_continuity(Continuity::Stored);
-        let holders = self.iter_conflicting_peers(0, now).filter(|peer| {
-            has_lost_data(peer) && peer.report.as_ref().is_some_and(|report| skipped_numbers.contains(&report.saved))
-        });
-        let has_lost_quorum = |operator: Operator| {
-            let is_lost = |peer: &&Peer| has_lost_data(peer) || peer.process.lineage == Lineage::Conflicting;
-            let nodes = self.iter_responsive_peers(now).filter(is_lost).map(|peer| peer.node);
-            let nodes = nodes.chain((!is_intact).then_some(self.node));
-            nodes.filter(|node| node.party == operator.into()).count() >= STORE_QUORUM
-        };
-        count_parties(holders) >= PARTY_MAJORITY && Operator::BOTH.into_iter().all(has_lost_quorum)
     }
 
     /// Returns whether a responsive peer that shares this history has vouched.

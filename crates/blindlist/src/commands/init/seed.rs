@@ -73,10 +73,7 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
     }
     // Versions may have followed an earlier seed file, and their numbers must not name this list.
     let (generation, is_first_seed) = (trust.generation(), site.is_new_generation());
-    // An abandoned attempt at a later generation leaves no trace in the new site.
-    let has_no_predecessor = is_first_seed && generation.number <= 1;
-    let number =
-        if has_no_predecessor { generation.get_first_version_number() } else { generation.get_clock_number(now) };
+    let number = if is_first_seed { generation.get_first_version_number() } else { generation.get_clock_number(now) };
     let bytes = create_seed_file(&trust, &secret, number, contents, &mut OsRandom, now)?;
     let manifest = verify_seed_file(&trust, &bytes, now)?;
     print_progress(format_args!("signed version {} with {} records", manifest.number, manifest.record_count));

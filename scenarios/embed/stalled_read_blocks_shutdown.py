@@ -1,0 +1,42 @@
+# seconds: 45
+"""CLI1, bug 1843: while a check's read of the prefilter stalls, the agent does not exit on SIGTERM, because it joins the reader's thread.
+
+strace delays each read of the snapshot, and one check starts such a read. With --control no read stalls.
+"""
+
+import glob
+import subprocess
+import threading
+import time
+
+from common import IS_CONTROL, Agent, Cluster, print_log, run_test, wait_until
+
+EXIT_TIMEOUT_SECONDS = 25
+
+
+def test_shutdown(directory: str) -> bool:
+    cluster = Cluster(f"{directory}/cluster", tick_ms=1000)
+    agent = Agent(f"{directory}/agent", cluster.client_file, [cluster.filter_directory])
+    assert wait_until(lambda: glob.glob(f"{agent.directory}/state/*/filter.log") and agent.is_protected(), 30)
+    [snapshot_path] = glob.glob(f"{agent.directory}/state/*/*.snapshot")
+    injection = [] if IS_CONTROL else ["-einject=pread64:delay_enter=200s"]
+    subprocess.Popen(
+        ["strace", "-qfo/dev/null", "-epread64", f"-P{snapshot_path}", *injection, f"-p{agent.process.pid}"]
+    )
+    time.sleep(1)
+    threading.Thread(target=lambda: wait_until(lambda: agent.check_url("http://news.test/"), 1), daemon=True).start()
+    time.sleep(2)
+    agent.process.terminate()
+    start_time = time.monotonic()
+
+    # strace may keep a killed thread, so the main thread's state decides.
+    def has_exited() -> bool:
+        return open(f"/proc/{agent.process.pid}/stat").read().rpartition(")")[2].split()[0] == "Z"
+
+    is_stopped = wait_until(has_exited, EXIT_TIMEOUT_SECONDS)
+    thread_names = [open(path).read().strip() for path in glob.glob(f"/proc/{agent.process.pid}/task/*/comm")]
+    print_log(f"is_stopped={is_stopped} seconds={time.monotonic() - start_time:.1f} thread_names={thread_names}")
+    return not is_stopped
+
+
+run_test(test_shutdown)

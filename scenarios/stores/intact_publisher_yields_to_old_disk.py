@@ -1,0 +1,84 @@
+# seconds: 45
+"""DUR2: no saved version is lost if the publisher has seen the newest version.
+
+A restore uses an older backup, and is repeated with the newer one. Before the next version, the stores lose their disks,
+except that b-store-2 returns with its disk from the first restore. The stores start before the publisher, whose disk is
+intact. With --one-restore there is only the first restore, and that disk precedes it. With --control it is empty too.
+"""
+
+import shutil
+import sys
+from pathlib import Path
+
+from common import IS_CONTROL, STORES, Cluster, log_message, run_checked, run_test, wait_until
+
+SURVIVOR_NAME, PUBLISHER_NAME = "b-store-2", "publisher-0"
+REPLICAS = [*STORES, PUBLISHER_NAME]
+HAS_ONE_RESTORE = "--one-restore" in sys.argv
+
+
+def run_scenario(root: Path) -> str | None:
+    cluster = Cluster(root, ["generation.min_version_interval_ms=100"])
+
+    def stop_replicas(version: int) -> None:
+        wait_until(lambda: all(cluster.get_version(name) == version for name in REPLICAS), 20, "a node lags")
+        for name in REPLICAS:
+            cluster.stop_node(name)
+
+    def publish_and_back_up(label: str) -> int:
+        version = cluster.publish_update({f"{label}.example": label})
+        run_checked("export", "--config", cluster.get_config(PUBLISHER_NAME), "--seed-file", root / label)
+        return version
+
+    def restore_backup(label: str) -> tuple[int, set[str]]:
+        """Returns the restore's first version and its details, after all replicas have saved it and have stopped."""
+        for name in REPLICAS:
+            cluster.erase_data(name)
+            shutil.copy(root / label, cluster.get_data_directory(name) / "seed")
+        cluster.start_nodes(REPLICAS)
+        cluster.wait_until_ready(REPLICAS)
+        version, details = cluster.get_version(PUBLISHER_NAME), cluster.export_details(PUBLISHER_NAME)
+        stop_replicas(version)
+        return version, details
+
+    def copy_survivor_disk() -> None:
+        ignore = shutil.ignore_patterns("*.sock")
+        shutil.copytree(cluster.get_data_directory(SURVIVOR_NAME), root / "old-disk", ignore=ignore)
+
+    cluster.start_with_list(REPLICAS)
+    publish_and_back_up("older")
+    stop_replicas(publish_and_back_up("newer"))
+    if not HAS_ONE_RESTORE:
+        restore_backup("older")
+    copy_survivor_disk()
+    saved_version, expected = restore_backup("older" if HAS_ONE_RESTORE else "newer")
+
+    for name in STORES:
+        cluster.erase_data(name)
+    if not IS_CONTROL:
+        shutil.copytree(root / "old-disk", cluster.get_data_directory(SURVIVOR_NAME), dirs_exist_ok=True)
+    cluster.start_nodes(STORES)
+    wait_until(lambda: all(map(cluster.get_version, STORES)), 4)
+    cluster.start_node(PUBLISHER_NAME)
+    exit_messages = []
+
+    def supervise_nodes() -> bool:
+        """Restarts stores like the unit, and erases a publisher that asks for it, like the runbook."""
+        for name in REPLICAS:
+            exit_code = cluster.processes[name].poll()
+            if exit_code == 2 and name == PUBLISHER_NAME:
+                exit_messages.append(cluster.read_log(name).splitlines()[-1])
+                cluster.erase_data(name)
+            if exit_code is not None:
+                cluster.start_node(name)
+        return all(map(cluster.is_ready, REPLICAS))
+
+    is_ready = wait_until(supervise_nodes, 15)
+    actual = cluster.export_details(PUBLISHER_NAME)
+    log_message(f"is_ready={bool(is_ready)} expected={sorted(expected)} actual={sorted(actual)} {exit_messages}")
+    if exit_messages or saved_version not in cluster.list_versions(PUBLISHER_NAME):
+        return f"the saved version {saved_version} is lost, although the publisher's disk was intact"
+    return None
+
+
+run_test(run_scenario)
