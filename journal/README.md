@@ -386,7 +386,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1242: a stalled read of the stored prefilter leaves checks without a result](bug-1242-stalled-read-hangs-checks.md)
 - [Bug 1243: a client stayed `protected` while a write stalled](bug-1243-stalled-write-stays-protected.md)
 - [Bug 1244: `check` printed an answer after its version had expired](bug-1244-check-prints-expired-answer.md)
-- [Bug 1300: each operator can end with another history if the signers of a jump restart](bug-1300-restarted-signers-split-history.md)
+- [Bug 1300: each operator can end with another history if the signers of a jump restart (open)](bug-1300-restarted-signers-split-history.md)
 - [Bug 1340: a listed page kept the download of an empty document in its own tab](bug-1340-empty-document-keeps-download.md)
 - [Bug 1341: the extension's test suite could hang](bug-1341-extension-suite-hangs.md)
 - [Bug 1342: a burst of Safe Browsing requests lost the one on a kept-alive connection](bug-1342-burst-evicts-kept-alive-connection.md)
@@ -461,6 +461,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1824: the export of a node that still runs 0.2.0 needs `--version`](bug-1824-export-rejects-node-of-0.2.0.md)
 - [Bug 1825: a backup of another site made a revocation hit another machine](bug-1825-backup-site-widens-revocation.md)
 - [Bug 1826: a push ignored another site's damaged statement if its own site had none](bug-1826-push-ignores-damaged-first-statement.md)
+- [Bug 1840: after a mirror's outage of ten minutes, clients requested only the older snapshot](bug-1840-missing-delta-causes-snapshot.md)
 - [Bug 1841: a thread for the prefilter's reads caused false warnings, a hang and slow checks (also 1842 to 1844)](bug-1841-read-thread-warns-of-unlisted-urls.md)
-- [Bug 1880: an intact publisher with the newest version yielded to one old disk](bug-1880-intact-publisher-yields.md)
+- [Bug 1880: new rules between histories made intact nodes yield (also 1882 to 1884)](bug-1880-intact-publisher-yields.md)
 - [Bug 1881: after a cold start, late workers wait for a large update](bug-1881-late-workers-skip-cold-start-jump.md)

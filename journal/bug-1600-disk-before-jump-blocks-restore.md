@@ -6,8 +6,6 @@
 
 **Cause.** A seed file has no certificates of earlier jumps, so nothing linked the two histories. The seeded stores waited for the old node, which ignored stores whose disks were not complete.
 
-**Fix.** A store yields once a quorum of each operator and the publisher have a history with a later jump, whether or not their disks are complete ([bug 1443](bug-1443-old-disk-blocks-interrupted-restore.md) argues the safety). A publisher exits, with its files untouched, once a quorum of each operator has such a history from a seed file.
+**Open.** Erasing that node ends it. Commit 9a3eb3d let it yield to a higher restore prefix of all parties, caused [bug 1884](bug-1880-intact-publisher-yields.md), and is undone. Untried: the seed file could carry the certificates of the jumps, which needs no clock.
 
-**Test.** `disk_from_before_a_jump_that_the_backup_includes_blocks_no_restore` and the scenario `disk_before_jump_blocks_restore`.
-
-**Cost.** The old store refills, although its versions were ancestors of the backup.
+**Test.** `known_issue_1600_disk_from_before_a_jump_that_the_backup_includes_blocks_no_restore` and the scenario `disk_before_jump_blocks_restore` are expected to fail.

@@ -26,13 +26,7 @@ its own restore may be about to jump.
 **Open.** If both histories have jumped since the backup, only the clocks order them. Old disks must then still be erased if they form a quorum and wrong
 clocks gave them the higher numbers, or if they form both quorums and no publisher leads. After a second restore with other clocks, the nodes of the live
 history hold the same files and see the same reports, and must not yield
-(`known_issue_785_abandoned_quorums_of_both_operators_refill_without_a_leader`): each operator then has one old disk, so P3 covers their history. The two
-sets of files differ only in the order in which they were written, of which the numbers are the sole record. So any rule that ends the wait in one case
-abandons confirmed versions in the other, and waiting loses none.
-
-The same holds after a restart during the restore's first version, if the disks with their own jump are two of one operator
-(`known_issue_785_old_quorum_with_its_own_jump_yields_to_an_interrupted_restore`). It also remains if all nodes but two complete stores of one operator have taken the
-versions of such a disk, since only those two stores' word and the clocks speak for the restore.
+(`known_issue_785_abandoned_quorums_of_both_operators_refill_without_a_leader`).
 
 **Related.** The same tester saw stores that had caught up with the restored history stay ignored, which stopped all versions. They still reported
 their receipt of a lost version. A store now omits a receipt that is not in its history

@@ -1,3 +1,4 @@
+# expected-failure: 1600
 # variant: --publisher
 # seconds: 60
 """OPS8, docs/operations.md "Restore": a store that returns with its earlier disk refills, and a publisher exits.

@@ -32,7 +32,7 @@ const MAX_LISTED_VIOLATION_COUNT: usize = 1000;
 impl LinkReport {
     /// Applies the rules that need only this link's `bursts`. Returns the time of its last admission burst.
     pub(crate) fn check_ticks(&mut self, bursts: &[Burst], is_reply_link: bool, is_strict: bool) -> Option<f64> {
-        let Some(mut ticks) = Ticks::infer(bursts, MIN_TICK_COUNT) else {
+        let Some(ticks) = Ticks::infer(bursts, MIN_TICK_COUNT) else {
             if bursts.len() >= 4 * MIN_TICK_COUNT {
                 bursts.iter().for_each(|burst| self.add_changed_volume(burst));
             } else if self.admission_burst_count > 0 {
@@ -40,9 +40,6 @@ impl LinkReport {
             }
             return None;
         };
-        if is_reply_link {
-            ticks.exclude_padded_replies(bursts);
-        }
         let placement = assign_tick_indices(&ticks.times, ticks.interval);
         self.verdict = if placement.missing_count > 0 { Verdict::ConstantWithGaps } else { Verdict::Constant };
         self.tick_ms = ticks.interval * 1000.0;
@@ -106,8 +103,7 @@ impl LinkReport {
             // A TLS handshake may be larger than a tick.
             let is_stream_start = self.is_stream && bursts[0].has_handshake && previous_tick.is_none();
             let is_smaller = burst.volume.byte_count < ticks.expected.byte_count;
-            let is_padded_reply = burst.has_handshake && burst.volume == ticks.expected;
-            if is_stream_start || is_reply_link && is_between_sessions && (is_smaller || is_padded_reply) {
+            if is_stream_start || is_reply_link && is_between_sessions && is_smaller {
                 self.admission_burst_count += 1;
                 if previous_tick.is_none() {
                     first_admission_end = Some(burst.end);

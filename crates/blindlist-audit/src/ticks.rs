@@ -105,23 +105,6 @@ impl Ticks {
         Some(ticks)
     }
 
-    /// Makes irregular each handshake reply in `bursts` that has the volume of a tick but precedes a smaller burst.
-    ///
-    /// A restarted frontend pads that reply. If it does not admit the client at once, the reply is part of the admission.
-    pub fn exclude_padded_replies(&mut self, bursts: &[Burst]) {
-        for [reply, next] in bursts.array_windows() {
-            let find_irregular =
-                |burst: &Burst| self.irregular.binary_search_by(|other| other.start.total_cmp(&burst.start));
-            if reply.has_handshake
-                && reply.volume == self.expected
-                && let (Err(index), Ok(_)) = (find_irregular(reply), find_irregular(next))
-            {
-                self.times.retain(|&time| time != reply.start);
-                self.irregular.insert(index, *reply);
-            }
-        }
-    }
-
     /// Returns the start of the first window of ticks whose rate differs from that of the whole link.
     pub fn find_rate_change(&self) -> Option<f64> {
         let differs = |estimate: f64| (estimate / self.interval - 1.0).abs() > MAX_RATE_DEVIATION;

@@ -238,33 +238,6 @@ fn new_session_needs_a_handshake_and_a_missing_tick() {
 }
 
 #[test]
-fn padded_handshake_reply_is_a_tick_or_begins_an_admission() {
-    let options = AuditOptions { public_addresses: [get_address(2)].into(), ..accept_gaps() };
-    for (reply_time, statuses, resume_tick, expected) in [
-        (49.9, vec![], 51, Verdict::Constant),
-        (49.4, vec![], 51, Verdict::Constant),
-        (49.9, vec![(50.9, 1, 1050)], 52, Verdict::ConstantWithGaps),
-        (49.3, vec![], 50, Verdict::Violated),
-        (49.3, vec![(49.7, 1, 1050)], 50, Verdict::Violated),
-    ] {
-        let mut capture = Capture::default();
-        let replies =
-            [create_ticks(0..50, 0.0), vec![(reply_time, 4, 1000)], statuses, create_ticks(resume_tick..100, 0.0)];
-        for (time, datagram_count, size) in replies.concat() {
-            let (source, destination) = (get_address(2), get_address(1));
-            let (volume, is_handshake) =
-                (Volume { datagram_count, byte_count: datagram_count * size }, time == reply_time);
-            capture.add_packet(1.8e9 + time * TICK, UdpPacket { source, destination, volume, is_handshake });
-        }
-        assert_eq!(
-            Report::new(capture, &options).verdict,
-            expected,
-            "reply_time={reply_time} resume_tick={resume_tick}"
-        );
-    }
-}
-
-#[test]
 fn short_or_shapeless_captures_do_not_pass() {
     assert_eq!(audit_links(&[], &AuditOptions::default()).get_exit_code(), 3);
     assert_eq!(audit_link(create_ticks(0..5, 0.0)).get_exit_code(), 3);

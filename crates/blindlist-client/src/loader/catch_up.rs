@@ -74,7 +74,7 @@ pub(super) struct CatchUp {
     pub missing_since: Option<Time>,
     /// Whether the last of those answers was a damaged file, which each retry would charge to the budget.
     has_invalid_file: bool,
-    /// The delta that a source has last answered without. A route that avoids it is preferred.
+    /// The delta of which a source has last sent a damaged copy. A route that avoids it is preferred.
     pub failed_delta: Option<FileId>,
     /// Whether the prefilter of the last step was beyond [`MAX_FILTER_LAG_SECONDS`].
     is_filter_old: bool,
@@ -132,7 +132,10 @@ impl CatchUp {
             })?,
             Some(StepPlan::Snapshot(entry)) => {
                 check_pointer_order(download, need, &pointer)?;
-                download.fetch_snapshot(&pointer, &entry)?
+                download.fetch_snapshot(&pointer, &entry).inspect_err(|error| {
+                    // The delta may have been repaired since.
+                    self.failed_delta.take_if(|_| error.is_answer());
+                })?
             }
         };
         self.damaged_version.take_if(|id| *id == filter.version.id());
@@ -142,7 +145,7 @@ impl CatchUp {
 
     fn fetch_batch(&mut self, download: &mut Download<'_>, batch: &[DeltaEntry]) -> Result<(), DownloadError> {
         let result = download.fetch_deltas(batch.iter().map(|delta| (delta.get_name(), delta.file)).collect());
-        if result.as_ref().is_err_and(DownloadError::is_answer) {
+        if result.as_ref().is_err_and(|error| error.fault == DownloadFault::Invalid) {
             let mut files = batch.iter().map(|delta| delta.file);
             self.failed_delta = files.find(|file| !download.progress.deltas.contains_key(file));
         }

@@ -180,7 +180,7 @@ impl Admission {
     }
 }
 
-pub(super) fn encode_address(address: IpAddr) -> u128 {
+fn encode_address(address: IpAddr) -> u128 {
     match address {
         IpAddr::V4(address) => address.to_ipv6_mapped().to_bits(),
         IpAddr::V6(address) => address.to_bits(),

@@ -1,7 +1,6 @@
 //! The listener's side of client handshakes: cookies, pending sessions, rekeys, and how each reply travels.
 //!
-//! The listener answers a hello at its next tick with one datagram that is no larger, unless a [proof of the
-//! address](super::restart) lets it pad the reply. The session opens with the
+//! The listener answers a hello at its next tick with one datagram that is no larger. The session opens with the
 //! client's first sealed datagram, which must come from the same IP address within one client tick plus the **handshake
 //! timeout** of 1.25 client ticks and 5 s. A repeated hello gets the cached response.
 //!
@@ -25,15 +24,13 @@ use super::admission::HelloDecision;
 use super::responder::{FinishedHandshake, HandshakeJob, HandshakeTarget};
 use super::session::ListenerSession;
 use super::{Listener, SessionId};
+use crate::MIN_DATAGRAM_SIZE;
 use crate::channel::{ClientChannel, write_unsealed};
 use crate::counters::DropCause;
 use crate::datagram::{COOKIE_SIZE, DATAGRAM_OVERHEAD, ECHO_SIZE, Header, KEY_SIZE, Trailer, TrailerKind};
 use crate::handshake::{Ephemeral, Response, read_array};
-use crate::{MIN_DATAGRAM_SIZE, Shape};
 
 const HELLO_DIGEST_DOMAIN: u64 = u64::MAX - 1;
-/// This many candidates for a connection ID prove the address. An address and route have only 256 such IDs.
-const PROVING_CANDIDATE_COUNT: usize = 3;
 
 /// A handshake that awaits the client's first datagram.
 pub(super) struct PendingSession {
@@ -41,24 +38,22 @@ pub(super) struct PendingSession {
     response: Response,
     deadline: Time,
     is_reply_queued: bool,
-    is_reply_padded: bool,
 }
 
 pub(super) struct CookieReply {
     destination: SocketAddr,
     route: u32,
-    is_padded: bool,
     trailer: [u8; TrailerKind::Cookie.get_size()],
 }
 
 impl Listener {
-    /// Answers the hellos since the last call, each with at most one reply. Call it once per tick.
+    /// Answers the hellos since the last call, each with at most one datagram that is no larger. Call it once per tick.
     pub fn send_handshake_replies(&mut self, now: Now, output: &mut dyn Transmit) {
         for handshake in self.responder.poll_jobs() {
             let finished = self.finish_handshake(now.time, handshake);
             self.counters.record_drop(finished);
         }
-        let mut send_reply = |destination, route, trailer: Trailer, is_padded: bool| {
+        let mut send_reply = |destination, route, trailer: Trailer| {
             // The client was admitted after its hello arrived. A datagram beside its ticks would change the link's count.
             let periodic_id = self.periodic_sessions.get(&(destination, route));
             if periodic_id
@@ -67,27 +62,18 @@ impl Listener {
             {
                 return;
             }
-            let Shape { datagram_size, datagram_count } = match &self.restart_padding {
-                Some(padding) if is_padded => padding.shape,
-                _ => Shape { datagram_size: DATAGRAM_OVERHEAD + trailer.kind.get_size(), datagram_count: 1 },
-            };
-            let buffer = output.allocate_datagrams(self.socket, destination, datagram_size, datagram_count);
-            write_unsealed(buffer, datagram_size, route, trailer);
+            let size = DATAGRAM_OVERHEAD + trailer.kind.get_size();
+            write_unsealed(output.allocate_datagrams(self.socket, destination, size, 1), size, route, trailer);
         };
         for connection_id in self.queued_responses.drain(..) {
             if let Some(pending) = self.pending.get_mut(&connection_id).filter(|pending| pending.is_reply_queued) {
                 pending.is_reply_queued = false;
                 let trailer = Trailer { kind: TrailerKind::Response, bytes: &pending.response };
-                send_reply(pending.session.address, pending.session.get_route(), trailer, pending.is_reply_padded);
+                send_reply(pending.session.address, pending.session.get_route(), trailer);
             }
         }
         for reply in self.cookie_replies.drain(..) {
-            send_reply(
-                reply.destination,
-                reply.route,
-                Trailer { kind: TrailerKind::Cookie, bytes: &reply.trailer },
-                reply.is_padded,
-            );
+            send_reply(reply.destination, reply.route, Trailer { kind: TrailerKind::Cookie, bytes: &reply.trailer });
         }
         self.cookie_demand_count = 0;
         while let Some((deadline, connection_id)) = self.pending_deadlines.pop_front_if(|entry| entry.0 <= now.time) {
@@ -110,12 +96,9 @@ impl Listener {
         }
         let (cookie, message) = header.get_trailer(datagram).split_at(COOKIE_SIZE);
         let route = u32::from_le_bytes(read_array(&message[KEY_SIZE..]));
-        let (connection_id, hello_digest) = self.assign_connection_id(source, header, route, message)?;
-        let is_padded = self.restart_padding.as_ref().is_some_and(|padding| {
-            header.is_sealed && padding.accepts_probe(now, source.ip(), route, header.connection_id, datagram.len())
-        });
+        let (connection_id, hello_digest) = self.assign_connection_id(source, message)?;
         if self.pending.contains_key(&connection_id) {
-            self.queue_response(connection_id, source, is_padded);
+            self.queue_response(connection_id, source);
             return Ok(());
         }
         if self.responder.is_computing(connection_id) {
@@ -123,24 +106,23 @@ impl Listener {
         }
         match self.admission.admit_hello(now, source.ip(), cookie, message, self.responder.count_unfinished_jobs()) {
             HelloDecision::Admitted => {
-                let target = HandshakeTarget::NewSession { source, hello_digest, is_padded };
+                let target = HandshakeTarget::NewSession { source, hello_digest };
                 self.start_handshake(now, target, connection_id, route, message)
             }
-            HelloDecision::CookieRequired(cookie) => self.queue_cookie_reply(source, route, message, cookie, is_padded),
+            HelloDecision::CookieRequired(cookie) => self.queue_cookie_reply(source, route, message, cookie),
             HelloDecision::RateLimited(cookie) => {
-                self.queue_cookie_reply(source, route, message, cookie, is_padded).and(Err(DropCause::RateLimited))
+                self.queue_cookie_reply(source, route, message, cookie).and(Err(DropCause::RateLimited))
             }
         }
     }
 
     /// Sends the response of the pending session `connection_id` to `destination` in the next tick.
-    fn queue_response(&mut self, connection_id: u32, destination: SocketAddr, is_padded: bool) {
+    fn queue_response(&mut self, connection_id: u32, destination: SocketAddr) {
         let PendingSession { response, ref session, .. } = *self.pending[&connection_id];
         let endpoint = (destination, session.get_route());
         let is_attached = self.attach_reply(endpoint, Trailer { kind: TrailerKind::Response, bytes: &response });
         if let Some(pending) = self.pending.get_mut(&connection_id).filter(|pending| !pending.is_reply_queued) {
             (pending.session.address, pending.is_reply_queued) = (destination, !is_attached);
-            pending.is_reply_padded = is_padded;
             self.queued_responses.extend((!is_attached).then_some(connection_id));
         }
     }
@@ -155,26 +137,11 @@ impl Listener {
     }
 
     /// Returns the connection ID and the digest of a hello. A repeated hello finds its pending session by this ID.
-    fn assign_connection_id(
-        &self,
-        source: SocketAddr,
-        header: &Header,
-        route: u32,
-        message: &[u8],
-    ) -> Result<(u32, u64), DropCause> {
+    fn assign_connection_id(&self, source: SocketAddr, message: &[u8]) -> Result<(u32, u64), DropCause> {
         let hash = self.admission.hash_hello(HELLO_DIGEST_DOMAIN, source.ip(), message);
         let hello_digest = u64::from_le_bytes(read_array(&hash));
-        for (candidate_index, &candidate) in hash[8..].as_chunks().0.iter().enumerate() {
-            let candidate = u32::from_le_bytes(candidate);
-            let connection_id =
-                match self.restart_padding.as_ref().filter(|_| candidate_index < PROVING_CANDIDATE_COUNT) {
-                    Some(padding) => padding.create_connection_id(candidate, source.ip(), route),
-                    None => candidate,
-                };
-            // A repeated probe would count as a forged datagram of the new session.
-            if connection_id == header.connection_id {
-                continue;
-            }
+        for &candidate in hash[8..].as_chunks().0 {
+            let connection_id = u32::from_le_bytes(candidate);
             if let Some(&index) = self.session_indices.get(&connection_id) {
                 let session = self.slots[index as usize].session.as_ref();
                 if session.is_some_and(|session| session.hello_digest == hello_digest) {
@@ -198,7 +165,6 @@ impl Listener {
         route: u32,
         message: &[u8],
         cookie: [u8; COOKIE_SIZE],
-        is_padded: bool,
     ) -> Result<(), DropCause> {
         let mut trailer = [0; ECHO_SIZE + COOKIE_SIZE];
         trailer[..ECHO_SIZE].copy_from_slice(&message[..ECHO_SIZE]);
@@ -206,7 +172,7 @@ impl Listener {
         if self.attach_reply((destination, route), Trailer { kind: TrailerKind::Cookie, bytes: &trailer }) {
             return Ok(());
         }
-        let reply = CookieReply { destination, route, is_padded, trailer };
+        let reply = CookieReply { destination, route, trailer };
         self.cookie_demand_count += 1;
         if self.cookie_replies.len() < self.limits.get_max_cookie_replies() {
             self.cookie_replies.push(reply);
@@ -257,15 +223,14 @@ impl Listener {
             HandshakeTarget::Rekey(id) => {
                 self.get_session_mut(id).ok_or(DropCause::UnknownSession)?.start_rekey(now, response, keys);
             }
-            HandshakeTarget::NewSession { source, hello_digest, is_padded } => {
+            HandshakeTarget::NewSession { source, hello_digest } => {
                 let session =
                     ListenerSession::new(ClientChannel::new(keys, route, now), source, connection_id, hello_digest);
                 let deadline = now + self.limits.get_pending_timeout();
-                let pending =
-                    PendingSession { session, response, deadline, is_reply_queued: false, is_reply_padded: false };
+                let pending = PendingSession { session, response, deadline, is_reply_queued: false };
                 self.pending.insert(connection_id, Box::new(pending));
                 self.pending_deadlines.push_back((deadline, connection_id));
-                self.queue_response(connection_id, source, is_padded);
+                self.queue_response(connection_id, source);
             }
         }
         Ok(())

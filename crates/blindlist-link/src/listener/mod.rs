@@ -5,7 +5,6 @@ mod connection_map;
 mod handshakes;
 mod limits;
 mod responder;
-mod restart;
 mod session;
 mod token_bucket;
 
@@ -22,7 +21,6 @@ use self::connection_map::ConnectionMap;
 use self::handshakes::{CookieReply, PendingSession};
 pub use self::limits::ListenerLimits;
 use self::responder::Responder;
-use self::restart::RestartPadding;
 use self::session::ListenerSession;
 use crate::channel::REKEY_GRACE_PERIOD;
 use crate::counters::DropCause;
@@ -65,7 +63,6 @@ pub struct Listener {
     cookie_replies: Vec<CookieReply>,
     cookie_demand_count: u64,
     splits_rekey_responses: bool,
-    restart_padding: Option<RestartPadding>,
     counters: LinkCounters,
 }
 
@@ -98,7 +95,6 @@ impl Listener {
             cookie_replies: Vec::new(),
             cookie_demand_count: 0,
             splits_rekey_responses: false,
-            restart_padding: None,
             counters: LinkCounters::default(),
         }
     }
@@ -117,13 +113,6 @@ impl Listener {
     /// [`Shape::fit_displaceable_frames`]. It has no effect if the session would expire before each part was sent twice.
     pub fn split_rekey_responses(&mut self, tick_interval: Duration) {
         self.splits_rekey_responses = 2 * RESPONSE_PART_COUNT as u32 * tick_interval <= REKEY_GRACE_PERIOD;
-    }
-
-    /// Until `end_time`, pads the replies to the clients of an earlier listener with the same `secret` to `shape`, if that
-    /// has at most eight times the bytes of their probes.
-    pub fn pad_replies_after_restart(&mut self, secret: &[u8], shape: Shape, end_time: Time) {
-        shape.assert_valid();
-        self.restart_padding = Some(RestartPadding::new(secret, shape, end_time));
     }
 
     /// Decrypts `datagram` in place and returns its session and its frames if it is authentic and new.

@@ -23,7 +23,7 @@ const MAX_THREAD_COUNT: usize = 8;
 /// What the result of a handshake is for.
 #[derive(Clone, Copy)]
 pub(super) enum HandshakeTarget {
-    NewSession { source: SocketAddr, hello_digest: u64, is_padded: bool },
+    NewSession { source: SocketAddr, hello_digest: u64 },
     Rekey(SessionId),
 }
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_link::{
-    ClientLink, FrameWriter, Frames, Identity, Listener, ListenerLimits, MIN_DATAGRAM_SIZE, PeerId, RekeyPolicy,
-    SessionId, Shape, get_route,
+    ClientLink, FrameWriter, Frames, Identity, Listener, ListenerLimits, PeerId, RekeyPolicy, SessionId, Shape,
+    get_route,
 };
 use blindlist_runtime::{Random, SeededRandom};
 use snow::params::CipherChoice;
@@ -372,49 +372,4 @@ fn rekey_presents_a_credential_that_was_renewed_after_a_rejected_response() {
     connection.listener.set_identity(create_identity(LISTENER_ID));
     connection.run_ticks(10);
     assert_eq!(connection.client.get_counters().handshakes_completed, 2);
-}
-
-#[test]
-fn restarted_listener_pads_only_its_reply_to_a_proved_address() {
-    let (shape, end_tick) = (Shape { datagram_size: 1_000, datagram_count: 2 }, 10);
-    let start_listener = |seed, secret: &[u8], shape| {
-        let mut listener = create_listener(seed, LIMITS);
-        listener.pad_replies_after_restart(secret, shape, get_now(end_tick, INTERVAL).time);
-        listener
-    };
-    let mut connection = Connection::new(1);
-    connection.listener = start_listener(1, b"secret", shape);
-    connection.client.enable_standby_probe();
-    connection.run_ticks(3);
-    assert_eq!(connection.history[1][0].len(), MIN_DATAGRAM_SIZE, "a first hello proves no address");
-    let probe = connection.history[0][2 * get_shapes()[0].datagram_count].clone();
-    let list_reply_sizes = |mut listener: Listener, tick, host, mut probe: Vec<u8>| {
-        listener.handle_datagram(get_now(tick, INTERVAL), get_address(host), &mut probe);
-        let replies = capture_datagrams(|output| listener.send_handshake_replies(get_now(tick, INTERVAL), output));
-        Vec::from_iter(replies.iter().map(|(_, datagram)| datagram.len()))
-    };
-    assert_eq!(list_reply_sizes(start_listener(2, b"secret", shape), 4, 1, probe.clone()), [1_000; 2]);
-    let flip_bit = |index: usize| {
-        let mut probe = probe.clone();
-        probe[index] ^= 1;
-        probe
-    };
-    let large_shape = Shape { datagram_count: 10, ..shape };
-    for (case, secret, shape, tick, host, probe) in [
-        ("another address", &b"secret"[..], shape, 4, 2, probe.clone()),
-        ("another secret", b"other", shape, 4, 1, probe.clone()),
-        ("another connection ID", b"secret", shape, 4, 1, flip_bit(2)),
-        ("another route", b"secret", shape, 4, 1, flip_bit(probe.len() - 1)),
-        ("after end_time", b"secret", shape, end_tick, 1, probe.clone()),
-        ("over eight times the probe", b"secret", large_shape, 4, 1, probe.clone()),
-    ] {
-        assert_eq!(
-            list_reply_sizes(start_listener(2, secret, shape), tick, host, probe),
-            [MIN_DATAGRAM_SIZE],
-            "{case}"
-        );
-    }
-    (connection.listener, connection.session) = (start_listener(2, b"secret", shape), None);
-    connection.run_ticks(1);
-    connection.assert_lossless(3);
 }

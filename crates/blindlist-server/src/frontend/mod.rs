@@ -99,7 +99,6 @@ impl Frontend {
         let mut listener =
             Listener::new(secret.create_identity(), trust.get_prologue(), random.fork(), PUBLIC_SOCKET, limits);
         listener.split_rekey_responses(generation.request_interval());
-        listener.pad_replies_after_restart(ticket_key.expose_bytes(), layout.response_shape, now.time + lease_timeout);
         listener.set_executor(resources.compute_executor);
         let control_shape = ControlShapes::new(settings)?.frontend_to_store;
         let workers = Workers::new(&trust, settings, ticket_key, group_index, random.fork())?;

@@ -66,10 +66,12 @@ impl Replica {
         }
         self.peers.classify_peers(|report| classify_report(&self.archive.history, report));
         let saved = self.pipeline.saved;
+        let is_intact = match self.config.node.role {
+            Role::Store => self.reported_continuity == Continuity::Stored,
+            _ => !self.is_seeded && self.loaded_version == Some(saved),
+        };
         let is_contradicted = self.peers.has_conflicting_quorums(saved, now)
-            || self.reported_continuity != Continuity::Live
-                && !self.peers.has_live_peer(now)
-                && self.has_preferred_history(now);
+            || self.reported_continuity != Continuity::Live && self.peers.has_later_history(saved, is_intact, now);
         if self.history().get_newest_number() > saved {
             // Certificates whose versions the node has not saved bind it to nothing.
             if (is_contradicted || self.peers.count_conflicting_own_stores() == STORE_COUNT - 1) && self.is_idle() {
@@ -83,21 +85,6 @@ impl Replica {
         if let Some(reason) = Task::take_finished(&mut self.abandonment_task) {
             self.pipeline.exit_reason = Some(reason);
         }
-    }
-
-    /// Returns whether another history takes precedence over this one, in which no node is live.
-    fn has_preferred_history(&self, now: Now) -> bool {
-        let (peers, saved) = (&self.peers, self.pipeline.saved);
-        let is_intact = match self.config.node.role {
-            Role::Store => self.reported_continuity == Continuity::Stored,
-            _ => !self.is_seeded && self.loaded_version == Some(saved),
-        };
-        // The version of a seed file is the operators' choice, whichever restore has skipped it before.
-        let has_taken_survivor = !is_intact && self.history().iter_ancestors(saved).nth(1).is_some();
-        peers.has_later_history(saved, is_intact, now)
-            || peers.has_unanimous_restore(saved, now)
-            || !is_intact && peers.has_interrupted_restore(saved, now)
-            || has_taken_survivor && peers.has_completed_restore(saved, now)
     }
 
     /// Returns whether the publisher's and an operator's keys in `certified` are revoked, and no store of that operator

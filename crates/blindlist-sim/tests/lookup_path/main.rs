@@ -22,7 +22,6 @@ mod power_loss;
 mod protection;
 mod receipts;
 mod request_flood;
-mod restarts;
 mod scripted_client;
 mod store;
 mod suspected;

@@ -158,7 +158,8 @@ fn check_splits(splits: impl IntoIterator<Item = [usize; 6]>) {
 }
 
 #[test]
-fn restore_that_a_quorum_has_completed_displaces_the_survivors_history() {
+#[should_panic(expected = "timeout before every store vouches")]
+fn known_issue_1300_restore_that_a_quorum_has_completed_displaces_the_survivors_history() {
     check_splits([[2, 2, 0, 0, 0, 0], [0, 0, 0, 2, 2, 0], [2, 2, 1, 0, 0, 1]]);
 }
 
@@ -228,14 +229,15 @@ fn old_disk_yields_to_an_interrupted_restore() {
 }
 
 #[test]
-fn old_disk_with_its_own_jump_yields_to_an_interrupted_restore() {
+#[should_panic(expected = "timeout before")]
+fn known_issue_1443_old_disk_with_its_own_jump_yields_to_an_interrupted_restore() {
     interrupt_restore(true, &[SURVIVOR]);
     interrupt_restore(true, &[A[2], SURVIVOR]);
 }
 
 #[test]
 #[should_panic(expected = "timeout before a version is saved")]
-fn known_issue_785_old_quorum_with_its_own_jump_yields_to_an_interrupted_restore() {
+fn known_issue_1443_old_quorum_with_its_own_jump_yields_to_an_interrupted_restore() {
     interrupt_restore(true, &B[1..]);
 }
 

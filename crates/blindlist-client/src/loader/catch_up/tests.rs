@@ -173,38 +173,65 @@ fn first_update_of_a_process_replaces_a_damaged_delta_if_the_prefilter_is_a_day_
     }
 }
 
+/// Applies `apply_fault` to the deltas whose names have `name_prefix`, and updates a prefilter of version 5 for 13 minutes.
+/// Returns the version that it reaches, and whether it has fetched a snapshot.
+///
+/// The snapshot has version 1. The delta to 6 is within the merged one from 4 to 8, and every route has that to 9.
+fn update_with_faulty_delta(name_prefix: &str, apply_fault: fn(&Path)) -> (Option<u64>, bool) {
+    let (deployment, create_random) = (create_deployment(), || Box::new(SeededRandom::new(0)));
+    let root = tempfile::tempdir().unwrap();
+    let (config, executor) = (deployment.get_client_config(), Arc::new(InlineExecutor));
+    let (_node, checker) =
+        ClientNode::new(&config, ClientOptions::default(), executor, create_random(), Now::default()).unwrap();
+    let [mut first_loader, mut loader] = [5, 9].map(|last_number| {
+        let directory = root.path().join(last_number.to_string());
+        write_history(&deployment, &directory, 2..=last_number, (0, 0));
+        let (sources, fetcher) = (vec![directory.display().to_string()], Arc::new(SystemFetcher::default()));
+        FilterLoader { has_links: false, ..FilterLoader::new(sources, fetcher, create_random()) }
+    });
+    checker.get_shared().set_needs_filter_file(true);
+    first_loader.update_filter(&checker, Now::default);
+    for entry in std::fs::read_dir(root.path().join("9")).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with(name_prefix) {
+            apply_fault(&entry.path());
+        }
+    }
+    let mut has_fetched_snapshot = false;
+    for minute in 0..13 {
+        checker.get_shared().set_needs_filter_file(true);
+        loader.has_new_network.store(minute % 5 == 0, std::sync::atomic::Ordering::Relaxed);
+        loader.update_filter(&checker, || Now { time: Time(minute * 60_000_000_000), unix_seconds: minute * 60 });
+        assert!(minute >= 10 || checker.get_filter_number() == Some(5), "minute={minute}");
+        // Only verified snapshots are left out of the stored budget.
+        has_fetched_snapshot |= loader.budget.is_some_and(|budget| budget != budget.to_stored());
+    }
+    (checker.get_filter_number(), has_fetched_snapshot)
+}
+
+fn remove_file(path: &Path) {
+    std::fs::remove_file(path).unwrap();
+}
+
 #[test]
 fn older_snapshot_replaces_a_damaged_delta_only_if_its_route_avoids_that_delta() {
-    let (deployment, create_random) = (create_deployment(), || Box::new(SeededRandom::new(0)));
-    // The snapshot has version 1. The delta to 6 is within the merged one from 4 to 8, and every route has that to 9.
-    for (damaged_prefix, expected_number, expects_snapshot) in [("6-", 9, true), ("9-", 5, false)] {
-        let root = tempfile::tempdir().unwrap();
-        let (config, executor) = (deployment.get_client_config(), Arc::new(InlineExecutor));
-        let (_node, checker) =
-            ClientNode::new(&config, ClientOptions::default(), executor, create_random(), Now::default()).unwrap();
-        let [mut first_loader, mut loader] = [5, 9].map(|last_number| {
-            let directory = root.path().join(last_number.to_string());
-            write_history(&deployment, &directory, 2..=last_number, (0, 0));
-            let (sources, fetcher) = (vec![directory.display().to_string()], Arc::new(SystemFetcher::default()));
-            FilterLoader { has_links: false, ..FilterLoader::new(sources, fetcher, create_random()) }
-        });
-        checker.get_shared().set_needs_filter_file(true);
-        first_loader.update_filter(&checker, Now::default);
-        for entry in std::fs::read_dir(root.path().join("9")).unwrap().map(Result::unwrap) {
-            if entry.file_name().to_string_lossy().starts_with(damaged_prefix) {
-                std::fs::write(entry.path(), vec![0; entry.metadata().unwrap().len() as usize]).unwrap();
-            }
+    let damage_file = |path: &Path| std::fs::write(path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
+    assert_eq!(update_with_faulty_delta("6-", damage_file), (Some(9), true));
+    assert_eq!(update_with_faulty_delta("9-", damage_file), (Some(5), false));
+}
+
+#[test]
+fn mirror_that_lacks_all_new_deltas_causes_no_download_of_an_older_snapshot() {
+    let remove_new_deltas = |path: &Path| {
+        let name = path.file_name().unwrap().to_string_lossy();
+        if ["6-", "7-", "8-", "9-"].iter().any(|prefix| name.starts_with(prefix)) && name.ends_with(".delta") {
+            remove_file(path);
         }
-        let mut has_fetched_snapshot = false;
-        for minute in 0..13 {
-            checker.get_shared().set_needs_filter_file(true);
-            loader.has_new_network.store(minute % 5 == 0, std::sync::atomic::Ordering::Relaxed);
-            loader.update_filter(&checker, || Now { time: Time(minute * 60_000_000_000), unix_seconds: minute * 60 });
-            assert!(minute >= 10 || checker.get_filter_number() == Some(5), "minute={minute}");
-            // Only verified snapshots are left out of the stored budget.
-            has_fetched_snapshot |= loader.budget.is_some_and(|budget| budget != budget.to_stored());
-        }
-        let actual = (checker.get_filter_number(), has_fetched_snapshot);
-        assert_eq!(actual, (Some(expected_number), expects_snapshot), "damaged_prefix={damaged_prefix}");
-    }
+    };
+    assert_eq!(update_with_faulty_delta("", remove_new_deltas), (Some(5), false));
+}
+
+#[test]
+#[should_panic(expected = "the prefilter has not advanced")]
+fn known_issue_1627_missing_delta_within_a_merged_one_stops_no_update() {
+    assert_eq!(update_with_faulty_delta("6-", remove_file).0, Some(9), "the prefilter has not advanced");
 }

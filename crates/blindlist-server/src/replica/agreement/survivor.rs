@@ -10,9 +10,6 @@
 //!    once a quorum of each operator has answered, unless a node has saved the jump.
 //! 4. A store that takes them signs no receipt for the jump, and drops the one that it has.
 //! 5. A starting publisher cannot know whether its earlier process has proposed a jump, and assumes so until it leads.
-//!
-//! Rule 3 can still split them after restarts, which `Replica::has_preferred_history` resolves only if enough
-//! nodes have saved the jump.
 
 #[cfg(test)]
 mod model;

@@ -3,19 +3,13 @@
 use std::time::Duration;
 
 use blindlist_protocol::messages::replication::{Continuity, Recovery, ReplicaReport, ReplicaSummary};
-use blindlist_protocol::{
-    CertifiedManifest, MIN_RESTORE_DISTANCE, Operator, Role, STORE_QUORUM, get_restore_prefix, is_start_number,
-};
+use blindlist_protocol::{CertifiedManifest, MIN_RESTORE_DISTANCE, Operator, Role, STORE_QUORUM, get_restore_prefix};
 use blindlist_runtime::{Now, Time};
 
 use super::{Peer, Peers};
 use crate::replica::epoch::get_publisher_index;
 use crate::replica::jumps::JumpChain;
 use crate::replica::lineage::Lineage;
-
-/// The two operators and the publisher.
-const PARTY_COUNT: usize = 3;
-const PARTY_MAJORITY: usize = 2;
 
 impl Peer {
     /// A store that sends no summary knows nothing of restores.
@@ -105,7 +99,8 @@ impl Peers {
             >= Operator::BOTH.len()
     }
 
-    /// Returns whether peers of two parties have a history that was restored after the version `saved`.
+    /// Returns whether peers of two parties have a history that was restored after the version `saved`, while no peer
+    /// that shares this one is live.
     ///
     /// They must include a quorum or the leader, so that this history cannot continue. Otherwise wrong clocks may have
     /// given them their numbers, and this history jumps above those. No clock takes part if only their history has
@@ -118,47 +113,10 @@ impl Peers {
         let later = later.filter(|peer| {
             peer.node.role == Role::Publisher || peer.has_continuity(Continuity::Stored) || has_proof(peer)
         });
+        let mut shared = self.iter_responsive_peers(now).filter(|peer| peer.process.lineage == Lineage::Shared);
         let is_blocking = count_quorums(later.clone()) > 0 || later.clone().any(Peer::is_leader);
         has_two_parties(later.filter(|peer| is_blocking || has_proof(peer)))
-    }
-
-    /// Returns whether every party has left this history for one that was restored after the version `saved`.
-    ///
-    /// Their disks need not be complete, since they may be waiting for this node. A publisher speaks for its own party,
-    /// so both operators must have chosen that history by a seed file.
-    pub fn has_unanimous_restore(&self, saved: u64, now: Now) -> bool {
-        let later = self.iter_conflicting_peers(get_restore_prefix(saved) + 1, now);
-        match self.node.role {
-            Role::Store => count_parties(later) == PARTY_COUNT,
-            _ => count_quorums(later.filter(|peer| peer.has_continuity(Continuity::Seeded))) == Operator::BOTH.len(),
-        }
-    }
-
-    /// Returns whether most parties have just saved the jump of a later restore than that of the version `saved`.
-    ///
-    /// Stores that have restarted before they could mark their disks as complete otherwise resemble seeded ones.
-    pub fn has_interrupted_restore(&self, saved: u64, now: Now) -> bool {
-        count_parties(self.iter_jump_holders(saved, now)) >= PARTY_MAJORITY
-    }
-
-    /// Returns whether only another history has a quorum with complete disks, whose newest version skips `saved`.
-    pub fn has_completed_restore(&self, saved: u64, now: Now) -> bool {
-        let holders = self.iter_jump_holders(saved, now);
-        count_quorums(holders.filter(|peer| peer.has_continuity(Continuity::Stored) && peer.has_skipped_version(saved)))
-            > 0
-            && !self.has_continuous_quorum(Continuity::Stored)
-    }
-
-    /// Returns whether a responsive peer that shares this history has vouched.
-    pub fn has_live_peer(&self, now: Now) -> bool {
-        let mut shared = self.iter_responsive_peers(now).filter(|peer| peer.process.lineage == Lineage::Shared);
-        shared.any(|peer| peer.has_continuity(Continuity::Live))
-    }
-
-    /// Returns the responsive peers of other histories whose newest version is a jump above the version `saved`.
-    fn iter_jump_holders(&self, saved: u64, now: Now) -> impl Iterator<Item = &Peer> + Clone {
-        let later = self.iter_conflicting_peers(get_restore_prefix(saved) + 1, now);
-        later.filter(|peer| peer.report.as_ref().is_some_and(|report| is_start_number(report.saved)))
+            && !shared.any(|peer| peer.has_continuity(Continuity::Live))
     }
 
     /// Returns the responsive peers of other histories whose numbers have at least the restore prefix `min_prefix`.
@@ -260,11 +218,6 @@ impl Peers {
 
 fn has_two_parties<'a>(mut peers: impl Iterator<Item = &'a Peer>) -> bool {
     peers.next().is_some_and(|first| peers.any(|other| other.node.party != first.node.party))
-}
-
-/// Returns how many parties `peers` speak for: an operator needs a quorum, and the publisher one process.
-fn count_parties<'a>(mut peers: impl Iterator<Item = &'a Peer> + Clone) -> usize {
-    count_quorums(peers.clone()) + usize::from(peers.any(|peer| peer.node.role == Role::Publisher))
 }
 
 /// Returns how many operators have a quorum among `peers`.

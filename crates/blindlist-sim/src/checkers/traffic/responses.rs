@@ -5,7 +5,7 @@
 //! a ticket for it; or the frontend restarted.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -69,10 +69,6 @@ struct FrontendLinks {
     sessions: BTreeMap<u32, ObservedSession>,
     /// The hellos from each address that have had no reply.
     hello_counts: BTreeMap<SocketAddr, u64>,
-    start_time: Time,
-    /// The `start_count` at which the frontend first sent to each IP address and route.
-    first_send_starts: BTreeMap<(IpAddr, u32), u64>,
-    start_count: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -124,32 +120,8 @@ impl ResponseLink {
 
 impl FrontendLinks {
     fn new(host: HostId) -> Self {
-        let (links, sessions, hello_counts, first_send_starts) = Default::default();
-        Self {
-            host,
-            running_since: Time::MAX,
-            resume_time: Time(0),
-            links,
-            sessions,
-            hello_counts,
-            start_time: Time(0),
-            first_send_starts,
-            start_count: 0,
-        }
-    }
-
-    fn record_start(&mut self, now: Time) {
-        (self.links, self.sessions, self.hello_counts) = Default::default();
-        (self.start_time, self.start_count) = (now, self.start_count + 1);
-    }
-
-    /// Records a send to `endpoint`, and returns whether that may be a padded handshake reply to a client of an earlier start.
-    fn record_send(&mut self, now: Time, endpoint: Endpoint, timing: Timing) -> bool {
-        let first_start =
-            *self.first_send_starts.entry((endpoint.address.ip(), endpoint.route)).or_insert(self.start_count);
-        // The reply to the last probe of the lease timeout leaves with a later batch.
-        let is_recent = now - self.start_time.max(self.resume_time) <= timing.lease_timeout + timing.deadline;
-        first_start < self.start_count && is_recent && endpoint.address != FORGED_ADDRESS
+        let (links, sessions, hello_counts) = Default::default();
+        Self { host, running_since: Time::MAX, resume_time: Time(0), links, sessions, hello_counts }
     }
 
     fn record_request(&mut self, now: Time, request: &PublicRequest, route: u32, rekey_count: u64, timing: Timing) {
@@ -268,7 +240,7 @@ impl ResponseChecker {
             let (node, now) = (record.node, record.local_time);
             let frontend = self.frontends.get_mut(&node).expect("only frontends are observed");
             match record.event {
-                PublicEvent::Start => frontend.record_start(now),
+                PublicEvent::Start => (frontend.links, frontend.sessions, frontend.hello_counts) = Default::default(),
                 PublicEvent::Hello(source) => *frontend.hello_counts.entry(source).or_default() += 1,
                 PublicEvent::Request(request) => {
                     let route = if cluster.parameters().is_intercepted {
@@ -295,9 +267,8 @@ impl ResponseChecker {
     fn check_send(&mut self, node: NodeId, now: Time, send: &PublicSend) -> Result<(), String> {
         let frontend = self.frontends.get_mut(&node).expect("only frontends are observed");
         let endpoint = Endpoint { address: send.destination, route: send.header.get_connection_id() };
-        let may_pad = frontend.record_send(now, endpoint, self.timing);
         let link = frontend.links.get_mut(&endpoint);
-        if send.shape == self.layout.response_shape && send.header.is_sealed() {
+        if send.shape == self.layout.response_shape {
             let link = link.ok_or("sent a response without a request")?;
             let expected = link.get_gap_range(now, frontend.resume_time, self.timing);
             let gap = now - link.response_time.replace(now).unwrap_or(now);
@@ -316,8 +287,7 @@ impl ResponseChecker {
         }
         let hello_count = frontend.hello_counts.entry(send.destination).or_default();
         *hello_count = hello_count.checked_sub(1).ok_or("sent a handshake reply without a hello")?;
-        let is_padded = may_pad && send.shape == self.layout.response_shape;
-        if !is_padded && send.shape.get_total_size() > self.layout.request_shape.datagram_size {
+        if send.shape.get_total_size() > self.layout.request_shape.datagram_size {
             return Err(format!("sent {:?} in reply to a hello", send.shape));
         }
         Ok(())
