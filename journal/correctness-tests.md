@@ -35,8 +35,16 @@ Each tester ran the real programs as separate processes. The finds have their ow
 | Fixes of the client, with a checked record of requests | bd2c9ea | 1480 to 1482 | All 35 rules in 126,936 checks at the 30 s tick; 835 changes of network. At a 1 s tick, accepted checks timed out in 2 of 4 runs with stalls, and in the one run before those fixes. |
 | Fixes of 1400 to 1443 | b7383e3 | 1500 to 1505 | Four further cold starts without a mirror; 31,527 checks through 26 faults and restores. It only read the fixes of 1421, 1423 and 1441. |
 | Fixes of 1342 and 1460 to 1504 | b77e469 | 1520 to 1527 | 12 agents beside retired frontends. It only read the fixes of 1500, 1503 and 1504, and did not test that of 1480. |
+| The core, with a checked record of requests | b996226 | 1600 | No wrong, stale or lost answer in over 500,000 checks, with restores, a rolling upgrade from a0def54 and clocks an hour apart; about 225 episodes of store faults. Timing rules failed under overload. Two recoveries timed out on saturated CPUs, and were not repeated. |
+| Clients and connectors, and the fixes of 866, 1240, 1243, 1480 and 1520 to 1524 | b996226 | 1620 to 1627 | 1,580 checks under faults; 32 catch-ups across jumps. It only read the fixes of 867 and 1360. |
+| The operator's tools, and the fixes of 1421, 1441, 1500 and 1504 | b996226 | 1640 to 1647 | 503 random steps with 71 faults matched a model. It only read the fixes of 1423 and 1503. |
+| Fixes of 307, 1624, 1640 and 1645 | d125670 | 1800 to 1803 | 200 random operations gave the same lists as b996226; 400,000 entries with deep paths. It only read the fixes of 1505 and 1641. |
+| Fixes of 1523, 1525 and 1642 to 1647 | d125670 | 1820 to 1826 | 110 exports under faults |
+| Fixes of 409, 1242 and 1627 | 3808d54 | 1840 to 1845 | About 203,000 concurrent checks |
+| Fixes of the extension | f70a54b | 1860 to 1864 | No innocent file was deleted in 9 cases. It only read the fixes of 1620 to 1622 and 1625. |
+| Fixes of 104, 117, 1300, 1442, 1443 and 1600, with a checked record of requests | 9a3eb3d | 1880 to 1884 | Every rule in 191,449 checks at the 30 s tick; 92 episodes of store faults |
 
-The fixes of 1480, 1520 to 1522 and 1524 have had no new tester. The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test.
+The fixes of bugs from 1800 on have had no new tester. The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test.
 
 ## Leads
 
@@ -44,11 +52,15 @@ The fixes of 1480, 1520 to 1522 and 1524 have had no new tester. The fixes of 40
 - Not reproduced: lost slots in a rolling restart (60,575 of 60,575 on time).
 - At a round trip of 900 ms the checks at an agent's start are refused, after the documented 2.8 s. One caller's lookup ends all local answers from a retired prefilter, which is the cost of bug 202.
 - Seen once or only read: `URL,SOCIAL_ENGINEERING` in a plain list stays unlisted; one revoked key request blocks `init sign`;
-  a listed download that is resumed after a restart of the browser may stay; an agent without links is never told of a change of network.
+  an agent without links is never told of a change of network.
 - Only read: concurrent `init push --seed` reports a running node;
   a restore in which one operator saves the jump and the other adopts a survivor's history; a restart of the extension's service worker relates all tabs.
-- Not tried: an abandoned `g2` directory may keep changes from `g3`; systemd may create `/var/lib/blindlist/g1` as root; `allow` ignores a failed poll; prefilter ranges before a jump never merge;
-  `safe: no (phishing)` may refuse a feed; a recreated generation may repeat the numbers of its abandoned attempt; a stream once sent three 50 ms ticks together; "Save page" may report another size than its file has; the Safe Browsing endpoint once closed a connection on saturated CPUs.
+- Seen by testers of b996226 and later: `too_many_lookups` after repeated cold starts, perhaps because a jump resets `filter_expiry`; 26 of 27,632 late ticks on a stream in `small`;
+  with wrong clocks, two intact stores once yielded to complete old disks and their publisher; six stores from before a jump that the backup includes wait beside an intact publisher;
+  a simulated pool lost 18 of 8,389 slots when workers paused at the shortest reply timeout.
+- Only read there: a truncated `site.toml` of another generation is skipped silently; since the fix of bug 104, every restore from a first seed file falls under bug 785; `export` marks an unseeded `g2` while changes go to `g3`.
+- Not tried: systemd may create `/var/lib/blindlist/g1` as root; `allow` ignores a failed poll; prefilter ranges before a jump never merge;
+  `safe: no (phishing)` may refuse a feed; a stream once sent three 50 ms ticks together; "Save page" may report another size than its file has; the Safe Browsing endpoint once closed a connection on saturated CPUs.
 - Untested: the hourly rekey, an operator that forges protocol messages, and real systemd and SSH.
 
 Once, three scenarios of the stores timed out in `publish` together, on a saturated machine that was also compiling. All three ended within 4 ms of each other, which suggests a stalled disk.
@@ -60,7 +72,7 @@ A scenario also failed because `faketime` found the semaphore of another PID nam
 The extension's tests hung once at `replaces a suspected page that it cannot pause`. [Bug 1341](bug-1341-extension-suite-hangs.md) has the probable cause.
 In one run beside other builds, at a load average of up to 120 on 32 CPUs, `.ci/checks/downloads` got its result before the prefilter had loaded, and `known_16_clients_start_during_outage` had late slots, with 87% on time.
 Each then passed three times, the second on CPUs of its own and with the same figures as 865e882.
-`download_in_new_tab_has_no_warning` once failed in its harness, which removed a file that the extension had just deleted. The harness now tolerates that, and still reports the file.
+`download_in_new_tab_has_no_warning` once failed in its harness, which removed a file that the extension had just deleted. That scenario now only lists the files.
 `every_slot_is_on_time_while_all_nodes_of_an_operator_restart` once missed 161 of 3,379 slots, all within 20 s in which the load generator's own links were up to 979 ms late. Steal time is suspected, but was not recorded. Its limits are unchanged.
 
 ## The testers' original scripts
@@ -81,3 +93,8 @@ The 130 scripts that showed the bugs of a0def54 ran once, unchanged, on a debug 
 | 10,000 from 10,000,000 | 918f9d9 | One of bug 608, and three of bug 609 |
 | 7,000 from 11,000,000 | 32b96ed with the fix of 609 | Two of bug 610 |
 | 8,000 from 13,000,000 | 3261d0c | One of bug 612 |
+| 6,000 from 17,000,000 | b996226 | None |
+
+## Two cores
+
+`cargo test --workspace` passed all 1,088 tests of b996226 on two CPUs, in 51 minutes.

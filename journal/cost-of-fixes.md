@@ -27,4 +27,15 @@ A later comparison had three runs each:
 
 The clients' ranges do not overlap; their time includes the joins, which now fetch more. The median wait for a listed URL was 4.9 to 5.0 s before, and 5.0 to 5.3 s after. No run had a wrong answer, a refusal or a missed slot.
 
+A third had three runs each:
+
+| Processes | a0def54 | 37c7713 | Change of the median |
+|---|---|---|---|
+| Workers | 204.7, 204.3, 217.1 | 219.0, 218.8, 217.8 | +7% |
+| Frontends | 7.49, 7.51, 8.51 | 7.73, 8.42, 9.05 | +12% |
+| Clients | 19.2, 20.0, 22.3 | 21.4, 23.2, 24.8 | +16% |
+
+Only the workers' ranges do not overlap. The cause was not examined; `load` runs about 2 s longer, and the workers scan throughout. The median wait for a listed URL was 4.8 to 5.1 s before, and 4.9 to 5.1 s after.
+No run had a wrong answer, a refusal or a missed slot.
+
 This load is far below saturation, on a sixteenth of the planned list. The capacity at 16 million records was not measured again.

@@ -269,3 +269,15 @@ Independent testers of the fixes after 865e882 read these changes:
 | The tests of stored directories expect the client file's first, and that of bug 412 counts distinct sequence numbers | As strict or stricter |
 | The new tests of bugs 905, 843 and 612 | Weak, and not yet improved: the first compares no request counts, the second would pass if every later caller were refused, and the third rests on one seed |
 | `upgrade_outdates_complete_download` is an expected failure again | The fix of bug 1084 is undone. Its case without additions has no scenario of its own |
+
+Independent testers of the fixes after b996226 read these:
+
+| Change | Verdict |
+|---|---|
+| b996226 let the browser harness tolerate a vanished download | **Weaker** in six scenarios. **Restored** |
+| 5c618b1 removed the scenario of bug 1524 | **Restored**; it passes |
+| The tests of bugs 843 and 905 count answers and requests; that of 612 fails without its fix | Stricter. Only those of 843 had a second reader |
+| Eight tests of `versions` expect an unchanged jump before the publication | Stricter |
+| The fuzz recording's jump has no changes | As strict, but it no longer has a jump with changes |
+| `second_first_version_of_a_generation_is_numbered_above_the_lost_versions` expects that both starts jump | **Weaker** for bug 781: only its assertion on the message still checks the number that `init seed` signs |
+| The response checker and `audit` accepted a padded reply | **Weaker**. **Restored**, with the fix of bug 409 undone |
