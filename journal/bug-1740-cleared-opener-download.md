@@ -10,4 +10,4 @@
 
 **Test.** The scenario `cleared_opener_download_is_deleted`.
 
-**Cost.** At its limit of processes, Chromium can put a `noopener` tab into its opener's. The two pages then count as connected, with the remainder and the cost of [bug 1043](bug-1043-navigated-tab-escapes-verdict.md).
+**Cost.** At its limit of processes, Chromium can put a `noopener` tab into its opener's. The two pages then count as connected, as do those with a cleared `opener` (but see [bug 1863](bug-1863-cleared-opener-popup-warning.md)), with the remainder and the cost of [bug 1043](bug-1043-navigated-tab-escapes-verdict.md).

@@ -1,10 +1,10 @@
 // The service worker: follows the browser's events, so that every top-level URL and every download is checked.
 
 import { BROWSER_CALLER, fetchStatus, statusListeners } from "./agent.js";
-import { addReport, getReportKey, retainPage, takeDownloadSources } from "./download-source.js";
+import { addReport, getReportKey, listClosedPages, retainPage, takeDownloadSources } from "./download-source.js";
 import { canHaveExternalDocument } from "./external-documents.js";
 import { canDelete, loadPendingDownloads } from "./downloads.js";
-import { findInitiators, findOpaqueInitiators, mergeCandidates, selectReferrer } from "./initiator.js";
+import { findCreators, findInitiators, findOpaqueInitiators, mergeCandidates, selectReferrer } from "./initiator.js";
 import { describeProtection } from "./protection.js";
 import { RedirectChain, findChain, isCheckable, isSameUrl } from "./redirect-chain.js";
 import { Tab, getOrigin } from "./tab.js";
@@ -53,12 +53,13 @@ function findInitiatorChecks(tab, url, report, initiator) {
   const isBlob = url.startsWith("blob:");
   const isReported = isSameUrl(report.url, getReportKey(url));
   const origin = isBlob ? getOrigin(url) : (initiator ?? (isReported ? tab.origin : undefined));
-  if (isReported && report.isByOwnLink && origin === tab.origin) return page.candidates;
+  if (isReported && report.isByOwnLink && [tab.origin, report.origin].includes(origin)) return page.candidates;
   // Every connected page can target a window by its name, but the first navigation is the opener's.
   page.isInitial &&= Boolean(report.isUnnamed) || !(tab.hasCommitted || tab.previousNavigation);
+  if (origin && isBlob) return findCreators(page, origin, relatedPages, listClosedPages(tab));
   return mergeCandidates(
-    origin && (isBlob || origin !== "null")
-      ? findInitiators(page, origin, relatedPages, !isBlob)
+    origin && origin !== "null"
+      ? findInitiators(page, origin, relatedPages, true)
       : findOpaqueInitiators(page, origin, relatedPages),
   );
 }
@@ -112,7 +113,7 @@ function setEmptyDocumentOrigin(tab, origin) {
   tab.origin = origin;
   tab.previousPage = undefined;
   if (tab.activeWarning || !previousPage) return;
-  tab.setOpenerChecks(mergeCandidates(findInitiators(previousPage, origin, listRelatedPages(tab), false)));
+  tab.setOpenerChecks(findCreators(previousPage, origin, listRelatedPages(tab), listClosedPages(tab)));
 }
 
 /** Ends the opener relations of `tab`. If its new document still has `window.opener`, it reports that. @param {Tab} tab @param {string | undefined} previousOrigin */
@@ -210,6 +211,7 @@ chrome.runtime.onConnect.addListener(({ name: url, sender: { tab, frameId, origi
     getTab(tab.id).navigationReport = {
       url: getReportKey(url.slice(url.indexOf(" ") + 1)),
       isByOwnLink: url.startsWith("#link "),
+      origin,
     };
   else if (url) addReport(getTab(tab.id), url);
   else getTab(tab.id).unreportedOrigins.add(origin);
@@ -290,6 +292,7 @@ chrome.webNavigation.onCommitted.addListener(
   ({ tabId, frameId, processId, url, transitionType, transitionQualifiers }) => {
     const tab = getTab(tabId);
     if (frameId !== 0) return void (isCheckable(url) && tab.unreportedOrigins.add(getOrigin(url)));
+    const { isUnnamed } = tab.navigation?.startUrl === url ? tab.navigation.report : tab.navigationReport;
     const creators = findCreatorChecks(tab, url, transitionQualifiers.includes("forward_back"));
     retainPage(tab);
     const isEmpty = url.startsWith("about:");
@@ -310,6 +313,7 @@ chrome.webNavigation.onCommitted.addListener(
     tab.unreportedOrigins = new Set();
     if (/^(file|data|chrome-extension):/.test(url) && !url.startsWith(location.origin)) addUnobservedPage(tab, url);
     tab.creators = creators.map((checks) => checks.filter(({ verdict }) => verdict?.status !== "not_listed"));
+    tab.excludeDisconnectedPopups(url.startsWith("blob:") && Boolean(isUnnamed));
     if (url.startsWith("blob:")) tab.storeBlobChecks(url);
     if (tab.activeWarning) {
       tab.navigation?.checkUrls();

@@ -9,6 +9,7 @@ const MAX_REPORTS_PER_SECOND = 20;
 const isEmptyWindow = window === top && location.protocol === "about:";
 /** A document with an opaque origin and an initial `about:blank` get no `navigate` event. */
 const hasNavigateEvents = Boolean(navigation.currentEntry);
+const isSandboxedPage = window === top && !isEmptyWindow && !hasNavigateEvents;
 
 let intervalStart = 0;
 let reportCount = 0;
@@ -36,12 +37,30 @@ function reportUrl(url) {
 }
 
 /** @param {Event} event */
+function findLink(event) {
+  return event.composedPath().find((target) => target instanceof HTMLAnchorElement);
+}
+
+/** @param {Event} event */
 function reportLink(event) {
-  const link = event.composedPath().find((target) => target instanceof HTMLAnchorElement);
+  const link = findLink(event);
   if (link?.hasAttribute("download")) reportUrl(link.href);
 }
 
-/** Every connected page can target an empty window that has a name. A script can set it at any time. @param {Event} event */
+/** Replaces the `navigate` event of a link in a sandboxed page. @param {Event} event */
+function reportLinkNavigation(event) {
+  const link = findLink(event);
+  if (!link?.href || link.hasAttribute("download") || event.defaultPrevented) return;
+  if (link.target === "" || link.target === "_self") reportDownload(`#link ${link.href}`);
+}
+
+/** Makes `reportLinkNavigation` the last listener of the current click, since each earlier one can cancel it. */
+function appendClickListener() {
+  removeEventListener("click", reportLinkNavigation);
+  addEventListener("click", reportLinkNavigation);
+}
+
+/** Every connected page can target a window that has a name. A script can set it at any time. @param {Event} event */
 function reportName({ isTrusted }) {
   if (isTrusted) reportDownload(window.name ? "#named" : "#unnamed");
 }
@@ -59,19 +78,22 @@ function reportRestoration(event) {
 function addWindowListeners() {
   if (isEmptyWindow) addEventListener("beforeunload", reportName, { capture: true });
   if (!hasNavigateEvents) addEventListener("click", reportLink, { capture: true });
+  if (isSandboxedPage) addEventListener("click", appendClickListener, { capture: true });
   addEventListener("contextmenu", reportContextMenu, { capture: true });
   // A page from the back/forward cache or a prerender commits after its frames, and a commit resets their reports.
   addEventListener("pageshow", reportRestoration, { capture: true });
   addEventListener("prerenderingchange", reportActivation, { capture: true });
 }
 
-navigation.addEventListener("navigate", ({ isTrusted, downloadRequest, destination, sourceElement }) => {
+navigation.addEventListener("navigate", (event) => {
+  const { isTrusted, downloadRequest, destination, sourceElement } = event;
   if (!isTrusted) return;
   // The link or form can also be that of another tab with this origin.
   const isByOwnLink = sourceElement?.ownerDocument.defaultView?.top === window;
   if (downloadRequest !== null) reportDownload(destination.url);
   else if (window === top && !destination.sameDocument)
     reportDownload(`${isByOwnLink ? "#link" : "#script"} ${destination.url}`);
+  if (window === top && downloadRequest === null && destination.url.startsWith("blob:")) reportName(event);
 });
 if (window === top) reportDownload("#document");
 // No event tells a `noopener` tab from one that its opener can navigate.

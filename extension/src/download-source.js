@@ -40,6 +40,11 @@ export function retainPage(tab) {
   setTimeout(() => recentPages.delete(source), DOWNLOAD_START_MARGIN_MS);
 }
 
+/** Returns the retained pages of the closed tabs in the group of `tab`. @param {import("./tab.js").Tab} tab */
+export function listClosedPages({ groupId }) {
+  return [...recentPages].filter(({ tab }) => tab.isClosed && tab.groupId === groupId);
+}
+
 /**
  * Consumes the report of `download` and returns its page. Without one, returns every page that can have started it.
  * `isAnonymous` is set if its origin is unknown or opaque.

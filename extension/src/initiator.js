@@ -66,6 +66,20 @@ export function findInitiators(page, origin, relatedPages, isRequest) {
 }
 
 /**
+ * Returns the candidates of the empty or `blob:` document that replaces `page`. Its creator can close before the commit.
+ * @param {DownloadSource} page @param {string} origin @param {DownloadSource[]} relatedPages @param {DownloadSource[]} closedPages
+ * @returns {Candidates}
+ */
+export function findCreators(page, origin, relatedPages, closedPages) {
+  const candidates = mergeCandidates(findInitiators(page, origin, relatedPages, false));
+  const closedChecks = findInitiators(page, origin, [...relatedPages, ...closedPages], false)
+    .filter(({ tab }) => tab.isClosed)
+    .flatMap((source) => source.candidates.flat());
+  // A superset of another candidate adds warnings, and neither causes nor prevents a deletion.
+  return closedChecks.length > 0 ? [...candidates, [...new Set([...candidates[0], ...closedChecks])]] : candidates;
+}
+
+/**
  * Returns every page that can have navigated the tab of `page` from an opaque or unknown origin.
  * @param {DownloadSource} page @param {string | undefined} origin "null" if it is opaque. @param {DownloadSource[]} relatedPages
  */

@@ -44,6 +44,8 @@ export class Tab {
   creators = [[]];
   /** @type {Map<string, Candidates>} The `creators` of the `blob:` documents in the tab's history, by URL. */
   #blobChecks = new Map();
+  /** @type {UrlCheck[]} The checks among `creators` that can prevent a deletion, but cause no warning. */
+  #excludedChecks = [];
   /** Whether the tab has committed a document. */
   hasCommitted = false;
   /** Whether the tab still has the empty document with which a page has opened it. */
@@ -253,6 +255,12 @@ export class Tab {
     }
   }
 
+  /** A popup that has never had `window.opener` can reach its opener only by a name. @param {boolean} wasUnnamed */
+  excludeDisconnectedPopups(wasUnnamed) {
+    const isExcluded = (/** @type {UrlCheck} */ { tab }) => tab.isOpenedBy(this) && !tab.isConnected(this);
+    this.#excludedChecks = wasUnnamed ? this.openerChecks.filter(isExcluded) : [];
+  }
+
   /** Keeps `creators` for a return to the `blob:` document `url`, until all are `not_listed`. @param {string} url */
   storeBlobChecks(url) {
     this.#blobChecks.set(url.split("#", 1)[0], this.creators);
@@ -271,6 +279,7 @@ export class Tab {
     const { url, caller, isRedirect, isSubmission } = check;
     if (this.isClosed || !this.openerChecks.includes(check) || this.pageChecks.some((own) => own.url === url)) return;
     if (getSeverity(verdict) <= Severity.UNCHECKED || check.tab.isAccepted(url, verdict)) return;
+    if (this.#excludedChecks.includes(check)) return;
     const inheritedCheck = this.checkNavigation({ url, caller, isRedirect, isSubmission });
     this.setPageChecks([Object.assign(inheritedCheck, { isInherited: true }), ...this.pageChecks]);
   }

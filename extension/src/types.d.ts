@@ -91,11 +91,13 @@ interface DownloadSource {
 
 /** What the content script has reported of one navigation of its tab. A page can suppress any part. */
 interface NavigationReport {
-  /** The `getReportKey` of the destination of a `navigate` event. */
+  /** The `getReportKey` of the destination of a `navigate` event, or of a link in a sandboxed page. */
   url?: string;
   /** Whether a link or form of the tab's own page has caused that event. */
   isByOwnLink?: boolean;
-  /** Whether the empty document had no `window.name` as the navigation started. */
+  /** That of the reporting document. "null" if it is opaque, as in a sandbox. */
+  origin?: string;
+  /** Whether an empty document, or one that navigates to a `blob:` URL, had no `window.name` at that time. */
   isUnnamed?: boolean;
 }
 
