@@ -6,6 +6,8 @@
 
 **Cause.** The fix of [bug 307](bug-307-allow-leaves-url-listed.md) cannot search restored entries of feeds, and a reset needs a present feed.
 
-**Open.** The failure is true to what the publisher knows, and the earlier silent success was worse. A reset that accepts removed feeds is untried.
+**Fix.** The search and the reset use one condition: a feed has been imported, even if it has been removed since. The message says that the reset unlists the restored entries.
 
-**Test.** The scenario `rollback_of_removed_feed_blocks_allow` is expected to fail.
+**Test.** The scenario `rollback_of_removed_feed_blocks_allow`, and `reset_ends_a_rollback_that_has_restored_the_only_feed_after_its_removal`.
+
+**Cost.** With only removed feeds, `feeds reset` now also removes the unattributed entries, within the size guard. Until a reset, `allow HOST` still fails, as it does after any rollback that restores entries which no feed has.

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# expected-failure: 1803
 # COM5 (bug 1803, rest of bug 1645): generation 2 has every change that generation 1 has confirmed, or `init seed` refuses the export.
 # Trigger: the export runs while the publisher of generation 2 has an empty disk. That publisher refills from the stores, and both
 # generations confirm an `allow`. The data of generation 2 is then erased, and it is seeded from that export.

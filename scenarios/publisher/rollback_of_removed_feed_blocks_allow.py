@@ -1,4 +1,3 @@
-# expected-failure: 1802
 """PUB13 (bug 1802, regression of the fix of bug 307): `allow HOST` succeeds, at the latest after the remedy that it names.
 
 Trigger: the only feed is removed, and a rollback restores its entries, which are all bare domains. A new feed is not added.

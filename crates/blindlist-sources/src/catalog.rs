@@ -225,6 +225,11 @@ impl Catalog {
         })
     }
 
+    /// Returns whether a feed has been imported, even if it has been removed since.
+    pub fn has_had_feeds(&self) -> bool {
+        !self.feeds.is_empty() || !self.removed_feeds.is_empty()
+    }
+
     /// Returns the origin of the records without state. A replacement names or removes every unattributed record.
     pub fn get_default_origin(&self) -> Origin {
         if self.last_replacement.is_some() { Origin::Replacement } else { Origin::Unattributed }

@@ -302,7 +302,7 @@ impl Sources<'_> {
 
     /// Ends every temporary override, and removes the unattributed records.
     pub fn reset_to_feeds(&self, overrides: SizeOverrides) -> Result<Update, SourceError> {
-        if self.catalog.feeds.is_empty() {
+        if !self.catalog.has_had_feeds() {
             return Err(SourceError::NoFeeds);
         }
         let update = self.rewrite_entries(&self.catalog, &self.list_hashes(), Scope::AllEntries, |_, _, entry| {

@@ -81,7 +81,7 @@ impl Sources<'_> {
         excluded_hashes: &[Hash],
     ) -> Result<Option<String>, SourceError> {
         let parent_tags: Vec<_> = parents.chunks(1).map(ParentTags::from_expressions).collect();
-        let has_had_feeds = !self.catalog.feeds.is_empty() || !self.catalog.removed_feeds.is_empty();
+        let has_had_feeds = self.catalog.has_had_feeds();
         let find_parent_index = |hash: &Hash, value| -> Result<_, SourceError> {
             let entry_tags = split_value(value)?.0;
             let index = parent_tags.iter().position(|tags| entry_tags.contains_tags(tags));
@@ -106,7 +106,7 @@ impl Sources<'_> {
             ),
             None => format!(
                 "a rollback has restored entries that no feed has (count: {count}), and they cannot be searched; pass \
-                 the blocked URLs, or end the rollback with `feeds reset`"
+                 the blocked URLs, or end the rollback with `feeds reset`, which unlists them"
             ),
         }))
     }

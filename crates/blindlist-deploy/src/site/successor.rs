@@ -10,15 +10,17 @@ use blindlist_api::error::wrap_file_error;
 use blindlist_api::local_socket::connect_socket;
 use blindlist_api::management::fetch_status;
 use blindlist_protocol::{Digest, MAX_PUBLISHERS, NodeId, Replication};
-use blindlist_runtime::FileDisk;
+use blindlist_runtime::{FileDisk, OsRandom, Random};
 use blindlist_server::{SEED_FILE_NAME, list_version_files};
 
 use super::Site;
 use crate::config::{NodeFile, PublisherSection, read_toml};
-use crate::durable_file::{PUBLIC_MODE, replace_file};
+use crate::durable_file::{PUBLIC_MODE, create_file, replace_file};
 use crate::reports::{RoleReport, StatusReport};
 
+/// It is empty, or has the digest of the latest export and then a nonce, which distinguishes exports of the same list.
 const EXPORT_MARKER_NAME: &str = "exported";
+const NONCE_SIZE: usize = size_of::<u128>();
 
 /// The next generation that has a publisher on this host.
 #[derive(Debug)]
@@ -84,7 +86,20 @@ impl Successor {
     /// Records the `digest` of an export that has followed [`mark_export`](Self::mark_export).
     /// A generation that has data can confirm changes which the export lacks, so it gets no digest.
     pub fn record_export_digest(&self, digest: Digest) -> Result<(), ApiError> {
-        self.write_export_marker(if self.has_data()? { &[] } else { &digest.0 })
+        let mut nonce = [0; NONCE_SIZE];
+        OsRandom.fill_bytes(&mut nonce);
+        let marker = [&digest.0[..], &nonce].concat();
+        self.write_export_marker(if self.has_data()? { &[] } else { &marker })
+    }
+
+    /// Keeps the last export from seeding this generation if that has data, as after a refill from its stores.
+    /// A running publisher may be unable to write to a site, so the tombstone is in the previous one's data directory.
+    pub fn invalidate_export(&self) -> Result<(), ApiError> {
+        let marker = self.site.read_export_marker()?;
+        if marker.is_empty() || !self.has_data()? {
+            return Ok(());
+        }
+        write_tombstone(&NodeFile::read(&self.previous_path)?.data_directory, &marker)
     }
 
     fn write_export_marker(&self, bytes: &[u8]) -> Result<(), ApiError> {
@@ -138,12 +153,19 @@ impl Site {
     /// not found this site. That publisher may have confirmed changes since the export.
     pub fn check_export_marker(&self, generation: u32, digest: Digest) -> Result<(), ApiError> {
         let directory = self.directory.canonicalize().map_err(wrap_file_error("open", &self.directory))?;
-        let has_publisher = |number| {
-            let site = Site::new(&directory.with_file_name(format!("g{number}")));
-            site.get_config_path(NodeId::new_publisher(0)).exists()
+        let get_config_path = |number, index| {
+            Site::new(&directory.with_file_name(format!("g{number}"))).get_config_path(NodeId::new_publisher(index))
+        };
+        let has_publisher = |number| get_config_path(number, 0).exists();
+        let has_tombstone = |marker: &[u8]| {
+            let paths =
+                (0..generation).flat_map(|number| (0..MAX_PUBLISHERS).map(move |index| get_config_path(number, index)));
+            let data_directories = paths.filter_map(|path| Some(NodeFile::read(&path).ok()?.data_directory));
+            let mut directories = data_directories.chain([directory.clone()]);
+            directories.any(|directory| get_tombstone_path(&directory, marker).is_some_and(|path| path.exists()))
         };
         let is_marked = parse_number(&directory) != Some(generation)
-            || fs::read(directory.join(EXPORT_MARKER_NAME)).is_ok_and(|bytes| bytes == digest.0);
+            || self.read_export_marker().is_ok_and(|marker| marker.starts_with(&digest.0) && !has_tombstone(&marker));
         match (0..generation).rev().filter(|_| !is_marked).find(|&number| has_publisher(number)) {
             Some(number) => Err(ApiError::InvalidRequest(format!(
                 "the export was made before generation {number} had recorded generation {generation}, is not the latest, \
@@ -159,10 +181,34 @@ impl Site {
     pub fn clear_export_digest(&self) -> Result<(), ApiError> {
         let path = self.directory.join(EXPORT_MARKER_NAME);
         if path.exists() {
+            // A standby's host may keep a copy of the marker.
+            write_tombstone(&self.directory, &self.read_export_marker()?)?;
             replace_file(&path, &[], PUBLIC_MODE).map_err(wrap_file_error("write", &path))
         } else {
             Ok(())
         }
+    }
+
+    /// Returns the contents of the export marker, which are empty if it is missing.
+    fn read_export_marker(&self) -> Result<Vec<u8>, ApiError> {
+        let path = self.directory.join(EXPORT_MARKER_NAME);
+        match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            result => result.map_err(wrap_file_error("read", &path)),
+        }
+    }
+}
+
+/// Returns the empty file in `directory` that invalidates the export `marker`, or `None` if that names no export.
+fn get_tombstone_path(directory: &Path, marker: &[u8]) -> Option<PathBuf> {
+    Some(directory.join(format!("stale-export-{:032x}", u128::from_be_bytes(*marker.last_chunk()?))))
+}
+
+fn write_tombstone(directory: &Path, marker: &[u8]) -> Result<(), ApiError> {
+    let Some(path) = get_tombstone_path(directory, marker) else { return Ok(()) };
+    match create_file(&path, &[], PUBLIC_MODE) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        result => result.map_err(wrap_file_error("create", &path)),
     }
 }
 

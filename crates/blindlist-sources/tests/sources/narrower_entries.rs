@@ -1,5 +1,6 @@
 //! `allow` of a host or directory detects the listed entries below it that no feed's file shows.
 
+use std::fs;
 use std::sync::Arc;
 
 use blindlist_feed::ImportMode;
@@ -8,18 +9,29 @@ use blindlist_table::{Change, Metadata, Table};
 
 use crate::harness::{Publisher, Version, create_options, import_text, parse_records};
 
-/// Returns the failure of the search below `urls`, or `none` if it finds nothing.
+/// Returns the result of [`run_search`], which must not depend on `dry_run`.
 fn search_entries(publisher: &Publisher, urls: &[&str]) -> String {
+    let result = run_search(publisher, urls, true);
+    assert_eq!(run_search(publisher, urls, false), result, "dry_run changes the result: urls={urls:?}");
+    result
+}
+
+/// Returns the entries or the failure of the search below `urls`, or `none` if it finds nothing.
+fn run_search(publisher: &Publisher, urls: &[&str], dry_run: bool) -> String {
     let urls: Vec<_> = urls.iter().map(|&url| url.to_owned()).collect();
-    match publisher.watcher.find_narrower_entries(&urls, true) {
+    match publisher.watcher.find_narrower_entries(&urls, dry_run) {
         Ok(entries) if entries.is_empty() => "none".into(),
         Ok(entries) => entries.join(" "),
         Err(failure) => failure.to_string(),
     }
 }
 
-fn has_published_entry(publisher: &Publisher, parent: &str) -> bool {
-    search_entries(publisher, &[parent]).contains("`publish` or the first list has listed entries below")
+/// Asserts that the search below `urls` reports `count` published entries below the expression `parent`.
+#[track_caller]
+fn expect_published_entries(publisher: &Publisher, urls: &[&str], parent: &str, count: usize) {
+    let expected = format!("`publish` or the first list has listed entries below {parent} (count: {count}),");
+    let actual = search_entries(publisher, urls);
+    assert!(actual.contains(&expected), "urls={urls:?} expected={expected:?} actual={actual:?}");
 }
 
 fn restore_version(publisher: &Publisher, version: &Version) {
@@ -51,8 +63,8 @@ fn published_entry_is_found_below_exactly_the_expressions_that_cover_it() {
             publisher.publish_text(contents, create_options(mode)).unwrap();
         }
         publisher.update_feed("feed", "feed.example\n");
-        for parent in ["shop.example", "a.shop.example/x/", "shop.example/x/y/", "lure.example", "192.0.2.1"] {
-            assert!(has_published_entry(&publisher, parent), "mode={mode:?} parent={parent}");
+        for url in ["shop.example", "a.shop.example/x/", "shop.example/x/y/", "lure.example", "192.0.2.1"] {
+            expect_published_entries(&publisher, &[url], &format!("{}/", url.trim_end_matches('/')), 1);
         }
         for parent in ["b.shop.example", "shop.example/z/", "shop.example/y/", "www.lure.example", "bare.example"] {
             assert_eq!(search_entries(&publisher, &[parent]), "none", "mode={mode:?} parent={parent}");
@@ -70,11 +82,22 @@ fn published_entry_is_found_only_while_it_is_listed_and_again_after_a_rollback()
     assert_eq!(search_entries(&publisher, &["shop.example"]), "none");
     let urls = ["shop.example/kit".to_owned()];
     publisher.editor.edit_list(EditContext::default(), move |sources| Ok((sources.disallow_urls(&urls)?, ()))).unwrap();
-    assert!(has_published_entry(&publisher, "shop.example"));
+    expect_published_entries(&publisher, &["shop.example"], "shop.example/", 1);
     publisher.publish_text("other.example\n", create_options(ManualMode::Replace)).unwrap();
     assert_eq!(search_entries(&publisher, &["shop.example"]), "none");
     restore_version(&publisher, &version);
-    assert!(has_published_entry(&publisher, "shop.example"));
+    expect_published_entries(&publisher, &["shop.example"], "shop.example/", 1);
+}
+
+#[test]
+fn error_names_one_parent_and_counts_only_its_remaining_entries() {
+    let publisher = Publisher::new();
+    let contents = "shop.example/a\nshop.example/b\nwww.shop.example\nlure.example/a\nlure.example/b\n";
+    publisher.publish_text(contents, create_options(ManualMode::Replace)).unwrap();
+    expect_published_entries(&publisher, &["shop.example", "bare.example"], "shop.example/", 3);
+    expect_published_entries(&publisher, &["bare.example", "shop.example"], "shop.example/", 3);
+    expect_published_entries(&publisher, &["shop.example", "lure.example"], "lure.example/", 2);
+    expect_published_entries(&publisher, &["shop.example", "shop.example/a"], "shop.example/", 2);
 }
 
 #[test]
@@ -96,7 +119,7 @@ fn search_fails_while_a_rollback_lists_an_entry_that_its_feed_has_withdrawn() {
     publisher.update_feed("feed", "a.example\n");
     restore_version(&publisher, &version);
     assert!(publisher.is_listed("shop.example/kit"));
-    assert!(search_entries(&publisher, &["shop.example"]).contains("a rollback has restored"));
+    assert!(search_entries(&publisher, &["shop.example"]).contains("restored entries that no feed has (count: 1)"));
     publisher.watcher.reset_list(EditContext::default(), SizeOverrides::ALL).unwrap();
     assert_eq!(search_entries(&publisher, &["shop.example"]), "none");
 }
@@ -113,4 +136,32 @@ fn known_issue_307_entry_that_was_sent_as_a_hash_is_found() {
         .edit_list(EditContext::default(), move |sources| sources.publish_manually(changes, &options))
         .unwrap();
     assert!(search_entries(&publisher, &["shop.example"]) != "none", "the entry is not found");
+}
+
+#[test]
+fn reset_ends_a_rollback_that_has_restored_the_only_feed_after_its_removal() {
+    let publisher = Publisher::new();
+    let reset_list = || publisher.watcher.reset_list(EditContext::default(), SizeOverrides::ALL);
+    publisher.publish_text("manual.example\n", create_options(ManualMode::Update)).unwrap();
+    assert!(reset_list().unwrap_err().to_string().contains("no feed has been imported"));
+    publisher.update_feed("feed", "shop.example/kit\na.example\n");
+    let version = publisher.get_version();
+    fs::remove_file(publisher.get_directory().join("feed")).unwrap();
+    publisher.accept_feed("feed");
+    restore_version(&publisher, &version);
+    assert!(search_entries(&publisher, &["shop.example"]).contains("restored entries that no feed has (count: 2)"));
+    reset_list().unwrap();
+    publisher.expect_list("manual.example\n");
+    assert_eq!(search_entries(&publisher, &["shop.example"]), "none");
+}
+
+#[test]
+fn search_imports_a_changed_file_unless_it_is_a_dry_run() {
+    let publisher = Publisher::new();
+    publisher.update_feed("feed", "a.example\n");
+    publisher.write_file("feed", "a.example\nshop.example/kit\n");
+    run_search(&publisher, &["shop.example"], true);
+    assert!(!publisher.is_listed("shop.example/kit"));
+    assert_eq!(run_search(&publisher, &["shop.example"], false), "shop.example/kit");
+    assert!(publisher.is_listed("shop.example/kit"));
 }

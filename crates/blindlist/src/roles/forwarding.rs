@@ -83,6 +83,9 @@ impl RequestForwarder {
             section.map_or(Ok(Outcome::Unchanged), |section| send_request(section, &request, digests, deadline))
         });
         completion.get_or_init(|| ());
+        // The last export lacks this change, which an attempt that has failed may have saved too.
+        let invalidation = successor.invalidate_export();
+        let outcome = outcome.and_then(|outcome| invalidation.map(|()| outcome));
         let generation = self.generation;
         match (result, outcome) {
             (Ok(report), Ok(Outcome::Saved(next_report))) => Ok(merge_reports(report, &next_report)),

@@ -56,12 +56,16 @@ impl RequestForwarder {
     }
 
     /// Records the successor on this host once per `interval`, because an export may not have reached the publisher.
+    /// It also invalidates that export once the successor has data, because a publisher on another host may forward changes.
     pub fn watch_successor(&self, interval: Duration) {
         loop {
-            if let Ok(Some(successor)) = self.find_successor()
-                && let Err(failure) = self.record_successor(&successor, EditContext::default())
-            {
-                tracing::debug!("cannot record generation {}: {failure}", successor.generation);
+            if let Ok(Some(successor)) = self.find_successor() {
+                if let Err(error) = successor.invalidate_export() {
+                    tracing::debug!("cannot invalidate the export for generation {}: {error}", successor.generation);
+                }
+                if let Err(failure) = self.record_successor(&successor, EditContext::default()) {
+                    tracing::debug!("cannot record generation {}: {failure}", successor.generation);
+                }
             }
             std::thread::sleep(interval);
         }

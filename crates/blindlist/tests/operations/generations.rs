@@ -261,6 +261,11 @@ fn seed_needs_an_export_that_has_found_its_site() {
     // The export of a standby leaves its marker on another host.
     rehearsal.run_script("mv publisher/g2/exported .").expect_exit_code(0);
     run_seed("recorded").expect_error("copy its g2/exported here");
-    rehearsal.run_script("mv exported publisher/g2").expect_exit_code(0);
+    rehearsal.run_script("cp exported publisher/g2").expect_exit_code(0);
     run_seed("recorded").expect_exit_code(0);
+    // That host still has the marker, but only a new export of the same list seeds again.
+    rehearsal.run_script("mv exported publisher/g2").expect_exit_code(0);
+    run_seed("recorded").expect_error("precedes an earlier start of that generation");
+    run_export("repeated", "").expect_exit_code(0);
+    run_seed("repeated").expect_exit_code(0);
 }
