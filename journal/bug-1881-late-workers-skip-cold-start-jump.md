@@ -4,8 +4,17 @@
 
 **How it showed.** The workers started 7 s after the stores, which had already saved a queued update. No lookup was answered for 25 s, where a0def54 takes 2 s.
 
-**Cause.** Probably `select_downloads` fetches the patches to the newest live version first, and not the empty one to the jump. No store vouches for the jump's parent, which the worker has.
+**Cause.** No store vouches for the jump's parent, which the worker has. `select_downloads` fetched the newest live version first. A large update also replaces the table, after
+which the stores list no older patch bases, so the jump itself needed a whole table.
 
-**Open.** A worker without a live version could first take one with the roots that it has. That is untried.
+**Fix.** If a store lists a worker's newest version and a live one after a jump, the worker first requests the patches to the oldest such version. The stores keep those while
+the parent is live, and answer only if every step has a diff. The worker tries once, until the download stalls for ten control ticks. No message has changed.
 
-**Test.** The scenario `late_workers_skip_cold_start_jump` is expected to fail.
+**Failed attempt.** Preferring the jump only among the listed patches changed nothing, because of the replaced table.
+
+**Open.** Late workers still wait for the new table if the stores list their version no longer, as when a second update follows the large one, or send nothing for ten control ticks.
+This follows from the code, and was not reproduced.
+
+**Test.** The scenario `late_workers_skip_cold_start_jump`.
+
+**Cost.** A worker that is behind a jump and a later version needs one more request. If the stores lack the patches, its other downloads pause once for ten control ticks.

@@ -1,4 +1,3 @@
-# expected-failure: 1881
 # seconds: 60
 """docs/versions.md "Numbers" (bug 1442): after a cold start, lookups wait for no queued update.
 

@@ -58,6 +58,7 @@ pub(super) struct SliceSet {
     /// It has the lanes whenever it has a target, so that a new version never waits for a whole slice.
     patch_transfer: Transfer,
     slice_transfer: Transfer,
+    requested_jump_patches: Option<ObjectName>,
     load_task: Option<Task<LoadResult>>,
     build_task: Option<Task<BuildResult>>,
     pub maintenance: Maintenance,
@@ -93,6 +94,7 @@ impl SliceSet {
             assignments: Assignments::default(),
             patch_transfer: Transfer::default(),
             slice_transfer: Transfer::default(),
+            requested_jump_patches: None,
             load_task: Some(load_task),
             build_task: None,
             table_mismatch_count: 0,
@@ -187,6 +189,16 @@ impl SliceSet {
         Some(ObjectName::SlicePatches { base: bases.min_by_key(|base| base.number.abs_diff(target.number))?, target })
     }
 
+    /// No store vouches for a version before a jump, so the patches up to the jump precede later updates.
+    ///
+    /// A store keeps them when a later update replaces the table, but no longer lists them. It may also lack them, so
+    /// they are returned only once.
+    fn select_jump_patches(&mut self) -> Option<ObjectName> {
+        let base = self.held.as_slice().last()?.id;
+        let name = ObjectName::SlicePatches { base, target: self.assignments.find_version_after_jump(base)? };
+        (self.requested_jump_patches.replace(name) != Some(name)).then_some(name)
+    }
+
     fn can_download_table(&self, target: VersionId, assigned: &[VersionId]) -> bool {
         self.assignments.has_slices(target) && self.held.has_room_for_table(target, assigned)
     }
@@ -194,10 +206,13 @@ impl SliceSet {
     /// A download that progresses is finished even if its version retires, since it is a base for patches.
     fn select_downloads(&mut self, now: Time, assigned: &[VersionId]) {
         let missing: Vec<_> = assigned.iter().copied().filter(|&id| !self.held.contains(id)).collect();
-        let is_stalled = |transfer: &Transfer| now - transfer.last_progress > self.timeout;
+        let timeout = self.timeout;
+        let is_stalled = |transfer: &Transfer| now - transfer.last_progress > timeout;
         let is_slice_stalled = is_stalled(&self.slice_transfer) || self.slice_transfer.fetcher.get_missing_size() == 0;
         if self.patch_transfer.fetcher.get_name().is_none() || is_stalled(&self.patch_transfer) {
-            self.set_target(now, true, missing.iter().find_map(|&target| self.select_patches(target)));
+            let name =
+                self.select_jump_patches().or_else(|| missing.iter().find_map(|&target| self.select_patches(target)));
+            self.set_target(now, true, name);
         }
         let needs_table =
             |&target: &VersionId| self.select_patches(target).is_none() && self.can_download_table(target, assigned);
