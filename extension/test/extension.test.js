@@ -822,7 +822,8 @@ describe("extension with downloads in several tabs", () => {
       dataAsFrame: `${createFrame({})}.src = ${dataUrl}`,
       crossOriginFrame: createFrame({ src: createUrl("cdn.test", `/?body=${encodeURIComponent(body)}`) }),
       sandboxedFrame: createFrame({ sandbox: "allow-scripts allow-downloads", srcdoc: body }),
-      unreported: `${createLink(dataUrl, `${createFrame({})}.contentDocument`)}.click()`,
+      // The extension wraps only the methods of the link's own document.
+      unreported: `HTMLElement.prototype.click.call(${createLink(dataUrl, `${createFrame({})}.contentDocument`)})`,
     };
   }
 

@@ -8,7 +8,9 @@ import time
 
 from common import IS_CONTROL, Browser, Cluster, PageServer, create_standard_response, run_isolated, wait_until
 
-DOWNLOAD_SCRIPT = "Object.assign(%s.createElement('a'), {href: 'data:text/plain,%s', download: 'report.txt'}).click()"
+# The extension wraps only the methods of the link's own document, so this download has no report.
+DOWNLOAD_SCRIPT = """HTMLElement.prototype.click.call(
+    Object.assign(%s.createElement('a'), {href: 'data:text/plain,%s', download: 'report.txt'}))"""
 
 
 def open_page(browser, url):
