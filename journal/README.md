@@ -463,5 +463,10 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1826: a push ignored another site's damaged statement if its own site had none](bug-1826-push-ignores-damaged-first-statement.md)
 - [Bug 1840: after a mirror's outage of ten minutes, clients requested only the older snapshot](bug-1840-missing-delta-causes-snapshot.md)
 - [Bug 1841: a thread for the prefilter's reads caused false warnings, a hang and slow checks (also 1842 to 1844)](bug-1841-read-thread-warns-of-unlisted-urls.md)
+- [Bug 1860: a listed popup of a sandboxed frame kept the file of its own link](bug-1860-sandboxed-popup-keeps-download.md)
+- [Bug 1861: a listed popup's `blob:` document got no warning if the popup closed itself](bug-1861-closed-popup-document.md)
+- [Bug 1862: "Retry" saves a cancelled download if only an earlier hop of its redirects is listed](bug-1862-retried-redirect-download.md)
+- [Bug 1863: an unlisted page's `blob:` document got the warning of a popup that could not reach it](bug-1863-cleared-opener-popup-warning.md)
+- [Bug 1864: `link.click()` threw in a page that wrapped the inherited method](bug-1864-link-wrapper-recursion.md)
 - [Bug 1880: new rules between histories made intact nodes yield (also 1882 to 1884)](bug-1880-intact-publisher-yields.md)
 - [Bug 1881: after a cold start, late workers wait for a large update](bug-1881-late-workers-skip-cold-start-jump.md)
