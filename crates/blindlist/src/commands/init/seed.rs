@@ -65,6 +65,9 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
         "an export has neither the allowlist nor the state of the feeds; pass --feed-state FILE to `export` and to this \
          command, or --without-feed-state to discard both"
     );
+    let directory = NodeFile::read(&site.get_config_path(NodeId::new_publisher(0)))?.data_directory;
+    // Before the check of the export, since a new one would not help while the directory has data.
+    let _lock = arguments.output.is_none().then(|| lock_empty_directory(&directory)).transpose()?;
     if let Some(path) = &arguments.feed_state {
         contents.metadata_changes =
             read_feed_state(path, summary).with_context(|| format!("cannot use {}", path.display()))?;
@@ -80,7 +83,6 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
     let write_file = |path: &Path| {
         create_file(path, &bytes, PUBLIC_MODE).with_context(|| format!("cannot create {}", path.display()))
     };
-    let directory = NodeFile::read(&site.get_config_path(NodeId::new_publisher(0)))?.data_directory;
     let record_signature = || -> Result<()> {
         site.clear_export_digest()?;
         if is_first_seed {
@@ -93,13 +95,17 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
         record_signature()?;
         return print_line(format_args!("wrote {}", path.display()));
     }
-    // A running publisher would not read the file.
-    let _lock = FileDisk::open(&directory).context("cannot open the publisher's data directory")?;
-    let is_empty = !has_first_version(&directory)?;
-    ensure!(is_empty, "{} already has a seed file or data; a generation has one first version", directory.display());
     print_bytes(&bytes)?;
     record_signature()?;
     write_file(&directory.join(SEED_FILE_NAME))
+}
+
+/// Fails if the publisher's data `directory` has a first version, or if the publisher runs and so would not read one.
+fn lock_empty_directory(directory: &Path) -> Result<FileDisk> {
+    let disk = FileDisk::open(directory).context("cannot open the publisher's data directory")?;
+    let is_empty = !has_first_version(directory)?;
+    ensure!(is_empty, "{} already has a seed file or data; a generation has one first version", directory.display());
+    Ok(disk)
 }
 
 /// Sets `path` to a temporary copy of stdin.
