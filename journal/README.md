@@ -470,3 +470,8 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1864: `link.click()` threw in a page that wrapped the inherited method](bug-1864-link-wrapper-recursion.md)
 - [Bug 1880: new rules between histories made intact nodes yield (also 1882 to 1884)](bug-1880-intact-publisher-yields.md)
 - [Bug 1881: after a cold start, late workers wait for a large update](bug-1881-late-workers-skip-cold-start-jump.md)
+- [Bug 1900: a push missed a revoked machine that the other site names differently (also 1905)](bug-1900-push-misses-host-with-other-name.md)
+- [Bug 1901: a renewal before the push hides a revocation that has missed a key](bug-1901-renewal-hides-missed-revocation.md)
+- [Bug 1902: a next publisher on a full disk did not invalidate the export](bug-1902-full-disk-hides-refill.md)
+- [Bug 1903: Unicode spaces or angle brackets in a remark kept a withdrawn entry listed](bug-1903-space-in-remark-keeps-listing.md)
+- [Bug 1904: a revocation misses a replaced key if two sites give the hosts each other's names](bug-1904-exchanged-names-keep-earlier-key.md)

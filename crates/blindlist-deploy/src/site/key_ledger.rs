@@ -72,10 +72,13 @@ impl Site {
         let (mut file, other_file) = (self.read_ledger_file()?, other.read_ledger_file()?);
         let previous = (file.revoked_keys.len(), file.revocation_serials.clone());
         file.revoked_keys.extend(other_file.revoked_keys);
-        let plan = self.read_plan()?;
+        let (plan, other_plan) = (self.read_plan()?, other.read_plan()?);
         for (node, host) in plan.iter_nodes() {
-            let name = format_host_name(host);
-            if other_file.revocation_serials.get(&name) > file.revocation_serials.get(&name)
+            let aliases = other_plan.group_by_host(|other| other_plan.get_host_ip(other) == plan.get_host_ip(node));
+            // An address that several hosts share identifies none of them.
+            let alias = aliases.keys().copied().filter(|_| aliases.len() == 1);
+            let is_new = |name: String| other_file.revocation_serials.get(&name) > file.revocation_serials.get(&name);
+            if alias.chain([host]).map(format_host_name).any(is_new)
                 && self.get_delegation_file(node).exists()
                 && !file.is_revoked(&self.read_delegated_key(node)?)
             {

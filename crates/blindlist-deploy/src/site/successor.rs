@@ -92,11 +92,12 @@ impl Successor {
         self.write_export_marker(if self.has_data()? { &[] } else { &marker })
     }
 
-    /// Keeps the last export from seeding this generation if that has data, as after a refill from its stores.
+    /// Keeps the last export from seeding this generation if that has data, as after a refill from its stores,
+    /// or `has_saved_change`, which a publisher with a full disk does from memory.
     /// A running publisher may be unable to write to a site, so the tombstone is in the previous one's data directory.
-    pub fn invalidate_export(&self) -> Result<(), ApiError> {
+    pub fn invalidate_export(&self, has_saved_change: bool) -> Result<(), ApiError> {
         let marker = self.site.read_export_marker()?;
-        if marker.is_empty() || !self.has_data()? {
+        if marker.is_empty() || !(has_saved_change || self.has_data()?) {
             return Ok(());
         }
         write_tombstone(&NodeFile::read(&self.previous_path)?.data_directory, &marker)

@@ -84,7 +84,7 @@ impl RequestForwarder {
         });
         completion.get_or_init(|| ());
         // The last export lacks this change, which an attempt that has failed may have saved too.
-        let invalidation = successor.invalidate_export();
+        let invalidation = successor.invalidate_export(matches!(outcome, Ok(Outcome::Saved(_))));
         let outcome = outcome.and_then(|outcome| invalidation.map(|()| outcome));
         let generation = self.generation;
         match (result, outcome) {

@@ -60,7 +60,7 @@ impl RequestForwarder {
     pub fn watch_successor(&self, interval: Duration) {
         loop {
             if let Ok(Some(successor)) = self.find_successor() {
-                if let Err(error) = successor.invalidate_export() {
+                if let Err(error) = successor.invalidate_export(false) {
                     tracing::debug!("cannot invalidate the export for generation {}: {error}", successor.generation);
                 }
                 if let Err(failure) = self.record_successor(&successor, EditContext::default()) {

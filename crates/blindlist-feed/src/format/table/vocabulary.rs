@@ -300,12 +300,10 @@ fn is_negated_threat_name(remark: &str) -> bool {
 /// Returns whether `remark` may contradict its withdrawal, as `(no)`, `(not accepted)` or `(phishing again)` does.
 fn has_denial(remark: &str) -> bool {
     let remark = remark.to_ascii_lowercase().replace("false positive", "fp").replace("false alarm", "fp");
-    // Only these characters can join the words of one clause, and a hyphen only without a space.
-    let is_separator = |character: char| {
-        !character.is_alphanumeric() && !" \t\u{a0}-\u{2010}\u{2011}_/&+.#%*`'‘’\"“”„«»".contains(character)
-    };
+    let is_separator =
+        |character| matches!(character, '!' | '?' | '…' | '\u{2012}'..='\u{2015}' | '\u{2190}'..='\u{21ff}');
     let remark =
-        ["--", " -", "- "].iter().fold(remark.replace(is_separator, ","), |text, dash| text.replace(dash, ","));
+        ["--", "->", "=>", " > "].iter().fold(remark.replace(is_separator, ","), |text, dash| text.replace(dash, ","));
     let clauses = list_clauses(&remark);
     let is_false = |word: &str| parse_flag(word) == Some(false);
     let continues_negation =
