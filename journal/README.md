@@ -475,3 +475,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1902: a next publisher on a full disk did not invalidate the export](bug-1902-full-disk-hides-refill.md)
 - [Bug 1903: Unicode spaces or angle brackets in a remark kept a withdrawn entry listed](bug-1903-space-in-remark-keeps-listing.md)
 - [Bug 1904: a revocation misses a replaced key if two sites give the hosts each other's names](bug-1904-exchanged-names-keep-earlier-key.md)
+- [Bug 1920: a window that a `blob:` document opens has no opener for the extension (also 1921)](bug-1920-blob-opener-window.md)
+- [Bug 1922: some links of a listed sandboxed popup keep their file](bug-1922-sandboxed-link-keeps-download.md)
+- [Bug 1923: the document of a listed popup that has closed keeps its download](bug-1923-closed-popup-document-keeps-download.md)
+- [Bug 1924: a listed popup that clears its opener's name loads a document there without a warning](bug-1924-cleared-name-document.md)

@@ -8,6 +8,8 @@
 
 **Fix.** The characters that join words are named instead, and all others end a clause.
 
+[Bug 1903](bug-1903-space-in-remark-keeps-listing.md) has narrowed that to a list of separators.
+
 **Tests.** The scenario `threat_after_double_hyphen_cancels_row`, and further cases of `withdrawal_with_a_remark_is_certain_only_with_a_reference`.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [bug 1624](bug-1624-threat-after-punctuation.md) ended a clause at those characters.
 
-**Fix.** Marks of quotation and emphasis, `%` and the Unicode hyphens stay within a clause.
+**Fix.** Marks of quotation and emphasis, `%` and the Unicode hyphens stay within a clause. [Bug 1903](bug-1903-space-in-remark-keeps-listing.md) has generalized that.
 
 **Test.** The scenario `punctuation_in_remark_keeps_listing`.
 

@@ -12,7 +12,7 @@ the parent is live, and answer only if every step has a diff. The worker tries o
 
 **Failed attempt.** Preferring the jump only among the listed patches changed nothing, because of the replaced table.
 
-**Open.** Late workers still wait for the new table if the stores list their version no longer, as when a second update follows the large one, or send nothing for ten control ticks.
+**Open.** Late workers still wait for the new table if the stores list their version no longer, as when a second update follows the large one, or send nothing for ten control ticks. With that second update a tester measured 22 s, and 1 s with a0def54. A small update just before the restart has the same effect, in a0def54 too. The scenario `second_update_hides_cold_start_jump` is expected to fail.
 This follows from the code, and was not reproduced.
 
 **Test.** The scenario `late_workers_skip_cold_start_jump`.

@@ -43,8 +43,11 @@ Each tester ran the real programs as separate processes. The finds have their ow
 | Fixes of 409, 1242 and 1627 | 3808d54 | 1840 to 1845 | About 203,000 concurrent checks |
 | Fixes of the extension | f70a54b | 1860 to 1864 | No innocent file was deleted in 9 cases. It only read the fixes of 1620 to 1622 and 1625. |
 | Fixes of 104, 117, 1300, 1442, 1443 and 1600, with a checked record of requests | 9a3eb3d | 1880 to 1884 | Every rule in 191,449 checks at the 30 s tick; 92 episodes of store faults |
+| Fixes of 1800, 1803, 1821 to 1825 and 1840, for 20 minutes | dafbb20 | 1900 to 1905 | Every procedure of the keys. It only read the fixes of 1802, 1820 and 1826. |
+| Fixes of 1860 to 1863, for 20 minutes | de3a977 | 1920 to 1924 | No false warning in 7 cases. It only read the fixes of 1620 to 1622, 1625 and 1864. |
+| The fix of 1881, for 20 minutes | d9fab14 | None | 843 answers in 25 rounds of faults |
 
-The fixes of bugs from 1800 on have had no new tester. The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test.
+The fixes of 1900, 1902, 1903 and 1905 have had no new tester. The fixes of 406 to 409, 510 to 512, 515, 761 and 763 were read by a new tester, but got no targeted test.
 
 ## Leads
 
@@ -58,10 +61,12 @@ The fixes of bugs from 1800 on have had no new tester. The fixes of 406 to 409, 
 - Seen by testers of b996226 and later: `too_many_lookups` after repeated cold starts, perhaps because a jump resets `filter_expiry`; 26 of 27,632 late ticks on a stream in `small`;
   with wrong clocks, two intact stores once yielded to complete old disks and their publisher; six stores from before a jump that the backup includes wait beside an intact publisher;
   a simulated pool lost 18 of 8,389 slots when workers paused at the shortest reply timeout.
-- Only read there: a truncated `site.toml` of another generation is skipped silently; since the fix of bug 104, every restore from a first seed file falls under bug 785; `export` marks an unseeded `g2` while changes go to `g3`.
+- Seen once: a stale report of a synthetic click got an unlisted file with that URL deleted.
+- Only read there: with only removed feeds, the `feeds reset` that `allow` suggests also removes the first list; an unreadable `g2/exported` may fail every forwarded change;
+  a truncated `site.toml` of another generation is skipped silently; since the fix of bug 104, every restore from a first seed file falls under bug 785; `export` marks an unseeded `g2` while changes go to `g3`.
 - Not tried: systemd may create `/var/lib/blindlist/g1` as root; `allow` ignores a failed poll; prefilter ranges before a jump never merge;
   `safe: no (phishing)` may refuse a feed; a stream once sent three 50 ms ticks together; "Save page" may report another size than its file has; the Safe Browsing endpoint once closed a connection on saturated CPUs.
-- Untested: the hourly rekey, an operator that forges protocol messages, and real systemd and SSH.
+- Untested: an operator that forges protocol messages, and real systemd and SSH.
 
 Once, three scenarios of the stores timed out in `publish` together, on a saturated machine that was also compiling. All three ended within 4 ms of each other, which suggests a stalled disk.
 The traffic audit once missed its faults in the same way, beside four builds: no version was saved for 49 s. CI now flushes its build output before the real-time checks.
@@ -94,6 +99,12 @@ The 130 scripts that showed the bugs of a0def54 ran once, unchanged, on a debug 
 | 7,000 from 11,000,000 | 32b96ed with the fix of 609 | Two of bug 610 |
 | 8,000 from 13,000,000 | 3261d0c | One of bug 612 |
 | 6,000 from 17,000,000 | b996226 | None |
+
+## The hourly rekey
+
+200 clients of b996226 ran for 75 minutes in `fleet` at the 30 s tick, on two CPUs: 17,785 checks, none wrong or refused. No slot was missed between minutes 40 and 65.
+215 of 29,558 slots were missed at other times, when other clusters shared those CPUs and the load generator was up to 1 s late.
+That is the delay of the rolling restart above, which suggests that real-time threads starved the generator there, rather than steal time.
 
 ## Two cores
 
