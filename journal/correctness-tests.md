@@ -79,6 +79,8 @@ In one run beside other builds, at a load average of up to 120 on 32 CPUs, `.ci/
 Each then passed three times, the second on CPUs of its own and with the same figures as 865e882.
 `download_in_new_tab_has_no_warning` once failed in its harness, which removed a file that the extension had just deleted. That scenario now only lists the files.
 `every_slot_is_on_time_while_all_nodes_of_an_operator_restart` once missed 161 of 3,379 slots, all within 20 s in which the load generator's own links were up to 979 ms late. Steal time is suspected, but was not recorded. Its limits are unchanged.
+`late_survivor_stops_restore --publisher` once left its publisher without a status, and `new_links_abandon_prefilter_version` passed where it should fail. They took two and four times their usual time, while the `operations` tests ran on the same CPUs.
+They then gave their expected results in 5 of 5 and 2 of 2 runs, unchanged. The publisher's log was not kept, so a real race is not excluded.
 
 ## The testers' original scripts
 
