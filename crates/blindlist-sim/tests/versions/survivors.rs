@@ -229,9 +229,14 @@ fn old_disk_yields_to_an_interrupted_restore() {
 }
 
 #[test]
-#[should_panic(expected = "timeout before")]
+#[should_panic(expected = "timeout before a version is saved")]
 fn known_issue_1443_old_disk_with_its_own_jump_yields_to_an_interrupted_restore() {
     interrupt_restore(true, &[SURVIVOR]);
+}
+
+#[test]
+#[should_panic(expected = "timeout before a version is saved")]
+fn known_issue_1443_old_disk_of_each_operator_yields_to_an_interrupted_restore() {
     interrupt_restore(true, &[A[2], SURVIVOR]);
 }
 
