@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# expected-failure: 1803
 # COM5 (rest of bug 1803): generation 2 has every change that generation 1 has confirmed, or `init seed` refuses the export.
 # Trigger: that of bug 1803, but the publisher of generation 1 loses its disk, and so the tombstone, before `init seed`.
 # Control: that publisher only restarts.

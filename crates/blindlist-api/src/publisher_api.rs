@@ -132,7 +132,8 @@ pub enum Command {
         #[serde(skip_serializing_if = "Option::is_none")]
         size_overrides: Option<SizeOverrides>,
     },
-    /// Saves that the next generation on this host must get every change. Completes with `null`.
+    /// Saves that the next generation on this host must get every change. Completes with the export token, a number
+    /// that changes with each forwarded change and each start of the publisher.
     StartForwarding,
     /// Undoes that for a generation whose site has been removed.
     EndForwarding { dry_run: bool },

@@ -6,6 +6,7 @@
 mod addresses;
 mod configure;
 mod creation;
+mod export_token;
 mod host_selection;
 mod inventory;
 mod key_forwarding;
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::addresses::SitePlan;
 pub use self::creation::SiteOptions;
+pub use self::export_token::{has_export_token, start_forwarding};
 pub use self::key_statements::Revocation;
 pub use self::node_keys::KeyMode;
 pub use self::receiver::receive_request;

@@ -13,12 +13,13 @@ use blindlist_protocol::{Digest, MAX_PUBLISHERS, NodeId, Replication};
 use blindlist_runtime::{FileDisk, OsRandom, Random};
 use blindlist_server::{SEED_FILE_NAME, list_version_files};
 
-use super::Site;
+use super::{Site, has_export_token};
 use crate::config::{NodeFile, PublisherSection, read_toml};
 use crate::durable_file::{PUBLIC_MODE, create_file, replace_file};
 use crate::reports::{RoleReport, StatusReport};
 
-/// It is empty, or has the digest of the latest export and then a nonce, which distinguishes exports of the same list.
+/// It is empty, or has the digest of the latest export, its export token if it has one, and a nonce, which distinguishes
+/// exports of the same list.
 const EXPORT_MARKER_NAME: &str = "exported";
 const NONCE_SIZE: usize = size_of::<u128>();
 
@@ -83,12 +84,12 @@ impl Successor {
         if self.get_export_marker().exists() { Ok(()) } else { self.write_export_marker(&[]) }
     }
 
-    /// Records the `digest` of an export that has followed [`mark_export`](Self::mark_export).
+    /// Records the `digest` and `token` of an export that has followed [`mark_export`](Self::mark_export).
     /// A generation that has data can confirm changes which the export lacks, so it gets no digest.
-    pub fn record_export_digest(&self, digest: Digest) -> Result<(), ApiError> {
+    pub fn record_export_digest(&self, digest: Digest, token: Option<u64>) -> Result<(), ApiError> {
         let mut nonce = [0; NONCE_SIZE];
         OsRandom.fill_bytes(&mut nonce);
-        let marker = [&digest.0[..], &nonce].concat();
+        let marker = [&digest.0[..], token.map(u64::to_be_bytes).as_slice().as_flattened(), &nonce].concat();
         self.write_export_marker(if self.has_data()? { &[] } else { &marker })
     }
 
@@ -158,24 +159,36 @@ impl Site {
             Site::new(&directory.with_file_name(format!("g{number}"))).get_config_path(NodeId::new_publisher(index))
         };
         let has_publisher = |number| get_config_path(number, 0).exists();
+        let nodes = (0..generation).rev().flat_map(|number| (0..MAX_PUBLISHERS).map(move |index| (number, index)));
+        let paths = Vec::from_iter(nodes.map(|(number, index)| get_config_path(number, index)));
         let has_tombstone = |marker: &[u8]| {
-            let paths =
-                (0..generation).flat_map(|number| (0..MAX_PUBLISHERS).map(move |index| get_config_path(number, index)));
-            let data_directories = paths.filter_map(|path| Some(NodeFile::read(&path).ok()?.data_directory));
+            let data_directories = paths.iter().filter_map(|path| Some(NodeFile::read(path).ok()?.data_directory));
             let mut directories = data_directories.chain([directory.clone()]);
             directories.any(|directory| get_tombstone_path(&directory, marker).is_some_and(|path| path.exists()))
         };
-        let is_marked = parse_number(&directory) != Some(generation)
-            || self.read_export_marker().is_ok_and(|marker| marker.starts_with(&digest.0) && !has_tombstone(&marker));
-        match (0..generation).rev().filter(|_| !is_marked).find(|&number| has_publisher(number)) {
-            Some(number) => Err(ApiError::InvalidRequest(format!(
+        let previous_number = (0..generation).rev().find(|&number| has_publisher(number));
+        let Some(number) = previous_number.filter(|_| parse_number(&directory) == Some(generation)) else {
+            return Ok(());
+        };
+        let marker = self.read_export_marker().unwrap_or_default();
+        if !marker.starts_with(&digest.0) || has_tombstone(&marker) {
+            return Err(ApiError::InvalidRequest(format!(
                 "the export was made before generation {number} had recorded generation {generation}, is not the latest, \
                  or precedes an earlier start of that generation, so it may lack changes that were confirmed since; \
                  repeat `export --feed-state` on the host of the leading publisher, and if that is a standby, copy its \
                  g{generation}/{EXPORT_MARKER_NAME} here"
-            ))),
-            None => Ok(()),
+            )));
         }
+        // Only a generation that has had a seed can have confirmed a change, whose tombstone may be lost or on another host.
+        let token = get_export_token(&marker).filter(|_| !self.is_new_generation());
+        if token.is_some_and(|token| !paths.iter().any(|path| has_export_token(path, token))) {
+            return Err(ApiError::InvalidRequest(format!(
+                "generation {generation} may have run before, and no publisher on this host confirms that it has led \
+                 since the export without forwarding a change; start publisher-0 of generation {number} if it is \
+                 stopped, and repeat `export --feed-state` with its --config"
+            )));
+        }
+        Ok(())
     }
 
     /// Keeps the last export from seeding this site again. Once it has a seed, changes can be confirmed that the export lacks.
@@ -198,6 +211,11 @@ impl Site {
             result => result.map_err(wrap_file_error("read", &path)),
         }
     }
+}
+
+fn get_export_token(marker: &[u8]) -> Option<u64> {
+    let (token, _) = marker.get(size_of::<Digest>()..)?.split_last_chunk::<NONCE_SIZE>()?;
+    Some(u64::from_be_bytes(token.try_into().ok()?))
 }
 
 /// Returns the empty file in `directory` that invalidates the export `marker`, or `None` if that names no export.

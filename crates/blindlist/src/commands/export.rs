@@ -5,14 +5,12 @@ use std::fs::{self, File};
 use std::io::{BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use blindlist_api::local_socket::write_message;
-use blindlist_api::publisher_api::{Command, send_command};
 use blindlist_deploy::config::{NodeFile, read_toml};
 use blindlist_deploy::durable_file::{PUBLIC_MODE, replace_file};
-use blindlist_deploy::site::Successor;
+use blindlist_deploy::site::{Successor, has_export_token, start_forwarding};
 use blindlist_deploy::{StoreDirectories, confirm_newest_version};
 use blindlist_protocol::{Operator, Trust};
 use blindlist_runtime::read_clock;
@@ -84,28 +82,25 @@ pub struct ExportLine<'a> {
 /// The start of a seed file of any format version.
 const SEED_FILE_PREFIX: &[u8] = b"blindlist seed ";
 
-/// The longest wait for the version that names the next generation.
-const FORWARDING_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// Makes the publisher of `config_path` save that the next generation exists, so that this outlasts its host.
-fn start_forwarding(config_path: &Path) -> Result<()> {
-    let Some(section) = NodeFile::read(config_path)?.publisher else { return Ok(()) };
-    send_command(&section.api_socket, &Command::StartForwarding, FORWARDING_TIMEOUT)
-        .context("the publisher has not recorded the next generation")
-}
-
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let stores = arguments.stores.open_stores()?;
     let config_path = arguments.stores.config.as_ref().filter(|_| arguments.feed_state.is_some());
     let successor =
         config_path.map(|path| Successor::find(path, stores.trust.generation().number)).transpose()?.flatten();
+    let mut token = None;
     if let (Some(path), Some(successor)) = (config_path, &successor) {
         successor.mark_export()?;
-        match start_forwarding(path) {
+        match start_forwarding(path).context("the publisher has not recorded the next generation") {
             // A generation that can save no version must stay exportable. Its publisher records the marker later.
             Err(error) if arguments.version.is_some() => print_progress(format_args!("warning: {error:#}")),
-            result => result.context("the export could lack later changes; repeat it, or pass --version")?,
+            result => token = result.context("the export could lack later changes; repeat it, or pass --version")?,
         }
+        token = match arguments.version {
+            // A store cannot show that its export is still current, so that gets a token which no publisher has.
+            None => Some(token.unwrap_or_default()),
+            // `init seed` would not get the token from a publisher whose version the stores cannot confirm.
+            Some(_) => token.filter(|&token| has_export_token(path, token)),
+        };
     }
     let number = match (arguments.version, &arguments.stores.config) {
         (None, Some(path)) => Some(confirm_newest_version(&NodeFile::read(path)?, &stores)?),
@@ -124,7 +119,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
                 let digest =
                     write_feed_state(path, &contents).with_context(|| format!("cannot write {}", path.display()))?;
                 if let Some(successor) = &successor {
-                    successor.record_export_digest(digest)?;
+                    successor.record_export_digest(digest, token)?;
                 }
             }
             print_records(&contents.table)?;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use blindlist_api::ApiError;
 use blindlist_api::publisher_api::{AllowResult, Command, PublishOptions, Request, send_command, send_publication};
 use blindlist_deploy::config::PublisherSection;
-use blindlist_runtime::lock;
+use blindlist_runtime::{OsRandom, Random, lock};
 use blindlist_sources::{EditContext, Failure, FeedDigests, FeedWatcher, ListEditor, RollbackState};
 use blindlist_table::Change;
 use serde::Deserialize;
@@ -23,6 +23,8 @@ pub(super) struct RequestForwarder {
     /// Set once the last applied request has been forwarded. Locked while this generation applies a request,
     /// but never while the next one does.
     pub last_request: Mutex<Option<Arc<OnceLock<()>>>>,
+    /// A random number that is drawn again before a forwarded change is confirmed. `init seed` compares it.
+    pub export_token: Mutex<u64>,
 }
 
 impl RequestForwarder {
@@ -83,6 +85,9 @@ impl RequestForwarder {
             section.map_or(Ok(Outcome::Unchanged), |section| send_request(section, &request, digests, deadline))
         });
         completion.get_or_init(|| ());
+        if outcome.is_ok() {
+            *lock(&self.export_token) = OsRandom.next_u64();
+        }
         // The last export lacks this change, which an attempt that has failed may have saved too.
         let invalidation = successor.invalidate_export(matches!(outcome, Ok(Outcome::Saved(_))));
         let outcome = outcome.and_then(|outcome| invalidation.map(|()| outcome));

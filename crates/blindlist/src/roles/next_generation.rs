@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use blindlist_api::ApiError;
 use blindlist_deploy::site::Successor;
+use blindlist_runtime::lock;
 use blindlist_sources::{EditContext, Failure, PublishReport, Sources};
 
 use super::forwarding::RequestForwarder;
@@ -71,12 +72,12 @@ impl RequestForwarder {
         }
     }
 
-    /// Succeeds once the saved version names the successor on this host.
-    pub fn start_forwarding(&self, context: EditContext) -> Result<(), Failure> {
+    /// Returns the export token once the saved version names the successor on this host.
+    pub fn start_forwarding(&self, context: EditContext) -> Result<u64, Failure> {
         let successor = self.find_successor()?.ok_or(Failure::Refused("it finds no next generation".into()))?;
         self.record_successor(&successor, context)?;
         match self.get_next_generation()? {
-            Some(number) if number == successor.generation => Ok(()),
+            Some(number) if number == successor.generation => Ok(*lock(&self.export_token)),
             Some(number) => Err(Failure::Refused(format!("it forwards changes to {}", describe_missing_site(number)))),
             None => Err(Failure::Refused(format!("generation {} has no export", successor.generation))),
         }

@@ -9,7 +9,9 @@ use blindlist_deploy::config::NodeFile;
 use blindlist_deploy::reports::RoleReport;
 use blindlist_feed::{ImportMode, ImportOptions};
 use blindlist_protocol::{FileId, NodeConfig, NodeSecret, Role};
-use blindlist_runtime::{FileDisk, Now, Priority, ThreadExecutor, lock, lower_thread_priority, read_clock};
+use blindlist_runtime::{
+    FileDisk, Now, OsRandom, Priority, Random, ThreadExecutor, lock, lower_thread_priority, read_clock,
+};
 use blindlist_server::{KeyStatus, Publisher, PublisherStatus};
 use blindlist_sources::{FeedDirectory, FeedWatcher, ListEditor, list_exempt_hashes};
 
@@ -84,6 +86,7 @@ pub fn run_publisher(arguments: NodeArguments) -> Result<()> {
         editor: editor.clone(),
         watcher: Arc::clone(&watcher),
         last_request: Mutex::default(),
+        export_token: Mutex::new(OsRandom.next_u64()),
     });
     let polled_forwarder = Arc::clone(&forwarder);
     spawn_thread("successor-watcher", move || polled_forwarder.watch_successor(interval))?;

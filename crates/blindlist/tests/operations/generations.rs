@@ -232,6 +232,37 @@ fn export_is_refused_if_the_host_of_a_standby_lacks_the_next_generation() {
 }
 
 #[test]
+fn second_seed_refuses_an_export_whose_tombstone_is_on_another_host() {
+    let rehearsal = start_generations([2, 1]);
+    let run_export = "site=g2 erase_data publisher; run_command g1 export --feed-state feed-state >export.jsonl";
+    let run_seed = "blindlist init seed --dir publisher/g2 --export export.jsonl --feed-state feed-state >/dev/null";
+    let start_publisher = |site: &str, node: &str| {
+        let script = format!("site={site}; stop_nodes publisher; start_nodes publisher {node}");
+        run_script(&rehearsal, &script).expect_exit_code(0);
+        wait_until("the publisher leads", || {
+            rehearsal.get_reports(&format!("publisher/{site}")).values().any(|report| report.health.is_ready)
+        });
+    };
+    // The publisher of the export forwards the change, and then a standby does.
+    for (index, node) in ["publisher-0", "publisher-1"].into_iter().enumerate() {
+        run_script(&rehearsal, run_export).expect_exit_code(0);
+        start_publisher("g2", "publisher-0");
+        if node != "publisher-0" {
+            start_publisher("g1", node);
+        }
+        let script = format!(
+            "publisher={node} run_command g1 allow listed-{index}.example; site=g2 erase_data publisher
+            find publisher/data/g1 -name 'stale-export-*' -delete"
+        );
+        run_script(&rehearsal, &script).expect_exit_code(0);
+        run_script(&rehearsal, run_seed).expect_error("no publisher on this host confirms");
+    }
+    start_publisher("g1", "publisher-0");
+    run_script(&rehearsal, run_seed).expect_error("no publisher on this host confirms");
+    run_script(&rehearsal, &format!("{run_export}; {run_seed}")).expect_exit_code(0);
+}
+
+#[test]
 fn seed_needs_an_export_that_has_found_its_site() {
     let rehearsal = Rehearsal::new("");
     let start_servers = ["Create the sites", "Sign the first version", "Start the servers"].map(get_commands).concat();
