@@ -23,8 +23,8 @@ its own restore may be about to jump.
 
 **Cost.** The subdirectory takes space until it is removed.
 
-**Open.** If both histories have jumped since the backup, only the clocks order them. Old disks must then still be erased if they form a quorum and wrong
-clocks gave them the higher numbers, or if they form both quorums and no publisher leads. After a second restore with other clocks, the nodes of the live
+**Open.** If both histories have jumped since the backup, only the clocks order them. Old disks must then still be erased if they form a quorum, and wrong
+clocks gave them the higher numbers or no publisher leads ([bug 2000](bug-2000-intact-stores-yield-to-old-disks.md)). After a second restore with other clocks, the nodes of the live
 history hold the same files and see the same reports, and must not yield
 (`known_issue_785_abandoned_quorums_of_both_operators_refill_without_a_leader`).
 

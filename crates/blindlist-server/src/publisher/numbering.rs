@@ -41,7 +41,9 @@ impl Publisher {
         }
         let mut clocks: Vec<_> = peers.iter_clocks(now).chain([now.unix_seconds]).collect();
         clocks.sort_unstable();
-        let unix_seconds = clocks[clocks.len() / 2].min(self.secret.delegation.get_unverified().not_after);
+        // One operator may have half of the clocks, so the publisher's own decides between the two medians.
+        let median = now.unix_seconds.clamp(clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
+        let unix_seconds = median.min(self.secret.delegation.get_unverified().not_after);
         Some(generation.select_restore_number(highest_number, saved.issue_time, unix_seconds))
     }
 

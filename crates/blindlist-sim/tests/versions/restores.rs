@@ -542,3 +542,61 @@ fn known_issue_785_abandoned_quorums_of_both_operators_refill_without_a_leader()
     cluster.restart_hosts(&REPLICAS);
     publish_with_supervisor(&mut cluster, "a version is saved");
 }
+
+/// Returns the disks of `hosts` from a history that has jumped since a backup, with clocks that were
+/// `offset_seconds` ahead, and the number of a publication after the restore of that backup.
+fn restore_after_jump(cluster: &mut Cluster, offset_seconds: i64, hosts: &[HostId]) -> (Vec<(HostId, DiskImage)>, u64) {
+    let backup = cluster.export_backup();
+    cluster.set_clock_offsets(&REPLICAS, offset_seconds);
+    cluster.restart_hosts(&REPLICAS);
+    cluster.publish_versions(3);
+    let images = Vec::from_iter(hosts.iter().map(|&host| (host, cluster.copy_current_disk(host))));
+    cluster.set_clock_offsets(&REPLICAS, 0);
+    let restored_number = cluster.restore_backup(&backup, &REPLICAS);
+    cluster.run_for(SECOND);
+    (images, restored_number)
+}
+
+#[test]
+fn intact_stores_keep_their_history_beside_old_disks_with_higher_numbers() {
+    let cases = [&[B[0], B[1], B[2], PUBLISHER][..], &[A[2], B[0], B[1]], &[A[2], B[0], B[1], B[2], PUBLISHER]];
+    for (seed, hosts) in (60..).zip(cases) {
+        let mut cluster = start_cluster(3600, seed);
+        let (images, restored_number) = restore_after_jump(&mut cluster, CLOCK_ERROR_SECONDS, hosts);
+        images.iter().for_each(|(host, image)| cluster.start_with_disk(*host, image));
+        cluster.restart_hosts(&REPLICAS);
+        cluster.run_for(20 * SECOND);
+        assert_eq!(A[..2].iter().find_map(|&host| cluster.world.get_exit_reason(host)), None, "seed={seed}");
+        cluster.wipe_hosts(hosts);
+        let number = publish_with_supervisor(&mut cluster, &format!("a version is saved with seed={seed}"));
+        assert_eq!(cluster.get_number_before_jump(number), restored_number, "seed={seed}");
+    }
+}
+
+/// These disks hear the same reports as the intact stores of the previous test.
+#[test]
+#[should_panic(expected = "timeout before a version is saved")]
+fn known_issue_785_abandoned_quorum_of_one_operator_refills_without_a_leader() {
+    let mut cluster = start_cluster(3600, 63);
+    let (images, _) = restore_after_jump(&mut cluster, 0, &A[..2]);
+    images.iter().for_each(|(host, image)| cluster.start_with_disk(*host, image));
+    cluster.restart_hosts(&REPLICAS);
+    publish_with_supervisor(&mut cluster, "a version is saved");
+}
+
+#[test]
+fn clocks_of_one_operator_decide_no_jump_while_a_store_of_the_other_is_down() {
+    for (seed, offset_seconds) in (64..).zip([CLOCK_ERROR_SECONDS, -CLOCK_ERROR_SECONDS]) {
+        let mut cluster = start_cluster(3600, seed);
+        cluster.publish_versions(1);
+        cluster.crash_hosts(&REPLICAS);
+        cluster.set_clock_offsets(&B, offset_seconds);
+        cluster.start_hosts(&STORES);
+        cluster.run_for(5 * SECOND);
+        cluster.crash_hosts(&[A[2]]);
+        cluster.start_hosts(&[PUBLISHER]);
+        let number = cluster.publish_versions(1);
+        let expected = cluster.trust.generation().get_clock_number(cluster.world.read_clock(PUBLISHER).unix_seconds);
+        assert!(number.abs_diff(expected) < 1000 * MIN_RESTORE_DISTANCE, "number={number} expected={expected}");
+    }
+}

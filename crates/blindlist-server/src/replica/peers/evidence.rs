@@ -102,10 +102,9 @@ impl Peers {
     /// Returns whether peers of two parties have a history that was restored after the version `saved`, while no peer
     /// that shares this one is live.
     ///
-    /// They must include a quorum or the leader, so that this history cannot continue. Otherwise wrong clocks may have
-    /// given them their numbers, and this history jumps above those. No clock takes part if only their history has
-    /// jumped since the two parted, because every restore jumps. That counts if this node has lost no data
-    /// (`is_intact`), since otherwise its own restore may be about to jump.
+    /// Wrong clocks may have given them their numbers. So they must include the leader, or a quorum if this node has
+    /// lost data. No clock takes part if only their history has jumped since the two parted, because every restore
+    /// jumps. That counts if this node has lost no data (`is_intact`), since otherwise its own restore may be about to jump.
     pub fn has_later_history(&self, saved: u64, is_intact: bool, now: Now) -> bool {
         let later = self.iter_conflicting_peers(get_restore_prefix(saved) + 1, now);
         // A certificate counts even from a store that has restarted before it could mark its disk as complete.
@@ -114,7 +113,7 @@ impl Peers {
             peer.node.role == Role::Publisher || peer.has_continuity(Continuity::Stored) || has_proof(peer)
         });
         let mut shared = self.iter_responsive_peers(now).filter(|peer| peer.process.lineage == Lineage::Shared);
-        let is_blocking = count_quorums(later.clone()) > 0 || later.clone().any(Peer::is_leader);
+        let is_blocking = !is_intact && count_quorums(later.clone()) > 0 || later.clone().any(Peer::is_leader);
         has_two_parties(later.filter(|peer| is_blocking || has_proof(peer)))
             && !shared.any(|peer| peer.has_continuity(Continuity::Live))
     }

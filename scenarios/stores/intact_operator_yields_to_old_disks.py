@@ -1,0 +1,86 @@
+# seconds: 40
+"""DUR2: no saved version is lost if a correct operator has at most one old or empty disk.
+
+During a cold start a-store-2 is down and the clocks of operator b are an hour ahead, so the number jumps by those clocks.
+All nodes are later restored from an earlier backup with correct clocks, and a record is confirmed. Then operator b and the
+publisher return to their disks from before the restore, and all nodes restart. Operator a keeps all three disks.
+With --control the clocks are correct.
+"""
+
+import shutil
+import time
+from pathlib import Path
+
+from common import IS_CONTROL, STORES, Cluster, log_message, run_checked, run_test, wait_until
+
+PUBLISHER_NAME = "publisher-0"
+REPLICAS = [*STORES, PUBLISHER_NAME]
+INTACT_NAMES, REVERTED_NAMES = REPLICAS[:3], REPLICAS[3:]
+
+
+def run_scenario(root: Path) -> str | None:
+    cluster = Cluster(root, ["generation.min_version_interval_ms=100"])
+
+    def stop_replicas() -> None:
+        wait_until(lambda: len(set(map(cluster.get_version, REPLICAS))) == 1, 20, "a node lags")
+        time.sleep(1.5)
+        for name in REPLICAS:
+            cluster.stop_node(name)
+
+    cluster.start_with_list(REPLICAS)
+    run_checked("export", "--config", cluster.get_config(PUBLISHER_NAME), "--seed-file", root / "backup")
+    stop_replicas()
+
+    for name in STORES[3:]:
+        cluster.set_clock_offset(name, 0 if IS_CONTROL else 3600)
+    # a-store-2 answers its siblings, which then vote, and is down when the publisher starts.
+    cluster.start_nodes(STORES)
+    wait_until(
+        lambda: all((cluster.get_status(name) or {}).get("details", {}).get("is_voter") for name in STORES),
+        20,
+        "a store does not vote",
+    )
+    cluster.stop_node("a-store-2")
+    time.sleep(2)
+    cluster.start_node(PUBLISHER_NAME)
+    cluster.wait_until_ready()
+    cluster.start_node("a-store-2")
+    stop_replicas()
+    cluster.environments.clear()
+    for name in REVERTED_NAMES:
+        shutil.copytree(cluster.get_data_directory(name), root / name, ignore=shutil.ignore_patterns("*.sock"))
+
+    for name in REPLICAS:
+        cluster.erase_data(name)
+        shutil.copy(root / "backup", cluster.get_data_directory(name) / "seed")
+    cluster.start_nodes(REPLICAS)
+    cluster.wait_until_ready()
+    version = cluster.publish_update({"confirmed.example": "confirmed"})
+    stop_replicas()
+
+    for name in REVERTED_NAMES:
+        cluster.erase_data(name)
+        shutil.copytree(root / name, cluster.get_data_directory(name), dirs_exist_ok=True)
+    cluster.start_nodes(REPLICAS)
+    exited_names = []
+
+    def supervise_nodes() -> bool:
+        """Restarts stores like the unit, and erases a publisher that asks for it, like the runbook."""
+        for name in REPLICAS:
+            exit_code = cluster.processes[name].poll()
+            if exit_code == 2 and name == PUBLISHER_NAME:
+                cluster.erase_data(name)
+            if exit_code is not None:
+                exited_names.append(name)
+                cluster.start_node(name)
+        return all(map(cluster.is_ready, REPLICAS))
+
+    is_ready = wait_until(supervise_nodes, 20)
+    details = cluster.export_details(INTACT_NAMES[0], cluster.list_versions(INTACT_NAMES[0])[-1]) or set()
+    log_message(f"is_ready={bool(is_ready)} details={sorted(details)} exited={exited_names}")
+    if set(exited_names) & set(INTACT_NAMES) or "confirmed" not in details:
+        return f"operator a has abandoned the confirmed version {version}, although its three disks were intact"
+    return None
+
+
+run_test(run_scenario)
