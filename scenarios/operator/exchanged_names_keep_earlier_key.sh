@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# expected-failure: 1904
 # KEY5 (bug 1904): a host loses its keys of other generations wherever a site beside this one has its address, also earlier ones.
 # Trigger: generation 2 gives the name a-2 to the address of a-1, and a-new to that of a-2. Its store there has rotated its key, and the
 # thief has the earlier one, which has not expired. Control: generation 2 calls those addresses a-new and a-2.

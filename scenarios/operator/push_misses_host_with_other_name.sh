@@ -3,6 +3,8 @@
 # the offline machine lacked that site and the revocation has missed its keys.
 # Trigger: generation 2 has another name for the address of a-1, and the medium has only the revoking site. Nothing is restored.
 # Control: the medium also has the site of generation 2.
+# With --renew (bug 1901), generation 2 is renewed between the revocation and the push.
+# variant: --renew
 source "$(dirname "$0")/common.sh"
 # start_replicas: starts only the stores and the publisher, which distribute key statements.
 start_replicas() {
@@ -25,6 +27,7 @@ site=g1
     copy_site a/g1 a/medium/g1 && blindlist init revoke --dir a/medium/g1 --root-key a/offline/root.toml --host a-1 &&
         copy_site a/medium/g1 a/g1
 } &>>commands.log || fail_harness "the revocation has failed"
+[[ " $* " == *" --renew "* ]] && site=g2 sign_offline a &>>commands.log
 blindlist init push --dir a/g1 a-store-0 &>>commands.log || report_refusal "generation 2" "the push reports the remaining keys"
 reload_nodes a a-store-0
 wait_until 20 has_readiness g1 false || fail_harness "the key of generation 1 is not revoked"

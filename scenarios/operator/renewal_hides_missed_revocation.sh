@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# expected-failure: 1901
 # KEY5 (bug 1901, rest of bug 1823): `init push` fails if the offline machine lacked the other site and the revocation has missed its keys.
 # Trigger: that of bug 1823, but generation 2 is renewed between the revocation and the push. Control: no renewal.
 source "$(dirname "$0")/common.sh"

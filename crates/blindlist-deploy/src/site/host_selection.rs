@@ -58,6 +58,11 @@ impl Site {
                 let has_address = addresses.contains(&address) && !other_addresses.contains(&address);
                 if has_address || names.iter().any(|name| name == host) {
                     keys.extend(site.read_delegated_key(node).ok());
+                    // The name may be another machine's in this site, so it selects the node's earlier keys only there.
+                    let generation = other_plan.spec.generation.number;
+                    let entries =
+                        ledger.iter_keys().filter(|entry| (entry.generation, entry.node) == (generation, node));
+                    keys.extend(entries.filter(|entry| entry.host == host).map(|entry| entry.verifying_key));
                     aliases.push(host.to_owned());
                 } else if !addresses.contains(&address) && !own_names.iter().any(|name| name == host) {
                     other_names.insert(host.to_owned());

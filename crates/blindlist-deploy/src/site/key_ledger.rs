@@ -4,7 +4,7 @@
 //! merges the site with the ledger beside that key. The site holds a second copy, in case the key comes from a backup.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use blindlist_api::ApiError;
 use blindlist_protocol::{Delegation, KeyId, KeyStatement, NodeId, Party, PublicKey, SecretKey, Signed, get_key_id};
@@ -38,7 +38,7 @@ struct LedgerFile {
     /// The serial of the newest signed directory, by site name.
     #[serde(default)]
     directory_serials: BTreeMap<String, u32>,
-    /// The statement's serial after the latest revocation of a host or node, by `hosts/HOST` or `SITE/NODE`.
+    /// The statement's serial after the latest revocation of a host or node, by `hosts/HOST`, `addresses/IP` or `SITE/NODE`.
     #[serde(default)]
     revocation_serials: BTreeMap<String, u16>,
 }
@@ -49,6 +49,8 @@ pub(super) struct KeyLedger<'a> {
     paths: [PathBuf; 2],
     file: LedgerFile,
     pub statement: KeyStatement,
+    /// Keys that an earlier revocation of their host has missed. `statement` revokes them, but is not yet saved.
+    pub missed_keys: BTreeSet<PublicKey>,
 }
 
 impl Site {
@@ -71,14 +73,10 @@ impl Site {
     pub(super) fn adopt_ledger_revocations(&self, other: &Self) -> Result<(), ApiError> {
         let (mut file, other_file) = (self.read_ledger_file()?, other.read_ledger_file()?);
         let previous = (file.revoked_keys.len(), file.revocation_serials.clone());
-        file.revoked_keys.extend(other_file.revoked_keys);
-        let (plan, other_plan) = (self.read_plan()?, other.read_plan()?);
+        file.revoked_keys.extend(&other_file.revoked_keys);
+        let plan = self.read_plan()?;
         for (node, host) in plan.iter_nodes() {
-            let aliases = other_plan.group_by_host(|other| other_plan.get_host_ip(other) == plan.get_host_ip(node));
-            // An address that several hosts share identifies none of them.
-            let alias = aliases.keys().copied().filter(|_| aliases.len() == 1);
-            let is_new = |name: String| other_file.revocation_serials.get(&name) > file.revocation_serials.get(&name);
-            if alias.chain([host]).map(format_host_name).any(is_new)
+            if other_file.has_later_revocation(&file, &plan, host)
                 && self.get_delegation_file(node).exists()
                 && !file.is_revoked(&self.read_delegated_key(node)?)
             {
@@ -96,13 +94,48 @@ impl Site {
         replace_toml(&self.get_file("key-ledger"), &file)
     }
 
+    /// Returns the site's keys that are not revoked, on the hosts whose revocation only `root_file` has.
+    fn list_missed_keys(&self, root_file: &LedgerFile, site_file: &LedgerFile) -> Result<Vec<PublicKey>, ApiError> {
+        // A site without `trust.toml` has no delegations, and may have no plan.
+        if root_file.revocation_serials == site_file.revocation_serials || !self.has_trust_file() {
+            return Ok(Vec::new());
+        }
+        let plan = self.read_plan()?;
+        let is_missed = |node: NodeId, host: &str| {
+            get_host_name(&plan, node) == host && root_file.has_later_revocation(site_file, &plan, host)
+        };
+        let entries = site_file.delegated_keys.iter();
+        let entries = entries.filter(|entry| entry.generation == plan.spec.generation.number);
+        let mut keys =
+            Vec::from_iter(entries.filter(|entry| is_missed(entry.node, &entry.host)).map(|entry| entry.verifying_key));
+        for (node, host) in plan.iter_nodes() {
+            if is_missed(node, host) && self.get_delegation_file(node).exists() {
+                // An earlier release has signed a key that neither copy has, and so before the revocation.
+                let key = self.read_delegated_key(node)?;
+                keys.extend(root_file.delegated_keys.iter().all(|entry| entry.verifying_key != key).then_some(key));
+            }
+        }
+        keys.retain(|key| !root_file.is_revoked(key) && !site_file.is_revoked(key));
+        Ok(keys)
+    }
+
     fn read_ledger_file(&self) -> Result<LedgerFile, ApiError> {
-        let path = self.get_file("key-ledger");
-        path.exists().then(|| read_toml(&path)).transpose().map(Option::unwrap_or_default)
+        LedgerFile::read(&self.get_file("key-ledger"))
     }
 }
 
 impl LedgerFile {
+    /// Returns an empty ledger if `path` does not exist.
+    fn read(path: &Path) -> Result<Self, ApiError> {
+        path.exists().then(|| read_toml(path)).transpose().map(Option::unwrap_or_default)
+    }
+
+    /// Returns whether this ledger has a revocation of `host` that `other` lacks, by its name or its address in `plan`.
+    fn has_later_revocation(&self, other: &Self, plan: &SitePlan, host: &str) -> bool {
+        let is_later = |name: &String| self.revocation_serials.get(name) > other.revocation_serials.get(name);
+        list_revocation_names(plan, host).iter().any(is_later)
+    }
+
     fn is_revoked(&self, verifying_key: &PublicKey) -> bool {
         self.revoked_keys.iter().any(|id| verifying_key.0.starts_with(&id.0))
     }
@@ -110,16 +143,19 @@ impl LedgerFile {
 
 impl<'a> KeyLedger<'a> {
     /// Merges both copies with the statement of `site`. Fails unless `key` is the newest root of `party`.
+    ///
+    /// It completes the revocation of a host for the keys of `site`, which that command may have lacked.
     pub fn open(site: &'a Site, key: &RootKey, party: Party) -> Result<Self, ApiError> {
         let statement = site.read_key_statement(party)?;
         // Several parties or deployments may keep their root keys in one directory.
         let name = format!("key-ledger.{:.16}", statement.first_root.to_string());
         let paths = [key.path.with_file_name(name), site.get_file("key-ledger")];
         let file = LedgerFile { revoked_keys: statement.iter_revoked().copied().collect(), ..LedgerFile::default() };
-        let mut ledger = Self { site, paths, file, statement };
-        for path in ledger.paths.clone().iter().filter(|path| path.exists()) {
-            let LedgerFile { revoked_keys, statement, delegated_keys, directory_serials, revocation_serials } =
-                read_toml(path)?;
+        let copies = [LedgerFile::read(&paths[0])?, LedgerFile::read(&paths[1])?];
+        let missed_keys = site.list_missed_keys(&copies[0], &copies[1])?;
+        let mut ledger = Self { site, paths, file, statement, missed_keys: BTreeSet::new() };
+        for (path, copy) in ledger.paths.clone().iter().zip(copies) {
+            let LedgerFile { revoked_keys, statement, delegated_keys, directory_serials, revocation_serials } = copy;
             if let Some(signed) = statement {
                 let verified = signed.verify_chain(&ledger.statement.first_root);
                 let merged = verified.and_then(|stored| stored.merge_statement(&ledger.statement));
@@ -135,7 +171,15 @@ impl<'a> KeyLedger<'a> {
             let message = format!("the root key is {actual}; expected {expected}, the root of party {party}");
             return Err(ApiError::InvalidRequest(message));
         }
+        ledger.revoke_missed_keys(missed_keys);
         Ok(ledger)
+    }
+
+    fn revoke_missed_keys(&mut self, keys: impl IntoIterator<Item = PublicKey>) {
+        for key in keys {
+            self.statement.revoke_key(&key);
+            self.missed_keys.insert(key);
+        }
     }
 
     /// Like [`open`](Self::open), and adds the delegations of `site`, which an earlier release may have signed.
@@ -169,6 +213,7 @@ impl<'a> KeyLedger<'a> {
         let entries = other.file.delegated_keys.into_iter().filter(is_selected).chain(own_entries);
         entries.for_each(|entry| self.add_entry(entry));
         self.file.revoked_keys.extend(other.file.revoked_keys);
+        self.revoke_missed_keys(other.missed_keys);
     }
 
     pub fn add_delegation(&mut self, plan: &SitePlan, delegation: &Delegation) {
@@ -227,13 +272,14 @@ impl<'a> KeyLedger<'a> {
     /// Records that `hosts`, and `nodes` of the generation of `plan`, lose every key that precedes the statement.
     pub fn record_revocation(&mut self, plan: &SitePlan, nodes: &BTreeSet<NodeId>, hosts: &[String]) {
         let names = nodes.iter().map(|&node| format_node_name(plan, node));
-        let names = names.chain(hosts.iter().map(|host| format_host_name(host)));
+        let names = names.chain(hosts.iter().flat_map(|host| list_revocation_names(plan, host)));
         self.file.revocation_serials.extend(names.map(|name| (name, self.statement.get_serial())));
     }
 
     /// Returns whether the key of `request` is unknown to the ledger, and precedes a revocation of `node` or its host.
     pub fn precedes_revocation(&self, plan: &SitePlan, node: NodeId, request: &KeyRequest) -> bool {
-        let names = [format_node_name(plan, node), format_host_name(get_host_name(plan, node))];
+        let mut names = list_revocation_names(plan, get_host_name(plan, node));
+        names.push(format_node_name(plan, node));
         let revocation_serial = names.iter().filter_map(|name| self.file.revocation_serials.get(name)).max();
         request.statement_serial < revocation_serial.copied()
             && !self.is_revoked(&request.verifying_key)
@@ -273,8 +319,11 @@ fn format_node_name(plan: &SitePlan, node: NodeId) -> String {
     format!("{}/{node}", get_site_name(&plan.spec))
 }
 
-fn format_host_name(host: &str) -> String {
-    format!("hosts/{host}")
+/// Returns the names in `revocation_serials` of `host`: its own, and that of its address unless another host shares it.
+fn list_revocation_names(plan: &SitePlan, host: &str) -> Vec<String> {
+    let address = plan.iter_nodes().find(|&(_, name)| name == host).map(|(node, _)| plan.get_host_ip(node));
+    let address = address.filter(|&address| plan.group_by_host(|node| plan.get_host_ip(node) == address).len() == 1);
+    [format!("hosts/{host}")].into_iter().chain(address.map(|address| format!("addresses/{address}"))).collect()
 }
 
 /// Raises each of `serials` to the one with its name in `other_serials`.

@@ -63,7 +63,7 @@ impl Site {
             }
         }
         let hosts = self.select_hosts(key, plan, &mut ledger, hosts)?;
-        let is_repeated = keys.iter().all(|key| ledger.is_revoked(key));
+        let is_repeated = keys.iter().all(|key| ledger.is_revoked(key) && !ledger.missed_keys.contains(key));
         let is_elsewhere =
             |entry: &&DelegatedKey| entry.generation != plan.spec.generation.number && hosts.contains_key(entry);
         if let Some(entry) = ledger.iter_valid_keys(unix_seconds).find(is_elsewhere).filter(|_| is_repeated) {
