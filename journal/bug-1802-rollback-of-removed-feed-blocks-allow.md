@@ -10,4 +10,4 @@
 
 **Test.** The scenario `rollback_of_removed_feed_blocks_allow`, and `reset_ends_a_rollback_that_has_restored_the_only_feed_after_its_removal`.
 
-**Cost.** With only removed feeds, `feeds reset` now also removes the unattributed entries, within the size guard. Until a reset, `allow HOST` still fails, as it does after any rollback that restores entries which no feed has.
+**Cost.** It caused [bug 2140](bug-2140-reset-without-feeds-removes-first-list.md). Until a reset, `allow HOST` still fails, as it does after any rollback that restores entries which no feed has.

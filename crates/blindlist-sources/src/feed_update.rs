@@ -300,13 +300,17 @@ impl Sources<'_> {
         })
     }
 
-    /// Ends every temporary override, and removes the unattributed records.
+    /// Ends every temporary override. Removes the unattributed records, unless no feed remains to replace them.
     pub fn reset_to_feeds(&self, overrides: SizeOverrides) -> Result<Update, SourceError> {
         if !self.catalog.has_had_feeds() {
             return Err(SourceError::NoFeeds);
         }
         let update = self.rewrite_entries(&self.catalog, &self.list_hashes(), Scope::AllEntries, |_, _, entry| {
-            entry.statements.retain_manual();
+            if self.catalog.feeds.is_empty() {
+                entry.statements.temporary = None;
+            } else {
+                entry.statements.retain_manual();
+            }
             Effect::Changed
         })?;
         self.guard_size(&update.changes, overrides)?;

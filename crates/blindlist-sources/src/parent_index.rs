@@ -8,7 +8,7 @@ use blindlist_table::{Change, METADATA_SHARD_COUNT, Metadata, write_metadata_ent
 use rayon::prelude::*;
 
 use crate::catalog::{Catalog, is_reserved_key};
-use crate::entry::{Entry, join_value, split_value};
+use crate::entry::{Entry, Origin, join_value, split_value};
 use crate::{Hash, SourceError, Sources};
 
 /// The [`ParentTags`] of the entries of a publication, in ascending hash order.
@@ -98,6 +98,8 @@ impl Sources<'_> {
         let indices = matches.collect::<Result<Vec<_>, _>>()?;
         let Some(&index) = indices.iter().max() else { return Ok(None) };
         let count = indices.iter().filter(|other| **other == index).count();
+        let removes_first_list =
+            !self.catalog.feeds.is_empty() && self.catalog.get_default_origin() == Origin::Unattributed;
         Ok(Some(match index {
             Some(index) => format!(
                 "`publish` or the first list has listed entries below {} (count: {count}), of which the list has only \
@@ -106,7 +108,8 @@ impl Sources<'_> {
             ),
             None => format!(
                 "a rollback has restored entries that no feed has (count: {count}), and they cannot be searched; pass \
-                 the blocked URLs, or end the rollback with `feeds reset`, which unlists them"
+                 the blocked URLs, or end the rollback with `feeds reset`, which unlists them{}",
+                if removes_first_list { ", and any entry that only the first list has" } else { "" }
             ),
         }))
     }

@@ -156,6 +156,25 @@ fn reset_ends_a_rollback_that_has_restored_the_only_feed_after_its_removal() {
 }
 
 #[test]
+fn reset_removes_the_first_list_only_while_a_feed_remains_and_the_search_states_that() {
+    for has_other_feed in [false, true] {
+        let publisher = create_seeded_publisher("first.example\nfirst.test/kit\n");
+        publisher.update_feed("feed", "shop.example/kit\n");
+        if has_other_feed {
+            publisher.update_feed("other", "a.example\n");
+        }
+        let version = publisher.get_version();
+        fs::remove_file(publisher.get_directory().join("feed")).unwrap();
+        publisher.accept_feed("feed");
+        restore_version(&publisher, &version);
+        assert_eq!(search_entries(&publisher, &["shop.example"]).contains("the first list"), has_other_feed);
+        publisher.watcher.reset_list(EditContext::default(), SizeOverrides::default()).unwrap();
+        publisher.expect_list(if has_other_feed { "a.example\n" } else { "first.example\nfirst.test/kit\n" });
+        assert_eq!(search_entries(&publisher, &["shop.example"]), "none");
+    }
+}
+
+#[test]
 fn search_imports_a_changed_file_unless_it_is_a_dry_run() {
     let publisher = Publisher::new();
     publisher.update_feed("feed", "a.example\n");

@@ -1,0 +1,29 @@
+"""PUB14 (bug 2140): without a feed, the `feeds reset` that `allow HOST` names unlists only what a rollback has restored.
+
+Trigger: the only feed is removed, and a rollback restores its entries. The first list is a tenth of the list.
+Control: `publish --update` has named the entries of the first list.
+"""
+
+import os
+
+from common import create_hosts, run_scenario
+
+
+def run_case(cluster, is_control):
+    first_hosts, feed_hosts = create_hosts("first", 20), create_hosts("site", 10)
+    cluster.start_cluster("--list", cluster.write_file("first.txt", first_hosts))
+    cluster.publish_lines(create_hosts("manual", 170) + (first_hosts if is_control else []), "--update")
+    cluster.write_feed("feed", feed_hosts)
+    version = cluster.save_version()
+    os.remove(cluster.get_feed_path("feed"))
+    cluster.log_command("feeds accept", "feed")
+    cluster.log_command("rollback", "--to", version)
+    assert "feeds reset" in cluster.log_command("allow", "shop.example", check=False).stderr
+    cluster.log_command("feeds reset")
+    assert cluster.count_listed(feed_hosts) == 0
+    cluster.log_command("allow", "shop.example")
+    count = cluster.count_listed(first_hosts)
+    return count < len(first_hosts), f"{count} of the {len(first_hosts)} entries of the first list are listed"
+
+
+run_scenario(run_case)
