@@ -1,7 +1,7 @@
 //! Keeps each feed's entries equal to its file in the watched directory, and reports the feeds for which it cannot.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -21,6 +21,8 @@ use crate::{
 pub const FEED_DIRECTORY_NAME: &str = ".";
 
 const MAX_NARROWER_ENTRIES: usize = 20;
+/// How often `allow` polls and searches the feeds before it fails for a file that is not imported.
+const MAX_SEARCH_ATTEMPTS: usize = 3;
 const MISSING_FAULT: &str = "missing: its entries stay until the file returns or `feeds accept` removes them";
 const TEMPORARY_FAULT: &str = "refused: its name is like that of a temporary file; if it is a feed, run `feeds accept`";
 
@@ -54,6 +56,14 @@ impl FeedsReport {
 
 /// The text of each feed's fault, by name.
 type Faults = BTreeMap<String, String>;
+
+/// The result of one search of the feeds' files.
+#[derive(Default)]
+struct FeedSearch {
+    listed: Vec<String>,
+    /// A feed whose entries come from another file than the searched one.
+    changed_feed: Option<String>,
+}
 
 /// What this process has learned from the files.
 #[derive(Default)]
@@ -275,10 +285,11 @@ impl FeedWatcher {
         if parents.is_empty() {
             return Ok(Vec::new());
         }
-        if !dry_run {
-            self.poll_directory();
-        }
-        let listed = self.search_feeds(&urls, &parents)?;
+        let listed = if dry_run {
+            self.search_feeds(&urls, &parents)?.listed
+        } else {
+            self.poll_and_search_feeds(&urls, &parents)?
+        };
         if !listed.is_empty() {
             return Ok(listed);
         }
@@ -287,32 +298,60 @@ impl FeedWatcher {
         cause.map_or(Ok(listed), |cause| Err(Failure::Unavailable(cause)))
     }
 
-    /// Returns listed entries of the feeds' files, other than `urls`, that are below the expressions `parents`.
-    fn search_feeds(&self, urls: &[&CanonicalUrl], parents: &[String]) -> Result<Vec<String>, Failure> {
+    /// Repeats a poll and [`search_feeds`](Self::search_feeds) until that finds entries, or has read the imported files.
+    fn poll_and_search_feeds(&self, urls: &[&CanonicalUrl], parents: &[String]) -> Result<Vec<String>, Failure> {
+        let mut name = String::new();
+        for _ in 0..MAX_SEARCH_ATTEMPTS {
+            self.poll_directory();
+            let FeedSearch { listed, changed_feed } = self.search_feeds(urls, parents)?;
+            let Some(changed_feed) = changed_feed.filter(|_| listed.is_empty()) else { return Ok(listed) };
+            name = changed_feed;
+        }
+        Err(Failure::Unavailable(format!(
+            "the feed {name:?} cannot be searched: its present file is not imported; see `feeds status`"
+        )))
+    }
+
+    fn compute_fingerprints(&self, files: &BTreeMap<String, io::Result<FeedFile>>) -> BTreeMap<String, String> {
+        let files = files.iter().filter_map(|(name, file)| Some((name, file.as_ref().ok()?)));
+        files.map(|(name, file)| (name.clone(), self.directory.compute_fingerprint(file))).collect()
+    }
+
+    /// Finds listed entries of the feeds' files, other than `urls`, that are below the expressions `parents`.
+    fn search_feeds(&self, urls: &[&CanonicalUrl], parents: &[String]) -> Result<FeedSearch, Failure> {
         let (mut expressions, mut errors) = (BTreeSet::new(), Vec::new());
         let files = match self.directory.list_files() {
             Ok(files) => files,
-            Err(_) if self.editor.query_list(|sources| Ok(sources.catalog.feeds.is_empty()))? => return Ok(Vec::new()),
+            Err(_) if self.editor.query_list(|sources| Ok(sources.catalog.feeds.is_empty()))? => {
+                return Ok(FeedSearch::default());
+            }
             Err(error) => return Err(Failure::Unavailable(format!("feed_directory cannot be searched: {error}"))),
         };
+        let earlier_fingerprints = self.compute_fingerprints(&files);
         for (name, file) in files {
             match file.and_then(|file| self.directory.search_file(&file, parents.to_vec())) {
                 Ok(found) => expressions.extend(found),
                 Err(error) => errors.push((name, error.to_string())),
             }
         }
+        let fingerprints =
+            [earlier_fingerprints, self.compute_fingerprints(&self.directory.list_files().unwrap_or_default())];
         errors.extend(lock(&self.file_faults).clone());
         expressions.retain(|expression| urls.iter().all(|url| url.as_entry_expression() != expression));
-        let (listed, error) = self.editor.query_list(|sources| {
+        let (search, error) = self.editor.query_list(move |sources| {
             let listed = expressions.into_iter().filter(|expression| sources.is_listed(&hash_expression(expression)));
             let held_feeds = sources.catalog.feeds.iter().filter(|(_, feed)| feed.has_held_removals());
             let holds = held_feeds.filter_map(|(name, feed)| Some((name.clone(), feed.describe_hold()?)));
             let error = errors.into_iter().chain(holds).find(|(name, _)| sources.has_feed(name));
-            Ok((Vec::from_iter(listed.take(MAX_NARROWER_ENTRIES)), error))
+            let changed_feed = sources.catalog.feeds.iter().find(|(name, feed)| {
+                fingerprints.iter().any(|listing| listing.get(*name) != Some(&feed.file.fingerprint))
+            });
+            let listed = listed.take(MAX_NARROWER_ENTRIES).collect();
+            Ok((FeedSearch { listed, changed_feed: changed_feed.map(|(name, _)| name.clone()) }, error))
         })?;
-        match error.filter(|_| listed.is_empty()) {
+        match error.filter(|_| search.listed.is_empty()) {
             Some((name, error)) => Err(Failure::Unavailable(format!("the feed {name:?} cannot be searched: {error}"))),
-            None => Ok(listed),
+            None => Ok(search),
         }
     }
 

@@ -4,10 +4,13 @@ use std::fs;
 use std::sync::Arc;
 
 use blindlist_feed::ImportMode;
-use blindlist_sources::{EditContext, ManualMode, ManualOptions, ParentIndex, RollbackState, SizeOverrides};
+use blindlist_sources::{
+    EditContext, Failure, ListEditor, ManualMode, ManualOptions, ParentIndex, Planner, Query, RollbackState,
+    SizeOverrides, VersionWriter,
+};
 use blindlist_table::{Change, Metadata, Table};
 
-use crate::harness::{Publisher, Version, create_options, import_text, parse_records};
+use crate::harness::{MemoryWriter, Publisher, Version, create_options, import_text, parse_records};
 
 /// Returns the result of [`run_search`], which must not depend on `dry_run`.
 fn search_entries(publisher: &Publisher, urls: &[&str]) -> String {
@@ -172,6 +175,35 @@ fn reset_removes_the_first_list_only_while_a_feed_remains_and_the_search_states_
         publisher.expect_list(if has_other_feed { "a.example\n" } else { "first.example\nfirst.test/kit\n" });
         assert_eq!(search_entries(&publisher, &["shop.example"]), "none");
     }
+}
+
+#[test]
+fn search_fails_while_a_changed_file_cannot_be_imported() {
+    struct FailingWriter(Arc<MemoryWriter>);
+
+    impl VersionWriter for FailingWriter {
+        fn write_version(&self, planner: Planner, _: bool) -> Result<u64, Failure> {
+            self.0.write_version(planner, true)?;
+            Err(Failure::Unavailable("the version is not saved".into()))
+        }
+
+        fn submit_query(&self, query: Query) {
+            self.0.submit_query(query);
+        }
+    }
+
+    let mut publisher = Publisher::new();
+    publisher.update_feed("feed", "shop.example/kit\na.example\n");
+    let (editor, write_versions) =
+        ListEditor::new(Arc::new(FailingWriter(publisher.writer.clone())), Default::default());
+    std::thread::spawn(write_versions);
+    publisher.editor = editor;
+    publisher.restart_watcher();
+    assert_eq!(run_search(&publisher, &["lure.example"], false), "none");
+    publisher.write_file("feed", "a.example\n");
+    let result = run_search(&publisher, &["shop.example"], false);
+    assert!(publisher.is_listed("shop.example/kit"));
+    assert!(result.contains("its present file is not imported"), "{result}");
 }
 
 #[test]
