@@ -25,7 +25,7 @@ const METADATA_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest time for which an import may read nothing. It sorts its entries after the last read.
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 /// Raising it makes publishers parse every file again, after a change to what an import yields.
-const IMPORT_REVISION: u32 = 3;
+const IMPORT_REVISION: u32 = 4;
 const MAX_LOGGED_ENTRIES: usize = 20;
 /// The file in which release 0.1.0 names the feed files that it published last.
 const FORMAT_1_STATE_FILE_NAME: &str = "published-feeds";

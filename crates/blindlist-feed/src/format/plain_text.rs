@@ -1,5 +1,7 @@
 //! Lines of URL, domain, wildcard and hosts lists.
 
+use blindlist_table::ThreatType;
+
 use super::table::{Role, Verdict, has_withdrawing_words, parse_threat_type};
 use super::{adblock, is_comment};
 use crate::entry::{EntryBuffer, Fields};
@@ -107,12 +109,15 @@ fn parse_labeled_url(line: &str) -> Option<Fields<'_>> {
         let is_threat = |text: &str| Role::Category.parse_verdict(text) == Some(Verdict::Threat);
         // A space also separates the words of one remark, as in `false positive` or `not confirmed`.
         let mut pairs = labels().zip(labels().skip(1)).map(|(first, second)| [first, second].concat());
-        let is_labeled = Verdict::from_value(label) == Some(Verdict::Threat)
+        let threat_type = parse_threat_type(label);
+        let names_threat = Verdict::from_value(label) == Some(Verdict::Threat)
+            || threat_type.is_some_and(|threat_type| threat_type != ThreatType::Other);
+        let is_labeled = names_threat
             && labels().chain([remainder]).all(is_threat)
             && pairs.all(|pair| is_threat(&pair))
             && !has_withdrawing_words(remainder);
         let is_page = !has_column_delimiter(url) && parse_url(url).is_ok_and(|url| !is_directory(&url));
-        (is_labeled && is_page).then(|| Fields { url, threat_type: parse_threat_type(label), ..Fields::default() })
+        (is_labeled && is_page).then(|| Fields { url, threat_type, ..Fields::default() })
     })
 }
 

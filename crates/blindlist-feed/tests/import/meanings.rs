@@ -88,6 +88,25 @@ fn page_with_a_threat_label_is_listed() {
 }
 
 #[test]
+fn threat_type_of_another_source_is_a_label() {
+    let import_line = |line: &str| import_list(format!("b.test\nc.test\n{line}\n"));
+    for (label, threat_type) in [
+        ("SOCIAL_ENGINEERING", ThreatType::Phishing),
+        ("UNWANTED_SOFTWARE", ThreatType::Unwanted),
+        ("POTENTIALLY_HARMFUL_APPLICATION", ThreatType::Malware),
+        ("botnet_cc", ThreatType::Malware),
+    ] {
+        let import = import_line(&format!("https://a.test/x,{label}"));
+        assert!(import.changes.contains(&create_upsert("a.test/x", threat_type, "")), "{label}");
+        assert_eq!(import.skipped_count, 0, "{label}");
+    }
+    for path in [",SOCIAL_ENGINEERING", "x,SOCIAL_ENGINEERING,false positive", "x?filter=size,other"] {
+        let import = import_line(&format!("https://a.test/{path}"));
+        assert_eq!((import.changes.len(), get_skipped_lines(&import)), (3, vec![(3, PossibleColumns)]), "{path}");
+    }
+}
+
+#[test]
 fn exception_with_any_anchor_cancels_the_rule_for_its_host() {
     let is_host_listed = |pattern| is_listed(&format!("||a.test^\n||b.test^\n@@{pattern}\n"), "a.test");
     for pattern in ["|a.test^", "|a.test^|", "|https://a.test^", "://a.test^", "a.test^"] {

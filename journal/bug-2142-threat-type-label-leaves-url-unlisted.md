@@ -1,0 +1,13 @@
+# Bug 2142: `URL,SOCIAL_ENGINEERING` in a plain list left the URL unlisted
+
+**Found by.** An independent tester of the publisher. A developer reproduced it.
+
+**How it showed.** Only the whole line was listed, and reported, although `URL,phishing` lists the page.
+
+**Cause.** The fix of [bug 308](bug-308-misread-lines.md) took its labels only from the values of a `status` column, and not from those of a `threat_type` column.
+
+**Fix.** Either is a label. `other` and `THREAT_TYPE_UNSPECIFIED` name no threat, so such a line is still reported.
+
+**Test.** The scenario `threat_type_label_leaves_url_unlisted`, and `threat_type_of_another_source_is_a_label`.
+
+**Cost.** A publisher parses each feed once more after the upgrade.
