@@ -365,6 +365,42 @@ fn withdrawal_whose_remark_only_negates_a_threat_is_certain() {
 }
 
 #[test]
+fn negation_does_not_withdraw_a_threat_of_another_kind() {
+    let format_feed = |row_count, category| {
+        format!("domain,category\n{}a.test,\"{category}\"\n", "a.test,kit\nb.test,kit\n".repeat(row_count))
+    };
+    for category in [
+        "phishing (not malware)",
+        "phishing, no malware",
+        "not malware but phishing",
+        "no malware only phishing",
+        "not malware -> phishing",
+        "safe: no, phishing",
+        "safe: no (phishing)",
+        "malware: no; phishing: yes",
+    ] {
+        for row_count in [1, 1000] {
+            let feed = format_feed(row_count, category);
+            assert!(get_refusal(&feed).to_string().contains("row_filter"), "{category} row_count={row_count}");
+            let import = import_with_settings(&feed, "row_filter = ['category=kit']").unwrap();
+            assert_expressions(&import, &["a.test/", "b.test/"]);
+        }
+    }
+    for category in [
+        "not phishing or malware",
+        "not phishing nor malware",
+        "no evidence of phishing",
+        "not classified as malware",
+        "phishing (not confirmed)",
+        "phishing - no longer active",
+        "phishing report: not malicious",
+        "reported as phishing, not phishing",
+    ] {
+        assert_expressions(&import_list(format_feed(1, category)), &["b.test/"]);
+    }
+}
+
+#[test]
 fn doubtful_clause_after_the_first_thousand_rows_needs_a_row_filter() {
     for column in ["category", "notes"] {
         let csv = format!("domain,{column}\n{}a.test,phishing; whitelisted: never\n", "b.test,kit\n".repeat(1100));
