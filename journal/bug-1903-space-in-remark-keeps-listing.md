@@ -10,4 +10,4 @@
 
 **Test.** The scenario `space_in_remark_keeps_listing`.
 
-**Cost.** None.
+**Cost.** It caused [bug 2040](bug-2040-threat-after-line-break.md).

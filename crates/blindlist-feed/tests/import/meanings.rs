@@ -343,7 +343,14 @@ fn withdrawal_with_a_remark_is_certain_only_with_a_reference() {
         ("cleared (not malware -- phishing)", false),
         ("cleared (not malware->phishing)", false),
         ("cleared (not malware! phishing)", false),
+        ("cleared (not malware- phishing)", false),
+        ("cleared (not malware \u{2022} phishing)", false),
+        ("\"cleared (not malware\nphishing confirmed)\"", false),
         ("cleared (no malware/phishing)", true),
+        ("cleared (no malware / phishing)", true),
+        ("cleared (no malware-/phishing-related content)", true),
+        ("cleared (no malicious 'phishing' & spam)", true),
+        ("cleared (not a phishing-scam)", true),
     ] {
         assert!(get_refusal(format_feed(category)).to_string().contains("row_filter"), "{category}");
         let import = import_with_settings(format_feed(category), "row_filter = ['category=kit']").unwrap();

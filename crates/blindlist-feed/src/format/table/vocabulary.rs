@@ -318,7 +318,29 @@ fn list_clauses(remark: &str) -> Vec<Vec<String>> {
 fn replace_separators(remark: &str) -> String {
     let is_separator =
         |character| matches!(character, '!' | '?' | '…' | '\u{2012}'..='\u{2015}' | '\u{2190}'..='\u{21ff}');
-    ["--", "->", "=>", " > "].iter().fold(remark.replace(is_separator, ","), |text, dash| text.replace(dash, ","))
+    let remark = separate_threat_words(remark).replace(is_separator, ",");
+    ["--", "->", "=>", " > "].iter().fold(remark, |text, dash| text.replace(dash, ","))
+}
+
+/// Returns `remark` in lowercase, with a comma between adjacent threat words unless they form one phrase, as
+/// `active phishing`, `malware/phishing` and `phishing-scam` do.
+fn separate_threat_words(remark: &str) -> String {
+    let is_padding = |character: char| {
+        (character.is_whitespace() && !matches!(character, '\n' | '\r')) || "*`'‘’\"“”„«»<".contains(character)
+    };
+    let joins_words = |gap: &str| {
+        matches!(gap, "-" | "\u{2010}" | "\u{2011}" | "_" | ".")
+            || matches!(gap.trim_matches(is_padding), "" | "/" | "-/" | "&" | "+")
+    };
+    let characters: Vec<_> = remark.to_ascii_lowercase().chars().collect();
+    let parts = characters.chunk_by(|left, right| left.is_alphanumeric() == right.is_alphanumeric());
+    let mut parts: Vec<_> = parts.map(String::from_iter).collect();
+    for index in 2..parts.len() {
+        if is_threat_word(&parts[index - 2]) && is_threat_word(&parts[index]) && !joins_words(&parts[index - 1]) {
+            parts[index - 1].push(',');
+        }
+    }
+    parts.concat()
 }
 
 /// Returns whether `remark` states only that there is no threat, as `(not phishing)` or `- no malware found` does.
