@@ -7,15 +7,22 @@ import { Tab } from "./tab.js";
 /** Pages that create each other's documents in turn would multiply their candidates without end. */
 const MAX_CANDIDATE_COUNT = 64;
 
+/** Returns whether `page` or one of its frames has `origin`. @param {DownloadSource} page @param {string} origin */
+export function hasPageOrigin(page, origin) {
+  return page.origin === origin || page.unreportedOrigins.has(origin);
+}
+
+/** @param {Candidates} candidates */
+export function findCommonChecks(candidates) {
+  return candidates[0].filter((check) => candidates.every((checks) => checks.includes(check)));
+}
+
 /** Returns the candidates of all `sources`, or one without checks if there is none. @param {DownloadSource[]} sources @returns {Candidates} */
 export function mergeCandidates(sources) {
   const candidates = sources.flatMap((source) => source.candidates);
   if (candidates.length <= MAX_CANDIDATE_COUNT) return candidates.length > 0 ? candidates : [[]];
   // These two warn for the same verdicts, and delete no further download.
-  return [
-    candidates[0].filter((check) => candidates.every((checks) => checks.includes(check))),
-    [...new Set(candidates.flat())],
-  ];
+  return [findCommonChecks(candidates), [...new Set(candidates.flat())]];
 }
 
 /**
@@ -50,8 +57,7 @@ function selectConnectedPages(page, pages) {
  * @param {boolean} isRequest False if the initiator has created the document, as an empty or `blob:` one.
  */
 export function findInitiators(page, origin, relatedPages, isRequest) {
-  const hasOrigin = (/** @type {DownloadSource} */ other) =>
-    other.origin === origin || other.unreportedOrigins.has(origin);
+  const hasOrigin = (/** @type {DownloadSource} */ other) => hasPageOrigin(other, origin);
   // The initial document has the checks of its opener.
   if (page.isInitial && hasOrigin(page)) return [page];
   const pages = [page, ...relatedPages].filter(hasOrigin);

@@ -86,6 +86,7 @@ interface DownloadSource {
   processId: number | undefined;
   isInitial: boolean;
   isObserved: boolean;
+  canOpenWithoutEvent: boolean;
   unreportedOrigins: Set<string>;
 }
 

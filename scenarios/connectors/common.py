@@ -288,9 +288,11 @@ class Browser:
 
 
 def create_standard_response(host, path):
-    """`?to=URL` redirects, and a path that ends in .txt is a download."""
+    """`?to=URL` redirects, `?stop` aborts its own loading, and a path that ends in .txt is a download."""
     if "?to=" in path:
         return 302, {"location": path.split("?to=", 1)[1]}, ""
+    if path.endswith("?stop"):
+        return 200, {}, "<h1>Page</h1><script>stop()</script>"
     if path.endswith(".txt"):
         return 200, {"content-disposition": "attachment", "content-type": "text/plain"}, "payload"
 
