@@ -37,9 +37,22 @@ pub struct Successor {
 }
 
 impl Successor {
-    /// Returns the first of [`list_candidates`](Self::list_candidates).
+    /// Returns the generation that [`select_candidate`](Self::select_candidate) yields by the files of this host.
     pub fn find(config_path: &Path, generation: u32) -> Result<Option<Self>, ApiError> {
-        Ok(Self::list_candidates(config_path, generation)?.into_iter().next())
+        Self::select_candidate(Self::list_candidates(config_path, generation)?, None)
+    }
+
+    /// Returns the first of `candidates` that is the `recorded` generation or has a list, or else the first one.
+    /// A site without a list has no publisher that could pass a change on.
+    pub fn select_candidate(mut candidates: Vec<Self>, recorded: Option<u32>) -> Result<Option<Self>, ApiError> {
+        if candidates.len() > 1 {
+            for (index, candidate) in candidates.iter().enumerate() {
+                if recorded == Some(candidate.generation) || candidate.has_list()? {
+                    return Ok(Some(candidates.swap_remove(index)));
+                }
+            }
+        }
+        Ok(candidates.into_iter().next())
     }
 
     /// Returns the later generations in ascending order. It looks beside the site of `config_path`, which is

@@ -18,19 +18,11 @@ impl RequestForwarder {
         Successor::list_candidates(&self.config_path, self.generation).map_err(convert_error)
     }
 
-    /// Returns the first later generation on this host that is recorded or has a list, or else the first one.
-    /// A site without a list has no publisher that could pass a change on.
+    /// Returns the later generation on this host that gets the changes.
     pub(super) fn find_successor(&self) -> Result<Option<Successor>, Failure> {
-        let mut candidates = self.list_candidates()?;
-        if candidates.len() > 1 {
-            let recorded = self.get_next_generation()?;
-            for (index, candidate) in candidates.iter().enumerate() {
-                if recorded == Some(candidate.generation) || candidate.has_list().map_err(convert_error)? {
-                    return Ok(Some(candidates.swap_remove(index)));
-                }
-            }
-        }
-        Ok(candidates.into_iter().next())
+        let candidates = self.list_candidates()?;
+        let recorded = if candidates.len() > 1 { self.get_next_generation()? } else { None };
+        Successor::select_candidate(candidates, recorded).map_err(convert_error)
     }
 
     /// Returns the recorded next generation. The state that a generation is seeded with names that generation itself.
