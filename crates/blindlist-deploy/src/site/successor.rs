@@ -1,9 +1,11 @@
 //! The next generation's site beside a publisher's own, and whether it has taken over the list.
 
 use std::cmp::Reverse;
+use std::fs::{self, Permissions};
+use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use blindlist_api::ApiError;
 use blindlist_api::error::wrap_file_error;
@@ -15,7 +17,7 @@ use blindlist_server::{SEED_FILE_NAME, list_version_files};
 
 use super::{Site, has_export_token};
 use crate::config::{NodeFile, PublisherSection, read_toml};
-use crate::durable_file::{PUBLIC_MODE, create_file, replace_file};
+use crate::durable_file::{PUBLIC_MODE, create_file, replace_file_with};
 use crate::reports::{RoleReport, StatusReport};
 
 /// It is empty, or has the digest of the latest export, its export token if it has one, and a nonce, which distinguishes
@@ -94,7 +96,7 @@ impl Successor {
                 self.site.directory.display()
             )));
         }
-        if self.get_export_marker().exists() { Ok(()) } else { self.write_export_marker(&[]) }
+        if self.get_export_marker().exists() { Ok(()) } else { self.site.write_export_marker(&[]) }
     }
 
     /// Records the `digest` and `token` of an export that has followed [`mark_export`](Self::mark_export).
@@ -103,7 +105,7 @@ impl Successor {
         let mut nonce = [0; NONCE_SIZE];
         OsRandom.fill_bytes(&mut nonce);
         let marker = [&digest.0[..], token.map(u64::to_be_bytes).as_slice().as_flattened(), &nonce].concat();
-        self.write_export_marker(if self.has_data()? { &[] } else { &marker })
+        self.site.write_export_marker(if self.has_data()? { &[] } else { &marker })
     }
 
     /// Keeps the last export from seeding this generation if that has data, as after a refill from its stores,
@@ -115,11 +117,6 @@ impl Successor {
             return Ok(());
         }
         write_tombstone(&NodeFile::read(&self.previous_path)?.data_directory, &marker)
-    }
-
-    fn write_export_marker(&self, bytes: &[u8]) -> Result<(), ApiError> {
-        let path = self.get_export_marker();
-        replace_file(&path, bytes, PUBLIC_MODE).map_err(wrap_file_error("write", &path))
     }
 
     /// Returns whether this host shows that the successor's list has been exported or seeded.
@@ -206,14 +203,23 @@ impl Site {
 
     /// Keeps the last export from seeding this site again. Once it has a seed, changes can be confirmed that the export lacks.
     pub fn clear_export_digest(&self) -> Result<(), ApiError> {
-        let path = self.directory.join(EXPORT_MARKER_NAME);
-        if path.exists() {
+        if self.directory.join(EXPORT_MARKER_NAME).exists() {
             // A standby's host may keep a copy of the marker.
             write_tombstone(&self.directory, &self.read_export_marker()?)?;
-            replace_file(&path, &[], PUBLIC_MODE).map_err(wrap_file_error("write", &path))
+            self.write_export_marker(&[])
         } else {
             Ok(())
         }
+    }
+
+    /// Ignores the umask, because a publisher of another user confirms no change unless it can read the marker.
+    fn write_export_marker(&self, bytes: &[u8]) -> Result<(), ApiError> {
+        let path = self.directory.join(EXPORT_MARKER_NAME);
+        let create_marker = |path: &Path| {
+            create_file(path, bytes, PUBLIC_MODE)?;
+            fs::set_permissions(path, Permissions::from_mode(PUBLIC_MODE))
+        };
+        replace_file_with(&path, create_marker).map_err(wrap_file_error("write", &path))
     }
 
     /// Returns the contents of the export marker, which are empty if it is missing.
