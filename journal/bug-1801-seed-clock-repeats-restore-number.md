@@ -8,6 +8,12 @@
 
 **Fix.** A site's first seed has the generation's lowest number again; a fix of [bug 1640](bug-1640-recreated-generation-reuses-numbers.md) had changed that.
 
-**Open.** A repeated `init seed` still numbers by its host's clock, since it must exceed the versions of the earlier seed. Counting a negative age from 2025 would separate the numbers, but a restore after that hour would then get a lower one. No code was tried.
+A repeated `init seed` still numbers by its host's clock, since it must exceed the versions of the earlier seed. `init push --seed` therefore compares such a file with the clock of each administration machine. It waits for up to a minute until the file's time has passed, and otherwise refuses it. Every start from a pushed file is thus numbered by the clocks.
 
-**Test.** The scenario `seed_clock_repeats_restore_number`. `repeated_seed_clock_repeats_restore_number` is expected to fail.
+Counting a negative age from 2025 was rejected: it would separate the numbers, but a restore after that hour would then get a lower one.
+
+**Limit.** The comparison does not help if the administration machines of both operators are ahead too, or if the stores get the file in another way: by hand, or from a publisher that is started despite the refusal.
+
+**Test.** The scenarios `seed_clock_repeats_restore_number` and `repeated_seed_clock_repeats_restore_number`. After a refusal, the second repeats `init seed` and then compares the restores as before.
+
+**Cost.** `init push --seed` may wait for a minute. An administration machine whose clock is further behind cannot push a recent repeated seed.

@@ -9,10 +9,20 @@ if ${is_repeated_seed:-false}; then
     erase_data publisher &>>commands.log
 fi
 mount -t tmpfs tmpfs /dev/shm # faketime names its semaphore by the PID.
-$is_control && offset=+0 || offset=+1h
+$is_control && offset=+0 || offset=${clock_offset:-+1h}
 print_list | on_host publisher faketime -f $offset blindlist init seed --dir g2 --list - >publisher/g2/public/backup.seed 2>>commands.log ||
     fail_harness "init seed has failed"
 cp publisher/g2/public/{backup,first}.seed
+if ${is_repeated_seed:-false}; then
+    send_files publisher publisher-{root,addresses,generation}.toml first.seed
+    # The operators may refuse the file. The restores then use the one that their message asks for.
+    if blindlist init push --dir a/g2 --seed a/g2/public/first.seed 2>&1 | grep -F "ahead of this machine's clock"; then
+        erase_data publisher &>>commands.log
+        print_list | on_host publisher blindlist init seed --dir g2 --list - >publisher/g2/public/backup.seed 2>>commands.log ||
+            fail_harness "init seed has failed"
+        cp publisher/g2/public/{backup,first}.seed
+    fi
+fi
 run_sections "Start the servers" || fail_harness "g2 is not ready"
 for host in first.example second.example; do
     run_sections Restore || fail_harness "the restore has failed"
