@@ -39,9 +39,27 @@ pub struct Successor {
 }
 
 impl Successor {
-    /// Returns the generation that [`select_candidate`](Self::select_candidate) yields by the files of this host.
-    pub fn find(config_path: &Path, generation: u32) -> Result<Option<Self>, ApiError> {
-        Self::select_candidate(Self::list_candidates(config_path, generation)?, None)
+    /// Returns the generation that an export to `feed_state_path` is for: the one whose site has that file, or else that
+    /// of [`select_candidate`](Self::select_candidate). Fails if another one would get the later changes.
+    pub fn find(config_path: &Path, generation: u32, feed_state_path: &Path) -> Result<Option<Self>, ApiError> {
+        let directory = std::path::absolute(feed_state_path).ok().and_then(|path| path.parent()?.canonicalize().ok());
+        let is_named =
+            |candidate: &Self| directory.is_some() && candidate.site.directory.canonicalize().ok() == directory;
+        let (named, others): (Vec<_>, _) =
+            Self::list_candidates(config_path, generation)?.into_iter().partition(is_named);
+        let Some(named) = named.into_iter().next() else { return Self::select_candidate(others, None) };
+        let has_list = named.has_list()?;
+        for other in others.iter().filter(|other| other.generation < named.generation || !has_list) {
+            if other.has_list()? {
+                return Err(ApiError::InvalidRequest(format!(
+                    "generation {generation} forwards its changes to generation {}, so {} would lack them; if generation {0} \
+                     is abandoned, remove its site from the host of every publisher, and run `feeds end-forwarding`",
+                    other.generation,
+                    named.site.directory.display()
+                )));
+            }
+        }
+        Ok(Some(named))
     }
 
     /// Returns the first of `candidates` that is the `recorded` generation or has a list, or else the first one.

@@ -85,8 +85,10 @@ const SEED_FILE_PREFIX: &[u8] = b"blindlist seed ";
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let stores = arguments.stores.open_stores()?;
     let config_path = arguments.stores.config.as_ref().filter(|_| arguments.feed_state.is_some());
-    let successor =
-        config_path.map(|path| Successor::find(path, stores.trust.generation().number)).transpose()?.flatten();
+    let successor = match config_path.zip(arguments.feed_state.as_ref()) {
+        Some((path, feed_state_path)) => Successor::find(path, stores.trust.generation().number, feed_state_path)?,
+        None => None,
+    };
     let mut token = None;
     if let (Some(path), Some(successor)) = (config_path, &successor) {
         successor.mark_export()?;
