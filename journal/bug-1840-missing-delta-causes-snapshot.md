@@ -6,8 +6,8 @@
 
 **Cause.** The fix of [bug 1627](bug-1627-damaged-delta-after-snapshot.md) avoided a missing delta like a damaged one, and a failed snapshot never led back to it.
 
-**Fix.** Only a damaged delta is avoided, and only until a source answers without the snapshot.
+**Fix.** Only a damaged delta, or a missing one whose merged delta the source has, is avoided, and only until a source answers without the snapshot.
 
 **Test.** `mirror_that_lacks_all_new_deltas_causes_no_download_of_an_older_snapshot`.
 
-**Cost.** A part of bug 1627 stays open.
+**Cost.** That of bug 1627.

@@ -46,7 +46,8 @@ pub(super) struct Need {
 enum StepPlan {
     /// The source has nothing newer than this prefilter.
     Keep(VersionedFilter),
-    Deltas(VersionedFilter, Vec<DeltaEntry>),
+    /// The start, the batch and, if a delta is overdue, the route from the snapshot.
+    Deltas(VersionedFilter, Vec<DeltaEntry>, Vec<DeltaEntry>),
     Snapshot(SnapshotEntry),
 }
 
@@ -74,7 +75,7 @@ pub(super) struct CatchUp {
     pub missing_since: Option<Time>,
     /// Whether the last of those answers was a damaged file, which each retry would charge to the budget.
     has_invalid_file: bool,
-    /// The delta of which a source has last sent a damaged copy. A route that avoids it is preferred.
+    /// The delta of which a source has last sent a damaged copy, or which it has lost. A route that avoids it is preferred.
     pub failed_delta: Option<FileId>,
     /// Whether the prefilter of the last step was beyond [`MAX_FILTER_LAG_SECONDS`].
     is_filter_old: bool,
@@ -107,8 +108,8 @@ impl CatchUp {
             filter_time.is_some_and(|time| pointer.get_issue_time().saturating_sub(time) > MAX_FILTER_LAG_SECONDS);
         let target = select_target(&pointer, need, self.is_pointer_old);
         let plan = self.plan_step(download, need, &pointer, target, now).and_then(|plan| {
-            if let Some(StepPlan::Deltas(_, batch)) = &plan {
-                self.fetch_batch(download, batch)?;
+            if let Some(StepPlan::Deltas(_, batch, snapshot_route)) = &plan {
+                self.fetch_batch(download, batch, snapshot_route)?;
                 batch.last().map_or(Ok(()), |entry| download.verify_delta_receipts(&pointer, entry))?;
             }
             Ok(plan)
@@ -127,7 +128,7 @@ impl CatchUp {
                 self.pointer = Some(pointer);
                 return Ok(StepOutcome::AwaitingListing);
             }
-            Some(StepPlan::Deltas(start, batch)) => apply_deltas(download, &start, &batch).inspect_err(|_| {
+            Some(StepPlan::Deltas(start, batch, _)) => apply_deltas(download, &start, &batch).inspect_err(|_| {
                 (self.newest, self.damaged_version) = (None, Some(start.version.id()));
             })?,
             Some(StepPlan::Snapshot(entry)) => {
@@ -143,11 +144,20 @@ impl CatchUp {
         Ok(if filter.get_number() >= target { StepOutcome::Complete(filter) } else { StepOutcome::Advanced(filter) })
     }
 
-    fn fetch_batch(&mut self, download: &mut Download<'_>, batch: &[DeltaEntry]) -> Result<(), DownloadError> {
+    fn fetch_batch(
+        &mut self,
+        download: &mut Download<'_>,
+        batch: &[DeltaEntry],
+        snapshot_route: &[DeltaEntry],
+    ) -> Result<(), DownloadError> {
         let result = download.fetch_deltas(batch.iter().map(|delta| (delta.get_name(), delta.file)).collect());
-        if result.as_ref().is_err_and(|error| error.fault == DownloadFault::Invalid) {
-            let mut files = batch.iter().map(|delta| delta.file);
-            self.failed_delta = files.find(|file| !download.progress.deltas.contains_key(file));
+        let failed = batch.iter().find(|delta| !download.progress.deltas.contains_key(&delta.file));
+        if let (Err(error), Some(failed)) = (&result, failed)
+            && error.is_answer()
+            && self.failed_delta != Some(failed.file)
+            && (error.fault == DownloadFault::Invalid || has_covering_delta(download, snapshot_route, failed))
+        {
+            self.failed_delta = Some(failed.file);
         }
         result
     }
@@ -215,14 +225,14 @@ impl CatchUp {
             // Another failure would leave no budget for the snapshot.
             || download.progress.is_replacing_delta && !download.budget.allows_snapshot(snapshot.file.size + replaced_size);
         // The merged deltas after an older snapshot may skip the failed one.
-        let is_bypass = is_overdue
-            && self.has_failed_delta(&route)
-            && find_route(snapshot.version).is_some_and(|route| !self.has_failed_delta(&route));
+        let snapshot_route = find_route(snapshot.version).filter(|_| is_overdue);
+        let is_bypass =
+            self.has_failed_delta(&route) && snapshot_route.as_ref().is_some_and(|route| !self.has_failed_delta(route));
         let is_useful = is_bypass || start.get_number() < snapshot.version.number && (is_overdue || is_large);
         Ok(Some(match route[..] {
             [] => StepPlan::Keep(start),
             _ if is_useful && download.allows_snapshot(snapshot.file.size) => StepPlan::Snapshot(snapshot),
-            _ => StepPlan::Deltas(start, take_batch(route)),
+            _ => StepPlan::Deltas(start, take_batch(route), snapshot_route.unwrap_or_default()),
         }))
     }
 
@@ -249,6 +259,18 @@ impl CatchUp {
             self.has_invalid_file = error.fault == DownloadFault::Invalid;
         }
     }
+}
+
+/// Returns whether the source has a merged delta of `route` that covers `missing`.
+///
+/// The publisher writes no such delta before `missing`, so that source has lost `missing`, and does not merely lag.
+fn has_covering_delta(download: &mut Download<'_>, route: &[DeltaEntry], missing: &DeltaEntry) -> bool {
+    let is_covering = |delta: &&DeltaEntry| {
+        delta.file != missing.file
+            && delta.parent.number <= missing.parent.number
+            && missing.version.number <= delta.version.number
+    };
+    route.iter().find(is_covering).is_some_and(|delta| download.has_file(&delta.get_name(), delta.file))
 }
 
 /// Fails if a snapshot of `pointer` would take a client without links back to a history that a restore has abandoned.

@@ -100,6 +100,14 @@ impl Download<'_> {
         decode(&self.progress.indices[&file]).map_err(DownloadError::new_invalid)
     }
 
+    /// Returns whether the source sends the first byte of `file`, which is not verified.
+    pub fn has_file(&mut self, name: &str, file: FileId) -> bool {
+        let reader = self.start_request(name, file.size, Some(0..1));
+        let result = reader.read_bytes(1, self.is_cancelled);
+        self.budget.charge_bytes(reader.get_received_size());
+        result.is_ok_and(|bytes| !bytes.is_empty())
+    }
+
     /// Makes `progress.deltas` hold exactly `files`.
     pub fn fetch_deltas(&mut self, files: Vec<(String, FileId)>) -> Result<(), DownloadError> {
         self.progress.deltas.retain(|cached, _| files.iter().any(|(_, file)| file == cached));

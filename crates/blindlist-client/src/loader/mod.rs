@@ -8,7 +8,7 @@
 //! | `Retry-After` | Leaves that source alone for one to two times the value, of which an hour counts |
 //! | An interrupted or corrupt snapshot | Resumes at the first unverified chunk: at any source, on a new network or after a restart |
 //! | No prefilter, a damaged one, or one that no delta follows | Fetches a snapshot |
-//! | A named delta is missing or invalid for ten minutes, or the deltas exceed half a snapshot | Fetches a newer snapshot or, for an invalid delta, an older one whose merged deltas skip it |
+//! | A named delta is missing or invalid for ten minutes, or the deltas exceed half a snapshot | Fetches a newer snapshot or an older one whose merged deltas skip it. For a missing delta, the source must have the merged one |
 //! | Without links, such a delta follows a prefilter that is a day behind the pointer | Tries all sources once more at once, and then fetches that snapshot |
 //! | The pointer lacks a served version whose delta exceeds the lane, after half the freshness bound | Fetches the delta that the publisher wrote before it proposed that version |
 //! | A change of network | Cancels the download, forgets its connections, backoff and unapplied deltas, and continues |

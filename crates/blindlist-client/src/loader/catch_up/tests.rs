@@ -231,7 +231,7 @@ fn mirror_that_lacks_all_new_deltas_causes_no_download_of_an_older_snapshot() {
 }
 
 #[test]
-#[should_panic(expected = "the prefilter has not advanced")]
-fn known_issue_1627_missing_delta_within_a_merged_one_stops_no_update() {
-    assert_eq!(update_with_faulty_delta("6-", remove_file).0, Some(9), "the prefilter has not advanced");
+fn older_snapshot_replaces_a_missing_delta_only_if_the_mirror_has_a_merged_one_that_covers_it() {
+    assert_eq!(update_with_faulty_delta("6-", remove_file), (Some(9), true), "the prefilter has not advanced");
+    assert_eq!(update_with_faulty_delta("9-", remove_file), (Some(5), false));
 }
