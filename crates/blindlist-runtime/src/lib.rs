@@ -46,7 +46,7 @@ pub use {
     clock::read_clock,
     driver_state::{DriverCounters, PartitionSwitch},
     priority::{lower_thread_priority, pin_thread_to_next_cpu, raise_thread_priority},
-    socket_driver::{DriverWaker, SocketDriver, Wakeup, find_local_address},
+    socket_driver::{DriverWaker, SocketDriver, Wakeup, create_network_poller, find_local_address},
     stream::{ClientStream, HttpProxy},
 };
 #[cfg(feature = "server")]

@@ -55,6 +55,9 @@ pub fn is_url(location: &str) -> bool {
 
 /// Returns whether the running download belongs to a previous network.
 fn has_left_network(shared: &Shared, has_new_network: &AtomicBool) -> bool {
+    if shared.poll_network.get().is_some_and(|poll_network| poll_network()) {
+        shared.has_network_change.store(true, Ordering::Relaxed);
+    }
     has_new_network.load(Ordering::Relaxed) || !shared.has_links && shared.has_network_change.load(Ordering::Relaxed)
 }
 

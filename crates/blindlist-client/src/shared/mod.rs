@@ -37,6 +37,8 @@ pub(crate) struct Shared {
     pub filters: SharedFilters,
     /// Whether the program has reported a change of network that the link thread has not handled.
     pub has_network_change: AtomicBool,
+    /// Without links, returns whether the device has got another address or has been suspended since the last call.
+    pub poll_network: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     pub is_stopped: AtomicBool,
     pub link_thread: Notifier,
     pub queue_worker: Notifier,
@@ -112,6 +114,7 @@ impl Shared {
             store,
             filters: options.shared_filters.clone(),
             has_network_change: false.into(),
+            poll_network: OnceLock::new(),
             is_stopped: false.into(),
             link_thread: Notifier::default(),
             queue_worker: Notifier::default(),

@@ -3,12 +3,13 @@
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 
 use blindlist_protocol::ClientConfig;
 use blindlist_runtime::{
-    DriverCounters, OsRandom, PartitionSwitch, SocketDriver, Wakeup, raise_thread_priority, read_clock,
+    DriverCounters, OsRandom, PartitionSwitch, SocketDriver, Wakeup, create_network_poller, lock,
+    raise_thread_priority, read_clock,
 };
 
 use super::filter_threads::{LoaderTask, WorkerExecutor, spawn_queue_worker, spawn_worker};
@@ -97,6 +98,8 @@ impl Connection {
     fn start_without_links(mut self, fetcher: Arc<SystemFetcher>) -> Result<Self, StartError> {
         let is_requested = Arc::new(AtomicBool::new(false));
         self.shared.set_needs_filter_file(true);
+        let poller = Mutex::new(create_network_poller());
+        self.shared.poll_network.get_or_init(|| Box::new(move || lock(&poller)()));
         if !self.start_loader(fetcher, Arc::clone(&is_requested))? {
             return Err(StartError::NoPrefilter);
         }

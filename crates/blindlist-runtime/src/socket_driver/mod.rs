@@ -13,7 +13,7 @@ use std::time::Duration;
 use mio::{Events, Poll, Token, Waker};
 
 use self::network_monitor::NetworkMonitor;
-pub use self::network_monitor::find_local_address;
+pub use self::network_monitor::{create_network_poller, find_local_address};
 use self::socket::ClientSocket;
 use self::timer::Timer;
 use crate::clock::read_time;

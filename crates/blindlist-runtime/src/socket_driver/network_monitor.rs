@@ -13,6 +13,9 @@ pub(super) const TOKEN: Token = Token(3);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A smaller difference between the two clocks is not taken as a suspend.
 const MIN_SUSPEND_TIME: Duration = Duration::from_secs(2);
+/// Only a default route leads to these.
+const DOCUMENTATION_ADDRESSES: [IpAddr; 2] =
+    [IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1))];
 
 pub(super) struct NetworkMonitor {
     peer: SocketAddr,
@@ -32,6 +35,14 @@ impl NetworkMonitor {
         Self {
             #[cfg(target_os = "linux")]
             netlink: subscribe_to_changes(registry).ok(),
+            ..Self::without_notifications(peer)
+        }
+    }
+
+    fn without_notifications(peer: SocketAddr) -> Self {
+        Self {
+            #[cfg(target_os = "linux")]
+            netlink: None,
             peer,
             local_address: find_device_address(peer, None),
             check_times: (read_time(), Instant::now()),
@@ -62,10 +73,20 @@ impl NetworkMonitor {
     }
 }
 
+/// Returns a function that tells whether the device has got another address or has been suspended since its last call.
+///
+/// It follows the default route, and needs neither an event loop nor a thread. It sends nothing.
+pub fn create_network_poller() -> impl FnMut() -> bool + Send {
+    let mut monitor = NetworkMonitor::without_notifications((DOCUMENTATION_ADDRESSES[0], 9).into());
+    move || {
+        monitor.handle_notification();
+        monitor.detect_change()
+    }
+}
+
 /// A device without a route to `peer` may reach its frontends in the other address family.
 fn find_device_address(peer: SocketAddr, previous: Option<IpAddr>) -> Option<IpAddr> {
-    let documentation_addresses = [IpAddr::from([192, 0, 2, 1]), IpAddr::from([0x2001, 0xdb8, 0, 0, 0, 0, 0, 1])];
-    [peer, (documentation_addresses[usize::from(peer.is_ipv4())], 9).into()].into_iter().find_map(|target| {
+    [peer, (DOCUMENTATION_ADDRESSES[usize::from(peer.is_ipv4())], 9).into()].into_iter().find_map(|target| {
         // A lack of descriptors follows the program's load, and says nothing about the network.
         query_route(target).unwrap_or(previous.filter(|address| address.is_ipv4() == target.is_ipv4()))
     })
