@@ -14,8 +14,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use axum::body::Bytes;
 use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Request, State};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
@@ -45,6 +46,8 @@ const MIN_IDLE_TIME: Duration = Duration::from_millis(500);
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(50);
 /// In Google's APIs, the seconds within which the server must respond.
 const TIMEOUT_HEADER: &str = "x-server-timeout";
+/// Google's clients replace a long GET with a POST that has this header, and the query as its body.
+const METHOD_OVERRIDE_HEADER: &str = "x-http-method-override";
 const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
 
 struct Endpoint {
@@ -62,12 +65,10 @@ pub(super) fn serve_safe_browsing(
     tracing::info!("Safe Browsing API: http://{}{FIND_PATH}", listener.local_addr()?);
     let endpoint =
         Endpoint { checker: RequestChecker::new(checker), default_timeout: default_timeout.unwrap_or(DEFAULT_TIMEOUT) };
-    let reject_method = async || {
-        ApiError::new(StatusCode::NOT_FOUND, format!("the methods are POST {FIND_PATH} and GET {SEARCH_PATH}"))
-    };
+    let reject_method = async || create_method_error();
     let router = Router::new()
         .route(FIND_PATH, post(find_threat_matches).fallback(reject_method))
-        .route(SEARCH_PATH, get(search_urls).fallback(reject_method))
+        .route(SEARCH_PATH, get(search_urls).post(search_urls).fallback(reject_method))
         .fallback(reject_method)
         .layer(DefaultBodyLimit::max(MAX_BODY_SIZE))
         .layer(middleware::map_request(reject_web_pages))
@@ -80,6 +81,16 @@ pub(super) fn serve_safe_browsing(
         // `serve_http` handles the errors of `accept` itself and never returns.
         let _ = runtime.block_on(serve_http(listener, router, MIN_IDLE_TIME, MAX_BODY_SIZE));
     })
+}
+
+fn create_method_error() -> ApiError {
+    ApiError::new(StatusCode::NOT_FOUND, format!("the methods are POST {FIND_PATH} and GET {SEARCH_PATH}"))
+}
+
+/// Returns the body of `request`, or an error after [`BODY_TIMEOUT`].
+async fn read_body<T: FromRequest<()>>(request: Request) -> Result<Result<T, T::Rejection>, ApiError> {
+    let result = timeout(BODY_TIMEOUT, T::from_request(request, &())).await;
+    result.map_err(|_| ApiError::new(StatusCode::REQUEST_TIMEOUT, format!("the body took over {BODY_TIMEOUT:?}")))
 }
 
 /// Independently of this, the JSON content type needs a CORS preflight, and no response has CORS headers.
@@ -95,9 +106,7 @@ async fn find_threat_matches(
     request: Request,
 ) -> Result<Json<FindResponse>, ApiError> {
     let parameters = parse_query(&request);
-    let Ok(body) = timeout(BODY_TIMEOUT, Json::<FindRequest>::from_request(request, &())).await else {
-        return Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, format!("the body took over {BODY_TIMEOUT:?}")));
-    };
+    let body = read_body::<Json<FindRequest>>(request).await?;
     let FindRequest { client, threat_info } = body?.0;
     threat_info.validate().map_err(ApiError::from_invalid_argument)?;
     let client_id = client.and_then(|client| client.client_id);
@@ -113,7 +122,14 @@ async fn search_urls(
     headers: HeaderMap,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let parameters = parse_query(&request);
+    let mut parameters = parse_query(&request);
+    if request.method() == Method::POST {
+        if headers.get(METHOD_OVERRIDE_HEADER).is_none_or(|method| method != "GET") {
+            return Err(create_method_error());
+        }
+        let body = read_body::<Bytes>(request).await?;
+        parameters.extend(parse_parameters(&body.map_err(|error| ApiError::new(error.status(), error.body_text()))?));
+    }
     let caller = identify_caller(&connection, find_api_key(&parameters, &headers));
     let SearchRequest { urls, encoding } =
         SearchRequest::new(parameters, &headers).map_err(ApiError::from_invalid_argument)?;
@@ -121,10 +137,13 @@ async fn search_urls(
     Ok(v5::create_response(answers, encoding))
 }
 
-/// Returns each parameter's name and bytes. `form_urlencoded` would replace those that are not UTF-8.
 fn parse_query(request: &Request) -> Vec<(String, Vec<u8>)> {
     let long_query = request.extensions().get().map(|LongQuery(query)| &query[..]);
-    let query = long_query.unwrap_or(request.uri().query().unwrap_or_default().as_bytes());
+    parse_parameters(long_query.unwrap_or(request.uri().query().unwrap_or_default().as_bytes()))
+}
+
+/// Returns each parameter's name and bytes. `form_urlencoded` would replace those that are not UTF-8.
+fn parse_parameters(query: &[u8]) -> Vec<(String, Vec<u8>)> {
     let query: Vec<_> = query.iter().map(|&byte| if byte == b'+' { b' ' } else { byte }).collect();
     let parse_parameter = |parameter: &[u8]| {
         let mut parts = parameter.splitn(2, |&byte| byte == b'=').map(percent_decode);
