@@ -18,4 +18,19 @@ and then releases even that before the other process tries to bind it. No test r
 **Open.** A port above 1023 in `safe_browsing_address` is served with a warning, and the scenario `high_safe_browsing_port_taken` is expected to fail. The agent cannot fix that: the kernel gives such a port to any user while no process holds it,
 as before the agent's start, and Google's clients send their URLs and accept the answer without authenticating the server. Only the callers' configuration can move them to another port.
 
-**Failed attempt.** The agent at first refused any higher port. After an upgrade its callers would still have used that port, which any user could then take at any time.
+**Failed attempts.** The agent at first refused any higher port. After an upgrade its callers would still have used that port, which any user could then take at any time.
+
+These were tried to keep port 9830 from a second unprivileged user:
+
+| Attempt | Result |
+|---|---|
+| Leave a connection in `TIME_WAIT`, without `SO_REUSEADDR` | The other user bound the port after 62 s. |
+| Leave the listener in flight in a Unix socket that holds itself | The kernel collected it within 1 s. |
+| List the port in `ip_local_reserved_ports` | It does not affect an explicit `bind`. |
+| A second process that outlives the agent holds the listener, and passes it to the agent | The port was safe while the real agent was killed, and was taken as soon as the holder ended. An agent that binds the port itself, as after a rollback, could not serve it. |
+
+The holder is not shipped. It has the agent's own gap one level up: it does not run between the boot and its first start, and the service manager ends it with the agent's unit.
+
+**Proof for the rest.** Between the boot and the first process of Blindlist, no code of Blindlist has run, so no such code can change whether another user's `bind` succeeds.
+A caller then sends plain HTTP to that user and accepts the response, again without any code of Blindlist. Only a privileged part of the system can close that gap:
+the kernel's limit for low ports, or a socket unit, whose `ListenStream` may also name the callers' high port.
