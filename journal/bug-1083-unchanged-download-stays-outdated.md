@@ -13,6 +13,7 @@
 No rule separates them. Let a feed gain lines at time 2 and lose them at time 3, with no poll between, and let a backup of time 2 return. The publisher sees the short file at times 1 and 3,
 and the long one at time 2: exactly what it sees of a cut at the former end. Two equal cuts are the same with the first cut as the short file. Applying the long file would list withdrawn entries without a fault;
 `older_file_that_extends_the_published_one_is_outdated_if_other_files_contradict_it` requires the hold.
+An attempt kept the recent files after a second equal one, and accepted a prefix that has removed the former end. That test then failed: an old copy of 100 entries undid the withdrawal of the last two. It was undone.
 
 **Test.** The scenario `unchanged_download_stays_outdated`. `confirmed_cut_outdates_download` is expected to fail.
 

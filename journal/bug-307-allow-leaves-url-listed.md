@@ -19,7 +19,10 @@ with the tags of its argument, and fails. The tags travel with a rollback, a for
 A rollback can list an entry whose feed has withdrawn it, and which has neither text nor tags. While there is one, `allow` of a host fails, as it does for a missing file.
 
 **Still open.** An entry that came as a bare hash is missed: through the socket, from an export without feed state, or from an earlier release. No search can find it. The publisher has only its SHA-256,
-and cannot tell the hash of `host/PATH` from that of another site without guessing the path. Failing every `allow HOST` on such a list would make the exit status meaningless. Publishing the file again adds the tags.
+and cannot tell the hash of `host/PATH` from that of another site without guessing the path. Publishing the file again adds the tags.
+
+An attempt failed `allow HOST` while any listed entry has neither a feed nor tags. It caught the bare hash, but the stored state of such an entry equals that of a published `bare.example`, which has no parent.
+So every `allow HOST` failed on a list with one such name, and so did four tests of `narrower_entries.rs`. It was undone. A marker for bare hashes would only move that failure to every list that has one.
 
 **Tests.** `narrower_entries.rs` of `blindlist-sources`, `entries_of_feeds_below_an_allowed_host_are_found`, `entries_below_an_allowed_host_are_found_in_two_columns_and_in_a_long_line`, `entry_that_covers_only_the_requested_path_of_an_allowlisted_url_is_held`, `search_below_an_allowed_host_fails_while_a_feed_lists_entries_that_its_file_lacks`, and four scenarios.
 `known_issue_307_entry_that_was_sent_as_a_hash_is_found` is expected to fail.

@@ -19,5 +19,10 @@ No rule separates either from its opposite:
 - A lookup drops the fragment, so `host/#/login` has no expression that `host/about` lacks. Every table lists both or neither. The sample requires both for a line that differs from a shared host's only in its names.
 - `https://host/,phishing` is a valid URL of one page. The file of an author who means that page has the same bytes as that of one who means the host and a label. Import takes the narrower reading, and reports the line with its cause.
 
+Both other readings were implemented, and undone:
+
+- Skipping every route that starts with `/` or `!` kept the shared host unlisted, and failed the sample `urls-openphish.txt` at `https://wallet-sync.test/`.
+- Listing the host before `/,phishing` failed `page_with_a_threat_label_is_listed`: the URL of one page listed its whole host, without a report.
+
 Tests: `tests/import/meanings.rs` of `blindlist-feed`, and one scenario for each line. `line_that_may_have_columns_is_one_entry_and_is_reported` asserted
 the second bug for two suffixes, which now have a word that is no threat label.

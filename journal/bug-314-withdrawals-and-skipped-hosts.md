@@ -18,4 +18,6 @@ Three remain, each with a `known_issue_314` test:
   `Betrug` and `Fehlalarm`, but also the sample `csv-type-indicator.csv`, whose `AppA` and `AppB` must import. Only the meaning of the words separates the two, so it was undone.
   No rule without a dictionary can: exchanging two unknown words turns a file that withdraws one row into a file that withdraws the other, and leaves its structure as it is.
 
-The first two need a new kind of record or expression in every client. All tests are in `tests/import/meanings.rs` of `blindlist-feed`.
+The first two were also attempted in the importer, and undone. An exception that cancels its host left no entry of `||a.test^` and `@@||a.test/page`, so every other page was unlisted.
+Listing the five-label parent of `*.a.b.c.d.e.test` covered its subdomains, but also every sibling of that name, without a report.
+They need a new kind of record or expression in every client. All tests are in `tests/import/meanings.rs` of `blindlist-feed`.
