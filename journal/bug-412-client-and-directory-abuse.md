@@ -13,6 +13,9 @@ A handshake overwrites the stack that it has used, and snow's cipher and hash wh
 **Open.** The third party, for which no fix is possible. To a client, a frontend that has been dead since the client's start and a host that ignores it give the same inputs: none.
 Constant traffic requires one request in every tick to the first, so the second gets one too. It takes the operator's root key, and the directory is signed proof of it.
 
+**Failed attempt.** The client stopped sending to a member that had completed no handshake for 60 s. The third party then got no more requests, but a client that had started without
+a network never connected (`client_without_a_network_backs_off_to_its_tick_and_joins_soon_after_a_short_outage`). Any slower pace would make its traffic depend on a frontend's failure.
+
 **Test.** `different_requests_to_both_members_share_one_rate` and `handshake_leaves_no_intermediate_secret_in_memory`, which reads `/proc/self/mem`.
 `known_issue_412_directory_cannot_aim_clients_at_a_third_party` is expected to fail.
 

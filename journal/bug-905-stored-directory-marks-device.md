@@ -14,6 +14,9 @@ A drained group leaves joining clients out of its `lease_count`, which would oth
 **Open.** Links that reach neither operator for 5 s fall back to the stored directory, and show it when the network returns. No complete fix is possible: the client cannot tell
 that outage from two operators that have left the addresses of its file. Only a stored directory then leads to them, and its addresses show which one it is.
 
+**Failed attempt.** Without the fallback the simulator shows no leak, but the links never leave the file's addresses (`new_links_fall_back_to_the_directory_that_the_other_operator_has`).
+A client whose frontends have all moved would then have no service until it gets a new file. Not tried: a third source for directories, such as the mirrors, which needs a new file format.
+
 **Test.** `new_links_are_alike_with_and_without_a_kept_directory`, `new_links_send_as_many_requests_to_each_group_with_and_without_a_kept_directory` and `new_links_spread_over_the_groups_that_the_configured_directory_lacks`.
 `known_issue_905_links_that_reach_neither_operator_are_alike_with_and_without_a_kept_directory` is expected to fail.
 
