@@ -6,7 +6,7 @@
 
 **Cause.** The popup inherits the sandbox. Its requests have an opaque initiator, like those of that frame, and it gets no `navigate` event, so its opener was a candidate.
 
-**Fix.** The content script of a sandboxed page reports a click on a link to its own tab, unless a listener has cancelled it. The report applies only to the next navigation, if that has the link's URL and the page's origin.
+**Fix.** The content script of a sandboxed page reports a click on a link to its own tab, unless a listener has cancelled it. The report applies only to the next navigation, if that has the link's URL and the page's origin. [Bug 1922](bug-1922-sandboxed-link-keeps-download.md) has changed when it is sent.
 
 **Test.** The scenario `sandboxed_popup_keeps_download`.
 

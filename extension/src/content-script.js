@@ -13,6 +13,8 @@ const isSandboxedPage = window === top && !isEmptyWindow && !hasNavigateEvents;
 
 let intervalStart = 0;
 let reportCount = 0;
+/** @type {{ event: Event, link: HTMLAnchorElement }[]} The clicks on links, until their task has ended. */
+const currentClicks = [];
 
 /** @param {string} url Empty if the document can start a download without a further report. */
 function reportDownload(url) {
@@ -47,17 +49,26 @@ function reportLink(event) {
   if (link?.hasAttribute("download")) reportUrl(link.href);
 }
 
-/** Replaces the `navigate` event of a link in a sandboxed page. @param {Event} event */
-function reportLinkNavigation(event) {
+/** @param {Event} event */
+function recordClick(event) {
   const link = findLink(event);
-  if (!link?.href || link.hasAttribute("download") || event.defaultPrevented) return;
-  if (link.target === "" || link.target === "_self") reportDownload(`#link ${link.href}`);
+  if (link && currentClicks.push({ event, link }) === 1) setTimeout(() => currentClicks.splice(0));
 }
 
-/** Makes `reportLinkNavigation` the last listener of the current click, since each earlier one can cancel it. */
-function appendClickListener() {
-  removeEventListener("click", reportLinkNavigation);
-  addEventListener("click", reportLinkNavigation);
+/** The report of a cancelled navigation is no evidence for another page's navigation to the same URL. */
+function clearNavigationReport() {
+  reportDownload("#script ");
+}
+
+/**
+ * Replaces the `navigate` event of a sandboxed page. A link that navigates this tab causes `beforeunload` during its click.
+ * @param {Event} event
+ */
+function reportLinkNavigation({ isTrusted }) {
+  if (!isTrusted) return;
+  const click = currentClicks.splice(0).findLast(({ event }) => !event.defaultPrevented);
+  if (click) reportDownload(`#link ${click.link.href}`);
+  else clearNavigationReport();
 }
 
 /** Every connected page can target a window that has a name. A script can set it at any time. @param {Event} event */
@@ -78,7 +89,8 @@ function reportRestoration(event) {
 function addWindowListeners() {
   if (isEmptyWindow) addEventListener("beforeunload", reportName, { capture: true });
   if (!hasNavigateEvents) addEventListener("click", reportLink, { capture: true });
-  if (isSandboxedPage) addEventListener("click", appendClickListener, { capture: true });
+  if (isSandboxedPage) addEventListener("click", recordClick, { capture: true });
+  if (isSandboxedPage) addEventListener("beforeunload", reportLinkNavigation, { capture: true });
   addEventListener("contextmenu", reportContextMenu, { capture: true });
   // A page from the back/forward cache or a prerender commits after its frames, and a commit resets their reports.
   addEventListener("pageshow", reportRestoration, { capture: true });
@@ -91,8 +103,10 @@ navigation.addEventListener("navigate", (event) => {
   // The link or form can also be that of another tab with this origin.
   const isByOwnLink = sourceElement?.ownerDocument.defaultView?.top === window;
   if (downloadRequest !== null) reportDownload(destination.url);
-  else if (window === top && !destination.sameDocument)
+  else if (window === top && !destination.sameDocument) {
     reportDownload(`${isByOwnLink ? "#link" : "#script"} ${destination.url}`);
+    event.signal.addEventListener("abort", () => event.defaultPrevented && clearNavigationReport());
+  }
   if (window === top && downloadRequest === null && destination.url.startsWith("blob:")) reportName(event);
 });
 if (window === top) reportDownload("#document");

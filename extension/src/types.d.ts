@@ -111,6 +111,7 @@ declare const navigation: EventTarget & {
       event: Event & {
         downloadRequest: string | null;
         destination: { url: string; sameDocument: boolean };
+        signal: AbortSignal;
         sourceElement?: Element | null;
       },
     ) => void,

@@ -1,4 +1,3 @@
-# expected-failure: 1922
 # variant: --top
 # variant: --stop-propagation
 """CLI18: a listed popup with an inherited sandbox keeps the file of its own link if that has the attribute `download`.
