@@ -6,7 +6,7 @@
 
 **Cause.** The creators of a document are chosen at its commit, and only among the open tabs.
 
-**Fix.** The pages of tabs that have closed within two seconds count too. Their checks form a superset of another candidate, so they add warnings and neither cause nor prevent a deletion.
+**Fix.** The pages of tabs that have closed within two seconds count too. They added only warnings until the fix of [bug 1923](bug-1923-closed-popup-document-keeps-download.md).
 
 **Test.** The scenario `closed_popup_blob_gets_no_verdict`.
 

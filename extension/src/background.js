@@ -1,7 +1,7 @@
 // The service worker: follows the browser's events, so that every top-level URL and every download is checked.
 
 import { BROWSER_CALLER, fetchStatus, statusListeners } from "./agent.js";
-import { addReport, getReportKey, listClosedPages, retainPage, takeDownloadSources } from "./download-source.js";
+import { addReport, getReportKey, listRecentPages, retainPage, takeDownloadSources } from "./download-source.js";
 import { canHaveExternalDocument } from "./external-documents.js";
 import { canDelete, loadPendingDownloads } from "./downloads.js";
 import { findCreators, findInitiators, findOpaqueInitiators, mergeCandidates, selectReferrer } from "./initiator.js";
@@ -57,7 +57,7 @@ function findInitiatorChecks(tab, url, report, initiator) {
   if (isReported && report.isByOwnLink && [tab.origin, report.origin].includes(origin)) return page.candidates;
   // Every connected page can target a window by its name, but the first navigation is the opener's.
   page.isInitial &&= Boolean(report.isUnnamed) || !(tab.hasCommitted || tab.previousNavigation);
-  if (origin && isBlob) return findCreators(page, origin, relatedPages, listClosedPages(tab));
+  if (origin && isBlob) return findCreators(page, origin, relatedPages, listRecentPages(tab));
   return mergeCandidates(
     origin && origin !== "null"
       ? findInitiators(page, origin, relatedPages, true)
@@ -130,7 +130,7 @@ function setEmptyDocumentOrigin(tab, origin) {
   if (tab.activeWarning || !previousPage) return;
   const openerPages = inferOpeners(tab, [...tabs.values()], origin, tab.processId);
   if (openerPages.length > 0) return inheritOpenerPages(tab, openerPages, origin);
-  tab.setOpenerChecks(findCreators(previousPage, origin, listRelatedPages(tab), listClosedPages(tab)));
+  tab.setOpenerChecks(findCreators(previousPage, origin, listRelatedPages(tab), listRecentPages(tab)));
 }
 
 /** Ends the opener relations of `tab`. If its new document still has `window.opener`, it reports that. @param {Tab} tab @param {string | undefined} previousOrigin */

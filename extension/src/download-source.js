@@ -40,9 +40,9 @@ export function retainPage(tab) {
   setTimeout(() => recentPages.delete(source), DOWNLOAD_START_MARGIN_MS);
 }
 
-/** Returns the retained pages of the closed tabs in the group of `tab`. @param {import("./tab.js").Tab} tab */
-export function listClosedPages({ groupId }) {
-  return [...recentPages].filter(({ tab }) => tab.isClosed && tab.groupId === groupId);
+/** Returns the retained pages of the group of `tab`. @param {import("./tab.js").Tab} tab */
+export function listRecentPages({ groupId }) {
+  return [...recentPages].filter(({ tab }) => tab.groupId === groupId);
 }
 
 /**

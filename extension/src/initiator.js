@@ -73,16 +73,18 @@ export function findInitiators(page, origin, relatedPages, isRequest) {
 
 /**
  * Returns the candidates of the empty or `blob:` document that replaces `page`. Its creator can close before the commit.
- * @param {DownloadSource} page @param {string} origin @param {DownloadSource[]} relatedPages @param {DownloadSource[]} closedPages
+ * @param {DownloadSource} page @param {string} origin @param {DownloadSource[]} relatedPages @param {DownloadSource[]} recentPages
  * @returns {Candidates}
  */
-export function findCreators(page, origin, relatedPages, closedPages) {
-  const candidates = mergeCandidates(findInitiators(page, origin, relatedPages, false));
-  const closedChecks = findInitiators(page, origin, [...relatedPages, ...closedPages], false)
-    .filter(({ tab }) => tab.isClosed)
-    .flatMap((source) => source.candidates.flat());
-  // A superset of another candidate adds warnings, and neither causes nor prevents a deletion.
-  return closedChecks.length > 0 ? [...candidates, [...new Set([...candidates[0], ...closedChecks])]] : candidates;
+export function findCreators(page, origin, relatedPages, recentPages) {
+  const closedPages = recentPages.filter(({ tab }) => tab.isClosed);
+  const creators = findInitiators(page, origin, [...relatedPages, ...closedPages], false);
+  // Without an open creator, it can also be a page that its tab has left. That prevents a deletion, but causes no warning.
+  const canBeLeftPage =
+    creators.length > 0 &&
+    creators.every(({ tab }) => tab.isClosed) &&
+    recentPages.some((other) => !other.tab.isClosed && hasPageOrigin(other, origin));
+  return canBeLeftPage ? [...mergeCandidates(creators), []] : mergeCandidates(creators);
 }
 
 /**

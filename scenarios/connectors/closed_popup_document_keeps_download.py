@@ -1,4 +1,3 @@
-# expected-failure: 1923
 """CLI18: a listed popup loads its blob: document in an opener of another origin and closes. The document's file stays.
 
 --control: the popup stays open.
