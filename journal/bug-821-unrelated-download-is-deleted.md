@@ -17,8 +17,12 @@ Another extension's popup causes no event, so its `data:` link was still taken f
 Polling that list every 250 ms missed a document that closes at once, as an offscreen document of an exporting extension does.
 So an unreported download of unknown or opaque origin now stays whenever another extension is enabled, which `chrome.management` tells without a race. The polling is gone.
 
+The browser's own interface can also start a `data:` download. In Chromium 156 with a display, "Create QR code" on an unlisted page saved a file that a listed page with a frame in another tab got deleted.
+Its `DownloadItem` has no referrer, and no other event precedes it. So an unreported `data:` download without a referrer stays if it has the PNG type and signature.
+
 **Test.** The scenarios `extension_popup_download_is_deleted`, whose variant `--instant` has the short-lived document, and `unrelated_download_is_deleted`, and the suite "extension with downloads in several tabs", with eight kinds of download.
+`browser_image_download_is_deleted` has a hidden target in place of the menu, which headless Chromium lacks.
 
 **Cost.** A content script runs in every frame, so the service worker now checks the sender of each message.
 The extension needs the permission `management`. Any other enabled extension widens the remainder of bug 827, as any other page with a frame did before.
-Such a download is still attributed by exclusion, so a `data:` file of the browser's own interface, such as a QR code, may be taken for a listed page's. That has not been reproduced.
+That remainder also includes a listed page's unreported PNG image. Any other type is still attributed by exclusion; no part of the browser's interface is known to save one in that way.

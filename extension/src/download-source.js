@@ -5,6 +5,8 @@ const DOWNLOAD_START_MARGIN_MS = 2000;
 /** The browser truncates the `data:` URL of a complete download to 1,024 characters. */
 const COMPARED_URL_LENGTH = 1000;
 const MAX_REPORT_COUNT = 1024;
+/** The start of a `data:` URL whose content has the PNG signature. */
+const PNG_URL_PREFIX = "data:image/png;base64,iVBORw0KGg";
 
 /** @type {{ key: string, source: DownloadSource }[]} The URLs that may become downloads, oldest first. */
 const reports = [];
@@ -54,6 +56,8 @@ export function takeDownloadSources({ url, referrer }, tabs) {
   const reportKey = getReportKey(url);
   const reportIndex = reports.findLastIndex(({ key }) => key === reportKey);
   if (reportIndex >= 0) return { sources: [reports.splice(reportIndex, 1)[0].source], isAnonymous: false };
+  // The browser's own interface saves such an image, as of a QR code, without any event.
+  if (url.startsWith(PNG_URL_PREFIX) && !referrer) return { sources: [], isAnonymous: true };
   const origin = findOrigin(url.startsWith("data:") ? referrer : url);
   const runningTabs = tabs.filter((tab) => Date.now() < tab.pagePause.startTime + DOWNLOAD_START_MARGIN_MS);
   const isAnonymous = !origin || origin === "null";
