@@ -13,6 +13,8 @@ const isSandboxedPage = window === top && !isEmptyWindow && !hasNavigateEvents;
 
 let intervalStart = 0;
 let reportCount = 0;
+/** Whether the window has had a name as it lost the focus or its visibility, as to a popup that can clear that name. */
+let hadName = false;
 /** @type {{ event: Event, link: HTMLAnchorElement }[]} The clicks on links, until their task has ended. */
 const currentClicks = [];
 
@@ -71,9 +73,14 @@ function reportLinkNavigation({ isTrusted }) {
   else clearNavigationReport();
 }
 
+/** @param {Event} event */
+function recordName({ isTrusted }) {
+  if (isTrusted) hadName ||= Boolean(window.name);
+}
+
 /** Every connected page can target a window that has a name. A script can set it at any time. @param {Event} event */
 function reportName({ isTrusted }) {
-  if (isTrusted) reportDownload(window.name ? "#named" : "#unnamed");
+  if (isTrusted) reportDownload(window.name || hadName ? "#named" : "#unnamed");
 }
 
 /** "Save image as" causes no `navigate` event. */
@@ -88,6 +95,8 @@ function reportRestoration(event) {
 
 function addWindowListeners() {
   if (isEmptyWindow) addEventListener("beforeunload", reportName, { capture: true });
+  if (window === top) addEventListener("blur", recordName);
+  if (window === top) addEventListener("visibilitychange", recordName, { capture: true });
   if (!hasNavigateEvents) addEventListener("click", reportLink, { capture: true });
   if (isSandboxedPage) addEventListener("click", recordClick, { capture: true });
   if (isSandboxedPage) addEventListener("beforeunload", reportLinkNavigation, { capture: true });

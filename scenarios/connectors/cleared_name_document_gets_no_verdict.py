@@ -1,4 +1,3 @@
-# expected-failure: 1924
 """CLI18: a listed popup without `window.opener` clears the name of its opener's tab, and loads a blob: document there.
 
 That document gets no warning. --control: the popup leaves the name unchanged.
