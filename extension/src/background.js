@@ -205,6 +205,21 @@ function renewChain({ tab: { acceptedSeverities }, startUrl, urls, caller, check
   });
 }
 
+/**
+ * Returns the redirect chain whose final URL the new download repeats, as "Retry" does. No field names the first attempt,
+ * so each interrupted download of that URL must have come from the chain's first URL.
+ * @param {chrome.downloads.DownloadItem} download
+ */
+async function findRetriedChain({ id, url, referrer }) {
+  const chain = findChain(({ urls }) => isSameUrl(urls.at(-1), url));
+  if (referrer || !chain?.downloadIds.length) return undefined;
+  const items = await chrome.downloads.search({ finalUrl: url, limit: 0 });
+  if (items.some((item) => item.id === id && item.byExtensionId)) return undefined;
+  const attempts = items.filter((item) => item.id !== id && item.state === "interrupted");
+  const isRetry = attempts.every((item) => chain.downloadIds.includes(item.id) || isSameUrl(chain.urls[0], item.url));
+  return attempts.length > 0 && isRetry ? chain : undefined;
+}
+
 // The button's state for tabs without a verdict.
 statusListeners.add(({ protection }) => {
   void chrome.action.setBadgeText({ text: protection.state === "off" ? "off" : "" });
@@ -392,7 +407,9 @@ chrome.webNavigation.onErrorOccurred.addListener(({ tabId, frameId, url }) => {
 chrome.downloads.onCreated.addListener(async (download) => {
   // The browser also reports the downloads of earlier sessions as it loads its history.
   if (download.state !== "in_progress") return;
-  const latestChain = findChain((chain) => isSameUrl(chain.urls[0], download.url));
+  const latestChain =
+    findChain((chain) => isSameUrl(chain.urls[0], download.url)) ?? (await findRetriedChain(download));
+  latestChain?.downloadIds.push(download.id);
   // "Retry" and "Save page as" cause no request of a tab, and can follow the first request at any time.
   const knownChain = latestChain?.hasEnded ? renewChain(latestChain) : latestChain;
   const { sources, isAnonymous } = takeDownloadSources(download, [...tabs.values()]);

@@ -47,6 +47,8 @@ export class RedirectChain {
   hasStartEvent = false;
   /** Whether it has become a document or a download. */
   hasEnded = false;
+  /** @type {number[]} The download that it has become, and the retries of that. */
+  downloadIds = [];
   /** @type {NavigationReport} */
   report = {};
 

@@ -1,6 +1,7 @@
-# expected-failure: 1862
+# variant: --other-source
 """CLI18: "Retry" saves a cancelled download without a warning if its listed URL had redirected to an unlisted one.
 
+--other-source: an extension downloads the unlisted URL instead, and its file must stay.
 --control: the listed URL serves the file itself.
 """
 
@@ -8,6 +9,7 @@ import http.server
 import json
 import os
 import signal
+import sys
 import threading
 import time
 
@@ -64,6 +66,10 @@ def run_test(directory: str) -> bool:
     os.kill(agent_pid, signal.SIGCONT)
     assert wait_until(lambda: list_states() == ["interrupted"], 30), list_states()
     may_finish.set()
+    if "--other-source" in sys.argv:
+        browser.evaluate_in_extension("chrome.downloads.download({url: 'http://cdn.test:8000/payload.txt'})")
+        assert wait_until(lambda: len(list_states()) == 2 and "in_progress" not in list_states(), 30), list_states()
+        return bool(wait_until(lambda: not os.listdir(browser.download_directory), 8))
     tab_id = browser.open_tab("chrome://downloads/")
     assert wait_until(lambda: browser.evaluate_script(tab_id, RETRY_SCRIPT, has_gesture=True), 60), "no item"
     assert wait_until(lambda: len(list_states()) == 2, 15), "no second download"
