@@ -179,9 +179,9 @@ impl Successor {
 }
 
 impl Site {
-    /// Fails if an earlier generation than `generation` has a publisher on this host, and the export with `digest` has
-    /// not found this site. That publisher may have confirmed changes since the export.
-    pub fn check_export_marker(&self, generation: u32, digest: Digest) -> Result<(), ApiError> {
+    /// Fails if the export with `digest` has not found this site, because an earlier generation than `generation` may have
+    /// confirmed changes since. Unless `needs_forwarding`, it fails only if such a generation has a publisher beside it.
+    pub fn check_export_marker(&self, generation: u32, digest: Digest, needs_forwarding: bool) -> Result<(), ApiError> {
         let directory = self.directory.canonicalize().map_err(wrap_file_error("open", &self.directory))?;
         let get_config_path = |number, index| {
             Site::new(&directory.with_file_name(format!("g{number}"))).get_config_path(NodeId::new_publisher(index))
@@ -195,10 +195,21 @@ impl Site {
             directories.any(|directory| get_tombstone_path(&directory, marker).is_some_and(|path| path.exists()))
         };
         let previous_number = (0..generation).rev().find(|&number| has_publisher(number));
-        let Some(number) = previous_number.filter(|_| parse_number(&directory) == Some(generation)) else {
-            return Ok(());
-        };
         let marker = self.read_export_marker().unwrap_or_default();
+        let number = match previous_number.filter(|_| parse_number(&directory) == Some(generation)) {
+            Some(number) => number,
+            None if generation <= 1 || !needs_forwarding => return Ok(()),
+            // This host may have only a standby of the earlier generation.
+            None if marker.starts_with(&digest.0) => generation - 1,
+            None => {
+                return Err(ApiError::InvalidRequest(format!(
+                    "the export has not found {}, so generation {generation} would lack the changes that an earlier one \
+                     confirms; place the publishers of both on the same hosts, in directories gNUMBER with one parent, and \
+                     repeat `export --feed-state`, or pass --without-forwarding if the earlier one confirms no more changes",
+                    directory.display()
+                )));
+            }
+        };
         if !marker.starts_with(&digest.0) || has_tombstone(&marker) {
             return Err(ApiError::InvalidRequest(format!(
                 "the export was made before generation {number} had recorded generation {generation}, is not the latest, \

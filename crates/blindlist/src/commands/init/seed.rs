@@ -34,6 +34,9 @@ pub struct Arguments {
     /// Start from --export without an allowlist and the state of the feeds
     #[arg(long, requires = "export", conflicts_with = "feed_state")]
     without_feed_state: bool,
+    /// Accept an export from a generation without a publisher on this host, whose later changes never arrive
+    #[arg(long, requires = "feed_state")]
+    without_forwarding: bool,
     /// The new seed file [default: the publisher's empty data directory, with a copy on stdout]
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -72,7 +75,8 @@ pub fn write_seed_file(site: &Site, mut arguments: Arguments) -> Result<()> {
         contents.metadata_changes =
             read_feed_state(path, summary).with_context(|| format!("cannot use {}", path.display()))?;
         let metadata = Metadata::default().apply_changes(&contents.metadata_changes)?;
-        site.check_export_marker(trust.generation().number, summary.compute_export_digest(metadata.compute_digest()))?;
+        let digest = summary.compute_export_digest(metadata.compute_digest());
+        site.check_export_marker(trust.generation().number, digest, !arguments.without_forwarding)?;
     }
     // Versions may have followed an earlier seed file, and their numbers must not name this list.
     let (generation, is_first_seed) = (trust.generation(), site.is_new_generation());
