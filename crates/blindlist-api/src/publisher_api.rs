@@ -133,7 +133,7 @@ pub enum Command {
         size_overrides: Option<SizeOverrides>,
     },
     /// Saves that the next generation on this host must get every change. Completes with the export token, a number
-    /// that changes with each forwarded change and each start of the publisher.
+    /// that changes with each confirmed change and each start of the publisher.
     StartForwarding,
     /// Undoes that for a generation whose site has been removed.
     EndForwarding { dry_run: bool },

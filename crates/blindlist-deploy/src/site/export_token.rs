@@ -1,6 +1,6 @@
 //! The evidence that the next generation has confirmed no change since an export.
 //!
-//! A publisher draws a random **export token** at its start and with each change that it forwards, and keeps it only
+//! A publisher draws a random **export token** at its start and with each change that it confirms, and keeps it only
 //! in memory. A publisher that starts fences it, so while it leads with the same token, none has confirmed a change.
 
 use std::path::Path;
@@ -14,6 +14,9 @@ use blindlist_protocol::Trust;
 use crate::config::{NodeFile, read_toml};
 use crate::{StoreDirectories, confirm_newest_version};
 
+/// Stands for the token of an export by a node that has none.
+pub const UNKNOWN_EXPORT_TOKEN: u64 = 0;
+
 /// The longest wait for the version that names the next generation.
 const FORWARDING_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -24,9 +27,9 @@ pub fn start_forwarding(config_path: &Path) -> Result<Option<u64>, ApiError> {
     send_command(&section.api_socket, &Command::StartForwarding, FORWARDING_TIMEOUT)
 }
 
-/// Returns whether the publisher of `config_path` has `token` after the stores have confirmed its newest version.
+/// Returns the token of the publisher of `config_path`, if it runs, after the stores have confirmed its newest version.
 /// Without that confirmation it could be partitioned from a standby that has replaced it.
-pub fn has_export_token(config_path: &Path, token: u64) -> bool {
+pub fn fetch_export_token(config_path: &Path) -> Option<u64> {
     let fetch_token = || -> Result<_, ApiError> {
         let file = NodeFile::read(config_path)?;
         if file.publisher.as_ref().is_none_or(|section| connect_socket(&section.api_socket).is_err()) {
@@ -36,5 +39,5 @@ pub fn has_export_token(config_path: &Path, token: u64) -> bool {
         confirm_newest_version(&file, &StoreDirectories { trust, paths: vec![file.data_directory.clone()] })?;
         start_forwarding(config_path)
     };
-    fetch_token().is_ok_and(|actual| actual == Some(token))
+    fetch_token().ok().flatten()
 }

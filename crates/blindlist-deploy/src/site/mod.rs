@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::addresses::SitePlan;
 pub use self::creation::SiteOptions;
-pub use self::export_token::{has_export_token, start_forwarding};
+pub use self::export_token::{UNKNOWN_EXPORT_TOKEN, fetch_export_token, start_forwarding};
 pub use self::key_statements::Revocation;
 pub use self::node_keys::KeyMode;
 pub use self::receiver::receive_request;

@@ -15,7 +15,7 @@ use blindlist_protocol::{Digest, MAX_PUBLISHERS, NodeId, Replication};
 use blindlist_runtime::{FileDisk, OsRandom, Random};
 use blindlist_server::{SEED_FILE_NAME, list_version_files};
 
-use super::{Site, has_export_token};
+use super::{Site, UNKNOWN_EXPORT_TOKEN, fetch_export_token};
 use crate::config::{NodeFile, PublisherSection, read_toml};
 use crate::durable_file::{PUBLIC_MODE, create_file, replace_file_with};
 use crate::reports::{RoleReport, StatusReport};
@@ -218,16 +218,22 @@ impl Site {
                  g{generation}/{EXPORT_MARKER_NAME} here"
             )));
         }
-        // Only a generation that has had a seed can have confirmed a change, whose tombstone may be lost or on another host.
-        let token = get_export_token(&marker).filter(|_| !self.is_new_generation());
-        if token.is_some_and(|token| !paths.iter().any(|path| has_export_token(path, token))) {
+        if get_export_token(&marker).is_some_and(|token| !self.accepts_export_token(token, &paths)) {
             return Err(ApiError::InvalidRequest(format!(
-                "generation {generation} may have run before, and no publisher on this host confirms that it has led \
-                 since the export without forwarding a change; start publisher-0 of generation {number} if it is \
-                 stopped, and repeat `export --feed-state` with its --config"
+                "the export may lack a change: no publisher on this host confirms that it has led since the export \
+                 without confirming one; start publisher-0 of generation {number} if it is stopped, and repeat \
+                 `export --feed-state` with its --config"
             )));
         }
         Ok(())
+    }
+
+    /// Compares `expected` with the tokens of the publishers of `config_paths`. A generation that has had a seed needs
+    /// that answer, because it can have confirmed a change whose tombstone is lost or on another host.
+    fn accepts_export_token(&self, expected: u64, config_paths: &[PathBuf]) -> bool {
+        let mut tokens = config_paths.iter().filter_map(|path| fetch_export_token(path)).peekable();
+        self.is_new_generation() && (expected == UNKNOWN_EXPORT_TOKEN || tokens.peek().is_none())
+            || tokens.any(|actual| actual == expected)
     }
 
     /// Keeps the last export from seeding this site again. Once it has a seed, changes can be confirmed that the export lacks.

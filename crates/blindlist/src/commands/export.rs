@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use blindlist_api::local_socket::write_message;
 use blindlist_deploy::config::{NodeFile, read_toml};
 use blindlist_deploy::durable_file::{PUBLIC_MODE, replace_file};
-use blindlist_deploy::site::{Successor, has_export_token, start_forwarding};
+use blindlist_deploy::site::{Successor, UNKNOWN_EXPORT_TOKEN, fetch_export_token, start_forwarding};
 use blindlist_deploy::{StoreDirectories, confirm_newest_version};
 use blindlist_protocol::{Operator, Trust};
 use blindlist_runtime::read_clock;
@@ -99,9 +99,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         }
         token = match arguments.version {
             // A store cannot show that its export is still current, so that gets a token which no publisher has.
-            None => Some(token.unwrap_or_default()),
+            None => Some(token.unwrap_or(UNKNOWN_EXPORT_TOKEN)),
             // `init seed` would not get the token from a publisher whose version the stores cannot confirm.
-            Some(_) => token.filter(|&token| has_export_token(path, token)),
+            Some(_) => token.filter(|&token| fetch_export_token(path) == Some(token)),
         };
     }
     let number = match (arguments.version, &arguments.stores.config) {

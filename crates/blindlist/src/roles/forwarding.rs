@@ -23,7 +23,7 @@ pub(super) struct RequestForwarder {
     /// Set once the last applied request has been forwarded. Locked while this generation applies a request,
     /// but never while the next one does.
     pub last_request: Mutex<Option<Arc<OnceLock<()>>>>,
-    /// A random number that is drawn again before a forwarded change is confirmed. `init seed` compares it.
+    /// A random number that is drawn again before a change is confirmed. `init seed` compares it.
     pub export_token: Mutex<u64>,
 }
 
@@ -49,6 +49,8 @@ impl RequestForwarder {
             let result = apply_request(request);
             if let Ok(_) | Err(Failure::NothingToChange(_)) = result {
                 self.check_next_generation(None, &result)?;
+                // The site of an abandoned generation may return with its export.
+                *lock(&self.export_token) = OsRandom.next_u64();
             }
             return result;
         };
