@@ -37,3 +37,8 @@ reports, so one version got a number below the lost ones before the second jump.
 
 The first fix trusted a flag on each store's disk, which a copy of that disk has too. Recognizing a copy by its inode numbers was rejected on paper,
 because a block-level snapshot keeps them.
+
+The launcher was changed to mark a first start only in the process that has created the directory, so that `cluster generate` and `cluster start` jump.
+Two starts from one copy then confirmed different numbers, where both had confirmed version 3. But `replacement_in_turn_loses_history`, which enumerates
+the versions from 1, no longer finished. Most scenarios and the checks with earlier releases start such a cluster, and only 16 were run, so the change was dropped.
+It would also have left a copy from between the marker and the publisher's start.
