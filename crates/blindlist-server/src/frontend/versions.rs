@@ -257,8 +257,17 @@ impl VersionSet {
         self.known.values().rev().filter(move |version| version.is_served(now))
     }
 
+    /// Returns whether a version with a later grant has jumped over `version`, so that no store has its objects.
+    fn is_skipped(&self, version: &KnownVersion) -> bool {
+        let later = self.known.values().filter(|other| other.grant_time > version.grant_time);
+        later
+            .filter_map(|other| other.manifest.as_ref())
+            .any(|manifest| manifest.parent.number < version.id.number && version.id.number < manifest.number)
+    }
+
     fn select_object(&self, now: Time) -> Option<(ObjectName, usize)> {
-        let iter_vouched = || self.known.values().rev().filter(|version| version.has_grant(now));
+        let iter_vouched =
+            || self.known.values().rev().filter(|version| version.has_grant(now) && !self.is_skipped(version));
         // Stores keep no manifest of a version that a restore has lost, so the latest grant decides the order.
         let incomplete = iter_vouched().filter(|version| version.signed_manifest.is_none());
         if let Some(version) = incomplete.max_by_key(|version| (version.grant_time, version.id)) {

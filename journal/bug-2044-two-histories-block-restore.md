@@ -1,0 +1,11 @@
+# Bug 2044: two returning disks of different histories stop a restore (open)
+
+**Found by.** An independent tester of the operator's tools, in 6 of 119 random restores.
+
+**How it showed.** One seed file was restored twice. In the second restore one store had its disk from the first, and another its original one. No store caught up until one of them was erased. Nothing was lost.
+
+**Cause.** By the code: the seeded nodes take one of the histories, but have lost data, so they form no quorum to which the other disk yields.
+
+**Open.** No fix was attempted. Further rules for yielding have lost confirmed versions, in the attempt at [bug 1300](bug-1300-restarted-signers-split-history.md) and in [bug 2000](bug-2000-intact-stores-yield-to-old-disks.md).
+
+**Test.** The scenario `two_histories_block_restore` is expected to fail.
