@@ -10,4 +10,4 @@
 
 **Test.** The scenarios `renewal_hides_missed_revocation` and `push_misses_host_with_other_name --renew`.
 
-**Cost.** A site from an old backup loses the keys of a host whose address a revoked machine has taken since.
+**Cost.** It caused [bugs 2202 and 2204](bug-2200-ledger-lacks-addresses.md).

@@ -6,7 +6,7 @@
 
 **Cause.** Since the fix of [bug 1825](bug-1825-backup-site-widens-revocation.md) only the delegated key was taken, and the name was dropped because the revoking site uses it.
 
-**Fix.** It also takes every key that the ledger has for that generation, node and name.
+**Fix.** It also takes every key that the ledger has for that generation, node, name and address. Without the address it caused [bug 2203](bug-2200-ledger-lacks-addresses.md).
 
 **Test.** The scenario `exchanged_names_keep_earlier_key`.
 

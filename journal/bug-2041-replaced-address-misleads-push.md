@@ -10,4 +10,4 @@
 
 **Test.** The scenarios `replaced_address_hides_missed_revocation` and `successor_address_blocks_push`.
 
-**Cost.** One more entry in the ledger for each revoked host. The format is unchanged.
+**Cost.** One more entry in the ledger for each revoked host. It caused [bug 2200](bug-2200-ledger-lacks-addresses.md).

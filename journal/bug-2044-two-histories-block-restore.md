@@ -2,7 +2,7 @@
 
 **Found by.** An independent tester of the operator's tools, in 6 of 119 random restores.
 
-**How it showed.** One seed file was restored twice. In the second restore one store had its disk from the first, and another its original one. No store caught up until one of them was erased. Nothing was lost.
+**How it showed.** One seed file was restored twice. In the second restore one store had its disk from the first, and another its original one. No store caught up until one of them was erased. In two of the six, erasing both did not help, because seeded nodes had copied both histories. Nothing was lost.
 
 **Cause.** By the code: the seeded nodes take one of the histories, but have lost data, so they form no quorum to which the other disk yields.
 

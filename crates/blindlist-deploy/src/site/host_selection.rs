@@ -62,7 +62,8 @@ impl Site {
                     let generation = other_plan.spec.generation.number;
                     let entries =
                         ledger.iter_keys().filter(|entry| (entry.generation, entry.node) == (generation, node));
-                    keys.extend(entries.filter(|entry| entry.host == host).map(|entry| entry.verifying_key));
+                    let entries = entries.filter(|entry| entry.host == host && entry.address == Some(address));
+                    keys.extend(entries.map(|entry| entry.verifying_key));
                     aliases.push(host.to_owned());
                 } else if !addresses.contains(&address) && !own_names.iter().any(|name| name == host) {
                     other_names.insert(host.to_owned());

@@ -118,11 +118,13 @@ impl Site {
         let (parent, mut sites) = (self.directory.join(".."), Vec::new());
         for entry in fs::read_dir(&parent).map_err(wrap_file_error("list", &parent))? {
             let other = Self::new(&entry.map_err(wrap_file_error("list", &parent))?.path());
-            let has_party = read_toml::<SiteFile>(&other.get_site_file()).is_ok_and(|file| file.party == party);
-            if !has_party || !other.get_root_file(party).exists() {
+            if !other.get_site_file().exists() || !other.get_root_file(party).exists() {
                 continue;
             }
             let read_site = || {
+                if read_toml::<SiteFile>(&other.get_site_file())?.party != party {
+                    return Ok(None);
+                }
                 // A copy of this site, such as a backup, stays as it is.
                 let is_other_generation = get_site_name(&other.read_plan()?.spec) != get_site_name(&own_plan.spec);
                 let statement = other.read_key_statement(party)?;

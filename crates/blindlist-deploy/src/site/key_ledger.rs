@@ -4,6 +4,7 @@
 //! merges the site with the ledger beside that key. The site holds a second copy, in case the key comes from a backup.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use blindlist_api::ApiError;
@@ -22,6 +23,9 @@ pub(super) struct DelegatedKey {
     pub generation: u32,
     pub node: NodeId,
     pub host: String,
+    /// The address of `host` at the signature.
+    #[serde(default)]
+    pub address: Option<IpAddr>,
     pub not_after: u64,
     /// The expiry when the key was first recorded, which no renewal changes.
     #[serde(default)]
@@ -75,11 +79,12 @@ impl Site {
         let previous = (file.revoked_keys.len(), file.revocation_serials.clone());
         file.revoked_keys.extend(&other_file.revoked_keys);
         let plan = self.read_plan()?;
-        for (node, host) in plan.iter_nodes() {
-            if other_file.has_later_revocation(&file, &plan, host)
-                && self.get_delegation_file(node).exists()
-                && !file.is_revoked(&self.read_delegated_key(node)?)
-            {
+        let missed_keys = file.collect_missed_keys(&other_file, &plan);
+        for (node, host) in plan.iter_nodes().filter(|&(node, _)| self.get_delegation_file(node).exists()) {
+            let key = self.read_delegated_key(node)?;
+            // The host may have moved since the signature.
+            let is_selected = other_file.has_later_revocation(&file, host, Some(plan.get_host_ip(node)));
+            if missed_keys.contains(&key) || is_selected && !file.is_revoked(&key) {
                 return Err(ApiError::InvalidRequest(format!(
                     "the revocation of host {host} has missed the key of {node} in generation {}; revoke the host with \
                      the --dir of that generation too",
@@ -95,27 +100,30 @@ impl Site {
     }
 
     /// Returns the site's keys that are not revoked, on the hosts whose revocation only `root_file` has.
-    fn list_missed_keys(&self, root_file: &LedgerFile, site_file: &LedgerFile) -> Result<Vec<PublicKey>, ApiError> {
-        // A site without `trust.toml` has no delegations, and may have no plan.
-        if root_file.revocation_serials == site_file.revocation_serials || !self.has_trust_file() {
-            return Ok(Vec::new());
+    fn find_missed_keys(
+        &self,
+        root_file: &LedgerFile,
+        site_file: &LedgerFile,
+    ) -> Result<BTreeSet<PublicKey>, ApiError> {
+        // The publisher signs its generation before it has a site file.
+        if root_file.revocation_serials == site_file.revocation_serials || !self.get_site_file().exists() {
+            return Ok(BTreeSet::new());
         }
         let plan = self.read_plan()?;
-        let is_missed = |node: NodeId, host: &str| {
-            get_host_name(&plan, node) == host && root_file.has_later_revocation(site_file, &plan, host)
-        };
-        let entries = site_file.delegated_keys.iter();
-        let entries = entries.filter(|entry| entry.generation == plan.spec.generation.number);
-        let mut keys =
-            Vec::from_iter(entries.filter(|entry| is_missed(entry.node, &entry.host)).map(|entry| entry.verifying_key));
-        for (node, host) in plan.iter_nodes() {
-            if is_missed(node, host) && self.get_delegation_file(node).exists() {
-                // An earlier release has signed a key that neither copy has, and so before the revocation.
-                let key = self.read_delegated_key(node)?;
-                keys.extend(root_file.delegated_keys.iter().all(|entry| entry.verifying_key != key).then_some(key));
+        let mut keys = site_file.collect_missed_keys(root_file, &plan);
+        for (node, host) in plan.iter_nodes().filter(|&(node, _)| self.get_delegation_file(node).exists()) {
+            // An earlier release has signed a key that both copies lack, and so before the revocation.
+            let key = self.read_delegated_key(node)?;
+            let is_recorded = |file: &LedgerFile| {
+                file.is_revoked(&key) || file.delegated_keys.iter().any(|entry| entry.verifying_key == key)
+            };
+            if !is_recorded(root_file)
+                && !is_recorded(site_file)
+                && root_file.has_later_revocation(site_file, host, Some(plan.get_host_ip(node)))
+            {
+                keys.insert(key);
             }
         }
-        keys.retain(|key| !root_file.is_revoked(key) && !site_file.is_revoked(key));
         Ok(keys)
     }
 
@@ -130,10 +138,24 @@ impl LedgerFile {
         path.exists().then(|| read_toml(path)).transpose().map(Option::unwrap_or_default)
     }
 
-    /// Returns whether this ledger has a revocation of `host` that `other` lacks, by its name or its address in `plan`.
-    fn has_later_revocation(&self, other: &Self, plan: &SitePlan, host: &str) -> bool {
-        let is_later = |name: &String| self.revocation_serials.get(name) > other.revocation_serials.get(name);
-        list_revocation_names(plan, host).iter().any(is_later)
+    /// Returns whether this ledger has a revocation of `host` or of its `address` that `other` lacks.
+    fn has_later_revocation(&self, other: &Self, host: &str, address: Option<IpAddr>) -> bool {
+        iter_host_names(host, address)
+            .any(|name| self.revocation_serials.get(&name) > other.revocation_serials.get(&name))
+    }
+
+    /// Returns the keys of the generation of `plan` that neither ledger revokes, although `other` has a later revocation
+    /// of the host on which they were last recorded.
+    fn collect_missed_keys(&self, other: &Self, plan: &SitePlan) -> BTreeSet<PublicKey> {
+        let entries = self.delegated_keys.iter().filter(|entry| entry.generation == plan.spec.generation.number);
+        let keys =
+            entries.map(|entry| entry.verifying_key).filter(|key| !self.is_revoked(key) && !other.is_revoked(key));
+        let is_missed = |key: &PublicKey| {
+            let entries = self.delegated_keys.iter().chain(&other.delegated_keys);
+            let latest = entries.filter(|entry| entry.verifying_key == *key).max_by_key(|entry| entry.not_after);
+            latest.is_some_and(|entry| other.has_later_revocation(self, &entry.host, entry.address))
+        };
+        keys.filter(is_missed).collect()
     }
 
     fn is_revoked(&self, verifying_key: &PublicKey) -> bool {
@@ -152,7 +174,7 @@ impl<'a> KeyLedger<'a> {
         let paths = [key.path.with_file_name(name), site.get_file("key-ledger")];
         let file = LedgerFile { revoked_keys: statement.iter_revoked().copied().collect(), ..LedgerFile::default() };
         let copies = [LedgerFile::read(&paths[0])?, LedgerFile::read(&paths[1])?];
-        let missed_keys = site.list_missed_keys(&copies[0], &copies[1])?;
+        let missed_keys = site.find_missed_keys(&copies[0], &copies[1])?;
         let mut ledger = Self { site, paths, file, statement, missed_keys: BTreeSet::new() };
         for (path, copy) in ledger.paths.clone().iter().zip(copies) {
             let LedgerFile { revoked_keys, statement, delegated_keys, directory_serials, revocation_serials } = copy;
@@ -218,15 +240,23 @@ impl<'a> KeyLedger<'a> {
 
     pub fn add_delegation(&mut self, plan: &SitePlan, delegation: &Delegation) {
         let Delegation { node, verifying_key, not_after, .. } = *delegation;
-        let host = get_host_name(plan, node).to_owned();
+        let (host, address) = (get_host_name(plan, node).to_owned(), Some(plan.get_host_ip(node)));
         let generation = plan.spec.generation.number;
-        self.add_entry(DelegatedKey { verifying_key, generation, node, host, not_after, first_not_after: not_after });
+        self.add_entry(DelegatedKey {
+            verifying_key,
+            generation,
+            node,
+            host,
+            address,
+            not_after,
+            first_not_after: not_after,
+        });
     }
 
     fn add_entry(&mut self, entry: DelegatedKey) {
         let is_same = |other: &&mut DelegatedKey| {
-            (other.verifying_key, other.generation, other.node, &other.host)
-                == (entry.verifying_key, entry.generation, entry.node, &entry.host)
+            (other.verifying_key, other.generation, other.node, &other.host, other.address)
+                == (entry.verifying_key, entry.generation, entry.node, &entry.host, entry.address)
         };
         match self.file.delegated_keys.iter_mut().find(is_same) {
             Some(present) => present.not_after = present.not_after.max(entry.not_after),
@@ -242,7 +272,7 @@ impl<'a> KeyLedger<'a> {
 
     /// Returns whether the node of `delegation` has received a later key in `generation` that is not revoked.
     pub fn is_replaced(&self, generation: u32, delegation: &Delegation) -> bool {
-        // A key has a further entry for each new name of its host.
+        // A key has a further entry for each new name or address of its host.
         let mut known_keys = BTreeSet::new();
         let entries = self.iter_valid_keys(0).filter(|entry| {
             (entry.generation, entry.node) == (generation, delegation.node) && known_keys.insert(entry.verifying_key)
@@ -272,15 +302,15 @@ impl<'a> KeyLedger<'a> {
     /// Records that `hosts`, and `nodes` of the generation of `plan`, lose every key that precedes the statement.
     pub fn record_revocation(&mut self, plan: &SitePlan, nodes: &BTreeSet<NodeId>, hosts: &[String]) {
         let names = nodes.iter().map(|&node| format_node_name(plan, node));
-        let names = names.chain(hosts.iter().flat_map(|host| list_revocation_names(plan, host)));
+        let names = names.chain(hosts.iter().flat_map(|host| iter_host_names(host, find_unique_address(plan, host))));
         self.file.revocation_serials.extend(names.map(|name| (name, self.statement.get_serial())));
     }
 
     /// Returns whether the key of `request` is unknown to the ledger, and precedes a revocation of `node` or its host.
     pub fn precedes_revocation(&self, plan: &SitePlan, node: NodeId, request: &KeyRequest) -> bool {
-        let mut names = list_revocation_names(plan, get_host_name(plan, node));
-        names.push(format_node_name(plan, node));
-        let revocation_serial = names.iter().filter_map(|name| self.file.revocation_serials.get(name)).max();
+        let names = iter_host_names(get_host_name(plan, node), Some(plan.get_host_ip(node)));
+        let names = names.chain([format_node_name(plan, node)]);
+        let revocation_serial = names.filter_map(|name| self.file.revocation_serials.get(&name)).max();
         request.statement_serial < revocation_serial.copied()
             && !self.is_revoked(&request.verifying_key)
             && self.file.delegated_keys.iter().all(|entry| entry.verifying_key != request.verifying_key)
@@ -319,11 +349,15 @@ fn format_node_name(plan: &SitePlan, node: NodeId) -> String {
     format!("{}/{node}", get_site_name(&plan.spec))
 }
 
-/// Returns the names in `revocation_serials` of `host`: its own, and that of its address unless another host shares it.
-fn list_revocation_names(plan: &SitePlan, host: &str) -> Vec<String> {
+/// Returns the names in `revocation_serials` of `host` and of its `address`.
+fn iter_host_names(host: &str, address: Option<IpAddr>) -> impl Iterator<Item = String> {
+    [format!("hosts/{host}")].into_iter().chain(address.map(|address| format!("addresses/{address}")))
+}
+
+/// Returns the address of `host`, unless `plan` has no such host or another one with that address.
+fn find_unique_address(plan: &SitePlan, host: &str) -> Option<IpAddr> {
     let address = plan.iter_nodes().find(|&(_, name)| name == host).map(|(node, _)| plan.get_host_ip(node));
-    let address = address.filter(|&address| plan.group_by_host(|node| plan.get_host_ip(node) == address).len() == 1);
-    [format!("hosts/{host}")].into_iter().chain(address.map(|address| format!("addresses/{address}"))).collect()
+    address.filter(|&address| plan.group_by_host(|node| plan.get_host_ip(node) == address).len() == 1)
 }
 
 /// Raises each of `serials` to the one with its name in `other_serials`.
