@@ -94,7 +94,7 @@ pub struct FrontendReport {
     /// The open connections of clients without UDP. The process around the state machine sets it.
     #[serde(default)]
     pub stream_count: usize,
-    /// Those of `lease_count` that send slots and present the ticket of their lease, counted once a second, or ten times per tick.
+    /// Those of `lease_count` that have sent slots for a deadline and present the ticket of their lease, counted once a second, or ten times per tick.
     pub confirmed_lease_count: usize,
     /// The lowest of `versions` that one of those clients uses.
     // Required even if it is `None`, which permits a restart.

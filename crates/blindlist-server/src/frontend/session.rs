@@ -20,6 +20,8 @@ pub(super) struct ClientSession {
     pub displacing_ticket_id: Option<[u8; 8]>,
     /// Set while the session receives a response in every tick.
     pub phase: Option<Phase>,
+    /// When `phase` was last `None`. Earlier slots of the client have reached only the other member.
+    pub first_slot_time: Time,
     /// The consecutive requests that found no batch with room within the deadline.
     pub missed_batch_count: u8,
     /// The version of the last slot, if it was served.
@@ -47,6 +49,7 @@ impl ClientSession {
             is_lease_confirmed: false,
             displacing_ticket_id: None,
             phase: None,
+            first_slot_time: now,
             missed_batch_count: 0,
             version_number: None,
             last_heard: now,

@@ -74,6 +74,9 @@ impl ClientSet {
         let requester = PhaseRequester { session_index, address_group, lease_count };
         if let Some(phase) = self.phases.place_session(requester, session.phase, next_tick) {
             session.missed_batch_count = 0;
+            if session.phase.is_none() {
+                session.first_slot_time = now;
+            }
             if session.phase.replace(phase) != Some(phase) || session.deferred_reply_tick.is_some() {
                 self.replies.follow_phase(session, next_tick);
             }

@@ -29,6 +29,7 @@ const MIN_SWEEP_PERIOD_MS: u32 = 1000;
 /// The clients that send slots and present the ticket of their lease.
 #[derive(Clone, Copy, Default)]
 pub(super) struct ConfirmedLeaseSummary {
+    /// Those that have sent slots for a deadline, so that none of theirs is in flight at the other member alone.
     pub lease_count: usize,
     /// The lowest served version that the last slot of any of them named.
     pub oldest_version: Option<NonZeroU64>,
@@ -58,6 +59,7 @@ pub(super) struct ClientSet {
     timeout_ms: u16,
     slot_count: usize,
     batch_slot_count: usize,
+    deadline: Duration,
     lease_timeout: Duration,
     unadmitted_timeout: Duration,
     sweep_tick_count: usize,
@@ -109,6 +111,7 @@ impl ClientSet {
             timeout_ms: settings.reply_timeout_ms.try_into().unwrap_or(u16::MAX),
             slot_count,
             batch_slot_count,
+            deadline: generation.deadline(),
             lease_timeout: generation.get_lease_timeout(),
             unadmitted_timeout: generation.request_interval() + UNADMITTED_TIMEOUT,
             sweep_tick_count: MIN_SWEEP_PERIOD_MS
@@ -160,7 +163,7 @@ impl ClientSet {
             let Some(session) = &self.sessions[self.sweep_index] else { continue };
             if session.phase.is_some() && session.is_lease_confirmed {
                 let ConfirmedLeaseSummary { lease_count, oldest_version } = &mut self.partial_summary;
-                *lease_count += 1;
+                *lease_count += usize::from(now - session.first_slot_time >= self.deadline);
                 *oldest_version = oldest_version.iter().copied().chain(session.version_number).min();
             }
             let timeout = if session.lease_index.is_some() { self.lease_timeout } else { self.unadmitted_timeout };
@@ -190,6 +193,7 @@ impl ClientSet {
             new.next_reply_tick = new.next_reply_tick.max(old.next_reply_tick);
             if let (None, Some(phase)) = (new.phase, old.phase) {
                 (new.phase, new.deferred_reply_tick) = (old.phase, old.deferred_reply_tick);
+                new.first_slot_time = old.first_slot_time;
                 self.phases.insert_session(new_index, new.address.group, phase);
                 self.replies.copy_schedule(old_index, new_index);
             }
