@@ -29,6 +29,10 @@ print_log "init sign of generation 2: exit status $?; $(grep -i revo sign.log)"
 blindlist init push --dir a/g1 a-store-0 &>>commands.log || report_refusal "generation 2" "the push still reports the remaining keys"
 site=g1 reload_nodes a a-store-0
 wait_until 20 has_readiness g1 false || fail_harness "the key of generation 1 is not revoked"
+key=$(sed -nE 's/^verifying_key = "(.*)"/\1/p' a/g2/requests/a-store-1.toml)
+[[ -n $key ]] || fail_harness "a-store-1 of generation 2 has no request"
+# A store whose key is revoked cannot start.
+! $is_control && grep -q "${key:0:16}" a/g1/public/a-keys.toml && report_pass "the pushed statement revokes that key"
 $is_control || start_replicas
 wait_until 10 has_readiness g2 false && report_pass "a-store-1 of generation 2 is revoked"
 has_readiness g2 true || fail_harness "a-store-1 of generation 2 does not respond"

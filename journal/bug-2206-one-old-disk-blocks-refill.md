@@ -1,0 +1,11 @@
+# Bug 2206: one old disk stops the refill of three empty ones (open)
+
+**Found by.** An independent tester of the fix of bug 2000. The earlier code has it too.
+
+**How it showed.** After a restore, one store returned with a disk whose numbers had jumped since the backup. Three others lost their disks, and the publisher restarted. Versions stopped until the old disk was erased. Nothing was lost.
+
+**Cause.** By the code: no operator has two intact stores and no publisher leads, so only the clocks order the histories.
+
+**Open.** Yielding to the numbers alone is [bug 2000](bug-2000-intact-stores-yield-to-old-disks.md). No other fix was attempted.
+
+**Test.** The scenario `one_old_disk_blocks_refill` is expected to fail.
