@@ -66,8 +66,11 @@ impl Successor {
     /// A site without a list has no publisher that could pass a change on.
     pub fn select_candidate(mut candidates: Vec<Self>, recorded: Option<u32>) -> Result<Option<Self>, ApiError> {
         if candidates.len() > 1 {
+            let has_recorded = candidates.iter().any(|candidate| recorded == Some(candidate.generation));
             for (index, candidate) in candidates.iter().enumerate() {
-                if recorded == Some(candidate.generation) || candidate.has_list()? {
+                // On a standby's host an unused site looks like a replaced one, so only files outrank the record.
+                let has_list = if has_recorded { candidate.has_list_files()? } else { candidate.has_list()? };
+                if recorded == Some(candidate.generation) || has_list {
                     return Ok(Some(candidates.swap_remove(index)));
                 }
             }
@@ -139,10 +142,13 @@ impl Successor {
 
     /// Returns whether this host shows that the successor's list has been exported or seeded.
     pub fn has_list(&self) -> Result<bool, ApiError> {
-        let mut has_list = self.get_export_marker().exists();
-        // A host that replaces another has neither that marker nor data.
-        has_list |= self.site.has_trust_file() && !self.site.is_new_generation();
-        Ok(has_list || self.has_data()?)
+        // A host that replaces another has no such files.
+        Ok(self.site.has_trust_file() && !self.site.is_new_generation() || self.has_list_files()?)
+    }
+
+    /// Returns whether this host has the successor's export marker or data.
+    fn has_list_files(&self) -> Result<bool, ApiError> {
+        Ok(self.get_export_marker().exists() || self.has_data()?)
     }
 
     /// Returns whether one of its publishers on this host has a seed file or a version.
