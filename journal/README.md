@@ -465,17 +465,44 @@ One file for each key decision: the problem, the options with their numbers, wha
 - [Bug 1841: a thread for the prefilter's reads caused false warnings, a hang and slow checks (also 1842 to 1844)](bug-1841-read-thread-warns-of-unlisted-urls.md)
 - [Bug 1860: a listed popup of a sandboxed frame kept the file of its own link](bug-1860-sandboxed-popup-keeps-download.md)
 - [Bug 1861: a listed popup's `blob:` document got no warning if the popup closed itself](bug-1861-closed-popup-document.md)
-- [Bug 1862: "Retry" saves a cancelled download if only an earlier hop of its redirects is listed](bug-1862-retried-redirect-download.md)
+- [Bug 1862: "Retry" saved a cancelled download if only an earlier hop of its redirects was listed](bug-1862-retried-redirect-download.md)
 - [Bug 1863: an unlisted page's `blob:` document got the warning of a popup that could not reach it](bug-1863-cleared-opener-popup-warning.md)
 - [Bug 1864: `link.click()` threw in a page that wrapped the inherited method](bug-1864-link-wrapper-recursion.md)
 - [Bug 1880: new rules between histories made intact nodes yield (also 1882 to 1884)](bug-1880-intact-publisher-yields.md)
 - [Bug 1881: after a cold start, late workers wait for a large update](bug-1881-late-workers-skip-cold-start-jump.md)
 - [Bug 1900: a push missed a revoked machine that the other site names differently (also 1905)](bug-1900-push-misses-host-with-other-name.md)
-- [Bug 1901: a renewal before the push hides a revocation that has missed a key](bug-1901-renewal-hides-missed-revocation.md)
+- [Bug 1901: a renewal before the push hid a revocation that had missed a key](bug-1901-renewal-hides-missed-revocation.md)
 - [Bug 1902: a next publisher on a full disk did not invalidate the export](bug-1902-full-disk-hides-refill.md)
 - [Bug 1903: Unicode spaces or angle brackets in a remark kept a withdrawn entry listed](bug-1903-space-in-remark-keeps-listing.md)
-- [Bug 1904: a revocation misses a replaced key if two sites give the hosts each other's names](bug-1904-exchanged-names-keep-earlier-key.md)
-- [Bug 1920: a window that a `blob:` document opens has no opener for the extension (also 1921)](bug-1920-blob-opener-window.md)
-- [Bug 1922: some links of a listed sandboxed popup keep their file](bug-1922-sandboxed-link-keeps-download.md)
-- [Bug 1923: the document of a listed popup that has closed keeps its download](bug-1923-closed-popup-document-keeps-download.md)
+- [Bug 1904: a revocation missed a replaced key if two sites gave the hosts each other's names](bug-1904-exchanged-names-keep-earlier-key.md)
+- [Bug 1920: a window that a `blob:` document opened had no opener for the extension (also 1921)](bug-1920-blob-opener-window.md)
+- [Bug 1922: some links of a listed sandboxed popup kept their file](bug-1922-sandboxed-link-keeps-download.md)
+- [Bug 1923: the document of a listed popup that had closed kept its download (also 2101)](bug-1923-closed-popup-document-keeps-download.md)
 - [Bug 1924: a listed popup that clears its opener's name loads a document there without a warning](bug-1924-cleared-name-document.md)
+- [Bug 2000: intact stores abandoned a confirmed version for old disks with higher numbers](bug-2000-intact-stores-yield-to-old-disks.md)
+- [Bug 2001: a lost version's manifest blocked a frontend's prefilter deltas](bug-2001-lost-manifest-blocks-lane-deltas.md)
+- [Bug 2002: `status` let a frontend stop while slots were in flight only there](bug-2002-approved-restart-loses-slots.md)
+- [Bug 2020: a client that needs endpoints lost both operators when it followed an offered directory](bug-2020-offered-directory-lacks-endpoints.md)
+- [Bug 2021: retries of a small damaged delta exhaust an unused budget](bug-2021-small-damaged-delta-exhausts-budget.md)
+- [Bug 2022: Safe Browsing v5 answered a long search of Google's Python client with 404](bug-2022-method-override-is-rejected.md)
+- [Bug 2023: an agent without links noticed no change of network](bug-2023-agent-without-links-misses-network-change.md)
+- [Bug 2024: a listed download stays if the last incognito window closes before the verdict](bug-2024-closed-incognito-window.md)
+- [Bug 2025: a redirect within a domain or range of `NO_PROXY` goes to the proxy](bug-2025-no-proxy-ignores-redirect-target.md)
+- [Bug 2026: a client that had begun a damaged snapshot ignored a newer, intact one](bug-2026-damaged-snapshot-hides-newer-one.md)
+- [Bug 2040: a line break or bullet before a threat cancelled a listing](bug-2040-threat-after-line-break.md)
+- [Bug 2041: a replaced address misled the check for missed keys (also 2042)](bug-2041-replaced-address-misleads-push.md)
+- [Bug 2043: an unused site took the export for a later generation](bug-2043-export-marks-unused-generation.md)
+- [Bug 2044: two returning disks of different histories stop a restore (open)](bug-2044-two-histories-block-restore.md)
+- [Bug 2045: a generation on another host was seeded, and got no later change](bug-2045-next-publisher-elsewhere-misses-changes.md)
+- [Bug 2046: a push skipped another generation's invalid `site.toml`](bug-2046-push-ignores-invalid-site-file.md)
+- [Bug 2100: the report of a navigation that never started got an unlisted page's file deleted](bug-2100-stale-navigation-report.md)
+- [Bug 2120: an export for generation 3 marked the unseeded site of generation 2](bug-2120-export-ends-forwarding-to-later-generation.md)
+- [Bug 2121: an export under a strict umask failed every later change](bug-2121-export-umask-stops-forwarding.md)
+- [Bug 2140: without a feed, `feeds reset` removed the first list](bug-2140-reset-without-feeds-removes-first-list.md)
+- [Bug 2141: `allow HOST` searched a file that was not imported](bug-2141-allow-searches-file-that-is-not-imported.md)
+- [Bug 2142: `URL,SOCIAL_ENGINEERING` in a plain list left the URL unlisted](bug-2142-threat-type-label-leaves-url-unlisted.md)
+- [Bug 2143: `phishing (not malware)` withdrew its row](bug-2143-negation-of-other-threat-withdraws-row.md)
+- [Bug 2200: revocations compared a key with its host's present address (also 2201 to 2204)](bug-2200-ledger-lacks-addresses.md)
+- [Bug 2205: a site that returned to its host accepted an export from before its removal](bug-2205-returning-site-accepts-old-export.md)
+- [Bug 2206: one old disk stops the refill of three empty ones (open)](bug-2206-one-old-disk-blocks-refill.md)
+- [Bug 2224: a failover moved the forwarding to an unused generation](bug-2224-standby-forwards-to-unused-generation.md)
