@@ -14,7 +14,7 @@ Tombstones are local, so the export was still accepted if the host of `publisher
 
 Comparing the export with the newest version was rejected, because feeds change that at every poll. A counter in the replicated state would need the same running publisher to read it, and a new format.
 
-**Limit.** `export --version` has no token if the stores cannot confirm the publisher's version, so that a broken generation stays exportable. Only tombstones invalidate such an export. That option never shows that a version is the newest.
+**Open.** `export --version` has no token if the stores cannot confirm the publisher's version, so that a broken generation stays exportable. Only tombstones invalidate such an export. That option never shows that a version is the newest. The scenario `unconfirmed_export_seeds_generation` is expected to fail.
 
 **Test.** The scenarios `export_before_refill_seeds_generation` and `lost_tombstone_lets_export_seed`, `second_seed_refuses_an_export_whose_tombstone_is_on_another_host`, and `seed_needs_an_export_that_has_found_its_site` for the standby's marker.
 

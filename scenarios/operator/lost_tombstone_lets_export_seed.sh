@@ -6,7 +6,15 @@ source "$(dirname "$0")/common.sh"
 run_sections "Set up the shell" Plan "Create the sites" "Sign the first version" "Start the servers" || fail_harness "g1 is not ready"
 run_sections 'Raise `max_records`' Plan "Create the sites" "Seed the generation" "Start the servers" || fail_harness "g2 is not ready"
 erase_data publisher
-site=g1 run_publisher_command export --feed-state g2/feed-state >export.jsonl 2>>commands.log || fail_harness "the export has failed"
+options=()
+if [[ -n $is_export_unconfirmed ]]; then
+    options=(--version "$(site=g1 get_saved_version publisher-0)")
+    site=g1 stop_nodes publisher
+fi
+site=g1 run_publisher_command export "${options[@]}" --feed-state g2/feed-state >export.jsonl 2>>commands.log || fail_harness "the export has failed"
+if [[ -n $is_export_unconfirmed ]]; then
+    site=g1 start_nodes publisher && site=g1 wait_until 60 is_party_ready publisher || fail_harness "the publisher of g1 has not restarted"
+fi
 start_nodes publisher && wait_until 60 is_party_ready publisher || fail_harness "the publisher of g2 is not ready"
 site=g1 run_publisher_command allow listed-7.example &>>commands.log || fail_harness "allow has failed"
 for party in publisher a b; do erase_data $party; done

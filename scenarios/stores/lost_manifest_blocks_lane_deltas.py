@@ -51,7 +51,9 @@ def run_scenario(root: Path) -> str | None:
     if wait_until(lambda: cluster.check_hosts("new.example")[0]["status"] == "listed", ADOPTION_TIMEOUT_SECONDS):
         return None
     log_message(f"operator_versions={cluster.get_status('agent')['details']['operator_versions']}")
-    return f"{ADOPTION_TIMEOUT_SECONDS} s after version {version}, the agent answers {cluster.check_hosts('new.example')}"
+    return (
+        f"{ADOPTION_TIMEOUT_SECONDS} s after version {version}, the agent answers {cluster.check_hosts('new.example')}"
+    )
 
 
 run_test(run_scenario)
