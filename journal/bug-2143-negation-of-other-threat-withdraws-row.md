@@ -6,9 +6,9 @@
 
 **Cause.** Any threat word anywhere after a negation made a value a withdrawal, whatever else the value stated.
 
-**Fix.** A value that names one kind of threat, and negates only other kinds, is doubtful: the file is refused until it has a `row_filter`. It is not listed, since `reported as phishing, no malware found` may be a withdrawal.
-The negation of any other threat word, as in `phishing (not confirmed)`, withdraws as before.
+**Open.** An attempt made a value doubtful if it names one kind of threat and negates only other kinds. It had to decide where a negation ends, and `not malware, phishing` can mean either.
+It kept withdrawn entries listed ([bug 2220](bug-2220-negated-enumeration-keeps-listing.md)) and refused sound feeds ([bug 2222](bug-2222-negated-other-word-refuses-feed.md)), so it was undone.
 
-**Test.** The scenario `negation_of_other_threat_withdraws_row`, and `negation_does_not_withdraw_a_threat_of_another_kind`.
+**Test.** The scenario `negation_of_other_threat_withdraws_row` and `known_issue_2143_negation_of_a_threat_of_another_kind` are expected to fail.
 
-**Cost.** A feed with such a value needs a `row_filter`, also for `not malware, phishing or spam`, which is a withdrawal. It keeps its entries until then.
+**Cost.** None.

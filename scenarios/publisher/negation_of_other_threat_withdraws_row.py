@@ -1,3 +1,4 @@
+# expected-failure: 2143
 """PUB6 (bug 2143): a category that names one threat and negates another unlists nothing, or its feed has a fault.
 
 Trigger: hosts that are listed as `phishing` get a second row with such a category.

@@ -21,9 +21,6 @@ const NEGATIONS: [&str; 5] = ["not", "non", "no", "never", "isnt"];
 const THREAT_NAMES: &str =
     "malicious malware phishing phish unwanted scam fraud spam c2 threat suspicious harmful dangerous";
 
-/// The [`THREAT_NAMES`] of one kind of threat each, whose negation leaves the other kinds possible.
-const THREAT_KINDS: [&str; 8] = ["malware", "phishing", "phish", "unwanted", "scam", "fraud", "spam", "c2"];
-
 /// Nouns whose negation is a reason for a withdrawal, in the singular.
 const EVIDENCE_NAMES: &str = "evidence detection hit sign indicator threat risk harm abuse issue payload kit content";
 
@@ -147,7 +144,7 @@ impl Role {
         matches!(self, Self::Type | Self::ThreatType | Self::Category | Self::Unknown)
             && self.parse_verdict(value).is_none()
             && Verdict::from_value(value).is_none()
-            && (has_withdrawing_clause(value) || split_remark(value).is_some() || has_affirmed_threat_kind(value))
+            && (has_withdrawing_clause(value) || split_remark(value).is_some())
     }
 
     /// Returns whether `value`, in a row that the row filter rejects, cancels other rows although it is doubtful.
@@ -176,7 +173,7 @@ impl Role {
             Self::Verdict | Self::Type | Self::ThreatType | Self::Category
                 if list_negated_words(value).next().is_some() =>
             {
-                (has_negated_threat(value) && !has_affirmed_threat_kind(value)).then_some(Verdict::Benign)
+                has_negated_threat(value).then_some(Verdict::Benign)
             }
             Self::Verdict if !matches!(value, "" | "-") => Verdict::from_value(value),
             Self::Type | Self::ThreatType | Self::Category => {
@@ -247,29 +244,6 @@ fn is_threat_word(word: &str) -> bool {
 
 fn has_negated_threat(value: &str) -> bool {
     list_negated_words(value).any(|word| is_threat_word(word.as_str()))
-}
-
-/// Returns whether `value` names a kind of threat that its negations leave standing, as `phishing (not malware)` and
-/// `safe: no, phishing` do. The negation of another threat word, as in `phishing (not confirmed)`, covers every kind.
-fn has_affirmed_threat_kind(value: &str) -> bool {
-    let clauses = list_clauses(&replace_separators(value));
-    let (mut affirmed_words, mut negated_words) = (Vec::new(), Vec::new());
-    for words in &clauses {
-        let mut is_negation_open = false;
-        let mut is_negation_continued = false;
-        for word in words.iter().map(String::as_str) {
-            if is_threat_word(word) {
-                let is_negated = std::mem::take(&mut is_negation_open) || is_negation_continued;
-                if is_negated { &mut negated_words } else { &mut affirmed_words }.push(word);
-                is_negation_continued = is_negated;
-            } else {
-                is_negation_open |= NEGATIONS.contains(&word);
-                is_negation_continued &= matches!(word, "or" | "nor");
-            }
-        }
-    }
-    negated_words.iter().all(|word| THREAT_KINDS.contains(word))
-        && affirmed_words.iter().any(|word| THREAT_KINDS.contains(word) && !negated_words.contains(word))
 }
 
 /// Returns whether free text or embedded JSON has a clause such as `false positive` or `"status":"benign"`.
