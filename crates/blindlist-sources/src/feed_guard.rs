@@ -103,7 +103,9 @@ impl FeedState {
                 && file.ending.last_line.is_none()
                 && self.ending.truncation.is_none();
             let is_withdrawal = withdrawn_count > 0 && (file.last_entry == held.last_entry || has_few_expired);
-            (difference.adds_entries || is_withdrawal) && file.version.content_digest != self.file.content_digest
+            (difference.adds_entries || is_withdrawal)
+                && file.version.content_digest != self.file.content_digest
+                && !self.is_last_imported_file(file)
         };
         let Some(held) = self.history.held_file.filter(is_later_export) else { return (false, false) };
         let (held_count, entry_count) = (self.file.entry_count, file.version.entry_count);
@@ -127,7 +129,7 @@ impl FeedState {
         };
         let is_short_first_file =
             self.get_accepted_count() == 0 && !ending.is_terminated && entry_count <= SHORT_LIST_ENTRIES;
-        difference.is_last_line_new && !is_repeated && !is_short_first_file
+        difference.is_last_line_new && (!is_repeated || self.is_last_imported_file(file)) && !is_short_first_file
     }
 
     /// Decides what `file` may change, and records it with any hold.

@@ -81,6 +81,19 @@ impl FeedState {
             .any(|recent| file.prefix_digests.last_key_value() == Some((&recent.size, &recent.digest)))
     }
 
+    /// Returns whether `file` has the bytes of the last imported one. Other settings or another release may still find
+    /// other entries in it.
+    pub(crate) fn is_last_imported_file(&self, file: &ParsedFile) -> bool {
+        let last_time = self.file.modification_time;
+        let recent = self.recent_files.last().filter(|recent| recent.modification_time == last_time);
+        file.prefix_digests.last_key_value().is_some_and(|whole_file| {
+            // An earlier release imports files without recording them.
+            recent.map_or(file.version.modification_time == last_time, |recent| {
+                whole_file == (&recent.size, &recent.digest)
+            })
+        })
+    }
+
     /// Returns whether every imported file with a later time than `file` is a prefix of it.
     pub(crate) fn is_completed_by(&self, file: &ParsedFile, difference: &FeedDifference) -> bool {
         // An earlier release imports files without recording them.

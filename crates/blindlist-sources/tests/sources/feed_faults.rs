@@ -271,3 +271,43 @@ fn search_below_an_allowed_host_fails_while_a_feed_lists_entries_that_its_file_l
         }
     }
 }
+
+#[test]
+fn held_file_is_not_confirmed_by_an_import_with_other_settings() {
+    let format_feed = |row_count| {
+        let rows = (0..row_count).map(|index| format!("new,a{index}.example\n"));
+        "status,domain\nopen,extra.example\n".to_owned() + &String::from_iter(rows)
+    };
+    for (first_values, second_values) in [("new", "new,open"), ("new,open", "new")] {
+        for is_downloaded_again in [false, true] {
+            let publisher = Publisher::new();
+            let write_filter =
+                |values| publisher.write_file("feeds.toml", format!("[feed]\nrow_filter = ['status={values}']\n"));
+            write_filter(first_values);
+            assert_eq!(publisher.update_feed("feed", format_feed(200)), "ok");
+            assert_eq!(publisher.update_feed("feed", format_feed(170)), "shrunk");
+            write_filter(second_values);
+            if is_downloaded_again {
+                publisher.write_file("feed", format_feed(170));
+            }
+            publisher.watcher.poll_directory();
+            assert!(publisher.is_listed("a199.example/"), "row_filter={second_values}");
+            assert!(publisher.get_fault("feed").starts_with("shrunk"), "row_filter={second_values}");
+            assert_eq!(publisher.update_feed("feed", format_feed(171) + "new,added.example\n"), "ok");
+            assert!(!publisher.is_listed("a199.example/"));
+        }
+    }
+}
+
+#[test]
+fn held_last_line_is_not_confirmed_by_an_import_with_other_settings() {
+    let publisher = Publisher::new();
+    let rows = String::from_iter((0..200).map(|index| format!("new,a{index}.example\n")));
+    publisher.write_file("feeds.toml", "[feed]\nrow_filter = ['status=new']\n");
+    let feed = format!("status,url\nopen,extra.example\n{rows}new,https://docs.example");
+    assert_eq!(publisher.update_feed("feed", feed), "truncated");
+    publisher.write_file("feeds.toml", "[feed]\nrow_filter = ['status=new,open']\n");
+    publisher.watcher.poll_directory();
+    assert!(publisher.is_listed("extra.example/"));
+    assert!(!publisher.is_listed("docs.example/"));
+}
