@@ -10,4 +10,4 @@
 
 **Test.** The scenario `allow_searches_file_that_is_not_imported`, with both triggers, and `search_fails_while_a_changed_file_cannot_be_imported`.
 
-**Cost.** A file that changes during a search repeats that search. `allow HOST` is saved but fails if files change during all three.
+**Cost.** A file that changes during a search repeats that search. The fix caused [bug 2223](bug-2223-allow-fails-for-growing-feed.md), whose fix accepts a repeated search after a successful poll.

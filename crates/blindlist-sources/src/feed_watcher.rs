@@ -298,13 +298,18 @@ impl FeedWatcher {
         cause.map_or(Ok(listed), |cause| Err(Failure::Unavailable(cause)))
     }
 
-    /// Repeats a poll and [`search_feeds`](Self::search_feeds) until that finds entries, or has read the imported files.
+    /// Repeats a poll and [`search_feeds`](Self::search_feeds) until that finds entries, or has read the imported
+    /// files, or the files before and after a successful poll.
     fn poll_and_search_feeds(&self, urls: &[&CanonicalUrl], parents: &[String]) -> Result<Vec<String>, Failure> {
         let mut name = String::new();
-        for _ in 0..MAX_SEARCH_ATTEMPTS {
+        for attempt_index in 0..MAX_SEARCH_ATTEMPTS {
             self.poll_directory();
+            // Such a poll imports no file that is older than those of the previous search, which has found nothing.
+            let has_imported_searched_files =
+                attempt_index > 0 && !lock(&self.file_faults).contains_key(FEED_DIRECTORY_NAME);
             let FeedSearch { listed, changed_feed } = self.search_feeds(urls, parents)?;
-            let Some(changed_feed) = changed_feed.filter(|_| listed.is_empty()) else { return Ok(listed) };
+            let changed_feed = changed_feed.filter(|_| listed.is_empty() && !has_imported_searched_files);
+            let Some(changed_feed) = changed_feed else { return Ok(listed) };
             name = changed_feed;
         }
         Err(Failure::Unavailable(format!(
