@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [bug 308](bug-308-misread-lines.md) took its labels only from the values of a `status` column, and not from those of a `threat_type` column.
 
-**Fix.** Either is a label. `other` and `THREAT_TYPE_UNSPECIFIED` name no threat, so such a line is still reported.
+**Fix.** The threat types of Safe Browsing and ThreatFox are labels too, in their exact spelling. A first version accepted every value of that column, and caused [bug 2280](bug-2280-word-of-path-read-as-label.md).
 
 **Test.** The scenario `threat_type_label_leaves_url_unlisted`, and `threat_type_of_another_source_is_a_label`.
 

@@ -1,7 +1,5 @@
 //! Lines of URL, domain, wildcard and hosts lists.
 
-use blindlist_table::ThreatType;
-
 use super::table::{Role, Verdict, has_withdrawing_words, parse_threat_type};
 use super::{adblock, is_comment};
 use crate::entry::{EntryBuffer, Fields};
@@ -10,6 +8,17 @@ use crate::location::{
     parse_url, remove_quotes, trim_padding,
 };
 use crate::{FeedFormat, Location, RefusalReason, SkipReason};
+
+/// The threat types of Safe Browsing and ThreatFox that are not ordinary words of a URL, as `payload` is.
+const THREAT_TYPE_LABELS: [&str; 7] = [
+    "SOCIAL_ENGINEERING",
+    "SOCIAL_ENGINEERING_EXTENDED_COVERAGE",
+    "UNWANTED_SOFTWARE",
+    "POTENTIALLY_HARMFUL_APPLICATION",
+    "botnet_cc",
+    "cc_skimming",
+    "payload_delivery",
+];
 
 /// Returns whether `line` is a URL, a name or a hosts-file line.
 pub(super) fn is_entry(line: &str) -> bool {
@@ -110,8 +119,7 @@ fn parse_labeled_url(line: &str) -> Option<Fields<'_>> {
         // A space also separates the words of one remark, as in `false positive` or `not confirmed`.
         let mut pairs = labels().zip(labels().skip(1)).map(|(first, second)| [first, second].concat());
         let threat_type = parse_threat_type(label);
-        let names_threat = Verdict::from_value(label) == Some(Verdict::Threat)
-            || threat_type.is_some_and(|threat_type| threat_type != ThreatType::Other);
+        let names_threat = Verdict::from_value(label) == Some(Verdict::Threat) || THREAT_TYPE_LABELS.contains(&label);
         let is_labeled = names_threat
             && labels().chain([remainder]).all(is_threat)
             && pairs.all(|pair| is_threat(&pair))

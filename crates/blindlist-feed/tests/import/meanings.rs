@@ -100,7 +100,8 @@ fn threat_type_of_another_source_is_a_label() {
         assert!(import.changes.contains(&create_upsert("a.test/x", threat_type, "")), "{label}");
         assert_eq!(import.skipped_count, 0, "{label}");
     }
-    for path in [",SOCIAL_ENGINEERING", "x,SOCIAL_ENGINEERING,false positive", "x?filter=size,other"] {
+    let ordinary_paths = ["x?filter=size,other", "my payload", "x?fields=id,payload", "my social-engineering.pdf"];
+    for path in [",SOCIAL_ENGINEERING", "x,SOCIAL_ENGINEERING,false positive"].into_iter().chain(ordinary_paths) {
         let import = import_line(&format!("https://a.test/{path}"));
         assert_eq!((import.changes.len(), get_skipped_lines(&import)), (3, vec![(3, PossibleColumns)]), "{path}");
     }
