@@ -6,12 +6,11 @@
 //! Even a kept directory shows when the device was last online. So new links start from the configured one, and fetch a
 //! newer one again. They fall back to the kept one only while its operator lists no version and the other supplies none.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use blindlist_protocol::messages::{Fetcher, ObjectName};
-use blindlist_protocol::{Directory, DirectoryId, Endpoint, Generation, Operator, Signed, Trust, decode};
+use blindlist_protocol::{Directory, DirectoryId, Generation, Operator, Signed, Trust, decode};
 use blindlist_runtime::{Now, Time};
 
 use crate::operator_link::OperatorLink;
@@ -41,8 +40,6 @@ pub(crate) struct DirectoryTracker {
     fallback_time: Time,
     /// Whether the current links have had a session with the operator.
     has_had_session: bool,
-    /// Whether the current links have used a stream or a UDP endpoint of the operator.
-    pub needs_endpoints: bool,
     /// The download of the directory that the operator itself offers.
     offer: Fetcher,
     /// The last result of that download.
@@ -61,7 +58,6 @@ impl DirectoryTracker {
             confirmed,
             fallback_time,
             has_had_session: false,
-            needs_endpoints: false,
             offer: Fetcher::default(),
             offered: None,
             confirmation: None,
@@ -75,12 +71,8 @@ impl DirectoryTracker {
         Arc::clone(&self.confirmed)
     }
 
-    /// Returns the endpoints of the frontend at `address`, from the directory of `link` or else the confirmed one.
-    pub fn get_endpoints<'a>(&'a self, link: &'a OperatorLink, address: SocketAddr) -> &'a [Endpoint] {
-        match link.get_directory().get_endpoints(address) {
-            [] => self.confirmed.get_endpoints(address),
-            endpoints => endpoints,
-        }
+    pub fn get_confirmed(&self) -> &Directory {
+        &self.confirmed
     }
 
     /// Returns whether a directory is being fetched.
@@ -130,22 +122,10 @@ impl DirectoryTracker {
         }
     }
 
-    /// Returns the object with the offered directory `serial`.
-    ///
-    /// Endpoints can make it ten times as large, so only links that may need them fetch them. An operator that has
-    /// declared none may run release 0.2.0, which serves no [`ObjectName::WholeDirectory`].
-    fn get_offer_name(&self, serial: u32) -> ObjectName {
-        if self.needs_endpoints && self.confirmed.endpoints.is_some() {
-            ObjectName::WholeDirectory(self.operator, serial)
-        } else {
-            ObjectName::Directory(serial)
-        }
-    }
-
     /// Starts and ends downloads.
     pub fn select_objects(&mut self, now: Time, generation: &Generation, links: &[OperatorLink; 2]) {
         let (link, other_link) = (&links[self.operator.index()], &links[self.operator.other().index()]);
-        let offered_name = link.find_newer_directory().map(|serial| self.get_offer_name(serial));
+        let offered_name = link.find_newer_directory().map(ObjectName::Directory);
         self.offer.set_target(offered_name.zip(Some(Directory::MAX_SIZE)));
         self.has_had_session |= link.has_session();
         let has_owner_failed = link.is_silent() || !self.has_had_session || self.is_link_overdue(now, link);
@@ -202,8 +182,7 @@ impl DirectoryTracker {
         };
         self.offer.handle_chunk(source_index, body);
         let offered = self.offer.accept_complete(|name, bytes| {
-            let (ObjectName::Directory(serial) | ObjectName::WholeDirectory(_, serial)) = name else { return None };
-            verify_directory(bytes).filter(|signed| signed.get_unverified().serial == serial)
+            verify_directory(bytes).filter(|signed| name == ObjectName::Directory(signed.get_unverified().serial))
         });
         if let Some(signed) = offered {
             link.set_directory(self.offered.insert(signed.into()).get_unverified().clone().into());

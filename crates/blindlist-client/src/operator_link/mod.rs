@@ -175,10 +175,6 @@ impl OperatorLink {
         self.group_position.is_some()
     }
 
-    pub fn get_directory(&self) -> &Directory {
-        &self.directory
-    }
-
     pub fn get_directory_serial(&self) -> u32 {
         self.directory.serial
     }

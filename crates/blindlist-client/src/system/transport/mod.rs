@@ -65,9 +65,6 @@ impl TransportNode {
                 self.reachability.record_stream(path.operator, now);
             }
         }
-        for path in self.paths.iter().filter(|path| path.has_stream() || path.udp_address != path.address) {
-            self.node.directories[path.operator.index()].needs_endpoints = true;
-        }
         self.node.stream_count = self.paths.iter().filter(|path| path.has_stream()).count();
     }
 }

@@ -167,6 +167,6 @@ impl Path {
 }
 
 fn list_endpoints(node: &ClientNode, operator: Operator, address: SocketAddr, transport: Transport) -> Vec<Endpoint> {
-    let endpoints = node.directories[operator.index()].get_endpoints(&node.links[operator.index()], address);
+    let endpoints = node.directories[operator.index()].get_confirmed().get_endpoints(address);
     endpoints.iter().filter(|endpoint| endpoint.transport == transport).cloned().collect()
 }
