@@ -13,6 +13,9 @@ pub(super) const TOKEN: Token = Token(3);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A smaller difference between the two clocks is not taken as a suspend.
 const MIN_SUSPEND_TIME: Duration = Duration::from_secs(2);
+/// A multipath route picks its source address by each query's random port. This many queries miss one of 16 equal paths
+/// with a probability below 1e-7.
+const ROUTE_QUERY_COUNT: usize = 256;
 /// Only a default route leads to these.
 const DOCUMENTATION_ADDRESSES: [IpAddr; 2] =
     [IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1))];
@@ -84,11 +87,18 @@ pub fn create_network_poller() -> impl FnMut() -> bool + Send {
     }
 }
 
+/// Returns the device's source address, which is `previous` as long as any path of the route has that one.
+///
 /// A device without a route to `peer` may reach its frontends in the other address family.
 fn find_device_address(peer: SocketAddr, previous: Option<IpAddr>) -> Option<IpAddr> {
     [peer, (DOCUMENTATION_ADDRESSES[usize::from(peer.is_ipv4())], 9).into()].into_iter().find_map(|target| {
+        let previous = previous.filter(|address| address.is_ipv4() == target.is_ipv4());
         // A lack of descriptors follows the program's load, and says nothing about the network.
-        query_route(target).unwrap_or(previous.filter(|address| address.is_ipv4() == target.is_ipv4()))
+        let address = query_route(target).unwrap_or(previous);
+        let is_in_use = |previous: &IpAddr| {
+            address == Some(*previous) || (0..ROUTE_QUERY_COUNT).any(|_| find_local_address(target) == Some(*previous))
+        };
+        previous.filter(is_in_use).or(address)
     })
 }
 
