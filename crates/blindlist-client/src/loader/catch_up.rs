@@ -25,8 +25,6 @@ const MAX_POINTER_AGE_SECONDS: u64 = 3600;
 const MAX_STEP_BYTES: u64 = 7 << 20;
 /// A snapshot, which can resume and needs no memory, replaces deltas above half its size and above this.
 const MIN_LARGE_ROUTE_BYTES: u64 = 1 << 20;
-/// After this many answers in a row without its next chunk, a begun snapshot yields to a newer one.
-const MAX_FAILED_CHUNK_COUNT: u32 = 4;
 
 /// What a client has and needs.
 pub(super) struct Need {
@@ -337,8 +335,6 @@ fn take_batch(mut route: Vec<DeltaEntry>) -> Vec<DeltaEntry> {
 }
 
 /// Returns the snapshot that the client has begun, or else the newest that is not past the version `target`.
-///
-/// The newest also replaces a begun one that is damaged or missing, if the budget has room for all of it.
 fn select_snapshot(download: &Download<'_>, pointer: &FilterPointer, target: u64) -> Option<SnapshotEntry> {
     let is_begun = |entry: &&SnapshotEntry| {
         download.partial.as_ref().is_some_and(|partial| partial.file == entry.file)
@@ -348,10 +344,7 @@ fn select_snapshot(download: &Download<'_>, pointer: &FilterPointer, target: u64
         entry.version.number <= target && !download.progress.rejected_snapshots.contains(&entry.chunks)
     };
     let mut candidates = pointer.snapshots.iter().filter(is_candidate);
-    let (begun, newest) = (candidates.clone().find(is_begun), candidates.next_back());
-    let is_replaced = download.progress.failed_chunk_count >= MAX_FAILED_CHUNK_COUNT
-        && newest.is_some_and(|entry| download.allows_snapshot(entry.file.size));
-    begun.filter(|_| !is_replaced).or(newest).or(pointer.snapshots.first()).copied()
+    candidates.clone().find(is_begun).or(candidates.next_back()).or(pointer.snapshots.first()).copied()
 }
 
 /// Returns the prefilter after the fetched `batch`, which is not empty.

@@ -40,8 +40,6 @@ pub(super) struct Progress {
     pub is_replacing_delta: bool,
     /// The chunk lists whose manifest did not verify, so that another snapshot is preferred.
     pub rejected_snapshots: BTreeSet<FileId>,
-    /// How often in a row sources have answered without the next chunk of the begun snapshot.
-    pub failed_chunk_count: u32,
 }
 
 /// A snapshot whose first chunks have been verified.
@@ -172,9 +170,6 @@ impl Download<'_> {
 
     fn fetch_missing_chunks(&mut self, entry: &SnapshotEntry, chunks: &[FileId]) -> Result<Snapshot, DownloadError> {
         let partial = self.partial.take().filter(|partial| partial.file == entry.file);
-        if partial.is_none() {
-            self.progress.failed_chunk_count = 0;
-        }
         let mut partial = partial.unwrap_or_else(|| PartialSnapshot::open(self.shared, entry.file, chunks));
         while partial.chunk_count < chunks.len() {
             if let Err(error) = self.fetch_chunks(entry, chunks, &mut partial) {
@@ -209,11 +204,6 @@ impl Download<'_> {
             partial.chunk_count += 1;
             Ok::<_, DownloadError>(())
         });
-        if partial.chunk_count > stored.len() {
-            self.progress.failed_chunk_count = 0;
-        } else if result.as_ref().is_err_and(DownloadError::is_answer) {
-            self.progress.failed_chunk_count += 1;
-        }
         let is_range_ignored = requested_size < size && reader.is_whole_file();
         self.progress.sources_without_ranges.remove(self.location);
         self.progress.sources_without_ranges.extend(is_range_ignored.then(|| self.location.to_owned()));

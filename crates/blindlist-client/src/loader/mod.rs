@@ -6,7 +6,7 @@
 //! |---|---|
 //! | A source fails, or sends under 8 KiB in 10 s | Tries the next source. After the last one it backs off, up to between 30 and 90 s |
 //! | `Retry-After` | Leaves that source alone for one to two times the value, of which an hour counts |
-//! | An interrupted or corrupt snapshot | Resumes at the first unverified chunk: at any source, on a new network or after a restart. After four answers without that chunk it takes a newer snapshot, if the budget has room |
+//! | An interrupted or corrupt snapshot | Resumes at the first unverified chunk: at any source, on a new network or after a restart |
 //! | No prefilter, a damaged one, or one that no delta follows | Fetches a snapshot |
 //! | A named delta is missing or invalid for ten minutes, or the deltas exceed half a snapshot | Fetches a newer snapshot or an older one whose merged deltas skip it. For a missing delta, the source must have the merged one |
 //! | Without links, such a delta follows a prefilter that is a day behind the pointer | Tries all sources once more at once, and then fetches that snapshot |
